@@ -87,6 +87,9 @@ func (a *Agent) SetMaxRate(bytesPerSecond int64) {
 // Copying reports whether this replica is copying a checkpoint or its segments.
 func (a *Agent) Copying() bool { return a.receiver.copy.active() }
 
+// AwaitsReplay reports whether the copy cannot end while [Local.RolledBack] is set.
+func (a *Agent) AwaitsReplay() bool { return a.receiver.awaitsReplay() }
+
 // CopyingAtSpeed reports whether this replica, or a peer, is copying at well above its minimum rate.
 func (a *Agent) CopyingAtSpeed() bool { return a.donor.peerAtSpeed() || a.receiver.atSpeed() }
 

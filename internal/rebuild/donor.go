@@ -135,9 +135,9 @@ func (d *Donor) onPoll(from vsr.Slot, m inventoryRequest, copying bool) {
 	d.onCheckpointRequest(m.NewCheckpoint)
 
 	first, last := d.servableEntries()
-	d.host.Send(from, encode(inventory{
+	offer := inventory{
 		First: first, Last: last, Checkpoint: d.local.Store.Checkpoint, Leased: d.leased, Membership: d.local.Membership,
-		HeadView: d.local.HeadView,
+		HeadView: d.local.HeadView, Unchecked: !d.local.Voter && !d.local.HasPrimary,
 		Report: rate.Report{
 			Sent:          m.Sent,
 			LogRate:       d.logRate.bytesPerSecond,
@@ -147,7 +147,11 @@ func (d *Donor) onPoll(from vsr.Slot, m inventoryRequest, copying bool) {
 			CommitsSlow:   d.commitsSlow(),
 			OutsideQuorum: d.local.OutsideQuorum,
 		},
-	}))
+	}
+	if d.local.Contradicted && d.local.HasPrimary {
+		offer = offer.withoutHistory() // a blank receiver could not tell that this is another branch than its primary's
+	}
+	d.host.Send(from, encode(offer))
 }
 
 // onCheckpointRequest asks the cluster for a checkpoint, if this replica is the primary and a

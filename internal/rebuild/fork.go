@@ -38,11 +38,17 @@ func (s *peerSet) exclude(now time.Duration, p *peer) {
 
 // usableBy returns an inventory without its entries and checkpoints, if the donor is shunned or its log ends in too early an era. That
 // log may be a lost branch, and a replica that is behind the fork could not tell. Blobs are asked for by their
-// hashes, so the donor may still serve those.
+// hashes, so the donor may still serve those. A replica that has a primary can do without an unchecked donor too.
 func (m inventory) usableBy(local *Local, donor vsr.Slot) inventory {
-	if !local.Shunned.Has(donor) && (m.HeadView == 0 || m.HeadView.Era() >= local.DonorEra) {
+	suspect := local.Shunned.Has(donor) || m.Unchecked && local.HasPrimary
+	if !suspect && (m.HeadView == 0 || m.HeadView.Era() >= local.DonorEra) {
 		return m
 	}
+	return m.withoutHistory()
+}
+
+// withoutHistory returns an inventory that offers no entries and no checkpoint.
+func (m inventory) withoutHistory() inventory {
 	m.Leading = false
 	return inventory{Report: m.Report}
 }
@@ -80,6 +86,12 @@ func (r *Receiver) refuseBranch(cause error) {
 // A replica on a lost branch can be outvoted, and roll back. Its store then has no records left to compare.
 func (r *Receiver) mustCompareLogFirst(c storage.Checkpoint) bool {
 	return r.local.Diverged && c.Base.Index > r.learned() && !r.peers.entryUnavailable(r.now, r.learned()+1)
+}
+
+// awaitsReplay reports whether the install has to wait until the store has its records back. The log no longer
+// reaches the target, so only those records can show that the target is of another branch.
+func (r *Receiver) awaitsReplay() bool {
+	return r.local.RolledBack && r.copy.target.Base.Index > r.learned()
 }
 
 // checkViews returns [storage.ErrReplaced] if a checkpoint is later than the last committed entry, but of an earlier

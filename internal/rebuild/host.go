@@ -90,6 +90,9 @@ type Local struct {
 	Shunned      vsr.SlotSet // see [vsr.State]
 	ToCompare    vsr.Index   // see [vsr.State]
 	Primary      vsr.Slot    // see [vsr.State]
+	HasPrimary   bool        // see [vsr.State]
+	Voter        bool        // see [vsr.State]
+	Contradicted bool        // see [vsr.State]
 	// ReadableThrough is the last entry that is both committed and durable in the log.
 	// Between that entry and Commit, the disk may still hold older entries that were never committed.
 	ReadableThrough vsr.Index
@@ -108,6 +111,8 @@ type Local struct {
 	// Diverged says that the replica's state is being repaired. What the replica serves is still
 	// sound, since it is all confirmed or committed, but peers should prefer other donors.
 	Diverged bool
+	// RolledBack says that the repair has taken records out of the store, and that executing the log can bring them back.
+	RolledBack bool
 	// OutsideQuorum says that the replica is so far from the primary that commits don't wait for it.
 	OutsideQuorum bool
 

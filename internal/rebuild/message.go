@@ -38,6 +38,7 @@ type inventory struct {
 	Leased      storage.Checkpoint // the checkpoint that the donor keeps for any receiver, or noCheckpoint
 	Membership  vsr.Membership     // as the donor's log shows it
 	HeadView    vsr.View           // the view of the donor's last entry, committed or not; zero from an earlier build
+	Unchecked   bool               // the donor has neither a vote nor a primary, so nothing shows its branch
 	rate.Report
 }
 
@@ -135,6 +136,7 @@ func (m inventory) walk(c *wire.Codec) message {
 	c.Bool(11, &m.CommitsSlow)
 	c.Bool(12, &m.OutsideQuorum)
 	number(c, 13, &m.HeadView)
+	c.Bool(14, &m.Unchecked)
 	c.End()
 	return m
 }

@@ -84,6 +84,11 @@ func (d *divergence) unresolved() bool { return d.phase != sound }
 // discarding reports whether the state is about to be replaced by an earlier state.
 func (d *divergence) discarding() bool { return d.phase == draining || d.phase == rollingBack }
 
+// rolledBack is [rebuild.Local.RolledBack]. executing says that committed entries remain, and that execution will get through them.
+func (d *divergence) rolledBack(executing bool) bool {
+	return d.discarding() || d.phase == copying && d.skipLog || d.phase == replaying && executing
+}
+
 func (d *divergence) mayExecute() bool { return d.phase == sound || d.phase == replaying }
 
 func (d *divergence) agreement() health.Agreement {
@@ -185,6 +190,9 @@ func (d *divergence) tick(drained bool) {
 	switch {
 	case d.phase == draining && drained:
 		d.rollBack()
+	case d.phase == copying && d.skipLog && d.agent.AwaitsReplay():
+		d.phase, d.skipLog = replaying, false
+		d.onRolledBack()
 	case d.phase == copying && d.agent.Copying():
 		d.copyIdleSince = d.now
 	case d.phase == copying && d.now-d.copyIdleSince > copyTimeouts*d.tuning.Election:

@@ -311,9 +311,12 @@ func (x *executor) install(c storage.Checkpoint, done func(error)) {
 		return
 	}
 	x.installing = true
-	dropped := x.protocol.DroppedBy(c.Base)
+	dropped, readableThrough := x.protocol.DroppedBy(c.Base), x.protocol.State().ReadableThrough
 	x.env.Go(work.Apply, func() func() {
-		err := x.keepDropped(dropped)
+		err := x.checkAgainstStoredLog(c.Base.Point, readableThrough)
+		if err == nil {
+			err = x.keepDropped(dropped)
+		}
 		if err == nil {
 			err = x.machine.Install(c)
 		}

@@ -37,7 +37,6 @@ func TestAReturningReplicaDoesNotTakeAFailedPrimaryForAHolderOfItsBranch(t *test
 
 // Both branches have the same view, and the cluster's checkpoint is before the entries that the replica has in memory.
 func TestAReplicaThatReturnsToARestoredClusterSetsItsDataAside(t *testing.T) {
-	knownbug.Open(t, "stall-lost-branch-without-an-era-lingers")
 	t.Parallel()
 	f := newRestored(t, payments)
 	f.pay(1)
@@ -48,7 +47,6 @@ func TestAReplicaThatReturnsToARestoredClusterSetsItsDataAside(t *testing.T) {
 }
 
 func TestTwoReplicasDoNotPassALostBranchBackAndForth(t *testing.T) {
-	knownbug.Open(t, "stall-lost-branch-without-an-era-lingers")
 	t.Parallel()
 	f := newRestored(t, payments)
 	checkpoints(f.restartable)
@@ -83,9 +81,8 @@ func (f *forked) supervise(span time.Duration) {
 	}
 }
 
-// The replica has installed the cluster's checkpoint by the time that it exits. It restarts from that, and gets a seat.
+// If the replica installed the cluster's checkpoint, it would restart from that, and get a seat.
 func TestAReplicaThatReturnsToARestoredClusterReportsTheLostWrites(t *testing.T) {
-	knownbug.Open(t, "stall-lost-branch-without-an-era-lingers")
 	t.Parallel()
 	f := newRestored(t, payments)
 	f.pay(1)
@@ -96,7 +93,7 @@ func TestAReplicaThatReturnsToARestoredClusterReportsTheLostWrites(t *testing.T)
 	}
 }
 
-// The operator follows the runbook.
+// The operator empties every replica that has no vote, which earlier builds needed.
 func TestAnOperatorEndsTheLostBranchOfARestoredCluster(t *testing.T) {
 	t.Parallel()
 	f := newRestored(t, payments)
@@ -120,5 +117,115 @@ func TestAnOperatorEndsTheLostBranchOfARestoredCluster(t *testing.T) {
 		if r := m.replica; !r.state.Voter || !r.log.Has(acknowledged) {
 			t.Errorf("replica %d has committed through %v (voter: %v)", m.slot, r.state.Commit, r.state.Voter)
 		}
+	}
+}
+
+// requireSetAside runs the cluster until the returning replica has kept the lost branch, and every replica votes.
+func (f *forked) requireSetAside(returning vsr.Slot) {
+	f.t.Helper()
+	f.supervise(5 * time.Second)
+	if _, err := f.disks[returning].List("set-aside-1"); err != nil {
+		f.t.Errorf("replica %d has set no data aside: %v", returning, err)
+	}
+	for _, m := range f.machines {
+		if !m.replica.state.Voter {
+			f.t.Errorf("replica %d has no vote", m.slot)
+		}
+	}
+}
+
+// The cluster is idle, and its log ends before the first entry that the replica still has on its disk.
+func TestAReturningReplicaDoesNotWaitForARestoredClusterToGrow(t *testing.T) {
+	t.Parallel()
+	f := newRestored(t, checkpoints)
+	f.pay(0)
+	f.start(4, f.lost[4])
+	f.requireSetAside(4)
+}
+
+// The replica is outvoted on its state, and is offered a checkpoint before the primary can contradict it.
+func TestARepairInstallsNoCheckpointOverALostBranch(t *testing.T) {
+	t.Parallel()
+	f := newRestored(t, payments)
+	f.pay(1)
+	f.primary().losesReports = true
+	f.start(4, f.lost[4])
+	f.supervise(2 * time.Second)
+	if !strings.Contains(f.logs.String(), "state is in doubt") {
+		t.Fatal("the replica has begun no repair")
+	}
+	f.primary().losesReports = false
+	f.requireSetAside(4)
+}
+
+// No primary reaches the returning replica, so nothing contradicts it.
+func TestABlankReplicaCopiesNoLostBranchFromAPeerWithoutAPrimary(t *testing.T) {
+	t.Parallel()
+	f := newRestored(t, payments)
+	checkpoints(f.restartable)
+	f.hubs = vsr.SetOf(1) | vsr.SetOf(2) | vsr.SetOf(3)
+	f.start(4, f.lost[4])
+	f.runFor(500 * ms)
+	f.start(3, memfs.New())
+	if !f.within(5*time.Second, func() bool { return f.machines[3].replica.state.Voter }) {
+		t.Errorf("the blank replica has no vote, and has the error: %v", f.machines[3].replica.Err())
+	}
+	f.hubs = 0
+	f.requireSetAside(4)
+}
+
+// The repair has emptied the replica's store, and the cluster trims its log before the primary reaches that replica.
+func TestARepairKeepsALostBranchThatTheClusterHasTrimmedPast(t *testing.T) {
+	t.Parallel()
+	f := newRestored(t, payments)
+	f.pay(1)
+	f.hubs = vsr.SetOf(1) | vsr.SetOf(2) | vsr.SetOf(3)
+	f.start(4, f.lost[4])
+	if !f.within(time.Second, func() bool { return f.machines[4].replica.divergence.phase == copying }) {
+		t.Fatal("the replica awaits no checkpoint")
+	}
+	f.hubs, f.cutOff = 0, vsr.SetOf(4)
+	f.pay(30)
+	for range 3 {
+		f.primary().after(0, f.primary().replica.askForCheckpoint)
+		f.runFor(time.Second)
+	}
+	f.cutOff = 0
+	f.requireSetAside(4)
+}
+
+// The replica's state is wrong, but its log is the cluster's. The same events must end in an ordinary repair.
+func TestARepairEndsAlthoughTheClusterHasTrimmedPastItsLog(t *testing.T) {
+	t.Parallel()
+	c := newRestartable(t)
+	c.pay(5)
+	c.cutOff = vsr.SetOf(4)
+	m := c.machines[4]
+	m.after(0, func() { m.replica.divergence.beginRepair("a test says so", true) })
+	checkpoints(c)
+	if m.replica.divergence.phase != copying {
+		t.Fatal("the replica awaits no checkpoint")
+	}
+	c.cutOff = 0
+	if !c.within(2*time.Second, m.replica.Ready) || m.replica.executor.installedAt == 0 {
+		t.Errorf("the repair is in phase %d, and has executed entry %d", m.replica.divergence.phase, m.replica.applied())
+	}
+}
+
+// No later entry records the commit of the one lost write.
+func TestAReplicaThatReturnsToARestoredClusterKeepsItsOnlyLostWrite(t *testing.T) {
+	knownbug.Open(t, "stall-lost-branch-without-an-era-lingers")
+	t.Parallel()
+	f := &forked{restartable: newRestartable(t)}
+	f.old = f.images()
+	f.pay(1)
+	f.lost = f.images()
+	f.restart(f.old, 0)
+	f.pay(1)
+	f.start(4, f.lost[4])
+	f.supervise(5 * time.Second)
+	names, _ := f.disks[4].List(".")
+	if all := strings.Join(names, " "); !strings.Contains(all, "set-aside-") && !strings.Contains(all, "dropped-") {
+		t.Errorf("the replica has kept nothing of the lost write, and has these files: %s", all)
 	}
 }

@@ -39,6 +39,19 @@ func (r *Replica) finishSetAside() error {
 	return nil
 }
 
+// checkAgainstStoredLog returns [vsr.ErrReplaced] if the disk holds another committed entry in the place of a
+// checkpoint's. The protocol compares only the entries in memory, and a repair may install an earlier checkpoint.
+// It runs in a job. Only an entry that passes its checksum is evidence, since the install may be the repair of that entry.
+func (s *shared) checkAgainstStoredLog(theirs vsr.Point, readableThrough vsr.Index) error {
+	if theirs.Index > readableThrough || s.log.Has(theirs) {
+		return nil
+	}
+	if own, _ := s.log.Read(theirs.Index, 0); len(own) > 0 && own[0].Point != theirs {
+		return fmt.Errorf("%w: the cluster's checkpoint at entry %v follows another entry than this disk holds there", vsr.ErrReplaced, theirs)
+	}
+	return nil
+}
+
 // keepDropped durably lists the operations of entries that the log is about to drop: see [vsr.Write.Dropped].
 // It runs in a job. The file is named for the last entry, so a repeat after a crash writes the same file.
 func (s *shared) keepDropped(entries []*vsr.Entry) error {

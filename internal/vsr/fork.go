@@ -166,6 +166,18 @@ func (r *Replica) comparableCommit(m Prepare) Point {
 	return last
 }
 
+// compareLength looks for evidence of a fork in the answer to a poll. A primary has made every entry of its view, so
+// its log cannot end before one of them. Without an era both branches may use one view, and the primary's entries
+// may be too early for contradicts to compare. The report is newer than the poll, but perhaps not than a later commit.
+func (r *Replica) compareLength(peer Slot, m Report) {
+	own := r.log.committed.Point
+	leadsOwnView := m.Leading && m.Log == r.logID && m.View == own.View && m.View == r.hardState.View
+	endsEarlier := max(m.Head.Index, m.Commit.Index) < own.Index // one flipped bit cannot lower both
+	if leadsOwnView && endsEarlier && own == r.poll.commit {
+		r.Contradicted(peer, fmt.Errorf("%w: the primary's log ends at entry %v, and this disk's is committed through %v", ErrReplaced, m.Head, own))
+	}
+}
+
 // checkSameBranch returns [ErrReplaced] if some of a peer's committed entries are from another branch of the log.
 func (r *Replica) checkSameBranch(entries []*Entry) error {
 	own := r.log.committed.Point

@@ -305,3 +305,33 @@ func TestAContradictionThatOnlyOneFollowerSeesHaltsNobodyElse(t *testing.T) {
 		t.Errorf("the follower has the error %v, and the primary has resigned because %q", follower.Err(), primary.State().Resigned)
 	}
 }
+
+func TestOnlyAFreshReportOfTheSameViewShowsThatThePrimarysLogIsTooShort(t *testing.T) {
+	short, whole := ownEntries[1].Point, ownEntries[4].Point
+	for name, c := range map[string]struct {
+		report      Report
+		commitsMore bool // between the poll and the report
+		want        bool
+	}{
+		"the log ends too early":      {report: Report{Leading: true, View: ownView, Head: short, Commit: short}, want: true},
+		"only the commit is early":    {report: Report{Leading: true, View: ownView, Head: whole, Commit: short}},
+		"the head has a flipped bit":  {report: Report{Leading: true, View: ownView, Head: short, Commit: whole}},
+		"the sender does not lead":    {report: Report{View: ownView, Head: short, Commit: short}},
+		"the sender's view is older":  {report: Report{Leading: true, View: earlierView, Head: short, Commit: short}},
+		"the report has been delayed": {report: Report{Leading: true, View: ownView, Head: ownEntries[3].Point, Commit: short}, commitsMore: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newForkedReplica()
+			r.acceptPrimary(r.primary, ownView)
+			r.beginPoll()
+			if c.commitsMore {
+				r.log.commit(whole.Index)
+			}
+			c.report.Nonce = r.poll.nonce
+			r.onReport(r.primary, c.report)
+			if got := r.State().Contradicted; got != c.want {
+				t.Errorf("contradicted is %v, want %v", got, c.want)
+			}
+		})
+	}
+}

@@ -222,7 +222,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [stall-handover-waits-for-a-trickle](stall-handover-waits-for-a-trickle.md) | fixed | A primary that heard too few followers drew out its handover, although they were a quorum | in a bare quorum, a grey primary may resign too soon, and be elected again, on a very thin link without end |
 | [stall-jitter-fails-every-pilot](stall-jitter-fails-every-pilot.md) | partly fixed | Jitter alone fails a trial's pilot, so a mended gateway went on refusing clients, and under heavy jitter a primary with a thin link was not replaced | longer trials over links that jitter |
 | [stall-lost-answers-depose-no-primary](stall-lost-answers-depose-no-primary.md) | open | A primary that loses some of its frames at random may stay, and a few writes go on failing | no fix |
-| [stall-lost-branch-without-an-era-lingers](stall-lost-branch-without-an-era-lingers.md) | open | After every machine was restored from images, a disk with the lost writes can keep replicas from their votes | no fix |
+| [stall-lost-branch-without-an-era-lingers](stall-lost-branch-without-an-era-lingers.md) | partly fixed | After every machine was restored from images, a disk with the lost writes could discard them, or keep replicas from their votes | protocol: one field in an inventory; a repair that has fallen far behind executes its log before an install |
 | [stall-nearly-sufficient-link-is-noticed-late](stall-nearly-sufficient-link-is-noticed-late.md) | open | If a primary's link carries nearly all of the load, some writes are refused for about a second, later than the promised 5 s | no fix |
 | [stall-old-build-outlasts-the-cold-start-wait](stall-old-build-outlasts-the-cold-start-wait.md) | partly fixed | A replica that kept restarting on too old a build blocked a cold start, although `cold_start_wait` was set | none in speed, format or messages |
 | [stall-overload-deposes-every-slow-primary](stall-overload-deposes-every-slow-primary.md) | open | If every replica is very short of processor time, an overload deposes one primary after another, and no write is answered for over five seconds | no fix |
