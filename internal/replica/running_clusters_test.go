@@ -298,9 +298,8 @@ func TestAReplicaGivesWayOnceItsBranchCanHaveNoQuorumAlthoughNoEraBegan(t *testi
 	c.pay(1)
 }
 
-// No disk shows that its last entry has committed, so nothing contradicts the copies.
+// No disk shows that its last entry has committed, so no single replica is contradicted.
 func TestALongerCopyDoesNotReplaceTheOnlyWriteOfAClusterThatHasLostPower(t *testing.T) {
-	knownbug.Open(t, "storage-second-cluster-outranks-the-real-one")
 	t.Parallel()
 	original := newRestartable(t)
 	c, acknowledged := besideLongerCopies(original, func() { original.restart(original.images(), shrunkSide) })
@@ -311,12 +310,8 @@ func TestALongerCopyDoesNotReplaceTheOnlyWriteOfAClusterThatHasLostPower(t *test
 
 // The copies have no entry and no record left to compare with the real cluster's, and there is no era.
 func TestALongerCopyDoesNotReplaceWritesThatItsRetentionHasPassed(t *testing.T) {
-	knownbug.Open(t, "storage-second-cluster-outranks-the-real-one")
 	t.Parallel()
-	c, acknowledged := besideCopies(newRestartable(t), func(copies *restartable) {
-		shrink(copies)
-		expireAllWithout(copies, 0)
-	}, func() {})
+	c, acknowledged := besideCopies(newRestartable(t), shrinkAndExpire, func() {})
 	if first := c.machines[0].replica.log.First(); first <= acknowledged.Index+1 {
 		t.Fatalf("the copies still hold entry %d", first)
 	}

@@ -31,6 +31,7 @@
 //	coldstart.go, resume.go      starting without every machine
 //	era.go, fork.go              telling a lost branch of the log from the cluster's
 //	lostwrites.go                keeping the writes of a lost branch
+//	othermembers.go              proving a fork by a quorum of this log's members
 //	disk.go, state.go            what the host stores, and what it can see
 //	message.go, codec.go         what goes over the network
 package vsr

@@ -70,6 +70,8 @@ func (r *Replica) compareWithPrimary(from Sender, m Prepare) {
 		r.Contradicted(from.Slot, r.forkAt(theirs))
 		c.view = theirs.View
 		c.rival = c.rival || r.lineage().skips(theirs.View.Era())
+	} else if r.departed(r.branches.peers[from.Slot]) {
+		r.Contradicted(from.Slot, r.errDeparted())
 	} else if theirs.Index >= r.log.committed.Index && r.log.has(theirs) {
 		*c, r.excludedFrom = contradiction{}, 0 // the primary holds all that this replica has committed
 	}

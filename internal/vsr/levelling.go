@@ -66,6 +66,9 @@ func (r *Replica) onLogEnd(m LogEnd) {
 	if !awaited || hasRole || r.diskFull || !m.Head.Beats(r.log.head()) || r.stopIfAnyUnsupported(m.Entries) {
 		return
 	}
+	if r.refusesReplacement(m.Entries, r.branches.peers[l.holder].commit.Index) {
+		return
+	}
 	// As with a Prepare, the view comes first. A part of the better log may replace entries of a later
 	// view than its own, and that view's primary must not be followed again.
 	r.enterView(m.Head.View)

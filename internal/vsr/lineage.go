@@ -110,6 +110,7 @@ type peerLineage struct {
 	lineage
 	history bool // see Report.History
 	voter   bool
+	members SlotSet
 	until   time.Duration // until when this counts as recent
 }
 
@@ -119,7 +120,7 @@ const objectionLasts = 3
 // noteLineage takes in a report, whatever poll it answers.
 func (r *Replica) noteLineage(from Sender, m Report) {
 	theirs := lineageOf(m.Log, m.Commit, m.Head, m.Eras, m.OlderEras.unpack()...)
-	r.branches.peers[from.Slot] = peerLineage{theirs, m.History, from.Voter, r.now + electionsFailAfter*r.tuning.Election}
+	r.branches.peers[from.Slot] = peerLineage{theirs, m.History, from.Voter, m.Membership.Members, r.now + electionsFailAfter*r.tuning.Election}
 	r.compareLineages()
 	if own := r.lineage(); own.rivals(theirs) {
 		r.probe("peer holds a rival branch")
@@ -161,7 +162,7 @@ func (r *Replica) peersWhose(holds func(peerLineage) bool) SlotSet {
 
 func (r *Replica) compareLineages() {
 	b, own := &r.branches, r.lineage()
-	b.shunned = r.peersWhose(func(peer peerLineage) bool { return r.shuns(own, peer.lineage) })
+	b.shunned = r.peersWhose(func(peer peerLineage) bool { return r.shuns(own, peer.lineage) || r.departed(peer) })
 	b.objectsTo = r.peersWhose(func(peer peerLineage) bool { return r.objectsTo(own, peer.lineage) })
 	b.withstands = r.peersWhose(func(peer peerLineage) bool { return r.withstands(own, peer.lineage) })
 	b.unproven, b.doubted = r.unprovenFrom(own), 0

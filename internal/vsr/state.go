@@ -75,7 +75,7 @@ func (r *Replica) State() State {
 		InTouch: r.inTouch(), Primary: r.primaryOf(r.hardState.View), Leading: r.lead != nil, Resigned: r.resigned,
 		HasPrimary:       r.inTouch() || r.now < r.recovery.foundUntil,
 		RollCall:         !r.voter && r.inRollCall(),
-		MustPull:         r.recovery.pulling && (r.recovery.knowsView || r.election.levelling.pulls) && r.lead == nil && r.call == nil,
+		MustPull:         r.recovery.pulling && (r.recovery.knowsView || r.election.levelling.pulls) && r.lead == nil && r.call == nil && !r.surveying(),
 		Behind:           r.recovery.lackedCommit.Beats(r.log.committed.Point),
 		DonorEra:         r.donorEra(),
 		ExcludedFrom:     r.excludedFrom,

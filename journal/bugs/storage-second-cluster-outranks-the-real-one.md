@@ -1,6 +1,6 @@
 # With eras, a second cluster on old disks always displaced the real one when they met
 
-**Status: partly fixed.** A real cluster with a quorum now keeps its data once a fork is proven. But copies of all the machines can still replace its writes, if nothing proves the fork.
+**Status: partly fixed.** A real cluster with a quorum now keeps its data once a fork is proven. But copies of all the machines can still replace its writes if nothing proves the fork, which now takes a real cluster that has restarted, or whose quorum is not in reach.
 
 **How it showed.** An independent review of [eras](storage-lost-branch-disrupts-the-cluster.md) ran five replicas in virtual time. The cluster shrinks to three, and one member and the two former members
 [go on from old images](protocol-a-quorum-of-old-disks-forks.md), cut off. No client reaches them. When the network healed, the two sound members set their data aside, and the log lost every write since the images.
@@ -61,13 +61,35 @@ A contradicted voter gives way four election timeouts later than before, now als
 The last two rules change no message or format, but add stalls. Two sides without an era between them now both stop, even if the real one is the longer. An idle second cluster halts the real one if the real primary has trimmed the entry that is asked for.
 Without an era the proof is only in memory. So if all the objecting replicas restart, the other side serves again for a few seconds. And a replica that arrives during the stall may not name the two branches in its status, although the others do.
 
-**What remains** is a fork that nothing proves. `TestALongerCopyDoesNotReplaceTheOnlyWriteOfAClusterThatHasLostPower` shows one, and is expected to fail. The real cluster takes one write after the copies are made, and loses power before a later entry records the commit.
-The copies' primary then replaces that entry, and with no era no file lists it. Each replica has the same disk, and gets the same `Prepare`, as a follower whose last entry never committed, which must drop that entry after any ordinary election.
-So no replica can tell by itself. A count of the entry's holders before every such drop might, but would change the common path. That fix is untried.
+**Forks that only a quorum proves.** An independent review found two meetings in which no replica's own log contradicts the copies, and the real cluster lost writes without a word.
+Both tests had been expected to fail, and now pass with the same events and assertions. The rules are in `internal/vsr/othermembers.go`, and apply only against a side with other members.
 
-`TestALongerCopyDoesNotReplaceWritesThatItsRetentionHasPassed` shows another, and is expected to fail too. The copies have begun no era, and have trimmed and expired everything through the real cluster's last record.
-The real replicas then install the copies' checkpoint, as one that has been away for long must. They lose every write since the copies were made, report nothing, and keep no list of it.
-One replica has nothing to compare. But a quorum that still has its seats and its own primary could know that no other primary can have gone on without it. So a fix may exist, and is untried.
+- **The copies have trimmed and expired everything through the real cluster's last record.** The real voters installed the copies' checkpoint, as one that has been away for long must.
+  Now a voter that has missed an election, and must pull, first polls its peers. Nothing commits without a quorum of its voters, so if such a quorum still lacks the primary's commit, the log has forked.
+  The test is `TestALongerCopyDoesNotReplaceWritesThatItsRetentionHasPassed`.
+- **The real cluster took one write after the copies were made, and lost power before a later entry recorded the commit.** The copies' primary replaced that entry, as after any election.
+  Now a replica notes, from the reports that it gets anyway, which disks stored that entry in the entry's own view. If a quorum did, every later primary holds the entry, so a commit that replaces it proves a fork.
+  The tests are `TestALongerCopyDoesNotReplaceTheOnlyWriteOfAClusterThatHasLostPower` and `TestALongerCopyDoesNotReplaceTheOnlyWriteOfAClusterThatStartsBesideIt`.
+
+Either proof counts as a contradiction, and the replica copies nothing from the other side. So both sides stall with their data, and the runbook ends the stall: see `TestAnOperatorEndsAForkThatOnlyAQuorumProves`.
+The rules only delay or refuse, so the specification already allows them. They change no message or format.
+
+They cost a voter that has missed an election one round trip before it pulls. A replica that has missed a change of members waits up to two election timeouts, if its silent former members could complete a proof.
+Two running sides now stall even if the real one has taken no write since the copies. A voter counts by its own roster. So if a replaced process still runs, and answers in its successor's slot,
+a voter that has missed both that and a change of members could set its data aside for nothing. So could a replica whose fellow holders of an unacknowledged write have since forgotten it. Neither was reproduced.
+
+The sides then met in 132 combinations of retention, eras, load, restarts and distances. The real cluster kept its write in 72, and the other 60 are the cases below.
+Without a fork, absent voters, deposed primaries and old images returned in 168 combinations, with and without a change of members, a resume and retention. None saw a fork, and all voted again within 1.3 s.
+`TestFormerMembersRejoinAClusterThatHasGoneOnWithoutThem` keeps 20 such cases. SEEDS
+
+**What remains** is a fork whose replicas see exactly what they could see without one. A rule that kept their writes would stall a sound cluster, or keep a sound replica from its vote for good.
+
+- **The real cluster has restarted, and the copies' retention has passed it.** Its three disks look like two former members and one old image, of a cluster that has shrunk and has had only one fault since.
+  That cluster must go on, and the image must install its checkpoint. `TestALongerCopyDoesNotReplaceWritesThatItsRetentionHasPassedAfterAPowerCut` is expected to fail.
+- **The real cluster's quorum does not come within reach in two election timeouts.** The first replica looks like a deposed primary, or a voter that was away, whose former members have been removed and will never answer.
+  It joins the copies, and the rest are then no quorum. `TestALongerCopyDoesNotReplaceTheOnlyWriteOfAClusterThatStartsSlowlyBesideIt` is expected to fail.
+
+Both proofs are only in memory, so a real replica that restarts during the stall can still lose its writes. Stop one side before you restart anything. To store the proof would change a format, and was not tried.
 A side that has lost its quorum of disks still gives way, as a lost branch must.
 
 **Review.** One poll that objects is enough to halt a primary, but its sender needs reports from a quorum of disks whose commits that primary's log lacks. A second review found no way to get those without a fork.
