@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // paid returns a client of the first replica, and a transfer that it has committed.
@@ -94,6 +95,31 @@ func TestAClientThatWaitedForAReplicaKnowsItsHorizon(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		_, err := w.client(client.Options{}).Transfer(w.Context(), payment())
 		w.must(err)
+	})
+}
+
+func TestANewWriteThatWaitsThroughARestartIsNotStale(t *testing.T) {
+	knownbug.Open(t, "client-write-through-a-restart-is-stale")
+	inWorld(t, []float64{1}, func(w *world) {
+		paid(w)
+		w.log.Expire(1)
+		time.Sleep(time.Minute)
+		w.machines[0].kill()
+		time.AfterFunc(500*time.Millisecond, w.machines[0].start)
+		_, err := w.client(client.Options{}).Transfer(w.Context(), payment())
+		w.must(err)
+	})
+}
+
+// To the restarted replica, this is the same as the test before.
+func TestARetryWhoseIDExpiresWhileItsReplicaRestartsIsNotSent(t *testing.T) {
+	inWorld(t, []float64{1}, func(w *world) {
+		_, transfer := paid(w)
+		w.machines[0].kill()
+		time.AfterFunc(250*time.Millisecond, func() { w.log.Expire(1) })
+		time.AfterFunc(500*time.Millisecond, w.machines[0].start)
+		_, err := w.client(client.Options{}).Transfer(w.Context(), transfer)
+		w.wantPaidOnce(transfer, err, client.ErrRefused)
 	})
 }
 

@@ -1,11 +1,13 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -226,5 +228,41 @@ func TestSalvageAsksAboutEveryReplicaThatItsFlagNames(t *testing.T) {
 	const want = "only if every silent replica is stopped, give --without 1,2"
 	if err := c.checkComplete(); err == nil || !strings.HasPrefix(err.Error(), "replica 2 may be running") || !strings.HasSuffix(err.Error(), want) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestVerifyPassesAReplicaThatWasKilledBetweenTheCopiesOfItsHardState(t *testing.T) {
+	dir := stoppedReplica(t)
+	control := filepath.Join(dir, "wal/promise")
+	disk, err := vfs.OS(dir)
+	must(t, err)
+	log, found, err := wal.Open(disk, vsr.Base{}, wal.Options{})
+	must(t, err)
+	defer log.Close()
+	before, err := os.ReadFile(control)
+	must(t, err)
+	found.View++
+	must(t, log.Write(vsr.Write{HardState: found.HardState}))
+	after, err := os.ReadFile(control)
+	must(t, err)
+
+	copies := 0
+	for at := 0; at < 4*vfs.BlockSize; at += vfs.BlockSize {
+		unwritten := before[at : at+vfs.BlockSize]
+		if bytes.Equal(unwritten, after[at:at+vfs.BlockSize]) {
+			continue
+		}
+		copies++
+		corrupt := slices.Clone(unwritten)
+		corrupt[20] ^= 1
+		for i, block := range [][]byte{unwritten, corrupt, make([]byte, vfs.BlockSize)} {
+			must(t, os.WriteFile(control, slices.Concat(after[:at], block, after[at+vfs.BlockSize:]), 0o600))
+			if err := (&verifyVerb{Dir: dir}).Run(t.Context()); (err == nil) != (i == 0) {
+				t.Errorf("with block %d %s, verify gives %v", at/vfs.BlockSize, []string{"unwritten", "corrupt", "erased"}[i], err)
+			}
+		}
+	}
+	if copies != 2 {
+		t.Fatalf("%d blocks have changed", copies)
 	}
 }

@@ -178,6 +178,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [client-quiet-client-stays-with-a-frozen-replica](client-quiet-client-stays-with-a-frozen-replica.md) | fixed | After a call with a short deadline, a quiet Go client stayed with a frozen replica for the whole of its next call | none |
 | [client-returns-to-its-replica-in-two-moves](client-returns-to-its-replica-in-two-moves.md) | fixed | A quiet Go client that had left two replicas wasted handshakes on its way back, and a test failed now and then | a client may return to a replica up to 2.1 s later |
 | [client-suspended-client-pays-twice](client-suspended-client-pays-twice.md) | fixed | One call of the Go client paid twice, if its machine was suspended for longer than the duplicate window | with retention, one more round trip for a write after a second's silence, and more calls may end as unknown; protocol: one field |
+| [client-write-through-a-restart-is-stale](client-write-through-a-restart-is-stale.md) | partly fixed | With retention, a new write that waits through its replica's restart is refused as stale | none |
 | [client-wrong-position-refuses-a-sound-cluster](client-wrong-position-refuses-a-sound-cluster.md) | fixed | One replica's wrong position made a Go client refuse a sound cluster | none |
 | [clock-stalled-primary-dates-entries-early](clock-stalled-primary-dates-entries-early.md) | fixed | After the primary had stood still, receipts were dated early by the length of the stall, although every clock was right | one more round trip after the primary has stalled; a primary that keeps stalling proposes nothing |
 | [known-restarts-keep-the-index-unscrubbed](known-restarts-keep-the-index-unscrubbed.md) | fixed | A replica that restarted every few hours never finished scrubbing its id index | format: three numbers in the file `scrub` |
@@ -198,6 +199,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [ports-limit-on-rebuilds-cannot-be-lifted](ports-limit-on-rebuilds-cannot-be-lifted.md) | fixed | An operator could not lift a limit on rebuilds at a replica that had to finish a copy first | an operator's limit is suspended while nobody could lift it |
 | [ports-resume-misses-a-revocation-on-disk](ports-resume-misses-a-revocation-on-disk.md) | fixed | A replica that cannot execute its log checks `resume` against an old list of revocations | `resume` may wait while the log is read |
 | [promise-neighbours-rebuild-adds-a-round-trip](promise-neighbours-rebuild-adds-a-round-trip.md) | open | While the primary's neighbour is rebuilt, a write in the primary's site takes one more round trip to the near site | no fix |
+| [promise-verify-fails-after-a-kill](promise-verify-fails-after-a-kill.md) | fixed | `verify` failed on a sound directory if its replica was killed between the two copies of its hard state | `verify` no longer sees that a disk has dropped that one write |
 | [promise-restart-outlasts-p5-on-slow-memory](promise-restart-outlasts-p5-on-slow-memory.md) | partly fixed | With ten million accounts and slow memory, a restart took longer than the ten seconds that the check allows for P5 | none in speed, format or protocol |
 | [protocol-a-quorum-of-old-disks-forks](protocol-a-quorum-of-old-disks-forks.md) | partly fixed | A majority of an earlier membership, with at least one undetected image among them, can still start a second cluster | `member add`, `member demote` and `cold_start_wait` need `--allow-old-disks`; format: cluster version 2 |
 | [protocol-dead-process-unseats-a-voter](protocol-dead-process-unseats-a-voter.md) | fixed | Late messages from a dead process could take the seat of a voter that the primary did not hear | a restarted replica's old seat is vacated a heartbeat later |

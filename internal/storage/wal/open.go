@@ -85,6 +85,7 @@ type Report struct {
 	First           vsr.Index // as [Log.First]
 	Stranded        int       // as [Log.Stranded]
 	HardStateCopies int       // intact copies; 2 on a healthy disk that has stored a hard state
+	HalfStored      bool      // a crash interrupted the last store of the hard state, which therefore has one copy
 	ErasDamaged     bool      // the start of some older era is corrupt or unreadable
 	Files           int       // files in use
 	Bytes           int64     // their total size
@@ -109,6 +110,7 @@ func Inspect(disk vfs.FS, base vsr.Base) (Report, error) {
 		report.Bytes += file.size
 	}
 	report.LacksNewestFile, report.Detached, report.ErasDamaged = l.lacksNewestFile(), l.detached, l.control.eras.damaged
+	report.HalfStored = l.control.halfStored
 	return report, l.Close()
 }
 
