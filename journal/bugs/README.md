@@ -185,6 +185,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [operator-commands-blame-the-wrong-cause](operator-commands-blame-the-wrong-cause.md) | fixed | An interrupted `status` said that the cluster takes no writes, and two messages missed their cause | none |
 | [operator-example-file-takes-no-table](operator-example-file-takes-no-table.md) | fixed | The first step of moving a replica makes the example cluster file unreadable | none |
 | [operator-init-at-an-unlisted-replica-never-ends](operator-init-at-an-unlisted-replica-never-ends.md) | fixed | `init` at a replica that the others' cluster files lack failed for ever, with the advice to run it again | none |
+| [operator-init-replaces-salvaged-settings](operator-init-replaces-salvaged-settings.md) | fixed | After a salvage, `init` could replace the log's settings with those of a cluster file, so revocations vanished and a retry paid twice | none |
 | [operator-lost-removal-stops-a-sound-replica](operator-lost-removal-stops-a-sound-replica.md) | fixed | A removal that a cold start had lost stopped a sound replica that had no primary, and told the operator to erase it | a removed replica may exit later; protocol: a suffix on a refusal |
 | [operator-reversed-swap-says-done](operator-reversed-swap-says-done.md) | fixed | A swap with its slots the wrong way round says "Done", and advises as if it had been made | none |
 | [operator-salvage-accepts-a-log-file-cut-short](operator-salvage-accepts-a-log-file-cut-short.md) | fixed | `salvage` and `verify` accepted a copy of a directory whose newest log file was cut short | one more sync at most starts, and whenever a file of the log grows by a step; format: a size in the control file |
