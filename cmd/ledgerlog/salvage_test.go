@@ -73,8 +73,8 @@ func filesIn(t *testing.T, dir, pattern string) []string {
 	return files
 }
 
-func TestADirectoryThatLacksOnlyItsNewestLogFileFailsVerifyAndSalvage(t *testing.T) {
-	dir := stoppedReplica(t)
+// addLogFile appends an entry to a directory's log, in a file of its own.
+func addLogFile(t *testing.T, dir string) {
 	disk, err := vfs.OS(dir)
 	must(t, err)
 	log, found, err := wal.Open(disk, vsr.Base{}, wal.Options{}) // each start begins a new file
@@ -82,6 +82,11 @@ func TestADirectoryThatLacksOnlyItsNewestLogFileFailsVerifyAndSalvage(t *testing
 	head := found.Head()
 	next := vsr.Entry{Point: vsr.Point{Index: head.Index + 1, View: head.View}, Parent: head.Hash, Kind: vsr.KindNoop, Commit: head.Index}
 	must(t, errors.Join(log.Write(vsr.Write{HardState: found.HardState, Entries: []*vsr.Entry{next.Seal(nil)}}), log.Close()))
+}
+
+func TestADirectoryThatLacksOnlyItsNewestLogFileFailsVerifyAndSalvage(t *testing.T) {
+	dir := stoppedReplica(t)
+	addLogFile(t, dir)
 	must(t, (&verifyVerb{Dir: dir}).Run(t.Context()))
 
 	must(t, os.Remove(filesIn(t, dir, "wal/*.log")[1]))
@@ -94,6 +99,26 @@ func TestADirectoryThatLacksOnlyItsNewestLogFileFailsVerifyAndSalvage(t *testing
 	}
 	verb.FromCheckpoint = true
 	must(t, verb.Run(t.Context()))
+}
+
+func TestADirectoryThatLacksAnOlderLogFileFailsVerifyAndSalvage(t *testing.T) {
+	for lost := range 2 {
+		dir := stoppedReplica(t)
+		addLogFile(t, dir)
+		addLogFile(t, dir)
+		must(t, (&verifyVerb{Dir: dir}).Run(t.Context()))
+
+		must(t, os.Remove(filesIn(t, dir, "wal/*.log")[lost]))
+		if (&verifyVerb{Dir: dir}).Run(t.Context()) == nil {
+			t.Errorf("verify passes without file %d", lost)
+		}
+		verb := salvageOf(dir)
+		if err := verb.Run(t.Context()); err == nil || !strings.Contains(err.Error(), "write-ahead log are missing") {
+			t.Errorf("without file %d, salvage gives %v", lost, err)
+		}
+		verb.FromCheckpoint = true
+		must(t, verb.Run(t.Context()))
+	}
 }
 
 func TestADirectoryThatLacksItsLogFailsVerifyAndSalvage(t *testing.T) {

@@ -90,13 +90,16 @@ type Report struct {
 	Files           int       // files in use
 	Bytes           int64     // their total size
 	LacksNewestFile bool      // the file to which entries were last written is missing, or cut short
+	LacksOlderFile  bool      // a file begins past the end of the log, so an earlier file is missing, cut short or corrupt
 	Detached        bool      // the log continues a base that is later than any checkpoint; see [StoreBase]
 }
 
-// LacksFiles reports whether a disk that holds a log or a checkpoint has lost its control file, or its
-// newest or all files of entries. It is also true for a moment after a reset, until the next file is made.
+// LacksFiles reports whether a disk that holds a log or a checkpoint has lost its control file, or a file
+// of entries that it needs. It can also be true for a moment around a reset, until the next file is made.
 func (r Report) LacksFiles() bool {
-	return r.LacksNewestFile || r.HardStateCopies == 0 && r.Disk.Head().Index > 0 || r.Files == 0 && r.Disk.EverSeated && !r.Detached
+	lacksControl := r.HardStateCopies == 0 && r.Disk.Head().Index > 0
+	lacksAll := r.Files == 0 && r.Disk.EverSeated && !r.Detached
+	return r.LacksNewestFile || r.LacksOlderFile || lacksControl || lacksAll
 }
 
 // Inspect verifies the log of a stopped replica, and changes nothing.
@@ -111,6 +114,7 @@ func Inspect(disk vfs.FS, base vsr.Base) (Report, error) {
 	}
 	report.LacksNewestFile, report.Detached, report.ErasDamaged = l.lacksNewestFile(), l.detached, l.control.eras.damaged
 	report.HalfStored = l.control.halfStored
+	report.LacksOlderFile = found.strandedFile
 	return report, l.Close()
 }
 
@@ -258,6 +262,10 @@ type replay struct {
 	earlier   []coveredFrame // every frame read whose index is at most base's
 	stranded  int            // frames that did not attach, since the last frame that did
 	buffer    []byte         // aligned memory for reading a file
+
+	// strandedFile says that one of the stranded frames is the first of its file. No torn write
+	// causes that, because the first entry of every write attaches to the log.
+	strandedFile bool
 }
 
 // A coveredFrame is a frame whose index the checkpoint covers.
@@ -333,12 +341,13 @@ func (r *replay) add(e *vsr.Entry, p location) {
 		r.earlier = append(r.earlier, coveredFrame{p, e.Parent})
 		r.disk = vsr.Disk{Base: r.base}
 		r.locations = r.locations[:0]
-		r.stranded = 0
+		r.stranded, r.strandedFile = 0, false
 	case r.disk.Replay(e):
 		r.locations = append(r.locations[:e.Index-r.base.Index-1], p)
-		r.stranded = 0
+		r.stranded, r.strandedFile = 0, false
 	default:
 		r.stranded++
+		r.strandedFile = r.strandedFile || p.offset == 0
 	}
 }
 

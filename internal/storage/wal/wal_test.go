@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -550,6 +551,66 @@ func TestNoPowerCutLooksLikeAMissingFile(t *testing.T) {
 			t.Fatalf("a file is missed before Open: %t, and after Open: %t", before, after)
 		}
 	})
+}
+
+// Each file holds one write of two entries. A checkpoint makes the files that it covers needless.
+func TestInspectNoticesEveryLostFileThatTheLogNeeds(t *testing.T) {
+	disk, entries := memfs.New(), chain(vsr.Point{View: 1}, 8, 3000)
+	l, _ := open(t, disk, vsr.Base{}, 4096)
+	for write := range slices.Chunk(entries, 2) {
+		check(t, l.Write(vsr.Write{HardState: vsr.HardState{View: 1, EverSeated: true}, Entries: write}))
+	}
+	losses := map[string]func(disk vfs.FS, name string) error{
+		"missing":   vfs.FS.Remove,
+		"empty":     func(disk vfs.FS, name string) error { return cutTo(disk, name, 0) },
+		"cut short": func(disk vfs.FS, name string) error { return cutTo(disk, name, vfs.BlockSize) },
+	}
+	for loss, lose := range losses {
+		for i, file := range l.files[:len(l.files)-1] {
+			for covered := range len(entries) {
+				partial, base := disk.Clone(), vsr.Base{}
+				check(t, lose(partial, file.name))
+				for _, e := range entries[:covered] {
+					base.Advance(e)
+				}
+				report, err := Inspect(partial, base)
+				check(t, err)
+				if needed := covered < 2*(i+1); report.LacksFiles() != needed {
+					t.Errorf("file %d is %s, a checkpoint covers %d entries, and the report is %+v", i, loss, covered, report)
+				}
+			}
+		}
+	}
+}
+
+func cutTo(disk vfs.FS, name string, size int64) error {
+	file, err := disk.Open(name, vfs.Direct)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Truncate(size), file.Close())
+}
+
+// A torn write strands entries too, even if it is the first write to its file.
+func TestNoTornWriteLooksLikeALostFile(t *testing.T) {
+	entries, stranded := chain(vsr.Point{View: 1}, 12, 3000), 0
+	eachCut(memfs.New(), 20, func(disk vfs.FS) error {
+		l, _, err := Open(disk, vsr.Base{}, Options{FileBytes: 4096})
+		for i := 0; i < len(entries) && err == nil; i += 4 {
+			err = l.Write(vsr.Write{HardState: vsr.HardState{View: 1}, Entries: entries[i : i+4]})
+		}
+		return err
+	}, func(disk vfs.FS) {
+		report, err := Inspect(disk, vsr.Base{})
+		check(t, err)
+		stranded += report.Stranded
+		if report.LacksOlderFile {
+			t.Fatalf("got %+v", report)
+		}
+	})
+	if stranded == 0 {
+		t.Error("no power cut has stranded an entry")
+	}
 }
 
 func lacksFiles(t *testing.T, disk vfs.FS) bool {
