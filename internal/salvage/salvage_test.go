@@ -3,6 +3,7 @@ package salvage
 import (
 	"errors"
 	"math/rand/v2"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -184,5 +185,80 @@ func TestAnInterruptedSalvageCanBeRunAgain(t *testing.T) {
 		result, err := Run(disk, vsr.LogID{3}, options)
 		must(t, err)
 		checkSalvaged(t, disk, result)
+	}
+}
+
+// foundedAfterSalvage returns a salvaged disk on which the new log has since been founded, but has had no checkpoint.
+func foundedAfterSalvage(t *testing.T) *memfs.FS {
+	disk := survivor(t)
+	_, err := Run(disk, newLog, options)
+	must(t, err)
+	stored, err := statemachine.Inspect(disk)
+	must(t, err)
+	last := stored.Checkpoint.Base
+	roster := last.Roster
+	roster.Seats = [vsr.MaxSlots]vsr.Incarnation{4, 5, 6}
+	founding := vsr.Entry{Point: vsr.Point{Index: last.Index + 1, View: 32}, Parent: last.Hash, Kind: vsr.KindFounding, Roster: &roster, Time: last.Time + 1}
+	log, _, err := wal.Open(disk, last, wal.Options{FileBytes: 8 << 10})
+	must(t, err)
+	write := vsr.Write{HardState: vsr.HardState{View: 32, EverSeated: true}, Entries: []*vsr.Entry{founding.Seal(stored.Settings.Encode())}}
+	must(t, errors.Join(log.Write(write), log.Close()))
+	return disk
+}
+
+// loseLog deletes the files of the write-ahead log whose names have a suffix.
+func loseLog(t *testing.T, disk *memfs.FS, suffix string) *memfs.FS {
+	names, err := disk.List("wal")
+	must(t, err)
+	for _, name := range names {
+		if strings.HasSuffix(name, suffix) {
+			must(t, disk.Remove("wal/"+name))
+		}
+	}
+	must(t, disk.SyncDir("wal"))
+	return disk
+}
+
+func TestASalvagedLogThatHasLostItsFoundingGetsAnotherID(t *testing.T) {
+	for _, suffix := range []string{"", ".log"} {
+		disk := loseLog(t, foundedAfterSalvage(t), suffix)
+		if plan, err := Inspect(disk); err != nil || !plan.LacksLog {
+			t.Errorf("without wal/*%s, the plan is %+v, %v", suffix, plan, err)
+		}
+		result, err := Run(disk, vsr.LogID{3}, options)
+		must(t, err)
+		if want := (Result{vsr.LogID{3}, accounts, statemachine.Predecessor{Log: newLog, Position: accounts}}); result != want {
+			t.Errorf("without wal/*%s, the result is %+v", suffix, result)
+		}
+	}
+}
+
+func TestAnInterruptedSecondSalvageNeverKeepsTheIDOfTheFirst(t *testing.T) {
+	original, random := loseLog(t, foundedAfterSalvage(t), ""), rand.New(rand.NewPCG(1, 1))
+	for calls := 0; ; calls++ {
+		disk := original.Clone()
+		disk.FailAfter(calls, syscall.EIO)
+		if _, err := Run(disk, vsr.LogID{3}, options); err == nil {
+			return
+		}
+		result, err := Run(disk.Crash(random), vsr.LogID{4}, options)
+		must(t, err)
+		shared := map[vsr.LogID]ledger.Position{oldLog: committed, newLog: accounts}
+		if old := result.Predecessor; result.Log != (vsr.LogID{4}) || result.Position != accounts || old.Position != shared[old.Log] {
+			t.Fatalf("after %d calls the result is %+v", calls, result)
+		}
+	}
+}
+
+// The directory may be a copy that was made before the new log was founded and took writes.
+func TestAFinishedSalvageThatIsRepeatedGetsAnotherIDAndKeepsItsPredecessor(t *testing.T) {
+	disk := survivor(t)
+	for _, id := range []vsr.LogID{newLog, {3}} {
+		result, err := Run(disk, id, options)
+		must(t, err)
+		checkSalvaged(t, disk, result)
+		if result.Log != id {
+			t.Errorf("the new log is %v, not %v", result.Log, id)
+		}
 	}
 }

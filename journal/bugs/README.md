@@ -192,6 +192,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [operator-salvage-misses-an-older-log-file](operator-salvage-misses-an-older-log-file.md) | fixed | `salvage` accepted a copy that lacked any file of its write-ahead log but the newest, and dropped every later file | damage that cuts off a later file needs `--from-checkpoint` too |
 | [operator-salvage-misses-the-newest-log-file](operator-salvage-misses-the-newest-log-file.md) | fixed | `salvage` and `verify` accepted a directory that lacked only the newest file of its write-ahead log | one more sync for each file of the log; format: a number in the control file |
 | [operator-salvage-takes-a-firewall-for-a-stopped-replica](operator-salvage-takes-a-firewall-for-a-stopped-replica.md) | fixed | Behind a firewall that rejects connections to the client ports, `salvage` began a second log beside a cluster that was serving | nearly every salvage needs `--without` |
+| [operator-second-salvage-keeps-the-id](operator-second-salvage-keeps-the-id.md) | fixed | A second salvage could keep the log's id, so two histories shared one id | a salvage that is repeated draws another id |
 | [operator-upgrade-stops-one-version-short](operator-upgrade-stops-one-version-short.md) | fixed | The runbook leaves a cluster from the first release at version 2, and `finalize` says "Done" | none |
 | [operator-verify-ignores-an-interrupt](operator-verify-ignores-an-interrupt.md) | fixed | `verify` and `inspect` ignore the first Ctrl-C or SIGTERM | none |
 | [ports-checks-of-seen-records-are-not-shared](ports-checks-of-seen-records-are-not-shared.md) | fixed | One certificate's checks of what it had seen could hold up every other certificate's writes | none |

@@ -50,7 +50,8 @@ func EndSalvage(disk vfs.FS) error {
 	return disk.SyncDir(".")
 }
 
-func checkNotSalvaging(disk vfs.FS) error {
+// CheckNotSalvaging returns [ErrSalvaging] if a salvage has begun, and has not ended.
+func CheckNotSalvaging(disk vfs.FS) error {
 	marker, err := disk.Open(salvageMarker, vfs.Cached)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
