@@ -25,15 +25,17 @@ const (
 	_ = uint(segment.MaxRecordBytes - ledger.MaxRecordBytes)
 )
 
-// A recordWriter appends records to the open segment.
-type recordWriter struct{ encoder ledger.RecordEncoder }
+// A recordWriter appends records to the open segment. It encodes each twice, as [segment.Builder] requires.
+type recordWriter struct{ encoder, twinEncoder ledger.RecordEncoder }
 
 func (w *recordWriter) append(open *segment.Builder, op *ledger.Op, parties ledger.Parties, outcome ledger.Outcome, stamp int64, logAge time.Duration) {
-	buffer, startsBlock := open.BeginRecord()
+	buffer, twin, startsBlock := open.BeginRecord()
 	if startsBlock {
-		w.encoder = ledger.RecordEncoder{}
+		*w = recordWriter{}
 	}
-	open.EndRecord(w.encoder.Append(buffer, op, parties, outcome, stamp), logAge)
+	buffer = w.encoder.Append(buffer, op, parties, outcome, stamp)
+	twin = w.twinEncoder.Append(twin, op, parties, outcome, stamp)
+	open.EndRecord(buffer, twin, logAge)
 }
 
 // A recordList collects the records of the blocks that it decodes.

@@ -11,6 +11,9 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 const (
@@ -140,4 +143,45 @@ func FuzzSegmentFile(f *testing.F) {
 func scannedIDs(data []byte, span segment.Span) (all [][16]byte, err error) {
 	err = segment.ScanIDs(bytes.NewReader(data), span, format.DecodeIDs, func(ids [][16]byte) { all = append(all, ids...) })
 	return all, err
+}
+
+// A block's checksum is extended only when the block ends, or when readers are given the records.
+func TestABitThatFlipsInANewRecordGetsNoValidChecksum(t *testing.T) {
+	records := randomRecords(rand.New(rand.NewPCG(1, 1)), segment.BlockRecords+3, 3)
+	for _, flipAfter := range []int{1, 3, segment.BlockRecords + 2} {
+		for bit := range 8 * ledger.MinRecordBytes {
+			b, data := build(records, func(b *segment.Builder) {
+				if b.Span().Count == flipAfter {
+					slab, _, _ := b.BeginRecord() // changes no byte within a block
+					slab[len(slab)-1-bit/8] ^= 1 << (bit % 8)
+				}
+			})
+			for _, reader := range []segment.Reader{new(b.Image()), new(segment.FileOf(b.Span(), data))} {
+				var got recordList
+				if err := reader.Read(firstRecord, len(records), len(data), got.decode); !errors.Is(err, segment.ErrDamaged) {
+					t.Fatalf("bit %d flipped in record %d, and %T gave %d records with the error %v", bit, flipAfter, reader, len(got), err)
+				}
+			}
+		}
+	}
+}
+
+// Both encodings of a record are made from one operation, and the state hash does not cover its memo.
+func TestABitThatFlipsInAnOperationBeforeItIsRecordedReachesNoReader(t *testing.T) {
+	knownbug.Open(t, "protocol-flipped-bit-gives-wrong-receipt")
+	var hashes [2]uint64
+	for flip := range byte(2) {
+		m, log, op := open(t, memfs.New(), tiny), new(chain), transfer(2, 0, 1)
+		op.Memo = []byte("rent")
+		applyAll(t, m, log.next(vsr.KindFounding, DefaultSettings().Encode()), log.operations(opening(0), opening(1)))
+		entry := log.operations(op)
+		entry.Body[len(entry.Body)-1] ^= flip
+		if _, _, err := m.Apply([]*vsr.Entry{entry}, false); err != nil || m.State().Corruption != nil {
+			return // the replica has noticed by itself
+		}
+		hashes[flip] = m.State().Hash
+	}
+	if hashes[0] == hashes[1] {
+		t.Error("a peer would confirm the record with the wrong memo")
+	}
 }

@@ -66,8 +66,8 @@ func (l *longHistory) grow(segments int, keep Retention) {
 	for range segments {
 		var record fixedRecord
 		binary.BigEndian.PutUint64(record[:], uint64(a.Open().Span().First))
-		buffer, _ := a.Open().BeginRecord()
-		a.Open().EndRecord(append(buffer, record[:]...), 0)
+		buffer, twin, _ := a.Open().BeginRecord()
+		a.Open().EndRecord(append(buffer, record[:]...), append(twin, record[:]...), 0)
 		a.Seal(64)
 	}
 	a.Expire(keep, 0)

@@ -84,8 +84,8 @@ func TestRecordsAndStateOfAnyFormatSurviveARestart(t *testing.T) {
 	check(t, err)
 	for n := byte(1); n <= count; n++ {
 		record := fixedRecord{n, 16: n}
-		buffer, _ := a.Open().BeginRecord()
-		a.Open().EndRecord(append(buffer, record[:]...), 0)
+		buffer, twin, _ := a.Open().BeginRecord()
+		a.Open().EndRecord(append(buffer, record[:]...), append(twin, record[:]...), 0)
 		a.IndexNewest([][16]byte{{n}})
 	}
 	a.Seal(chunkBytes)

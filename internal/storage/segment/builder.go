@@ -123,10 +123,13 @@ func (m *Image) Rest(from int64) (rest []byte) {
 
 // A Builder makes one segment. It only appends to its memory, so readers and the disk can have
 // the beginning of the segment while the rest is being made.
+//
+// The caller encodes each record twice: once into the segment, and once as a twin, from which alone
+// the checksum is computed. So a record that is corrupted at any time after its encoding fails its checksum.
 type Builder struct {
 	image   Image
 	drained int    // how many slabs Drain has returned
-	summed  uint32 // the offset up to which the checksums cover the records
+	twins   []byte // of the records that no checksum covers yet
 	supply  Supply
 }
 
@@ -137,7 +140,9 @@ func NewBuilder(first order.Position, supply Supply) *Builder {
 
 // Next starts the segment after this one.
 func (b *Builder) Next() *Builder {
-	return NewBuilder(b.image.End(), b.supply)
+	next := NewBuilder(b.image.End(), b.supply)
+	next.twins, b.twins = b.twins[:0], nil
+	return next
 }
 
 // Span describes the records so far.
@@ -149,19 +154,18 @@ func (b *Builder) Image() Image {
 	return b.image
 }
 
-// extendChecksum adds the newest records to the last block's checksum. No byte is read twice,
-// so a byte that is corrupted later can't become part of a valid checksum.
+// extendChecksum adds the newest records to the last block's checksum.
 func (b *Builder) extendChecksum() {
-	if m := &b.image; b.summed < m.tail.end() {
-		m.tailSum = crc32.Update(m.tailSum, castagnoli, m.tail.bytes[b.summed-m.tail.offset:])
-		b.summed = m.tail.end()
+	if m := &b.image; len(b.twins) > 0 {
+		m.tailSum = crc32.Update(m.tailSum, castagnoli, b.twins)
+		b.twins = b.twins[:0]
 	}
 }
 
-// BeginRecord returns a buffer with room for MaxRecordBytes more. The caller appends the next
-// record to the buffer, and passes the result to EndRecord. If startsBlock is true, the record's
+// BeginRecord returns a buffer with room for MaxRecordBytes more, and another for the twin. The caller
+// appends the next record to each, and passes the results to EndRecord. If startsBlock is true, the record's
 // encoding must not depend on earlier records.
-func (b *Builder) BeginRecord() (buffer []byte, startsBlock bool) {
+func (b *Builder) BeginRecord() (buffer, twin []byte, startsBlock bool) {
 	m := &b.image
 	startsBlock = m.Count%BlockRecords == 0
 	if startsBlock {
@@ -171,13 +175,14 @@ func (b *Builder) BeginRecord() (buffer []byte, startsBlock bool) {
 	if cap(m.tail.bytes)-len(m.tail.bytes) < MaxRecordBytes+checksumBytes {
 		b.nextSlab()
 	}
-	return m.tail.bytes, startsBlock
+	return m.tail.bytes, b.twins, startsBlock
 }
 
-// EndRecord gives the next position to the record that was appended to BeginRecord's buffer.
-func (b *Builder) EndRecord(buffer []byte, logAge time.Duration) {
+// EndRecord gives the next position to the record that was appended to BeginRecord's buffers.
+func (b *Builder) EndRecord(buffer, twin []byte, logAge time.Duration) {
 	m := &b.image
 	m.tail.bytes = m.tail.bytes[:len(buffer)] // the record was written in place
+	b.twins = twin
 	m.Count++
 	if m.Count%BlockRecords == 0 {
 		b.endBlock()
@@ -202,7 +207,6 @@ func (b *Builder) endBlock() {
 	m := &b.image
 	b.extendChecksum()
 	m.tail.bytes = binary.LittleEndian.AppendUint32(m.tail.bytes, m.tailSum)
-	b.summed = m.tail.end()
 }
 
 // SealedSize returns the size that an open segment would have if it ended now.
@@ -230,7 +234,6 @@ func (b *Builder) Seal() {
 	m.slabs = append(m.slabs, m.tail, last)
 	m.tail = slab{offset: last.end()}
 	m.Size = int64(last.end())
-	b.summed = last.end()
 }
 
 // Drain returns the segment's next bytes that are final, or nil if there are

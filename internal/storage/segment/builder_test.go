@@ -8,9 +8,9 @@ import (
 
 func appendRecords(b *Builder, count int) {
 	for i := range count {
-		buffer, _ := b.BeginRecord()
+		buffer, twin, _ := b.BeginRecord()
 		record := [MinRecordBytes]byte{byte(i + 1), 16: 1, 2, 7}
-		b.EndRecord(append(buffer, record[:]...), 9)
+		b.EndRecord(append(buffer, record[:]...), append(twin, record[:]...), 9)
 	}
 }
 
