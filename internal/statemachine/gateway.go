@@ -60,8 +60,12 @@ func (m *Machine) RenewHorizon(horizon ledger.Position, ops []byte) ledger.Posit
 	buffer := idBuffers.Get().(*[][16]byte)
 	defer idBuffers.Put(buffer)
 	*buffer = appendIDs((*buffer)[:0], ops)
-	if !index.SurelyLacks(uint64(oldest), uint64(last), *buffer) {
-		return horizon
+	// No peer confirms this search, and one error in it could let a retry run twice. So it is repeated.
+	for range 2 {
+		if !index.SurelyLacks(uint64(oldest), uint64(last), *buffer) {
+			return horizon
+		}
+		m.options.Probe("store: search for a renewal finds no id")
 	}
 	return last + 1
 }
@@ -86,7 +90,7 @@ func (m *Machine) LookupReceipts(ops []*ledger.Op) ([]ledger.Receipt, error) {
 	for i, op := range ops {
 		ids[i] = op.ID
 	}
-	records, _, err := m.Lookup(ids)
+	records, _, err := m.lookup(ids, false) // execution searches again for the ids that are not found
 	receipts := make([]ledger.Receipt, len(ops))
 	for i, first := range records {
 		if first != nil {

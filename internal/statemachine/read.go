@@ -3,6 +3,7 @@ package statemachine
 import (
 	"errors"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
@@ -37,7 +38,13 @@ func (m *Machine) Last() ledger.Position { return m.snapshot.Load().history.Last
 
 // Lookup returns the retained operation with each id, or nil where there is none,
 // all as of one position. If it can't be sure, it returns [storage.ErrDamaged] or [storage.ErrBusy].
+//
+// No peer confirms that an id is absent, so Lookup searches twice before it says so.
 func (m *Machine) Lookup(ids []ledger.ID) ([]*ledger.Record, ledger.Position, error) {
+	return m.lookup(ids, true)
+}
+
+func (m *Machine) lookup(ids []ledger.ID, verifyAbsence bool) ([]*ledger.Record, ledger.Position, error) {
 	keys := make([][16]byte, len(ids))
 	for i, id := range ids {
 		keys[i] = id
@@ -49,6 +56,13 @@ func (m *Machine) Lookup(ids []ledger.ID) ([]*ledger.Record, ledger.Position, er
 		err := m.search(memory, snap, snap.history.Oldest(), keys, func(i int, record *ledger.StoredRecord) {
 			found[i] = new(record.Record)
 		})
+		if err == nil && verifyAbsence && slices.Contains(found, nil) {
+			m.options.Probe("store: look-up searches again")
+			absent, indexes := without(keys, func(i int) bool { return found[i] != nil })
+			err = m.searchIndex(memory, snap, snap.history.Oldest(), absent, func(i int, record *ledger.StoredRecord) {
+				found[indexes[i]] = new(record.Record)
+			})
+		}
 		if err == nil && snap.corruption() != nil {
 			return nil, 0, storage.ErrDamaged
 		} else if err == nil {

@@ -14,6 +14,7 @@ import (
 //   - A memtable's key matches an id if the two differ in at most one bit.
 //   - A builder sums the entries that it writes, and discards the run unless its inputs had the same sum.
 //   - Each key is computed twice, from separate copies of the seed (hasher.go).
+//   - So is its slot in a memtable, and so are its page and its bits in the filters of a run (verify.go).
 //   - The descriptions of runs, filters and memtables have check words (checkword.go).
 
 // errCorruptBuffer reports that ids, or their description, changed in memory on the way into a run.

@@ -129,8 +129,8 @@ func TestOneWrongHashHidesNoID(t *testing.T) {
 	}
 }
 
-// The filter lacks the bits of some ids and has the right parity, as if their places had been computed wrongly.
-func TestAWrongPlaceInAFilterHidesNoID(t *testing.T) {
+// The word keeps the right parity, and changes after the builder has verified it.
+func TestAnErasedWordOfAFilterHidesNoID(t *testing.T) {
 	knownbug.Open(t, "protocol-flipped-bit-gives-wrong-receipt")
 	x, ids := open(t, memfs.New(), smallBlocks()), randomIDs(newRand(), 12)
 	check(t, x.AddSegment(1, ids))

@@ -8,7 +8,7 @@ import "sync/atomic"
 // Each key is computed twice, and a third time if the two results differ. Each computation has its own copy of the seed.
 type hasher struct {
 	seeds     [3]uint64
-	disagreed atomic.Bool // two computations of a key have differed
+	disagreed atomic.Bool // two computations of a key, or of its slot in a memtable, have differed
 }
 
 func (h *hasher) setSeed(seed uint64) { h.seeds = [3]uint64{seed, seed, seed} }

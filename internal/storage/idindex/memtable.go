@@ -82,18 +82,38 @@ func (t *memtable) add(h *hasher, ids [][16]byte) int {
 	for _, k := range t.keys[start:] {
 		prefetch(&t.slots[t.home(k)])
 	}
+	t.insert(start)
+	t.publish(h, start)
+	return len(t.keys) - start
+}
+
+// insert gives a slot to each key from an offset on, unless a search would already find the key.
+// It reports whether any key needed a slot.
+func (t *memtable) insert(start int) (inserted bool) {
 	mask := len(t.slots) - 1
 	for offset := start; offset < len(t.keys); offset++ {
 		k := t.keys[offset]
+		word := tagOf(k) | uint32(offset)
+		word |= uint32(odd(uint64(word))) << slotParityBit
 		slot := t.home(k)
-		for t.slots[slot] != 0 {
+		for t.slots[slot] != 0 && t.slots[slot] != word {
 			slot = (slot + 1) & mask
 		}
-		word := tagOf(k) | uint32(offset)
-		atomic.StoreUint32(&t.slots[slot], word|uint32(odd(uint64(word)))<<slotParityBit)
+		if t.slots[slot] == 0 {
+			atomic.StoreUint32(&t.slots[slot], word)
+			inserted = true
+		}
+	}
+	return inserted
+}
+
+// publish extends the memtable's span over the keys from an offset on. It first inserts those keys
+// again, which changes nothing unless a slot was computed wrongly.
+func (t *memtable) publish(h *hasher, start int) {
+	if t.insert(start) {
+		h.disagreed.Store(true)
 	}
 	t.count.store(len(t.keys))
-	return len(t.keys) - start
 }
 
 // find appends the candidates for a search's keys to s.found.

@@ -168,6 +168,10 @@ func (c *cursor) readAhead() error {
 	blockBytes := int64(c.run.blockBytes)
 	blocks := min(int64(c.stepBytes)/blockBytes, max(c.likelyEnd-c.next, 1), c.end-c.next)
 	if c.buffer == nil {
+		// No sum would miss the entries of a skipped page, so the first page is computed again.
+		if c.next != c.run.firstPage(c.class)+c.run.home(c.class, c.firstHash) {
+			return errCorruptBuffer
+		}
 		c.buffer = buffer(int(blocks * blockBytes)) // no later read is larger
 	}
 	c.unread = c.buffer[:blocks*blockBytes]

@@ -1,0 +1,35 @@
+package statemachine_test
+
+import (
+	"sync"
+	"testing"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/testing/memfault"
+)
+
+// withOneWrongSearch returns a machine whose next search of the index looks in the wrong places, and a
+// retained payment. The fault ends at the first probe, which follows that search.
+func withOneWrongSearch(t *testing.T) (*statemachine.Machine, ledger.Op) {
+	endFault := func() {}
+	m, payment := statemachine.WithExpiringPayments(t, func(string) { endFault() })
+	endFault = sync.OnceFunc(memfault.MiscomputeIDHashes(m, 2))
+	return m, payment
+}
+
+func TestOneWrongSearchHidesNoPayment(t *testing.T) {
+	m, payment := withOneWrongSearch(t)
+	found, _, err := m.Lookup([]ledger.ID{{0xff}, payment.ID})
+	if err != nil || found[0] != nil || found[1] == nil {
+		t.Errorf("a look-up of an unused id and of a payment gave %v, with the error %v", found, err)
+	}
+}
+
+func TestOneWrongSearchRenewsNoHorizon(t *testing.T) {
+	m, payment := withOneWrongSearch(t)
+	horizon := m.State().Oldest
+	if renewed := m.RenewHorizon(horizon, payment.Append(nil)); renewed != horizon {
+		t.Errorf("the horizon of a retry has moved from %d to %d", horizon, renewed)
+	}
+}
