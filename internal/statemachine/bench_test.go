@@ -165,3 +165,38 @@ func BenchmarkIndexCopied(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*last.Count), "ns/id")
 }
+
+// BenchmarkAbsence searches for unused ids, as a look-up does, and as the renewal of a horizon does at a gateway and at the primary.
+func BenchmarkAbsence(b *testing.B) {
+	const batchIDs = 100
+	n := newBench(b)
+	settings := n.State().Settings
+	settings.Version++
+	settings.RetainBytes = 1 << 40
+	applyAll(b, n.Machine, n.log.next(vsr.KindSettings, settings.Encode()))
+	for range 500 {
+		applyAll(b, n.Machine, n.entry(4000, false))
+	}
+	ids := make([]ledger.ID, batchIDs)
+	unused := func() (ops []byte) {
+		for i := range ids {
+			op := transfer(n.rng.Uint64()>>2, 0, 1)
+			ids[i], ops = op.ID, op.Append(ops)
+		}
+		return ops
+	}
+	run := func(name string, search func(ops []byte)) {
+		b.Run(name, func(b *testing.B) {
+			var spent time.Duration
+			for b.Loop() {
+				ops, start := unused(), time.Now()
+				search(ops)
+				spent += time.Since(start)
+			}
+			b.ReportMetric(float64(spent)/float64(b.N*batchIDs), "ns/id")
+		})
+	}
+	run("lookup", func([]byte) { _, _, _ = n.Lookup(ids) })
+	run("renew", func(ops []byte) { n.RenewHorizon(1, ops) })
+	run("confirm", func(ops []byte) { n.ConfirmRenewal(1, n.Last(), ops) })
+}
