@@ -185,3 +185,14 @@ func TestABitThatFlipsInAnOperationBeforeItIsRecordedReachesNoReader(t *testing.
 		t.Error("a peer would confirm the record with the wrong memo")
 	}
 }
+
+func BenchmarkAppendRecord(b *testing.B) {
+	records := randomRecords(rand.New(rand.NewPCG(1, 1)), 1<<14, 7)
+	for b.Loop() {
+		open, writer := segment.NewBuilder(firstRecord, nil), recordWriter{}
+		for i := range records {
+			writer.append(open, &records[i].Op, records[i].Parties, records[i].Outcome, records[i].Time, 0)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(records)), "ns/record")
+}
