@@ -117,20 +117,76 @@ A difference is logged and counted as a repair. If all three differ, the process
 **The cost** is one more hash for each id that is added or searched for. On a busy machine, by the median of five runs, `BenchmarkFindAndAdd` went from 255 to 257 ns for a random id and from 204 to 226 ns for a time-ordered one.
 `BenchmarkAddSegment` went from 89 to 93 ns. The runs of each pair overlap. No file or message changes.
 
+## A wrong place in the index
+
+One error after the hash, such as in the choice of a filter's bits or of a page, hid a payment too. The builder summed the entries that it meant to write, and never looked at where they went.
+This and the next two parts were found by reading the code. The injected faults change only memory at rest, so no seed reaches them.
+
+**The fix** computes each place twice.
+
+| The fault | What finds it |
+|---|---|
+| A wrong entry, order or page in a new run, or wrong bits in its filters | The builder reads each page back, and checks that a search would find each entry (`internal/storage/idindex/verify.go`). Otherwise the run is discarded, and built again. |
+| A compaction starts to read at a wrong page | The page is computed again before the first read. |
+| A wrong slot in a memtable | Each key is inserted twice. The second insertion changes nothing unless the first was wrong. |
+| Any one error in a search that no peer repeats | A look-up searches again for the ids that it has not found. The renewal of a horizon searches twice. |
+
+**The tests** are the five in `verify_test.go` in `internal/storage/idindex`, and the two in `absence_test.go` in `internal/statemachine`. All fail without the fix.
+`TestAWrongPlaceInAFilterHidesNoID` used to erase a word of a finished filter, which no check of the builder can see. It now does so during the build. The old test stays, as `TestAnErasedWordOfAFilterHidesNoID`.
+
+**The cost.** A look-up of an unused id repeats any reads of the disk that the filters do not save. These are medians for each id, on a very busy machine, and the runs of most pairs overlap:
+
+| Benchmark | Before | After |
+|---|---|---|
+| `BenchmarkFindAndAdd`, random and time-ordered ids; five runs | 412 and 279 ns | 440 and 343 ns |
+| `BenchmarkAddSegment`; five runs | 129 ns | 163 ns |
+| `BenchmarkAbsence`, a look-up and a renewal; three runs | 847 and 382 ns | 1,004 and 500 ns |
+
+## A new record
+
+A block's checksum was computed from the segment's own bytes, when the block or the group of entries ended. A bit that [flipped in a new record before then](storage-flip-after-check-reaches-a-tail.md) got a valid checksum,
+and the replica served that record until the next checkpoint was compared.
+
+**The fix.** Each record is encoded twice, and the checksum is computed from the second encoding alone (`internal/storage/segment/builder.go`). An error in either fails the checksum, and the usual repair begins.
+
+**The test** is `TestABitThatFlipsInANewRecordGetsNoValidChecksum` in `internal/statemachine`, which fails without the fix.
+
+**The cost.** `BenchmarkAppendRecord` went from 105 to 166 ns, by the median of five runs on a very busy machine. `BenchmarkApply`, with batches of 100 random ids and with the fixes of the index, went from 744 to 794 ns, within its noise. No file changes.
+
+## A renewed horizon
+
+A replica trusted its own index when it [renewed a request's horizon](client-new-writes-refused-as-stale.md). So a retry of a payment which that index hid could run twice, on every replica, if the first copy expired before the retry was executed.
+
+**The fix** covers the writes that enter at a follower. The forwarded batch names the original horizon, and the renewal in a new field. The primary uses the renewal only if it still retains the history in between,
+and its own index has none of the ids there (`confirmedHorizon` in `internal/replica/sequencer.go`).
+
+**The tests.** `TestAPaymentThatOneIndexHidesDoesNotRunTwiceAsItExpires` passes as it stood, and a mutant undoes the fix. See also `TestAFollowerLeavesARenewalToThePrimary` and `TestARenewalIsConfirmedOnlyPastHistoryThatLacksTheIDs`.
+
+**The cost.**
+
+- *Availability.* A stock client's write at a follower must now reach the primary within the grace period, as a Go call must. It then has the whole window to commit. A primary on an earlier build ignores the renewal.
+- *Speed.* The primary's loop searches its index's memory, at 440 ns an id in `BenchmarkAbsence`. It does so only if the original horizon might expire within two lifetimes of a batch, which is the rule only in a short window.
+- *Protocol.* There is one new field in a forwarded batch.
+
+**What failed.** Two attempts also covered the primary's own writes. Each made sound clusters refuse new writes as stale, and so broke "a sound quorum carries the load":
+
+- With no renewal at all, five of the first 700 seeds failed.
+- With none for the primary's own writes, seeds 48, 188 and 399 failed. That was so even though each index kept a second window of expired ids, to confirm late renewals of followers.
+
 ## What remains
 
 - Until an upgrade to version 3 is finalised, the last two rows of the table do not hold. Earlier builds must compute the same state hash, so it cannot change sooner.
   `TestAStrayTransferGivesNoWrongBalanceAtTheFirstClusterVersion` shows it, and is expected to fail.
 - No peer confirms "unknown account". The same wrong result, computed twice for one id but not when it is read, would still hide its account from one replica's reads.
   `TestTheSameWrongHashComputedTwiceHidesNoAccount` shows it, and is expected to fail. A second replica would have to repeat each such read.
-- No peer confirms that an id is absent from history either. The same wrong hash, computed twice, hides a payment from one replica's look-ups. So does one error in a later step, such as the choice
-  of a filter's bits or of a page. `TestTheSameWrongHashComputedTwiceHidesNoPayment` and `TestAWrongPlaceInAFilterHidesNoID` show those, and are expected to fail.
+- No peer confirms that an id is absent from history either. The same wrong hash, computed twice, hides a payment from one replica's look-ups. So does a change to a finished filter that keeps a word's parity.
+  `TestTheSameWrongHashComputedTwiceHidesNoPayment` and `TestAnErasedWordOfAFilterHidesNoID` show those, and are expected to fail. Some steps are still computed once, such as a run's timeline and a compaction's choice of the entries to keep.
   A second replica would have to repeat each look-up, or the scrubber would have to search for every id of history, at one read of the disk each.
-- A replica also trusts its own index when it [renews a request's horizon](../../internal/statemachine/gateway.go). So a retry of a hidden payment could run twice, on every replica, if it entered at the replica that hides it,
-  and the first copy expired between that renewal and the retry's execution.
-  If the retry is inside the duplicate window, it must be delayed for longer than [the grace period](../../docs/guarantees.md#the-duplicate-window). `TestAPaymentThatOneIndexHidesDoesNotRunTwiceAsItExpires` shows it,
-  and is expected to fail. `TestAWrongHashInTheIndexRenewsNoHorizon` shows that one wrong hash is not enough. To stop renewing would bring back [the refusals of new writes](client-new-writes-refused-as-stale.md)
-  on sound machines. A second replica could confirm the renewal, but only if the forwarded batch named both horizons, which needs a new message.
+- The primary still trusts its own index when it [renews a horizon](#a-renewed-horizon). So a retry of a payment that its index hides could run twice, if it entered at the replica that then proposed it,
+  and the first copy expired in the seconds for which that replica holds a batch. If the retry is inside the duplicate window, it must be delayed for longer than [the grace period](../../docs/guarantees.md#the-duplicate-window) in all.
+  `TestAPaymentThatThePrimarysIndexHidesDoesNotRunTwiceAsItExpires` shows it, and is expected to fail. `TestAWrongHashInTheIndexRenewsNoHorizon` shows that one wrong hash is not enough.
+  A follower would have to confirm each such renewal before the proposal, which needs two new messages and a round trip.
 - An answer can be corrupted after the comparison, while it is read from the state or in the buffers that carry it to the client. No change to the replicas can close that: whatever they compare, the bytes pass through one machine's memory afterwards.
   Only a client that asks two replicas could notice.
-- A new record can be corrupted [in the moment before its block's checksum covers it](storage-flip-after-check-reaches-a-tail.md). That replica would serve it until the next checkpoint was compared. This was found by reading the code, and has no test.
+- An operation can be corrupted in one replica's memory before it is encoded as a record. If its outcome and the balances stay the same, as with a wrong memo, that replica serves the record until the next checkpoint is compared.
+  `TestABitThatFlipsInAnOperationBeforeItIsRecordedReachesNoReader` shows it, and is expected to fail. The state hash would have to cover the records' bytes, which needs a new cluster version.

@@ -26,4 +26,4 @@ The checksum found the flip in every trial. Concurrent look-ups and retries got 
 No decoder reads past its block's end, and a kept record now holds no more memory than one that was read from the disk.
 
 A bit can still flip in the copy, as in any buffer on the way to a client. That is [a known bug](protocol-flipped-bit-gives-wrong-receipt.md).
-So can a bit of a new record, in the moment between its encoding and its checksum, which the injected fault does not reach. The state hash does not cover those bytes, so only the comparison of the next checkpoint would find it.
+A bit that flips in a new record, between its encoding and its checksum, [now fails that checksum](protocol-flipped-bit-gives-wrong-receipt.md#a-new-record).
