@@ -165,6 +165,7 @@ and its own index has none of the ids there (`confirmedHorizon` in `internal/rep
 **The cost.**
 
 - *Availability.* A stock client's write at a follower must now reach the primary within the grace period, as a Go call must. It then has the whole window to commit. A primary on an earlier build ignores the renewal.
+  So a follower whose execution lags by more than the grace period has a write refused as stale, and learns the primary's horizon from that refusal. One step of the script `old-retry` now expects that refusal.
 - *Speed.* The primary's loop searches its index's memory, at 440 ns an id in `BenchmarkAbsence`. It does so only if the original horizon might expire within two lifetimes of a batch, which is the rule only in a short window.
 - *Protocol.* There is one new field in a forwarded batch.
 
