@@ -6,8 +6,10 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os/exec"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -132,5 +134,25 @@ func TestAnInitThatGivesUpAtOnceNamesTheFrozenReplica(t *testing.T) {
 	err = (&initVerb{target: target{access: access{Address: []string{address}, Timeout: 100 * time.Millisecond}}}).Run(t.Context())
 	if err == nil || !strings.Contains(err.Error(), address) {
 		t.Errorf("got %v, want an error that names %s", err, address)
+	}
+}
+
+// A SIGSEGV stands in for a panic or a fatal error.
+func TestNoSignalOrCrashIsReportedAsDeclined(t *testing.T) {
+	for _, sig := range []syscall.Signal{syscall.SIGQUIT, syscall.SIGABRT, syscall.SIGSEGV} {
+		frozen, err := net.Listen("tcp", "127.0.0.1:0")
+		must(t, err)
+		defer frozen.Close()
+		command := exec.CommandContext(t.Context(), "ledgerlog", "transfer", "a", "b", "1", "--timeout", "2m", "--address", frozen.Addr().String())
+		command.Dir = t.TempDir() // for a core dump
+		must(t, command.Start())
+		conn, err := frozen.Accept()
+		must(t, err)
+		defer conn.Close()
+		must(t, command.Process.Signal(sig))
+		_ = command.Wait()
+		if got := command.ProcessState.ExitCode(); got == exitDeclined || got != 1 && sig != syscall.SIGSEGV {
+			t.Errorf("after %q the exit code is %d", sig, got)
+		}
 	}
 }

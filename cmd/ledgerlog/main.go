@@ -7,6 +7,7 @@ import (
 	"errors"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -54,11 +55,18 @@ const description = `A replicated ledger that commits each transfer exactly once
 Exit codes: 0 done; 1 failed, and nothing was committed; 2 the ledger declined or found nothing; 3 outcome unknown: repeat the command with the same id; 4 this replica has been removed from its cluster.`
 
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 	if len(os.Args) == 1 {
 		os.Args = append(os.Args, "--help")
 	}
+	interrupts := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	// After these two signals, a panic or a fatal error, Go's runtime exits with 2, which a script would take
+	// for exitDeclined. A replica declines nothing, and keeps the usual dump of its goroutines.
+	if os.Args[1] != "start" {
+		interrupts = append(interrupts, syscall.SIGQUIT, syscall.SIGABRT)
+		debug.SetTraceback("crash")
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), interrupts...)
+	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 	command := kong.Parse(&verbs{},
 		kong.Name("ledgerlog"),
 		kong.Description(description),

@@ -169,6 +169,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [checks-restarted-node-is-taken-for-a-second-process](checks-restarted-node-is-taken-for-a-second-process.md) | fixed | Tests of the node failed now and then, because a restarted node gave up its slot after one second | none |
 | [checks-sleep-is-taken-for-the-age-of-the-log](checks-sleep-is-taken-for-the-age-of-the-log.md) | fixed | A script failed now and then, because it took a sleep for the age of the log | none |
 | [checks-stalled-readers-time-out-during-their-test](checks-stalled-readers-time-out-during-their-test.md) | fixed | A test of the bound on readers failed now and then, because the server had already ended its first readers | none |
+| [client-crashed-command-looks-declined](client-crashed-command-looks-declined.md) | fixed | After SIGQUIT or a crash, a command exited with 2, "declined", although its transfer was applied | a command dumps its goroutines only at a second SIGQUIT |
 | [client-distant-client-is-always-stale](client-distant-client-is-always-stale.md) | partly fixed | With a duplicate window of a few seconds, a sound cluster refused every new write of a distant Go client | up to 0.875 s more history; format: cluster version 3 |
 | [client-follows-a-cluster-that-went-back](client-follows-a-cluster-that-went-back.md) | fixed | A client went on writing to a cluster that lacked what the client had already seen | a read after each failover; clients that saw lost writes must be restarted; protocol: one field |
 | [client-never-returns-to-a-degraded-replica](client-never-returns-to-a-degraded-replica.md) | fixed | A Go client with `InOrder` never returned to a replica that had been degraded | one or two handshakes a minute with a degraded replica |
