@@ -77,6 +77,29 @@ func TestAHungReadOfHistoryStopsNoTail(t *testing.T) {
 	})
 }
 
+func TestTailLeavesAReplicaWhoseReadersAreAllTaken(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it makes over a thousand connections")
+	}
+	inWorld(t, []float64{1, 2}, func(w *world) {
+		c := paidThrice(w)
+		firstOnly := &world{T: w.T, machines: w.machines[:1]}
+		crowd := firstOnly.client(client.Options{FixedAddresses: true})
+		disk := make(chan struct{})
+		defer close(disk)
+		w.machines[0].BeforeRecords = func(ledger.Position) { <-disk }
+		for range 1024 { // as many as a replica serves
+			go crowd.Tail(w.Context(), 1, func([]client.Record) error { return nil }) //nolint:errcheck // it ends with the test
+		}
+		time.Sleep(time.Second)
+		began := time.Now()
+		w.firstPage(c, 1)
+		if took := time.Since(began); took > 2*time.Second { // the crowd is refused after four seconds
+			w.Errorf("the first page took %v", took)
+		}
+	})
+}
+
 func TestTailEndsWhenEveryReplicaThatAnswersRejectsIt(t *testing.T) {
 	inWorld(t, []float64{1, 2}, func(w *world) {
 		c, _ := paid(w)

@@ -31,6 +31,7 @@ const (
 
 var (
 	errNoTurn      = replica.OverloadedHereError{Refusal: fmt.Errorf("%w: this replica cannot read the log in time: use another", replica.ErrOverloaded)}
+	errNoPlace     = replica.OverloadedHereError{Refusal: fmt.Errorf("%w: %d callers are reading the log at this replica", replica.ErrOverloaded, maxLogReaders)}
 	errUnconfirmed = fmt.Errorf("%w: no second replica has computed the latest records yet", replica.ErrNotReady)
 )
 
@@ -56,7 +57,7 @@ func (q *pageQuery) maxRecords() ledger.Position {
 // never returns an empty page for any other reason.
 func (s *Server) readPage(ctx context.Context, memory *reservation, q pageQuery) ([]ledger.Record, error) {
 	if !memory.acquire(pageRead) {
-		return nil, replica.ErrOverloaded
+		return nil, errNoPlace
 	}
 	defer memory.release(pageRead)
 	ctx, cancel := context.WithCancelCause(ctx)

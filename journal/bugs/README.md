@@ -179,6 +179,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [client-quiet-client-stays-with-a-frozen-replica](client-quiet-client-stays-with-a-frozen-replica.md) | fixed | After a call with a short deadline, a quiet Go client stayed with a frozen replica for the whole of its next call | none |
 | [client-returns-to-its-replica-in-two-moves](client-returns-to-its-replica-in-two-moves.md) | fixed | A quiet Go client that had left two replicas wasted handshakes on its way back, and a test failed now and then | a client may return to a replica up to 2.1 s later |
 | [client-suspended-client-pays-twice](client-suspended-client-pays-twice.md) | fixed | One call of the Go client paid twice, if its machine was suspended for longer than the duplicate window | with retention, one more round trip for a write after a second's silence, and more calls may end as unknown; protocol: one field |
+| [client-tail-stays-at-a-crowded-replica](client-tail-stays-at-a-crowded-replica.md) | fixed | A Go `Tail` waited silently at a replica whose log readers were all taken, while the others were idle | none in speed, format or protocol |
 | [client-write-through-a-restart-is-stale](client-write-through-a-restart-is-stale.md) | partly fixed | With retention, a new write that waits through its replica's restart is refused as stale | none |
 | [client-wrong-position-refuses-a-sound-cluster](client-wrong-position-refuses-a-sound-cluster.md) | fixed | One replica's wrong position made a Go client refuse a sound cluster | none |
 | [clock-stalled-primary-dates-entries-early](clock-stalled-primary-dates-entries-early.md) | fixed | After the primary had stood still, receipts were dated early by the length of the stall, although every clock was right | one more round trip after the primary has stalled; a primary that keeps stalling proposes nothing |
