@@ -151,7 +151,7 @@ var mutants = []mutant{
 		{"replica/write.go", `case w.Horizon != 0 && r.machine`, `case false && r.machine`},
 	}},
 	{name: "renewal-outlives-history", patches: []patch{{"gateway/horizon.go", `req.horizon = min(g.Horizon(), req.maxHorizon)`, `req.horizon = g.Horizon()`}}},
-	{name: "renewal-ignores-the-ids", patches: []patch{{"statemachine/gateway.go", `if !index.SurelyLacks(`, `if false && !index.SurelyLacks(`}}},
+	{name: "renewal-ignores-the-ids", tests: []string{"./internal/statemachine", "-run=RenewedOnly"}, patches: []patch{{"statemachine/gateway.go", `if !index.SurelyLacks(`, `if false && !index.SurelyLacks(`}}},
 	{name: "primary-trusts-a-renewal", tests: []string{"./internal/testing/sim", "-run=OneIndexHides"}, patches: []patch{{"replica/sequencer.go", `s.machine.ConfirmRenewal(m.Horizon, m.Renewal, m.Body)`, `m.Renewal`}}},
 	{name: "renewal-skips-expired-history", tests: []string{"./internal/statemachine", "-run=RenewedOnly"}, patches: []patch{{"statemachine/gateway.go", ` || horizon < oldest`, ``}}},
 	{name: "forward-overtakes-an-expiry", patches: []patch{{"replica/sequencer.go", `, s.protocol.HeadAge())`, `, applied.Age)`}}},
