@@ -190,6 +190,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [operator-init-replaces-salvaged-settings](operator-init-replaces-salvaged-settings.md) | fixed | After a salvage, `init` could replace the log's settings with those of a cluster file, so revocations vanished and a retry paid twice | none |
 | [operator-lost-removal-stops-a-sound-replica](operator-lost-removal-stops-a-sound-replica.md) | fixed | A removal that a cold start had lost stopped a sound replica that had no primary, and told the operator to erase it | a removed replica may exit later; protocol: a suffix on a refusal |
 | [operator-reversed-swap-says-done](operator-reversed-swap-says-done.md) | fixed | A swap with its slots the wrong way round says "Done", and advises as if it had been made | none |
+| [operator-rollback-outruns-the-index](operator-rollback-outruns-the-index.md) | fixed | `--safe-to-stop` allowed every step of a rollback to the first release, and then no replica could execute a write until it had indexed its history | `status` makes one look-up at each voter of that release, and may wait 2 s for it |
 | [operator-salvage-accepts-a-log-file-cut-short](operator-salvage-accepts-a-log-file-cut-short.md) | fixed | `salvage` and `verify` accepted a copy of a directory whose newest log file was cut short | one more sync at most starts, and whenever a file of the log grows by a step; format: a size in the control file |
 | [operator-salvage-misses-an-older-log-file](operator-salvage-misses-an-older-log-file.md) | fixed | `salvage` accepted a copy that lacked any file of its write-ahead log but the newest, and dropped every later file | damage that cuts off a later file needs `--from-checkpoint` too |
 | [operator-salvage-misses-the-newest-log-file](operator-salvage-misses-the-newest-log-file.md) | fixed | `salvage` and `verify` accepted a directory that lacked only the newest file of its write-ahead log | one more sync for each file of the log; format: a number in the control file |
