@@ -161,8 +161,8 @@ func (g *Gateway) Submit(now time.Duration, executed ledger.Position, w Prepared
 	}
 }
 
-// SubmitEntry commits a change of settings or a request for a checkpoint. Those are small and
-// rare, so admission control does not apply. executed is as for [Gateway.Submit].
+// SubmitEntry commits a change of settings, the empty write after one, or a request for a checkpoint.
+// Those are small and rare, so admission control does not apply. executed is as for [Gateway.Submit].
 func (g *Gateway) SubmitEntry(executed ledger.Position, kind vsr.Kind, body []byte, done func(error)) {
 	w := PreparedWrite{Write: Write{Ops: body}, ArrivedAt: g.host.Now()}
 	g.enqueue(kind, g.newRequest(w, executed, func(_ []ledger.Receipt, err error) { done(err) }))

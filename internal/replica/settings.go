@@ -23,6 +23,7 @@ func (r *Replica) Configure(next statemachine.Settings, done func(error)) {
 		done(ErrNotReady)
 		return
 	}
+	changesPeers := r.changesPeers(&next)
 	r.gateway.SubmitEntry(r.Position(), vsr.KindSettings, next.Encode(), func(err error) {
 		if err != nil {
 			done(err)
@@ -34,9 +35,24 @@ func (r *Replica) Configure(next statemachine.Settings, done func(error)) {
 				done(ErrUnknown)
 				return
 			}
-			done(current.Outcome(next.Change()))
+			outcome := current.Outcome(next.Change())
+			if outcome != nil || !changesPeers {
+				done(outcome)
+				return
+			}
+			// After a power cut, a replica executes only the entries that its log shows to be committed,
+			// and the roll call may need this change. So record the commit, in the header of an empty
+			// write. The change stands even if that write fails.
+			r.gateway.SubmitEntry(r.Position(), vsr.KindOperations, nil, func(error) { done(nil) })
 		})
 	})
+}
+
+// changesPeers reports whether a change of settings adds, moves or removes a replica, or lifts a replica's revocation.
+func (r *Replica) changesPeers(next *statemachine.Settings) bool {
+	current := r.machine.State().Settings
+	unrevokes := r.config.Certificates != nil && r.config.Certificates.Named(next.Revoked, current.Revoked) != 0
+	return unrevokes || next.Directory != current.Directory
 }
 
 // RetentionImpact is [statemachine.Machine.RetentionImpact] as of now. It may read the disk, so it

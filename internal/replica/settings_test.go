@@ -6,6 +6,10 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // A stopping replica serves no reads, so it could not tell the operator whether a change took effect.
@@ -24,5 +28,74 @@ func TestAStoppingReplicaRefusesAChangeOfSettings(t *testing.T) {
 	}
 	if after := c.primary().replica.machineState.Settings; after.Version != before.Version {
 		t.Errorf("the settings went from version %d to %d", before.Version, after.Version)
+	}
+}
+
+// After a power cut, a replica executes only the entries that its own log shows to be committed.
+func TestAChangeOfPeersIsAnsweredOnlyOnceAQuorumOfDisksShowsItsCommit(t *testing.T) {
+	revoked, err := statemachine.NewRevocations(map[string]time.Time{"3": time.Unix(1, 0)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, edit := range map[string]func(*statemachine.Settings){
+		"unrevoke": func(s *statemachine.Settings) { s.Revoked = statemachine.Revocations{} },
+		"remove": func(s *statemachine.Settings) {
+			s.Directory = s.Directory.With(5, statemachine.Location{Removed: true})
+		},
+	} {
+		c := newRestartable(t)
+		gateway := c.machines[1]
+		gateway.replica.config.Certificates = oldCertificates{}
+		// change returns the index of the change's entry, and the disks as they were at its answer.
+		change := func(edit func(*statemachine.Settings)) (index vsr.Index, images []*memfs.FS) {
+			next := gateway.replica.machineState.Settings.Successor(1)
+			edit(&next)
+			index = gateway.replica.state.Head.Index + 1
+			gateway.after(0, func() {
+				gateway.replica.Configure(next, func(err error) {
+					if err == nil {
+						images = c.images()
+					}
+				})
+			})
+			c.runFor(time.Second)
+			return index, images
+		}
+		change(func(s *statemachine.Settings) { s.Revoked = revoked })
+		index, images := change(edit)
+		showing := 0
+		for _, image := range images {
+			if log, err := wal.Inspect(image, vsr.Base{}); err == nil && log.Disk.Base.Index >= index {
+				showing++
+			}
+		}
+		if showing < 3 {
+			t.Errorf("%s: %d of %d disks show that entry %d has committed", name, showing, len(images), index)
+		}
+	}
+}
+
+// The power fails once the entry that unrevokes replica 3 is on four disks, and before the command is answered.
+func TestAPowerCutDuringAnUnrevocationDoesNotStallTheRestart(t *testing.T) {
+	knownbug.Open(t, "stall-power-cut-after-a-change-of-peers")
+	c := newRestartable(t)
+	primary := c.primary()
+	if err := primary.revoke(3); err != nil {
+		t.Fatal(err)
+	}
+	c.cutOff = vsr.SetOf(3)
+	next, index := primary.replica.machineState.Settings.Successor(1), primary.replica.state.Head.Index+1
+	next.Revoked = statemachine.Revocations{}
+	primary.after(0, func() { primary.replica.Configure(next, func(error) {}) })
+	c.within(time.Second, func() bool { return c.machines[1].replica.log.Last() >= index })
+	c.restart(c.images(), 0)
+	restarted := c.within(30*time.Second, func() bool {
+		if c.machines[0].replica.machineState.Settings.Version >= next.Version {
+			c.cutOff = 0
+		}
+		return c.takesWrites()
+	})
+	if !restarted {
+		t.Error("every replica is back, and the cluster takes no writes")
 	}
 }
