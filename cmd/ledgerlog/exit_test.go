@@ -6,7 +6,9 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"os/exec"
+	"os/signal"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -139,7 +141,11 @@ func TestAnInitThatGivesUpAtOnceNamesTheFrozenReplica(t *testing.T) {
 
 // A SIGSEGV stands in for a panic or a fatal error.
 func TestNoSignalOrCrashIsReportedAsDeclined(t *testing.T) {
-	for _, sig := range []syscall.Signal{syscall.SIGQUIT, syscall.SIGABRT, syscall.SIGSEGV} {
+	// Under nohup, the command would inherit an ignored hangup. A signal that is caught is not inherited.
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	defer signal.Stop(hangups)
+	for _, sig := range []syscall.Signal{syscall.SIGQUIT, syscall.SIGABRT, syscall.SIGHUP, syscall.SIGSEGV} {
 		frozen, err := net.Listen("tcp", "127.0.0.1:0")
 		must(t, err)
 		defer frozen.Close()

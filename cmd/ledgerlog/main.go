@@ -64,6 +64,10 @@ func main() {
 	if os.Args[1] != "start" {
 		interrupts = append(interrupts, syscall.SIGQUIT, syscall.SIGABRT)
 		debug.SetTraceback("crash")
+		// A container's first process cannot die of a hangup, and would exit with 2 as well.
+		if !signal.Ignored(syscall.SIGHUP) {
+			interrupts = append(interrupts, syscall.SIGHUP)
+		}
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), interrupts...)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once

@@ -11,5 +11,7 @@ Code 2 means that the ledger declined, so a script might pay again under a new i
 
 **Test.** `TestNoSignalOrCrashIsReportedAsDeclined` fails without the fix.
 
+**Review.** A second tester found that SIGHUP also gave 2, in a container's first process. A hangup is now an interrupt too, unless it was ignored, as under `nohup`.
+
 **Cost.** A command dumps its goroutines only at a second SIGQUIT. A command that crashes may take ten seconds to end, and may leave a core dump.
-A container's first process cannot be ended by its own signal, so there a panic still gives 2. No such panic is known.
+A container's first process cannot be ended by its own signal, so there a panic, or a signal such as SIGTRAP, still gives 2. No such panic is known.
