@@ -34,6 +34,10 @@ func (r *Receiver) advanceCopy() {
 	case r.targetIsShunned():
 		r.host.Probe("rebuild: gave up a checkpoint of a rival branch")
 		r.abandonCopy()
+	case r.checkColdStarts() != nil:
+		if !r.local.AwaitsPrimary { // the protocol would ignore the evidence, and every donor would be excluded in vain
+			r.refuseBranch(r.checkColdStarts())
+		}
 	case r.shouldAbandonCopy():
 		r.host.Probe("rebuild: the log overtook a copy")
 		r.abandonCopy()

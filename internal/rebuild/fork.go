@@ -38,13 +38,34 @@ func (s *peerSet) exclude(now time.Duration, p *peer) {
 
 // usableBy returns an inventory without its entries and checkpoints, if the donor is shunned or its log ends in too early an era. That
 // log may be a lost branch, and a replica that is behind the fork could not tell. Blobs are asked for by their
-// hashes, so the donor may still serve those. A replica that has a primary can do without an unchecked donor too.
-func (m inventory) usableBy(local *Local, donor vsr.Slot) inventory {
-	suspect := local.Shunned.Has(donor) || m.Unchecked && local.HasPrimary
+// hashes, so the donor may still serve those. A replica that has a primary does without an unchecked donor too, unless it is starved.
+func (m inventory) usableBy(local *Local, donor vsr.Slot, starved bool) inventory {
+	suspect := local.Shunned.Has(donor) || m.Unchecked && local.HasPrimary && !starved
 	if !suspect && (m.HeadView == 0 || m.HeadView.Era() >= local.DonorEra) {
 		return m
 	}
 	return m.withoutHistory()
+}
+
+// starvedTimeouts is for how many timeouts a replica waits for data, before it turns to unchecked donors.
+const starvedTimeouts = 20
+
+// starvation detects that the checked donors cannot help. An unchecked donor may then hold the only sound copy.
+type starvation struct {
+	since   time.Duration // when the replica last had no need of data, or no means to take it
+	starved bool          // stays set until nothing is left to fetch
+}
+
+func (r *Receiver) watchForStarvation() {
+	s := &r.starvation
+	switch {
+	case !r.peers.polling:
+		*s = starvation{since: r.now}
+	case !r.local.HasPrimary || r.copy.phase == installing:
+		s.since = r.now
+	case r.now-max(s.since, r.progress.receivedAt) > starvedTimeouts*r.config.Timeout:
+		s.starved = true
+	}
 }
 
 // withoutHistory returns an inventory that offers no entries and no checkpoint.

@@ -83,6 +83,8 @@ type Local struct {
 	Membership   vsr.Membership
 	Commit       vsr.Index   // the last entry that the replica holds and knows to be committed
 	CommitView   vsr.View    // that entry's view
+	CommitTime   int64       // that entry's time, in Unix nanoseconds
+	ColdStarts   ColdStarts  // those that the replica remembers
 	HeadView     vsr.View    // the view of the log's last entry
 	DonorEra     vsr.Era     // see [vsr.State]
 	ExcludedFrom vsr.Era     // see [vsr.State]
@@ -91,8 +93,10 @@ type Local struct {
 	ToCompare    vsr.Index   // see [vsr.State]
 	Primary      vsr.Slot    // see [vsr.State]
 	HasPrimary   bool        // see [vsr.State]
-	Voter        bool        // see [vsr.State]
+	Checked      bool        // see [vsr.State]
 	Contradicted bool        // see [vsr.State]
+	// AwaitsPrimary says that a poll has found the primary, but the primary has yet to send anything else.
+	AwaitsPrimary bool
 	// ReadableThrough is the last entry that is both committed and durable in the log.
 	// Between that entry and Commit, the disk may still hold older entries that were never committed.
 	ReadableThrough vsr.Index

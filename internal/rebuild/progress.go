@@ -16,6 +16,7 @@ const newRebuildGap = 10 * time.Second
 type progress struct {
 	throughput   rate.Throughput
 	bytesByDonor [vsr.MaxSlots]int64 // received from each slot, after decompression
+	receivedAt   time.Duration       // when data last came
 	rebuilding   bool                // a checkpoint or the log is being fetched
 	rebuildingAt time.Duration       // when rebuilding was last true
 }
@@ -35,6 +36,9 @@ func (p *progress) setPhase(now time.Duration, phase status.Phase) {
 // received counts a reply's data. Replies that come just after a rebuild has ended still count toward it.
 func (p *progress) received(now time.Duration, from vsr.Slot, bytes int) {
 	p.throughput.Add(bytes)
+	if bytes > 0 {
+		p.receivedAt = now
+	}
 	if p.rebuildingAt != 0 && now-p.rebuildingAt < rate.IdleTime {
 		p.bytesByDonor[from] += int64(bytes)
 	}

@@ -42,8 +42,9 @@ type Receiver struct {
 	storingBytes int        // the size of the pieces that have arrived, and are not yet on the disk
 	credit       diskCredit // how much more may be requested before the disk is measured again
 
-	progress  progress
-	compareAt time.Duration // the earliest time of the next request for Local.ToCompare
+	progress   progress
+	starvation starvation
+	compareAt  time.Duration // the earliest time of the next request for Local.ToCompare
 }
 
 func newReceiver(config Config, host Host, store ReceiverStore) *Receiver {
@@ -74,6 +75,7 @@ func (r *Receiver) update(now time.Duration, local Local) {
 func (r *Receiver) tick(commitsSlow bool) {
 	r.refreshRepairs()
 	r.requestEntryToCompare()
+	r.watchForStarvation()
 	r.advance()
 	if r.peers.polling {
 		backlogged := r.unwrittenBytes() > maxUnwrittenBytes/2 || r.copy.indexer.backlogged()
@@ -92,7 +94,7 @@ func (r *Receiver) tick(commitsSlow bool) {
 func (r *Receiver) onReply(from *peer, m any) {
 	switch m := m.(type) {
 	case inventory:
-		r.peers.onInventory(r.now, from, m.usableBy(&r.local, from.slot))
+		r.peers.onInventory(r.now, from, m.usableBy(&r.local, from.slot, r.starvation.starved))
 	case pieceReply:
 		r.onPiece(from, m)
 	case logReply:
@@ -141,7 +143,7 @@ func (r *Receiver) lacksData() bool {
 // sendPolls polls each peer that is due. A donor with requests outstanding is polled at every
 // tick, because its congestion controller needs the round-trip times.
 func (r *Receiver) sendPolls() {
-	m := inventoryRequest{Sent: r.now, AtSpeed: r.atSpeed(), Lease: r.copy.lease()}
+	m := inventoryRequest{Sent: r.now, AtSpeed: r.atSpeed(), Lease: r.copy.lease(), Commit: r.local.Commit}
 	m.NewCheckpoint = r.requestCheckpoint()
 	for _, p := range r.peers.all {
 		if !p.flow.Busy() && r.now < p.pollAt {

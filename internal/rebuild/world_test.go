@@ -191,6 +191,7 @@ type node struct {
 
 	leading, down, behind, blocked bool
 	diverged, full                 bool // full: the host takes no entries
+	unchecked, hasPrimary          bool
 	lying                          bool
 	sendRate                       int64 // if set, the rate at which the node sends data, whatever the pace
 	indexCrowded                   bool
@@ -223,6 +224,7 @@ func (n *node) restart() {
 func (n *node) local() Local {
 	return Local{
 		Log: vsr.LogID{1}, Membership: vsr.Membership{Members: vsr.FirstSlots(len(n.agent.receiver.config.Sites))}, Commit: n.commit, ReadableThrough: n.commit, MustPull: n.behind, Blocked: n.blocked, HasRoom: !n.full,
+		Checked: !n.unchecked, HasPrimary: n.hasPrimary,
 		Diverged: n.diverged, Leading: n.leading, AppendedBytes: int64(n.commit) * int64(len(n.entries[0].Encoded())-len(n.entries[0].Body)+n.entryBytes),
 		Store: StoreState{
 			Applied: n.checkpoint.Base.Index, Checkpoint: n.checkpoint, Damaged: len(n.Damaged()),

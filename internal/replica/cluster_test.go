@@ -51,6 +51,7 @@ type machine struct {
 
 	losesForwards bool
 	losesReports  bool // those that it sends
+	losesBulk     bool // the bulk frames that are sent to it
 }
 
 // newCluster founds a cluster at slot 0, with machines at the given distances, and runs it for a second.
@@ -175,5 +176,10 @@ func (m *machine) Send(to vsr.Slot, parts ...[]byte) {
 }
 
 func (m *machine) SendUrgent(to vsr.Slot, parts ...[]byte) { m.Send(to, parts...) }
-func (m *machine) SendBulk(to vsr.Slot, parts ...[]byte)   { m.Send(to, parts...) }
 func (m *machine) Pace(vsr.Slot, int64)                    {}
+
+func (m *machine) SendBulk(to vsr.Slot, parts ...[]byte) {
+	if int(to) >= len(m.c.machines) || !m.c.machines[to].losesBulk {
+		m.Send(to, parts...)
+	}
+}

@@ -239,6 +239,9 @@ func (x *executor) onExecuted(done execution, stored statemachine.State) {
 	for _, e := range done.entries {
 		x.progressedAt = x.now
 		x.flowControl.onExecuted(e)
+		if e.Kind == vsr.KindRollCall {
+			x.rememberColdStart(e)
+		}
 	}
 	x.crossCheck.onExecuted(done.hashes)
 	if x.divergence.unresolved() || stored.Corruption != nil {

@@ -128,9 +128,10 @@ func (r *Replica) local() rebuild.Local {
 	s := r.protocol.State()
 	return rebuild.Local{
 		Log: s.Log, Membership: s.Membership, Commit: s.Commit.Index, CommitView: s.Commit.View,
+		CommitTime: r.protocol.CommittedBase().Time, ColdStarts: r.coldStarts, AwaitsPrimary: s.HasPrimary && s.PrimaryIncarnation == 0,
 		HeadView: s.Head.View, DonorEra: s.DonorEra, ExcludedFrom: s.ExcludedFrom, UnprovenFrom: s.UnprovenFrom, Shunned: s.Shunned,
 		ReadableThrough: s.ReadableThrough, Leading: s.Leading, Primary: s.Primary, ToCompare: s.ToCompare,
-		HasPrimary: s.HasPrimary, Voter: s.Voter, Contradicted: s.Contradicted, RolledBack: r.divergence.rolledBack(r.executor.replaying()),
+		HasPrimary: s.HasPrimary, Checked: s.Checked, Contradicted: s.Contradicted, RolledBack: r.divergence.rolledBack(r.executor.replaying()),
 		MustPull: s.MustPull, HasRoom: s.UnwrittenBytes < maxUnwrittenBytes && !r.space.gauge.Full(),
 		Blocked: r.executor.blocked || r.divergence.phase == copying || r.awaitsCheckpoint(), Diverged: r.divergence.unresolved(),
 		DiskFull: r.space.gauge.Full(), DiskFreeBytes: r.space.report.FreeBytes - r.space.report.BallastBytes,

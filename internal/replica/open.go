@@ -20,6 +20,7 @@ func (r *Replica) openDisk() (disk vsr.Disk, err error) {
 	if r.discardedThrough, err = r.finishDiscarding(); err != nil {
 		return disk, err
 	}
+	r.readColdStarts()
 	r.watermark.shared = &r.shared
 	mark, err := r.watermark.open()
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/storage/datadir"
 	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -210,6 +211,77 @@ func TestARepairEndsAlthoughTheClusterHasTrimmedPastItsLog(t *testing.T) {
 	if !c.within(2*time.Second, m.replica.Ready) || m.replica.executor.installedAt == 0 {
 		t.Errorf("the repair is in phase %d, and has executed entry %d", m.replica.divergence.phase, m.replica.applied())
 	}
+}
+
+// forgetColdStarts deletes the lists of cold starts from some disks, as if an earlier build had written those disks.
+func forgetColdStarts(t *testing.T, disks []*memfs.FS) []*memfs.FS {
+	for _, disk := range disks {
+		if err := disk.Remove(datadir.ColdStartsName); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return disks
+}
+
+// The returning replica has found the primary, but nothing contradicts it until its slow copy ends.
+func TestABlankReplicaCopiesNoLostBranchFromAPeerThatIsStillCopying(t *testing.T) {
+	t.Parallel()
+	f := newRestored(t, payments)
+	f.pay(30)
+	f.restart(f.images(), 0)
+	checkpoints(f.restartable)
+	f.restart(forgetColdStarts(t, f.images()), 0)
+	f.pay(0)
+	f.start(4, f.lost[4])
+	f.machines[4].losesBulk = true
+	f.runFor(time.Second)
+	if returning := f.machines[4].replica; !returning.state.HasPrimary || returning.state.Contradicted || !returning.agent.Copying() {
+		t.Fatal("the returning replica is not copying a checkpoint")
+	}
+	f.start(3, memfs.New())
+	if !f.within(3*time.Second, func() bool { return f.machines[3].replica.state.Voter }) {
+		t.Errorf("the blank replica has no vote, and has committed through %v", f.machines[3].replica.state.Commit)
+	}
+	f.machines[4].losesBulk = false
+	f.supervise(10 * time.Second)
+	f.requireSetAside(4)
+}
+
+// newRestoredAndExpired is like newRestored, but retention then passes all of the lost branch. The cluster has two more cold starts.
+func newRestoredAndExpired(t *testing.T) *forked {
+	f := newRestored(t, payments)
+	f.pay(25)
+	expireAllWithout(f.restartable, 0)
+	return f
+}
+
+func TestAReturningReplicaKeepsALostBranchThatRetentionHasPassed(t *testing.T) {
+	t.Parallel()
+	f := newRestoredAndExpired(t)
+	f.start(4, f.lost[4])
+	f.requireSetAside(4)
+}
+
+// The image is from the cluster's own branch, and has missed the same cold starts.
+func TestAnOldImageThatRetentionHasPassedSetsNothingAside(t *testing.T) {
+	t.Parallel()
+	f := newRestoredAndExpired(t)
+	f.mayStop = false
+	f.start(4, f.old[4])
+	if !f.within(3*time.Second, func() bool { return f.machines[4].replica.state.Voter }) {
+		t.Error("the replica has no vote")
+	}
+}
+
+// Every peer has been rebuilt since the cold start that lost the writes, or ran an earlier build then.
+func TestAReturningReplicaKeepsALostBranchThatNoPeerRemembers(t *testing.T) {
+	knownbug.Open(t, "stall-lost-branch-without-an-era-lingers")
+	t.Parallel()
+	f := newRestoredAndExpired(t)
+	f.restart(forgetColdStarts(t, f.images()), 0)
+	f.pay(0)
+	f.start(4, f.lost[4])
+	f.requireSetAside(4)
 }
 
 // No later entry records the commit of the one lost write.

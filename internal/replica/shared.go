@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/clock"
 	"github.com/ledgerlog/ledgerlog/internal/flow"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/rebuild"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/storage/repair"
@@ -47,7 +48,8 @@ type shared struct {
 	state        vsr.State          // a copy of the protocol's state, which Replica.observe refreshes twice in each step
 	machineState statemachine.State // a copy of the machine's state, which the executor refreshes at each job and tick
 
-	discardedThrough vsr.Index // see finishDiscarding
+	discardedThrough vsr.Index          // see finishDiscarding
+	coldStarts       rebuild.ColdStarts // see rememberColdStart
 
 	peers peerTable // follows state.Membership
 

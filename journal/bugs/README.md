@@ -20,6 +20,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [operator-init-founds-over-history](operator-init-founds-over-history.md) | partly fixed | `init` founded an empty ledger beside running replicas that held the old one | to discard a ledger, delete its watermarks too; a new cluster's files must agree |
 | [operator-admin-calls-ignore-log-id](operator-admin-calls-ignore-log-id.md) | fixed | Admin commands ignored `--log-id`, so a change meant for one cluster could delete the history of another | protocol: one optional header |
 | [default-wiped-running-replica-keeps-voting](default-wiped-running-replica-keeps-voting.md) | fixed | A replica whose data directory was emptied while it ran went on voting, and acknowledged writes into deleted files | one `fstat` for each sync of the log |
+| [storage-retention-hides-a-lost-branch](storage-retention-hides-a-lost-branch.md) | fixed | A returning disk silently discarded lost writes, once retention had passed them | format: the file `cold-starts`; protocol: four fields in an inventory and its request |
 | [storage-returning-replica-never-recovers](storage-returning-replica-never-recovers.md) | fixed | A replica that returned with writes which a cold start had lost stayed `recovering` in silence, and later deleted them | the disk must hold both histories |
 | [operator-salvage-takes-denial-for-silence](operator-salvage-takes-denial-for-silence.md) | fixed | `salvage` took a refused certificate for a replica that is not running, and forked a healthy cluster | a salvage beside silent machines needs `--without` |
 | [operator-interrupt-disables-salvage-checks](operator-interrupt-disables-salvage-checks.md) | fixed | Ctrl-C switched off the checks of `salvage`, and the salvage went ahead | none |
@@ -52,6 +53,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [client-unknown-exit-without-id](client-unknown-exit-without-id.md) | fixed | A command that could not print its receipt said to retry with the same id, and did not name the id | none |
 | [operator-exit-1-after-the-change](operator-exit-1-after-the-change.md) | fixed | `resume --confirm`, `member add --wait` and `init` exited with 1, "committed nothing", after they had made their change | `init` first asks every replica for its status |
 | [operator-finalize-succeeds-without-finalising](operator-finalize-succeeds-without-finalising.md) | fixed | `upgrade finalize` said "nothing to finalise" and exited with 0 when it had heard from no replica | with a replica down and nothing to do, the command needs a flag to succeed |
+| [stall-copying-replica-passes-on-a-lost-branch](stall-copying-replica-passes-on-a-lost-branch.md) | fixed | Two replicas passed a lost branch back and forth, if their copies were slow | a rebuild that only a recovering replica can help waits 5 s |
 | [stall-spare-ignores-links-between-followers](stall-spare-ignores-links-between-followers.md) | partly fixed | With a link between followers cut, status said "2 more may fail" and "safe to stop", and doing so stopped all writes | spares count 0.3 to 2 s later after a start; protocol: two fields |
 | [stall-lag-is-underestimated-when-load-falls](stall-lag-is-underestimated-when-load-falls.md) | fixed | After a peak, status counted a follower that was 17 s behind as a spare | none |
 | [stall-spare-counts-a-voter-that-cannot-acknowledge](stall-spare-counts-a-voter-that-cannot-acknowledge.md) | fixed | Status counted a follower as a spare although none of its acknowledgements reached the primary | two empty probes a second to each member |

@@ -1,6 +1,6 @@
 # After every machine was restored from images, a disk with the lost writes could discard them, or keep replicas from their votes
 
-**Status: partly fixed.** A returning replica now sets its data aside, and the votes come back with no operator. But it still drops lost writes that its disk does not show to have committed.
+**Status: partly fixed.** A returning replica now sets its data aside, and the votes come back with no operator. But it still drops lost writes that its disk does not show to have committed, or of which no peer has any evidence left.
 
 **How it showed.** An independent review put all five machines back from images, in virtual time, which is far beyond the fault budget. One machine then returned with the disk that it had before.
 It should set its data aside, and be rebuilt. Three other things could happen. None was run on real processes.
@@ -25,6 +25,8 @@ And nothing told a blank replica which branch a donor was on. Our tests of forks
 
 These tests are in `internal/replica/restored_test.go`, with the review's two for the first case. The third and fifth rules close two more cases that the work on this fix found. In both, the primary cannot reach the returning replica.
 
+An independent tester then found two gaps on real processes: [retention hid the lost branch](storage-retention-hides-a-lost-branch.md), and [a slow copy still passed it on](stall-copying-replica-passes-on-a-lost-branch.md).
+
 A wrong state is no evidence of a fork under any of these rules. The first needs a report that is newer than the commit, and two of its fields. The second needs an entry that passes its checksum.
 `TestOnlyAFreshReportOfTheSameViewShowsThatThePrimarysLogIsTooShort` and `TestARepairEndsAlthoughTheClusterHasTrimmedPastItsLog` check the harmless twins.
 One or two machines also returned in 200 combinations of lengths, checkpoints, restarts, blank peers and broken links. In each the lost branch was set aside, and all five replicas voted within 14 seconds.
@@ -37,7 +39,7 @@ A repair that its peers have trimmed past executes its log once more before the 
 `TestAReplicaThatReturnsToARestoredClusterKeepsItsOnlyLostWrite` shows that, and is expected to fail. The replica has the same disk, and gets the same messages, as a follower whose last entry never committed. So it cannot tell by itself.
 To list every such entry would write a file and a warning after ordinary elections. [A second cluster](storage-second-cluster-outranks-the-real-one.md) can do the same harm.
 
-Two more cases were found by reading, and have no test. Both need a cluster that has trimmed its log past the returning replica's, so that only records can be compared.
-The cluster's retention may have passed those records too. Or the replica may copy and install a checkpoint before its restart has executed the first lost write. To wait for that execution would slow every ordinary restart that needs a checkpoint.
+A replica also drops a whole lost branch if retention has passed that branch, and [no peer remembers the cold start](storage-retention-hides-a-lost-branch.md).
+`TestAReturningReplicaKeepsALostBranchThatNoPeerRemembers` shows that, and is expected to fail. With no such peer, it may also install a checkpoint before its restart has executed the first lost write. That case was found by reading, and has no test.
 
 **The way out** is in [the runbook](../../docs/runbooks.md#a-replica-has-set-its-data-aside): move a newer disk's data away before its replica starts.

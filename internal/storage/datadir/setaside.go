@@ -24,8 +24,11 @@ const (
 	reasonName     = "REASON"
 )
 
+// ColdStartsName is the file in which a replica lists the cold starts of its log.
+const ColdStartsName = "cold-starts"
+
 // dataNames lists what a replica keeps in its directory, besides the label and the ballast.
-var dataNames = [...]string{"wal", "checkpoints", "blobs", "index", "scrub"}
+var dataNames = [...]string{"wal", "checkpoints", "blobs", "index", "scrub", ColdStartsName}
 
 // BeginSetAside durably records that a claimed directory's data is to be set aside, and why.
 func BeginSetAside(disk vfs.FS, reason string) error {
