@@ -107,6 +107,7 @@ func TestAReturningReplicaNoticesAForkThatRetentionHasPassed(t *testing.T) {
 }
 
 // withoutOlderEras cuts the starts of all but the latest eras off some disks, as if an earlier build had written the disks.
+// Such a build keeps no list of cold starts either.
 func withoutOlderEras(t *testing.T, disks []*memfs.FS) []*memfs.FS {
 	for _, disk := range disks {
 		control, err := vfs.ReadFile(disk, "wal/promise")
@@ -117,7 +118,7 @@ func withoutOlderEras(t *testing.T, disks []*memfs.FS) []*memfs.FS {
 			t.Fatal(err)
 		}
 	}
-	return disks
+	return forgetColdStarts(t, disks)
 }
 
 func TestAReturningReplicaNoticesAForkAfterAnyNumberOfResumes(t *testing.T) {

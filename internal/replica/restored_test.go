@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"io/fs"
 	"strings"
 	"testing"
 	"time"
@@ -216,7 +217,7 @@ func TestARepairEndsAlthoughTheClusterHasTrimmedPastItsLog(t *testing.T) {
 // forgetColdStarts deletes the lists of cold starts from some disks, as if an earlier build had written those disks.
 func forgetColdStarts(t *testing.T, disks []*memfs.FS) []*memfs.FS {
 	for _, disk := range disks {
-		if err := disk.Remove(datadir.ColdStartsName); err != nil {
+		if err := disk.Remove(datadir.ColdStartsName); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			t.Fatal(err)
 		}
 	}
