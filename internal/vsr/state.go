@@ -24,6 +24,7 @@ type State struct {
 	// HasPrimary is like InTouch, but a poll that has lately found the primary counts too. A pull begins that early.
 	HasPrimary bool
 	// Checked says that the replica votes or leads, or that its view's primary has been seen to hold all that it has committed.
+	// Following the caller of a roll call counts too, since the caller has compared the answers, and a cold start must not wait.
 	Checked bool
 	// Resigned is the reason that the replica gave when it resigned as primary. It is
 	// empty if the replica has not resigned since it last became primary.
@@ -76,7 +77,7 @@ func (r *Replica) State() State {
 		Head: head, Durable: r.log.durable, Commit: r.log.committed.Point, Roster: r.log.roster(), Membership: r.Membership(),
 		InTouch: r.inTouch(), Primary: r.primaryOf(r.hardState.View), Leading: r.lead != nil, Resigned: r.resigned,
 		HasPrimary:       r.inTouch() || r.now < r.recovery.foundUntil,
-		Checked:          r.voter || r.lead != nil || r.upstream.matched >= r.log.committed.Index,
+		Checked:          r.voter || r.lead != nil || r.upstream.matched >= r.log.committed.Index || r.inRollCall() && r.inTouch(),
 		RollCall:         !r.voter && r.inRollCall(),
 		MustPull:         r.recovery.pulling && (r.recovery.knowsView || r.election.levelling.pulls) && r.lead == nil && r.call == nil && !r.surveying(),
 		Behind:           r.recovery.lackedCommit.Beats(r.log.committed.Point),

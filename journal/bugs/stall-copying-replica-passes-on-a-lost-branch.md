@@ -8,7 +8,7 @@ Each set its data aside in turn, six times in a minute, and neither voted. Two l
 **The cause.** A replica behind the cluster's trimmed log was contradicted only at the end of its copy. [The earlier fix](stall-lost-branch-without-an-era-lingers.md) trusted it as a donor as soon as it had found the primary,
 although it had compared nothing. That fix's tests copied in no time.
 
-**The fix.** A donor without a vote is unchecked until it has matched its primary's log through its own commit. A replica that has a primary takes no entries and no checkpoint from an unchecked donor.
+**The fix.** A donor without a vote is unchecked until it has matched its primary's log through its own commit, unless it follows the caller of a roll call that it has answered. A replica that has a primary takes no entries and no checkpoint from an unchecked donor.
 But that donor may hold the only sound copy. So a replica that has received no data for five seconds turns to unchecked donors too, until its rebuild ends.
 The [list of cold starts](storage-retention-hides-a-lost-branch.md) also contradicts the returning replica before its copy, and not after.
 
