@@ -112,7 +112,7 @@ func (r *Receiver) mustCompareLogFirst(c storage.Checkpoint) bool {
 // awaitsReplay reports whether the install has to wait until the store has its records back. The log no longer
 // reaches the target, so only those records can show that the target is of another branch.
 func (r *Receiver) awaitsReplay() bool {
-	return r.local.RolledBack && r.copy.target.Base.Index > r.learned()
+	return (r.local.RolledBack || r.local.Replaying) && r.copy.target.Base.Index > r.learned()
 }
 
 // checkViews returns [storage.ErrReplaced] if a checkpoint is later than the last committed entry, but of an earlier

@@ -117,6 +117,8 @@ type Local struct {
 	Diverged bool
 	// RolledBack says that the repair has taken records out of the store, and that executing the log can bring them back.
 	RolledBack bool
+	// Replaying says that the store is executing the log up to a write which must be sought in a checkpoint: see [vsr.Replica.QuorumWrites].
+	Replaying bool
 	// OutsideQuorum says that the replica is so far from the primary that commits don't wait for it.
 	OutsideQuorum bool
 

@@ -29,6 +29,7 @@ type cluster struct {
 	lastID   int
 
 	cutOff  vsr.SlotSet // these machines and the others lose each other's frames
+	bridges vsr.SlotSet // these machines reach both sides of cutOff
 	hubs    vsr.SlotSet // if there are any, frames between the other machines are lost
 	mayStop bool        // a replica that sets its data aside stops, and that is no failure
 	mayExit bool        // the same for a replica that stops with any error
@@ -158,7 +159,8 @@ func (m *machine) Go(_ work.Lane, job work.Job) {
 
 func (m *machine) Send(to vsr.Slot, parts ...[]byte) {
 	missesHubs := m.c.hubs != 0 && !m.c.hubs.Has(m.slot) && !m.c.hubs.Has(to)
-	if missesHubs || m.c.cutOff.Has(m.slot) != m.c.cutOff.Has(to) {
+	bridged := m.c.bridges.Has(m.slot) || m.c.bridges.Has(to)
+	if missesHubs || !bridged && m.c.cutOff.Has(m.slot) != m.c.cutOff.Has(to) {
 		return
 	}
 	frame, peer := bytes.Join(parts, nil), m.c.machines[to]

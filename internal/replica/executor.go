@@ -315,18 +315,22 @@ func (x *executor) install(c storage.Checkpoint, done func(error)) {
 	}
 	x.installing = true
 	dropped, readableThrough := x.protocol.DroppedBy(c.Base), x.protocol.State().ReadableThrough
+	committed, writes := x.protocol.CommittedBase().Index, x.protocol.QuorumWrites(c.Base)
 	x.env.Go(work.Apply, func() func() {
 		err := x.checkAgainstStoredLog(c.Base.Point, readableThrough)
 		if err == nil {
 			err = x.keepDropped(dropped)
 		}
 		if err == nil {
-			err = x.machine.Install(c)
+			err = x.machine.Install(c, x.machine.NewAmong(committed, writes)...)
 		}
 		return func() {
 			x.readClock()
 			x.installing, x.blocked, x.waiting = false, false, false
 			x.refreshStored()
+			if len(writes) > 0 && errors.Is(err, vsr.ErrReplaced) {
+				x.protocol.ProveFork()
+			}
 			if err == nil {
 				x.protocol.Installed(c.Base)
 				x.lookahead = nil

@@ -21,12 +21,13 @@ func besideCopiesAfterPowerCut(t *testing.T, goOn func(*restartable)) (secondClu
 	return besideCopies(original, goOn, func() { original.restart(original.images(), shrunkSide) })
 }
 
-// forksThatOnlyAQuorumProves are the two meetings in which no replica's own log contradicts the copies.
+// forksThatOnlyAQuorumProves are the meetings in which no replica's own log contradicts the copies.
 var forksThatOnlyAQuorumProves = map[string]func(*testing.T) (secondCluster, vsr.Point){
 	"retention": func(t *testing.T) (secondCluster, vsr.Point) {
 		return besideCopies(newRestartable(t), shrinkAndExpire, func() {})
 	},
-	"power cut": func(t *testing.T) (secondCluster, vsr.Point) { return besideCopiesAfterPowerCut(t, shrink) },
+	"power cut":             func(t *testing.T) (secondCluster, vsr.Point) { return besideCopiesAfterPowerCut(t, shrink) },
+	"power cut, checkpoint": func(t *testing.T) (secondCluster, vsr.Point) { return besideCopiesAfterPowerCut(t, shrinkAndTrim) },
 }
 
 // meet ends the partition.
@@ -182,4 +183,140 @@ func TestFormerMembersRejoinAClusterThatHasGoneOnWithoutThem(t *testing.T) {
 			})
 		}
 	}
+}
+
+// outgrowLog leaves a cluster without its older entries, in memory and on disk. It still retains every record.
+func outgrowLog(c *restartable, running vsr.SlotSet) {
+	for range 2 {
+		c.pay(25)
+		for slot := range running.All { // the log goes on in a new file, and leaves memory
+			checkpoints(c)
+			c.start(slot, c.disks[slot].Clone())
+			c.runFor(2 * time.Second)
+		}
+	}
+	c.pay(1)
+}
+
+func shrinkAndTrim(copies *restartable) {
+	shrink(copies)
+	outgrowLog(copies, vsr.FirstSlots(3))
+}
+
+// requireRealSideHolds is stricter than requireResumedSideKeeps, which a stalled cluster passes even without the write.
+func (c secondCluster) requireRealSideHolds(acknowledged vsr.Point) {
+	c.t.Helper()
+	c.requireResumedSideKeeps(acknowledged)
+	for slot := range resumedSide.All {
+		if !c.machines[slot].replica.log.Has(acknowledged) {
+			c.t.Errorf("replica %d has lost the acknowledged write at %v", slot, acknowledged)
+		}
+	}
+}
+
+// Only the records of the copies' checkpoint show that it lacks the write.
+func TestACheckpointOfALongerCopyDoesNotReplaceTheOnlyWriteOfAClusterThatHasLostPower(t *testing.T) {
+	t.Parallel()
+	c, acknowledged := besideCopiesAfterPowerCut(t, shrinkAndTrim)
+	if r := c.machines[0].replica; r.log.First() <= acknowledged.Index+1 || r.machineState.Oldest > 1 {
+		t.Fatalf("the copies hold entry %d and position %d", r.log.First(), r.machineState.Oldest)
+	}
+	c.meet()
+	c.requireRealSideHolds(acknowledged)
+}
+
+// The first voter has given up its seat when the others meet the copies, so no quorum of voters is left to ask.
+func TestAVoterPassesOnItsProofOfAFork(t *testing.T) {
+	t.Parallel()
+	for first := range resumedSide.All {
+		t.Run(fmt.Sprint(first), func(t *testing.T) {
+			t.Parallel()
+			c, acknowledged := besideCopies(newRestartable(t), shrinkAndExpire, func() {})
+			c.bridges = vsr.SetOf(first)
+			if !c.within(10*time.Second, func() bool { return !c.machines[first].replica.state.Voter }) {
+				t.Fatal("the first voter has kept its seat")
+			}
+			c.meet()
+			c.requireRealSideHolds(acknowledged)
+		})
+	}
+}
+
+func TestTheProofOfAQuorumOutlastsRestarts(t *testing.T) {
+	t.Parallel()
+	for name, fork := range forksThatOnlyAQuorumProves {
+		for _, restarted := range []vsr.SlotSet{vsr.SetOf(3), resumedSide} {
+			t.Run(fmt.Sprint(name, " ", restarted.Ints()), func(t *testing.T) {
+				t.Parallel()
+				c, acknowledged := fork(t)
+				c.meet()
+				c.cutOff = shrunkSide // so the copies elect a primary again
+				c.runFor(5 * time.Second)
+				for slot := range restarted.All {
+					c.start(slot, c.disks[slot].Clone())
+				}
+				c.meet()
+				c.requireRealSideHolds(acknowledged)
+				c.goOnWithout(shrunkSide)
+				c.requireRealSideHolds(acknowledged)
+			})
+		}
+	}
+}
+
+// There is no fork. Replica 4 knows that a quorum has stored the last entry, and later needs a checkpoint of other members.
+func TestAFormerMemberInstallsACheckpointThatFollowsAWriteOfAQuorum(t *testing.T) {
+	t.Parallel()
+	for name, id := range map[string]ledger.ID{"a new write": {8}, "a repeat, which makes no record": {7}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newRestartable(t)
+			for _, id := range []ledger.ID{{7}, id} {
+				op := ledger.Op{Kind: ledger.Transfer, ID: id, Debit: ledger.ID{2}, Credit: ledger.ID{3}, Amount: 1}
+				primary := c.primary()
+				primary.after(0, func() { primary.replica.protocol.Propose(vsr.KindOperations, op.Append(nil)) })
+				c.runFor(time.Second)
+			}
+			c.restart(c.images(), 0)
+			c.runFor(100 * ms)
+			returning := c.machines[4]
+			c.cutOff = vsr.SetOf(4)
+			c.runFor(2 * time.Second)
+			c.resume(c.cutOff)
+			primary := c.primary()
+			primary.after(0, func() {
+				primary.replica.ChangeMembership(vsr.Change{Demote: vsr.SetOf(3) | vsr.SetOf(4), AllowOldDisks: true}, func(err error) {
+					if err != nil {
+						t.Error(err)
+					}
+				})
+			})
+			outgrowLog(c, vsr.FirstSlots(4))
+			c.cutOff = 0
+			held := false
+			rejoined := c.within(5*time.Second, func() bool {
+				r := returning.replica
+				if r.state.Contradicted || r.state.Disputing != 0 {
+					t.Fatal("the replica sees a fork")
+				}
+				held = held || r.protocol.HoldsQuorumWrite() && r.agent.Copying()
+				return r.state.Voter
+			})
+			if installed := returning.replica.executor.installedAt != 0; !rejoined || !held || !installed {
+				t.Errorf("rejoined: %v; held a quorum's write: %v; installed a checkpoint: %v", rejoined, held, installed)
+			}
+		})
+	}
+}
+
+// The disks have entered the copies' view, so they no longer show that they stored the write in its own view.
+func TestALongerCopyDoesNotReplaceTheOnlyWriteOfAClusterThatLosesPowerAgainAsTheyMeet(t *testing.T) {
+	knownbug.Open(t, "storage-second-cluster-outranks-the-real-one")
+	t.Parallel()
+	c, acknowledged := besideCopiesAfterPowerCut(t, shrinkAndTrim)
+	c.cutOff = 0
+	c.within(10*time.Second, func() bool { return c.machines[2].replica.agent.Copying() })
+	c.restartResumedSide()
+	c.meet()
+	c.requireRealSideHolds(acknowledged)
 }

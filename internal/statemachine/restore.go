@@ -138,7 +138,8 @@ func (m *Machine) BeginInstall(c storage.Checkpoint) (storage.Plan, error) {
 // Install replaces the state with a checkpoint whose blobs are all on disk, durably and atomically.
 // If execution has already reached the checkpoint, Install only ends the install. After
 // [storage.ErrDamaged] nothing has changed, except that the blob at fault is no longer held.
-func (m *Machine) Install(c storage.Checkpoint) error {
+// The checkpoint is refused if it lacks any of writes, which come from [Machine.NewAmong].
+func (m *Machine) Install(c storage.Checkpoint, writes ...*vsr.Entry) error {
 	if c.Base.Index <= m.state.applied.Index {
 		m.store.AbortInstall()
 		return nil
@@ -148,7 +149,11 @@ func (m *Machine) Install(c storage.Checkpoint) error {
 		if restored, err = m.load(copied); err != nil {
 			return err
 		}
-		return m.checkContinuedBy(&snapshot{history: restored.history.Snapshot()})
+		later := &snapshot{history: restored.history.Snapshot()}
+		if err := m.checkContinuedBy(later); err != nil {
+			return err
+		}
+		return m.checkRecordedBy(later, writes)
 	}
 	return m.store.Install(c, load, func() {
 		m.replaceState(restored)

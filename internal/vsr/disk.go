@@ -18,6 +18,8 @@ type HardState struct {
 	LastingID bool
 	// NewDiskAt is the last committed entry, if any is known, that gave this slot to another disk than before.
 	NewDiskAt Point
+	// ForkedIn, if not zero, is the view in which this log ended when a quorum proved a fork: see othermembers.go.
+	ForkedIn View
 }
 
 // A Write is a change that the host must make durable. Its parts take effect in the

@@ -196,6 +196,9 @@ func (r *Replica) CheckInstall(base Base) error {
 	if r.log.contradicts(base.Point) {
 		return r.forkAt(base.Point)
 	}
+	if r.departed(peerLineage{lineage: lineage{log: base.Roster.Log, commit: base.Point}, members: base.Roster.Members}) {
+		return r.errDeparted()
+	}
 	return r.upstream.contradiction.cause
 }
 

@@ -16,6 +16,9 @@ import (
 //
 // Either proof makes the replica shun the peers of the other members, and counts as a contradiction: see fork.go. Neither
 // is sought against a primary with the replica's own members, since that primary's quorum overlaps every other.
+//
+// A proof cannot be repeated, because the replicas that made it then lose their seats and enter the other side's view.
+// So a replica stores its proof, and passes the proof on in its reports.
 
 // quorumWaitTimeouts is for how many election timeouts a replica waits for silent members that could complete a proof.
 // The wait must end, because those members may have been removed since.
@@ -32,9 +35,8 @@ type survey struct {
 
 // quorumEvidence is what a replica knows of the logs of its own members. It is only in memory.
 type quorumEvidence struct {
-	stored     [MaxSlots]Point // the last entry of each slot's disk, as of a time when that disk was still in the entry's view
-	waitEnds   time.Duration   // see awaitsHolders; zero until the wait begins
-	provenView View            // the view of this log's last entry when a fork was proven; zero if none was
+	stored   [MaxSlots]Point // the last entry of each slot's disk, as of a time when that disk was still in the entry's view
+	waitEnds time.Duration   // see awaitsHolders; zero until the wait begins
 }
 
 // beginSurvey is for a Prepare that does not join this log. It begins at most one survey in a view.
@@ -81,7 +83,7 @@ func (r *Replica) noteSurveyAnswer(from Sender, m Report) {
 	case s.answered.Has(primary) && own.HasQuorum(lacking) && r.voter && r.log.head().Index < s.commit:
 		r.probe("quorum of voters lacks the primary's commit")
 		s.ends = r.now
-		r.proveFork()
+		r.ProveFork()
 	}
 }
 
@@ -148,13 +150,57 @@ func (r *Replica) refusesReplacement(entries []*Entry, commit Index) bool {
 		return false
 	}
 	r.probe("commit replaces a write that a quorum holds")
-	r.proveFork()
+	r.ProveFork()
 	return true
 }
 
-func (r *Replica) proveFork() {
-	r.evidence.provenView = r.log.head().View
+// HoldsQuorumWrite reports whether a quorum has stored a write of this log that is not known to be committed,
+// and a peer with other members has gone further.
+func (r *Replica) HoldsQuorumWrite() bool {
+	write := r.unrecordedWrite(0)
+	return write != nil && r.Membership().HasQuorum(r.holdersOf(write)) && slices.ContainsFunc(r.branches.peers[:], r.leadsOtherMembers)
+}
+
+// QuorumWrites returns the entries of operations that a checkpoint would replace, although a quorum has stored them.
+// They are the first such entries after the committed prefix. Only the checkpoint's records can show whether its
+// history holds these writes. If it does not, the host must call [Replica.ProveFork] and not install the checkpoint.
+func (r *Replica) QuorumWrites(base Base) (writes []*Entry) {
+	if base.Index <= r.log.committed.Index || r.log.has(base.Point) || !r.HoldsQuorumWrite() {
+		return nil
+	}
+	var held Index // a quorum that holds an entry holds all the earlier entries too
+	for e := r.unrecordedWrite(0); e != nil && r.Membership().HasQuorum(r.holdersOf(e)); e = r.unrecordedWrite(e.Index + 1) {
+		held = e.Index
+	}
+	for i := r.log.committed.Index + 1; i <= held; i++ {
+		if e := r.log.at(i); e.Kind == KindOperations {
+			writes = append(writes, e)
+		}
+	}
+	return writes
+}
+
+// ProveFork records that the peers with other members are on another branch of the log.
+func (r *Replica) ProveFork() {
+	r.hardState.ForkedIn = r.log.head().View
 	r.compareLineages()
+}
+
+// forkedIn returns [HardState.ForkedIn], or zero once this branch has gone on, and so the proof has lapsed.
+func (r *Replica) forkedIn() View {
+	if view := r.hardState.ForkedIn; r.log.committed.View <= view && view <= r.log.head().View {
+		return view
+	}
+	return 0
+}
+
+// adoptProof takes over the proof of a peer whose log has the same members as this log, and ends in the same view.
+func (r *Replica) adoptProof(m Report) {
+	sameBranch := m.Log == r.logID && m.ForkedIn == r.log.head().View && m.Membership.Members == r.Membership().Members
+	if m.ForkedIn != 0 && sameBranch && r.forkedIn() == 0 {
+		r.probe("peer passes on the proof of a fork")
+		r.ProveFork()
+	}
 }
 
 // leadsOtherMembers reports whether a peer has other members than this log, and has committed beyond this log.
@@ -162,10 +208,15 @@ func (r *Replica) leadsOtherMembers(peer peerLineage) bool {
 	return peer.log == r.logID && peer.members != r.Membership().Members && peer.commit.Beats(r.log.head())
 }
 
-// departed reports whether a peer is on the other branch of a proven fork. The proof lapses once this branch has gone on.
+// departed reports whether a peer is on the other branch of a proven fork.
 func (r *Replica) departed(peer peerLineage) bool {
-	proven := r.evidence.provenView
-	return proven != 0 && r.log.committed.View <= proven && r.leadsOtherMembers(peer)
+	return r.forkedIn() != 0 && r.leadsOtherMembers(peer)
+}
+
+// shunsDepartedPrimary reports whether this view's primary has lately shown that it is on the other branch of a proven fork.
+func (r *Replica) shunsDepartedPrimary() bool {
+	primary := r.primaryOf(r.hardState.View)
+	return r.branches.shunned.Has(primary) && r.departed(r.branches.peers[primary])
 }
 
 func (r *Replica) errDeparted() error {

@@ -262,7 +262,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [storage-lost-branch-outranks-a-resume-by-a-slow-clock](storage-lost-branch-outranks-a-resume-by-a-slow-clock.md) | fixed | A lost branch that had a resume of its own outranked the cluster's, if the clocks were set back between the two | rivals without a quorum await an operator; protocol: 30 bytes an era in a report; format: 32 bytes of hard state |
 | [storage-lost-branch-outvotes-sound-replicas](storage-lost-branch-outvotes-sound-replicas.md) | fixed | Two replicas that return from a lost branch made the sound replicas take their own state for corrupt | protocol: up to 24 bytes in a beacon |
 | [storage-returning-replica-keeps-nothing-aside](storage-returning-replica-keeps-nothing-aside.md) | fixed | A replica that returned with writes which a cold start had lost discarded them, if it could not tell that they were lost | a replica may warn, or set its data aside, in vain; format: 192 bytes of hard state; protocol: longer reports |
-| [storage-second-cluster-outranks-the-real-one](storage-second-cluster-outranks-the-real-one.md) | partly fixed | With eras, a second cluster on old disks always displaced the real one when they met | both sides may stall until an operator stops one; a replica that has missed a change of members may rejoin 0.8 s later; protocol: one field |
+| [storage-second-cluster-outranks-the-real-one](storage-second-cluster-outranks-the-real-one.md) | partly fixed | With eras, a second cluster on old disks always displaced the real one when they met | both sides may stall until an operator stops one; a replica that has missed a change of members may rejoin 0.8 s later; protocol: two fields; format: one field of the control file |
 | [storage-sound-replicas-set-their-data-aside](storage-sound-replicas-set-their-data-aside.md) | fixed | One replica that returned from a lost branch made the sound replicas set their data aside | data is set aside up to 2 s later; a cold start that hears both branches may stall |
 | [storage-torn-write-loses-starts-of-eras](storage-torn-write-loses-starts-of-eras.md) | partly fixed | A power cut can lose the stored starts of older eras | none |
 | [storage-undone-resume-excludes-a-sound-replica](storage-undone-resume-excludes-a-sound-replica.md) | fixed | The stored start of an era outlived a resume that was undone, and could make a sound replica set its data aside | none |

@@ -1,6 +1,6 @@
 # With eras, a second cluster on old disks always displaced the real one when they met
 
-**Status: partly fixed.** A real cluster with a quorum now keeps its data once a fork is proven. But copies of all the machines can still replace its writes if nothing proves the fork, which now takes a real cluster that has restarted, or whose quorum is not in reach.
+**Status: partly fixed.** A real cluster with a quorum now keeps its data once a fork is proven. But copies of all the machines can still replace its writes if nothing proves the fork, which now takes a real cluster that has restarted before they meet, whose quorum is not in reach, or that runs an earlier build.
 
 **How it showed.** An independent review of [eras](storage-lost-branch-disrupts-the-cluster.md) ran five replicas in virtual time. The cluster shrinks to three, and one member and the two former members
 [go on from old images](protocol-a-quorum-of-old-disks-forks.md), cut off. No client reaches them. When the network healed, the two sound members set their data aside, and the log lost every write since the images.
@@ -82,14 +82,31 @@ The sides then met in 132 combinations of retention, eras, load, restarts and di
 Without a fork, absent voters, deposed primaries and old images returned in 168 combinations, with and without a change of members, a resume and retention. None saw a fork, and all voted again within 1.3 s.
 `TestFormerMembersRejoinAClusterThatHasGoneOnWithoutThem` keeps 20 such cases. In 3,000 seeds of the simulator none failed, and neither proof was reached.
 
+**Three ways around those proofs.** An independent tester of that fix found the first two on real processes, in four runs of four each. Our tests had let the copies keep either all their entries or no records, and had healed every link at once.
+
+- **The copies' log came as a checkpoint.** The proof from a stored write guarded every way to take entries, but not an install. So the write was lost once the copies had trimmed their log, with no retention at all.
+  Now the install seeks such a write among the checkpoint's records (`QuorumWrites` in `internal/vsr/othermembers.go`, `checkRecordedBy` in `internal/statemachine/replaced.go`), and first waits for the replica to replay its own log.
+  An entry of nothing but repeats makes no record, and is not sought. The test is `TestACheckpointOfALongerCopyDoesNotReplaceTheOnlyWriteOfAClusterThatHasLostPower`.
+  `TestAFormerMemberInstallsACheckpointThatFollowsAWriteOfAQuorum` takes the same path without a fork.
+- **One real voter met the copies three seconds before the others.** It proved the fork and gave up its seat, so the others found no quorum of voters to ask.
+  Now a report carries its sender's proof, and a replica with the same members takes the proof over if its log ends in the same view. The test is `TestAVoterPassesOnItsProofOfAFork`.
+- **The real replicas restarted during the stall,** and forgot their proofs. Now the proof is part of the hard state (`ForkedIn`). The test is `TestTheProofOfAQuorumOutlastsRestarts`.
+
+`Report` gains a field, and the log's control file uses eight bytes that were zero. An earlier build ignores the field, and stores those bytes as zero. The new rules too only delay or refuse.
+A restart no longer clears a proof, which lapses only once the replica's branch commits in a later view. So a replica that has a proof, and then misses both the end of the stall and a change of members, sets its data aside for nothing.
+The two false proofs above would also be stored and passed on. None of the three was reproduced.
+
 **What remains** is a fork whose replicas see exactly what they could see without one. A rule that kept their writes would stall a sound cluster, or keep a sound replica from its vote for good.
 
-- **The real cluster has restarted, and the copies' retention has passed it.** Its three disks look like two former members and one old image, of a cluster that has shrunk and has had only one fault since.
+- **The real cluster has restarted before the two sides meet, and the copies' retention has passed it.** One restart is enough if it leaves no quorum of voters. The three disks look like two former members and one old image, of a cluster that has shrunk and has had only one fault since.
   That cluster must go on, and the image must install its checkpoint. `TestALongerCopyDoesNotReplaceWritesThatItsRetentionHasPassedAfterAPowerCut` is expected to fail.
 - **The real cluster's quorum does not come within reach in two election timeouts.** The first replica looks like a deposed primary, or a voter that was away, whose former members have been removed and will never answer.
   It joins the copies, and the rest are then no quorum. `TestALongerCopyDoesNotReplaceTheOnlyWriteOfAClusterThatStartsSlowlyBesideIt` is expected to fail.
 
-Both proofs are only in memory, so a real replica that restarts during the stall can still lose its writes. Stop one side before you restart anything. To store the proof would change a format, and was not tried.
+A real replica on an earlier build neither makes a proof nor takes one over. It joins the copies, and the rest may then be no quorum.
+A replica that cannot execute or search its own log, because of damage or a full disk, cannot tell which entries make records. It installs the checkpoint, unless a peer has passed on a proof.
+What a replica knows of its fellow holders is only in memory until it has a proof. So a write that no disk shows as committed is still lost if its holders restart after they have entered the copies' view, and before any has a proof.
+That window lasts as long as the copy of a checkpoint. `TestALongerCopyDoesNotReplaceTheOnlyWriteOfAClusterThatLosesPowerAgainAsTheyMeet` is expected to fail. Stop one side before you restart anything.
 A side that has lost its quorum of disks still gives way, as a lost branch must.
 
 **Review.** One poll that objects is enough to halt a primary, but its sender needs reports from a quorum of disks whose commits that primary's log lacks. A second review found no way to get those without a fork.
