@@ -320,3 +320,19 @@ func TestALongerCopyDoesNotReplaceTheOnlyWriteOfAClusterThatLosesPowerAgainAsThe
 	c.meet()
 	c.requireRealSideHolds(acknowledged)
 }
+
+// The real voters answer the copies' roll call, and so lose the seats that a survey needs.
+func TestARollCallOfALongerCopyDoesNotReplaceWritesThatItsRetentionHasPassed(t *testing.T) {
+	knownbug.Open(t, "storage-second-cluster-outranks-the-real-one")
+	t.Parallel()
+	c, acknowledged := besideCopies(newRestartable(t), shrinkAndExpire, func() {})
+	for slot := range shrunkSide.All {
+		c.start(slot, c.disks[slot].Clone())
+	}
+	c.runFor(time.Second)
+	for slot := range resumedSide.All {
+		c.machines[slot].distance = 20 * ms // so the call outruns the real cluster's election
+	}
+	c.meet()
+	c.requireRealSideHolds(acknowledged)
+}

@@ -1,6 +1,6 @@
 # With eras, a second cluster on old disks always displaced the real one when they met
 
-**Status: partly fixed.** A real cluster with a quorum now keeps its data once a fork is proven. But copies of all the machines can still replace its writes if nothing proves the fork, which now takes a real cluster that has restarted before they meet, whose quorum is not in reach, or that runs an earlier build.
+**Status: partly fixed.** A real cluster with a quorum now keeps its data once a fork is proven. But copies of all the machines can still replace its writes if nothing proves the fork, which now takes a restart of either side before or as they meet, a real cluster whose quorum is not in reach, or an earlier build.
 
 **How it showed.** An independent review of [eras](storage-lost-branch-disrupts-the-cluster.md) ran five replicas in virtual time. The cluster shrinks to three, and one member and the two former members
 [go on from old images](protocol-a-quorum-of-old-disks-forks.md), cut off. No client reaches them. When the network healed, the two sound members set their data aside, and the log lost every write since the images.
@@ -103,6 +103,9 @@ The two false proofs above would also be stored and passed on. None of the three
 - **The real cluster's quorum does not come within reach in two election timeouts.** The first replica looks like a deposed primary, or a voter that was away, whose former members have been removed and will never answer.
   It joins the copies, and the rest are then no quorum. `TestALongerCopyDoesNotReplaceTheOnlyWriteOfAClusterThatStartsSlowlyBesideIt` is expected to fail.
 
+Other gaps remain too, which a rule could close.
+If the copies have restarted, and their retention has passed the real cluster, their roll call can take the real voters' seats before any survey begins. That was seen once on real processes.
+`TestARollCallOfALongerCopyDoesNotReplaceWritesThatItsRetentionHasPassed` is expected to fail. A voter could survey its peers before it answers such a call.
 A real replica on an earlier build neither makes a proof nor takes one over. It joins the copies, and the rest may then be no quorum.
 A replica that cannot execute or search its own log, because of damage or a full disk, cannot tell which entries make records. It installs the checkpoint, unless a peer has passed on a proof.
 What a replica knows of its fellow holders is only in memory until it has a proof. So a write that no disk shows as committed is still lost if its holders restart after they have entered the copies' view, and before any has a proof.
