@@ -104,8 +104,9 @@ The two false proofs above would also be stored and passed on. None of the three
   It joins the copies, and the rest are then no quorum. `TestALongerCopyDoesNotReplaceTheOnlyWriteOfAClusterThatStartsSlowlyBesideIt` is expected to fail.
 
 Other gaps remain too, which a rule could close.
-If the copies have restarted, and their retention has passed the real cluster, their roll call can take the real voters' seats before any survey begins. That was seen once on real processes.
-`TestARollCallOfALongerCopyDoesNotReplaceWritesThatItsRetentionHasPassed` is expected to fail. A voter could survey its peers before it answers such a call.
+If the copies have restarted, and their retention has passed the real cluster, their roll call can take the real voters' seats before any survey begins. That was seen in one of four runs on real processes.
+`TestARollCallOfALongerCopyDoesNotReplaceWritesThatItsRetentionHasPassed` is expected to fail. One attempt had a voter survey its peers before it answered a caller that had committed in a later view.
+It failed that test. The real voters were electing meanwhile, which ended the survey, and put their logs in a later view than the caller's commit. A survey by index that outlasts an election was not tried.
 A real replica on an earlier build neither makes a proof nor takes one over. It joins the copies, and the rest may then be no quorum.
 A replica that cannot execute or search its own log, because of damage or a full disk, cannot tell which entries make records. It installs the checkpoint, unless a peer has passed on a proof.
 What a replica knows of its fellow holders is only in memory until it has a proof. So a write that no disk shows as committed is still lost if its holders restart after they have entered the copies' view, and before any has a proof.
