@@ -25,11 +25,10 @@ type batch struct {
 	deadline  time.Duration   // the latest of its requests' deadlines
 	charged   bool            // it counts against its tenants' shares
 
-	serial     uint64   // of the latest attempt; zero before the first
-	view       vsr.View // of the latest attempt; zero if the batch must be sent in any view
-	inFlight   bool     // the latest attempt has had no answer
-	inDoubt    bool     // an earlier attempt had no answer, and may yet commit
-	sentToSelf bool     // this replica was the primary at the latest attempt
+	serial   uint64   // of the latest attempt; zero before the first
+	view     vsr.View // of the latest attempt; zero if the batch must be sent in any view
+	inFlight bool     // the latest attempt has had no answer
+	inDoubt  bool     // an earlier attempt had no answer, and may yet commit
 
 	queueBytes int // unanswered in the whole cluster when the latest attempt was sent
 }
@@ -97,11 +96,9 @@ func (g *Gateway) SendDue(now time.Duration, state *vsr.State, piggyback bool) {
 		b.SentAt = now
 		b.queueBytes = g.shares.ClusterBytes()
 		b.LogBytes = replicatedBytes(state)
-		b.sentToSelf = state.Leading
-		horizon, renewal := b.horizons()
 		g.host.Forward(Forward{
 			Attempt: Attempt{g.id, b.id, b.serial}, To: state.PrimaryIncarnation, View: b.view,
-			Horizon: horizon, Renewal: renewal, TimeLeft: b.deadline - now, Kind: b.kind, Count: b.count, Basis: basis(state),
+			Horizon: b.horizon, TimeLeft: b.deadline - now, Kind: b.kind, Count: b.count, Basis: basis(state),
 		}, b.parts)
 	}
 }

@@ -113,8 +113,6 @@ type PreparedWrite struct {
 	ArrivedAt time.Duration
 	// PossibleDuplicates are the operations that may be retries of old operations, in order.
 	PossibleDuplicates []statemachine.PossibleDuplicate
-	// RenewedBy is how many positions the replica has moved Horizon, on the evidence of its own index.
-	RenewedBy ledger.Position
 }
 
 // A request is a write, or the body of another kind of entry, on its way through the gateway.
@@ -126,7 +124,6 @@ type request struct {
 	queuedFor  time.Duration // in its tenant's send queue
 	deadline   time.Duration // after which no attempt may be proposed
 	horizon    ledger.Position
-	renewedBy  ledger.Position // see [PreparedWrite]
 	maxHorizon ledger.Position // the latest that may replace a horizon that has expired
 	done       func([]ledger.Receipt, error)
 }

@@ -223,27 +223,6 @@ func TestAnExpiredHorizonIsRenewedOnlyForARequestWithoutOperations(t *testing.T)
 	}
 }
 
-func TestAFollowerLeavesARenewalToThePrimary(t *testing.T) {
-	f := newFixture(t)
-	renewed, named := prepare(1), prepare(1)
-	renewed.Horizon, renewed.RenewedBy, named.Horizon = 90, 80, 20
-	old, fresh := f.submit(renewed), f.submit(named)
-	first := f.forward()
-	if first.Horizon != 10 || first.Renewal != 20 {
-		t.Errorf("the batch names %d, renewed to %d, want 10 and 20", first.Horizon, first.Renewal)
-	}
-	f.horizon = 15
-	f.answer(first, Stale)
-	f.expect(old, ErrStale)
-
-	second := f.forward() // the other request's horizon has not expired
-	if second.Horizon != 20 || second.Renewal != 0 {
-		t.Errorf("the rest names %d, renewed to %d, want 20 and 0", second.Horizon, second.Renewal)
-	}
-	f.answer(second, Committed, 101)
-	f.expect(fresh, nil, 101)
-}
-
 func TestThePrecheckAnswersOnlyRetriesWithinTheHorizon(t *testing.T) {
 	f := newFixture(t)
 	o := f.submit(prepare(4, 0, 1, 2))

@@ -70,42 +70,18 @@ func (g *Gateway) newRequest(w PreparedWrite, executed ledger.Position, done fun
 		arrivedAt:  w.ArrivedAt,
 		deadline:   w.ArrivedAt + min(cmp.Or(w.Timeout, g.tuning.BatchLifetime), g.tuning.BatchLifetime),
 		horizon:    horizon,
-		renewedBy:  w.RenewedBy,
 		maxHorizon: maxHorizon,
 		done:       done,
 	}
 }
 
-// namedHorizon returns the request's horizon as its batch's latest attempt counts it. A follower names the
-// horizon from before any renewal, because the primary must confirm the renewal by its own index.
-func (b *batch) namedHorizon(req *request) ledger.Position {
-	if b.sentToSelf {
-		return req.horizon
-	}
-	return req.horizon - req.renewedBy
-}
-
-// horizons returns the [Forward.Horizon] and the [Forward.Renewal] of the batch's latest attempt.
-func (b *batch) horizons() (named, renewal ledger.Position) {
-	named = b.horizon
-	for i := range b.requests {
-		named = min(named, b.namedHorizon(&b.requests[i]))
-	}
-	if named == b.horizon {
-		return named, 0
-	}
-	return named, b.horizon
-}
-
 // resubmitStale deals with a batch whose horizon has expired, and which has certainly not run.
 // A request with that horizon gets a later one if it may, and is refused otherwise.
 func (g *Gateway) resubmitStale(now time.Duration, b *batch) {
-	expired, _ := b.horizons()
 	for _, req := range b.requests {
-		if b.namedHorizon(&req) == expired {
-			before := req.horizon
+		if req.horizon == b.horizon {
 			req.horizon = min(g.Horizon(), req.maxHorizon)
-			if req.horizon <= before {
+			if req.horizon <= b.horizon {
 				g.CountRefused(now, req.count, ErrStale)
 				req.done(nil, ErrStale)
 				continue

@@ -23,9 +23,6 @@ type Forward struct {
 	To      vsr.Incarnation // only this incarnation may propose or refuse the batch
 	View    vsr.View        // the batch may be proposed only in this view
 	Horizon ledger.Position // the batch may run only while all history from here on is retained
-	// Renewal, if not zero, is a later horizon. The gateway's index has none of the batch's ids before it, and
-	// the primary may use it if its own index agrees. A build that lacks this field keeps to Horizon.
-	Renewal ledger.Position
 	// TimeLeft is how long the batch's callers will still wait. It is relative, so clocks need not agree.
 	TimeLeft time.Duration
 	Kind     vsr.Kind
@@ -87,7 +84,6 @@ func (m *Forward) Walk(c *wire.Codec) {
 	wire.Number(c, 5, &m.TimeLeft)
 	wire.Number(c, 6, &m.Kind)
 	m.Basis.Walk(c, 7)
-	wire.Number(c, 8, &m.Renewal)
 	c.End()
 	if !c.Decoding() {
 		return

@@ -107,7 +107,6 @@ func sampleMessages() []any {
 		HashRequest{Entry: point},
 		HashReply{Index: 7, Hash: 8},
 		gateway.Result{Attempt: attempt, Claim: gateway.Claim{Entry: point, Hash: 8}},
-		gateway.Forward{Attempt: attempt, Horizon: 6, Renewal: 9, Kind: vsr.KindOperations, Count: 1, Body: op.Append(nil)},
 	}
 }
 

@@ -69,25 +69,9 @@ func (s *sequencer) onForward(origin vsr.Slot, m gateway.Forward) {
 	case s.queuedBytes > maxQueuedBytes:
 		s.answer(p, gateway.Overloaded, nil)
 	default:
-		p.Horizon = s.confirmedHorizon(&m)
 		s.queue = append(s.queue, p)
 		s.queuedBytes += len(m.Body)
 	}
-}
-
-// confirmedHorizon returns a batch's renewal if this replica's index confirms it, and otherwise the batch's horizon.
-// So no one index can make a retry run twice. The search must come now, while the history is retained, but it is
-// skipped if the horizon is likely to outlast the batch's wait.
-func (s *sequencer) confirmedHorizon(m *gateway.Forward) ledger.Position {
-	if m.Renewal <= m.Horizon {
-		return m.Horizon
-	}
-	bytesAhead := int64(s.pipeline.bytes + s.queuedBytes + entryBytes)
-	if s.machine.Retains(m.Horizon, bytesAhead, s.protocol.HeadAge()+2*s.limits.BatchLifetime) {
-		return m.Horizon
-	}
-	s.probe("primary checks a renewal of a horizon")
-	return s.machine.ConfirmRenewal(m.Horizon, m.Renewal, m.Body)
 }
 
 func (s *sequencer) answer(p forwardedBatch, verdict gateway.Verdict, receipts []ledger.Receipt) {

@@ -16,13 +16,13 @@ type Write = gateway.Write
 // be old retries, and puts all operations in the log's short form. It reads only memory, and may
 // be called from any goroutine.
 func (r *Replica) Prepare(w Write) gateway.PreparedWrite {
-	arrivedAt, named := r.env.Now(), w.Horizon
+	arrivedAt := r.env.Now()
 	if w.RenewUpTo > w.Horizon {
 		w.Horizon = min(r.machine.RenewHorizon(w.Horizon, w.Ops), w.RenewUpTo)
 	}
 	possible := r.machine.PossibleDuplicates(w.Ops)
 	w.Ops = r.machine.Shorten(w.Ops)
-	return gateway.PreparedWrite{Write: w, ArrivedAt: arrivedAt, PossibleDuplicates: possible, RenewedBy: w.Horizon - named}
+	return gateway.PreparedWrite{Write: w, ArrivedAt: arrivedAt, PossibleDuplicates: possible}
 }
 
 // Submit commits a write from [Replica.Prepare], and calls done with a receipt for each operation.

@@ -166,7 +166,7 @@ func BenchmarkIndexCopied(b *testing.B) {
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*last.Count), "ns/id")
 }
 
-// BenchmarkAbsence searches for unused ids, as a look-up does, and as the renewal of a horizon does at a gateway and at the primary.
+// BenchmarkAbsence searches for unused ids, as a look-up does, and as the renewal of a horizon does.
 func BenchmarkAbsence(b *testing.B) {
 	const batchIDs = 100
 	n := newBench(b)
@@ -198,5 +198,4 @@ func BenchmarkAbsence(b *testing.B) {
 	}
 	run("lookup", func([]byte) { _, _, _ = n.Lookup(ids) })
 	run("renew", func(ops []byte) { n.RenewHorizon(1, ops) })
-	run("confirm", func(ops []byte) { n.ConfirmRenewal(1, n.Last(), ops) })
 }

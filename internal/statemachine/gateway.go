@@ -70,32 +70,6 @@ func (m *Machine) RenewHorizon(horizon ledger.Position, ops []byte) ledger.Posit
 	return last + 1
 }
 
-// ConfirmRenewal checks another replica's [Machine.RenewHorizon], for a batch in the log's form. It returns the
-// renewal, as far as history here reaches, if that history is retained from the horizon on and has none of
-// the batch's ids before the renewal. Otherwise it returns the horizon. It looks only at memory.
-func (m *Machine) ConfirmRenewal(horizon, renewal ledger.Position, logged []byte) ledger.Position {
-	snap, index := m.snapshot.Load(), m.store.Index()
-	renewal = min(renewal, snap.history.Last()+1)
-	if index == nil || renewal <= horizon || snap.history.Oldest() > horizon {
-		return horizon
-	}
-	buffer := idBuffers.Get().(*[][16]byte)
-	defer idBuffers.Put(buffer)
-	*buffer = (*buffer)[:0]
-	for len(logged) > 0 {
-		var op ledger.Op
-		_, rest, err := ledger.DecodeLogged(logged, &op)
-		if err != nil {
-			return horizon
-		}
-		*buffer, logged = append(*buffer, op.ID), rest
-	}
-	if index.SurelyLacks(uint64(horizon), uint64(renewal-1), *buffer) {
-		return renewal
-	}
-	return horizon
-}
-
 // ConfirmAccounts says that another replica has opened the same first count accounts. Shorten uses
 // only the ordinals of those accounts, because every replica would execute a wrong ordinal.
 func (m *Machine) ConfirmAccounts(count int64) { m.confirmedAccounts.Store(count) }

@@ -102,22 +102,3 @@ func TestAHorizonIsRenewedOnlyPastHistoryThatLacksTheIDs(t *testing.T) {
 		t.Errorf("the horizon is renewed for %d of %d new ids", renewed, last)
 	}
 }
-
-func TestARenewalIsConfirmedOnlyPastHistoryThatLacksTheIDs(t *testing.T) {
-	m, retry := WithExpiringPayments(t, nil)
-	oldest, end := m.State().Oldest, m.Last()+1
-	unused := m.Shorten(new(transfer(uint64(end), 0, 1)).Append(nil))
-	for name, c := range map[string]struct {
-		horizon, renewal, want ledger.Position
-		logged                 []byte
-	}{
-		"new id":               {oldest, end - 1, end - 1, unused},
-		"past the last record": {oldest, end + 5, end, unused},
-		"expired horizon":      {oldest - 1, end, oldest - 1, unused},
-		"retry":                {oldest, end, oldest, append(m.Shorten(retry.Append(nil)), unused...)},
-	} {
-		if got := m.ConfirmRenewal(c.horizon, c.renewal, c.logged); got != c.want {
-			t.Errorf("%s: the horizon is %d, want %d", name, got, c.want)
-		}
-	}
-}

@@ -10,7 +10,7 @@ grace period to reach the log, where it used to have the whole window. In those 
 
 **Fix.** A horizon may be raised on evidence. If the replica holds all history from the write's horizon on, and its id index shows that none of the ids is in any history that it holds, then any other copy
 of those operations runs after that history. So the replica moves the horizon to its next position (`Machine.RenewHorizon`). It looks only at memory, and keeps the horizon if in doubt.
-It moves only a horizon that it chose itself, and never past `after`. A follower's renewal counts only if [the primary confirms it](protocol-flipped-bit-gives-wrong-receipt.md#a-renewed-horizon).
+It moves only a horizon that it chose itself, and never past `after`.
 
 **Tests.** The simulator's clients send the writes that they sent before, and the oracle lets such a write outlive its horizon only if its id is nowhere in the history that expired.
 `TestAHorizonIsRenewedOnlyPastHistoryThatLacksTheIDs`, the script `old-retry`, and two mutants.

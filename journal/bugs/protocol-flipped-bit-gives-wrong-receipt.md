@@ -155,24 +155,17 @@ and the replica served that record until the next checkpoint was compared.
 
 ## A renewed horizon
 
-A replica trusted its own index when it [renewed a request's horizon](client-new-writes-refused-as-stale.md). So a retry of a payment which that index hid could run twice, on every replica, if the first copy expired before the retry was executed.
+A replica trusts its own index when it [renews a request's horizon](client-new-writes-refused-as-stale.md). So a retry of a payment which that index hides can run twice, on every replica, if the first copy expires before the retry is executed.
 
-**The fix** covers the writes that enter at a follower. The forwarded batch names the original horizon, and the renewal in a new field. The primary uses the renewal only if it still retains the history in between,
-and its own index has none of the ids there (`confirmedHorizon` in `internal/replica/sequencer.go`).
+**Three fixes were built, and none was kept.** Each made sound clusters refuse new writes as stale.
 
-**The tests.** `TestAPaymentThatOneIndexHidesDoesNotRunTwiceAsItExpires` passes as it stood, and a mutant undoes the fix. See also `TestAFollowerLeavesARenewalToThePrimary` and `TestARenewalIsConfirmedOnlyPastHistoryThatLacksTheIDs`.
+| The attempt | How it failed |
+|---|---|
+| No renewal at all | Five of the first 700 seeds broke "a sound quorum carries the load". |
+| The primary confirms a follower's renewal with its own index, and renews nothing itself | Seeds 48, 188 and 399 failed, although each index kept a second window of expired ids. |
+| The same, but the primary still renews its own writes (5c3b3f6b) | It passed the seeds, but only covered followers, and the script `old-retry` had to be weakened. An independent tester then ran it on real processes, with idle HTTP/1 connections and no fault. With `retain_size` of 2 MiB, 94 and 65 of about 1,500 new writes were refused, against 13 and 17 before. With a primary of the build before and a window of 60 s, 217 of 40,759 were, against none. |
 
-**The cost.**
-
-- *Availability.* A stock client's write at a follower must now reach the primary within the grace period, as a Go call must. It then has the whole window to commit. A primary on an earlier build ignores the renewal.
-  So a follower whose execution lags by more than the grace period has a write refused as stale, and learns the primary's horizon from that refusal. One step of the script `old-retry` now expects that refusal.
-- *Speed.* The primary's loop searches its index's memory, at 440 ns an id in `BenchmarkAbsence`. It does so only if the original horizon might expire within two lifetimes of a batch, which is the rule only in a short window.
-- *Protocol.* There is one new field in a forwarded batch.
-
-**What failed.** Two attempts also covered the primary's own writes. Each made sound clusters refuse new writes as stale, and so broke "a sound quorum carries the load":
-
-- With no renewal at all, five of the first 700 seeds failed.
-- With none for the primary's own writes, seeds 48, 188 and 399 failed. That was so even though each index kept a second window of expired ids, to confirm late renewals of followers.
+The third was undone, and its tests were put back. It failed sound machines every day, to narrow a case that needs the same wrong computation twice and a late retry.
 
 ## What remains
 
@@ -183,10 +176,9 @@ and its own index has none of the ids there (`confirmedHorizon` in `internal/rep
 - No peer confirms that an id is absent from history either. The same wrong hash, computed twice, hides a payment from one replica's look-ups. So does a change to a finished filter that keeps a word's parity.
   `TestTheSameWrongHashComputedTwiceHidesNoPayment` and `TestAnErasedWordOfAFilterHidesNoID` show those, and are expected to fail. Some steps are still computed once, such as a run's timeline and a compaction's choice of the entries to keep.
   A second replica would have to repeat each look-up, or the scrubber would have to search for every id of history, at one read of the disk each.
-- The primary still trusts its own index when it [renews a horizon](#a-renewed-horizon). So a retry of a payment that its index hides could run twice, if it entered at the replica that then proposed it,
-  and the first copy expired in the seconds for which that replica holds a batch. If the retry is inside the duplicate window, it must be delayed for longer than [the grace period](../../docs/guarantees.md#the-duplicate-window) in all.
-  `TestAPaymentThatThePrimarysIndexHidesDoesNotRunTwiceAsItExpires` shows it, and is expected to fail. `TestAWrongHashInTheIndexRenewsNoHorizon` shows that one wrong hash is not enough.
-  A follower would have to confirm each such renewal before the proposal, which needs two new messages and a round trip.
+- A replica still trusts its own index when it [renews a horizon](#a-renewed-horizon). So a retry of a hidden payment could run twice, if it entered at the replica that hides it, and the first copy expired between that renewal and the retry's execution.
+  If the retry is inside the duplicate window, it must be delayed for longer than [the grace period](../../docs/guarantees.md#the-duplicate-window).
+  `TestAPaymentThatOneIndexHidesDoesNotRunTwiceAsItExpires` shows it, and is expected to fail. `TestAWrongHashInTheIndexRenewsNoHorizon` shows that one wrong hash is not enough.
 - An answer can be corrupted after the comparison, while it is read from the state or in the buffers that carry it to the client. No change to the replicas can close that: whatever they compare, the bytes pass through one machine's memory afterwards.
   Only a client that asks two replicas could notice.
 - An operation can be corrupted in one replica's memory before it is encoded as a record. If its outcome and the balances stay the same, as with a wrong memo, that replica serves the record until the next checkpoint is compared.
