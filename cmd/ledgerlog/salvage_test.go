@@ -264,30 +264,27 @@ func TestVerifyPassesAReplicaThatWasKilledBetweenTheCopiesOfItsHardState(t *test
 	log, found, err := wal.Open(disk, vsr.Base{}, wal.Options{})
 	must(t, err)
 	defer log.Close()
-	before, err := os.ReadFile(control)
+	blocks, err := os.ReadFile(control)
 	must(t, err)
-	found.View++
-	must(t, log.Write(vsr.Write{HardState: found.HardState}))
-	after, err := os.ReadFile(control)
-	must(t, err)
-
-	copies := 0
-	for at := 0; at < 4*vfs.BlockSize; at += vfs.BlockSize {
-		unwritten := before[at : at+vfs.BlockSize]
-		if bytes.Equal(unwritten, after[at:at+vfs.BlockSize]) {
-			continue
+	for kill := 1; kill <= 3; kill++ { // each store in a row gets only its first block to the disk
+		found.View++
+		must(t, log.Write(vsr.Write{HardState: found.HardState}))
+		after, err := os.ReadFile(control)
+		must(t, err)
+		at := 0
+		for bytes.Equal(blocks[at:at+vfs.BlockSize], after[at:at+vfs.BlockSize]) {
+			at += vfs.BlockSize
 		}
-		copies++
-		corrupt := slices.Clone(unwritten)
-		corrupt[20] ^= 1
-		for i, block := range [][]byte{unwritten, corrupt, make([]byte, vfs.BlockSize)} {
-			must(t, os.WriteFile(control, slices.Concat(after[:at], block, after[at+vfs.BlockSize:]), 0o600))
-			if err := (&verifyVerb{Dir: dir}).Run(t.Context()); (err == nil) != (i == 0) {
-				t.Errorf("with block %d %s, verify gives %v", at/vfs.BlockSize, []string{"unwritten", "corrupt", "erased"}[i], err)
+		copy(blocks[at:at+vfs.BlockSize], after[at:])
+		second := at + 2*vfs.BlockSize
+		corrupt, erased := slices.Clone(blocks), slices.Clone(blocks)
+		corrupt[second+20] ^= 1
+		clear(erased[second : second+vfs.BlockSize])
+		for i, content := range [][]byte{corrupt, erased, blocks} {
+			must(t, os.WriteFile(control, content, 0o600))
+			if err := (&verifyVerb{Dir: dir}).Run(t.Context()); (err == nil) != (i == 2) {
+				t.Errorf("after kill %d, with the second copy %s, verify gives %v", kill, []string{"corrupt", "erased", "unwritten"}[i], err)
 			}
 		}
-	}
-	if copies != 2 {
-		t.Fatalf("%d blocks have changed", copies)
 	}
 }

@@ -7,9 +7,11 @@
 
 **Cause.** Each version of the control file is written to two blocks, one after the other. `verify` took any single copy for damage. Our tests ran `verify` only after kills at random moments, which rarely fall between two writes.
 
-**Fix.** If the three other blocks are intact, and hold exactly the versions that they held before the store, `verify` prints a note and passes. A corrupt or erased copy is still a problem.
+**Fix.** If the three other blocks are intact, and hold older versions, `verify` prints a note and passes. A corrupt or erased copy is still a problem.
 
 **Test.** `TestVerifyPassesAReplicaThatWasKilledBetweenTheCopiesOfItsHardState` fails without the fix. The tester's script now passes.
+
+**Review.** A second tester found that the first form of the fix covered only one such kill, and not two in a row. The test now has three.
 
 **Cost.** A disk that silently dropped just that one write looks the same, and now passes too. The next start stores both copies again.
 
