@@ -317,6 +317,8 @@ These pages record what was run or read at one commit, and what it showed. They 
   It found no new bug, and the open fork still loses writes. About half of the promises are still broken in some case. **Current.**
 - [The whole promise check, on one commit](checks/whole-promise-check.md).
   No write was lost. It found a corrupted record in a tail, a storm that one site never recovered from, and slow restarts. **Current.**
+- [The promises, with power cuts that lose unsynced data](checks/power-cuts-and-io-errors.md).
+  An independent tester also injected wrong clocks and I/O errors. Only known bugs lost a write or paid twice. **Current.**
 - [A review of the tests that changed with the first fixes](checks/review-of-the-first-fixes.md).
   Three tests were tightened again, and seven are looser than they were. **Current.**
 - [A review of ten tests that were loosened with no known defect behind them](checks/review-of-ten-loosened-tests.md).
