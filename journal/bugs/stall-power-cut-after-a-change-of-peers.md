@@ -11,8 +11,10 @@ The change was the last entry, and its checkpoint was not yet written. The prima
 **The fix.** After a change that adds, moves or removes a replica, or lifts a replica's revocation, the replica that was asked commits an empty write before it answers. That entry's header records the commit
 on a quorum of disks. A second copy of the change would have served too, but would begin another checkpoint.
 
-**What is left.** The fix covers a command that has succeeded. If the power fails while the command runs, or the empty write fails too, as it does on full disks, the window lasts until the checkpoint is written.
+**What is left.** The fix covers a command that has succeeded at its first attempt. A retry that finds the change made gets no empty write. If the power fails while the command runs, or the empty write fails too, as it does on full disks, the window lasts until the checkpoint is written.
 A restart may then need `ledgerlog resume`, with the refused replica stopped. To close that window, replicas would have to admit a revoked certificate, or overlook a silent machine, by an entry that may never commit.
+
+**Review.** A second tester found that retry, on real processes with slow disks; it has no test of its own. All 12 cuts just after a plain success resumed. Of 36 cuts during the command, 23 stalled, and `resume` ended each stall.
 
 **The test** is `TestAChangeOfPeersIsAnsweredOnlyOnceAQuorumOfDisksShowsItsCommit` in `internal/replica`. `TestAPowerCutDuringAnUnrevocationDoesNotStallTheRestart` shows what is left, and is expected to fail.
 
