@@ -7,24 +7,33 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// ageClock is a clock that runs with the cluster's running time, but stops while execution is
-// stalled. The log's age, which decides when history expires, is measured by this clock.
+// ageClock is a clock that runs with the cluster's running time, but stops while execution or
+// answers are stalled. The log's age, which decides when history expires, is measured by this clock.
 //
-// A primary that cannot execute keeps leading if no other replica can do better. It answers
-// no write, so no client can retry one successfully. If history aged meanwhile, a write
-// could expire before anybody had been told of it, and its retry would run again.
+// A primary that cannot execute, or whose receipts no peer confirms, keeps leading if no other replica
+// can do better. It answers no write, so no client can retry one successfully. If history aged
+// meanwhile, a write could expire before anybody had been told of it, and its retry would run again.
 type ageClock struct {
-	maxWait time.Duration // a longer wait for execution is a stall
+	maxWait time.Duration // a longer wait for execution, or for an answer, is a stall
 	elapsed time.Duration // never goes back, and only its differences have meaning
 
 	running time.Duration // the running time at the last call of advance
 	applied vsr.Index     // the last entry that had been executed then
 	waited  time.Duration // how long the next entry has waited to be executed
+
+	// Only an answer in time ends a stall of answers. A peer that confirms every entry too late makes progress, but helps no client.
+	owesAnswers bool          // writes wait for an answer from this primary
+	unanswered  time.Duration // how long writes have waited since the last answer that was in time
 }
 
 // advance takes in the running time, the last entry executed, and the last entry in the log.
 func (s *ageClock) advance(running time.Duration, applied, head vsr.Index) {
 	step := running - s.running
+	if s.owesAnswers {
+		allowed := max(s.maxWait-s.unanswered, 0)
+		s.unanswered += step
+		step = min(step, allowed)
+	}
 	if applied != s.applied || applied >= head {
 		s.waited = 0
 	}
@@ -35,6 +44,18 @@ func (s *ageClock) advance(running time.Duration, applied, head vsr.Index) {
 	s.running, s.applied = running, applied
 	s.elapsed += step
 }
+
+// onAnswered notes that the primary has answered a write, and whether its gateway could still be waiting.
+func (s *ageClock) onAnswered(inTime bool) {
+	if inTime {
+		s.unanswered = 0
+	} else {
+		s.unanswered = max(s.unanswered, s.maxWait)
+	}
+}
+
+// answersStalled reports whether no write has been answered in time since writes last waited for too long.
+func (s *ageClock) answersStalled() bool { return s.unanswered >= s.maxWait }
 
 // A logAge extrapolates the log's age between entries. The log goes on ageing while it has a
 // primary, even if nothing is written.

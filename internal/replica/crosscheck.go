@@ -57,6 +57,7 @@ type crossCheck struct {
 	hashes     []uint64  // after the latest entries, oldest first
 	last       vsr.Index // the entry of the last of those hashes
 	confirmed  vsr.Index // a peer has computed the same hash after this entry
+	lastWrite  vsr.Index // the latest entry of operations that this process has executed
 	generation uint64    // rises when the state is replaced or in doubt
 
 	held       []heldAnswer // oldest first
@@ -101,6 +102,10 @@ func (c *crossCheck) oldestWait() time.Duration {
 	return c.now - c.held[0].since
 }
 
+// writesUnconfirmed reports whether this replica has executed operations that no peer has confirmed.
+// Unlike a held answer, that lasts beyond the answer's lifetime, and covers the entries of earlier primaries.
+func (c *crossCheck) writesUnconfirmed() bool { return c.confirmed < c.lastWrite }
+
 // networkTime returns the round trip to the witness, with a margin for jitter, or zero if that is unknown.
 func (c *crossCheck) networkTime() time.Duration {
 	if rtt := c.health.Peer(c.witness).RTT(); rtt != health.Unreachable {
@@ -141,7 +146,7 @@ func (c *crossCheck) dropAll() {
 // restart begins again from a state that execution did not lead to.
 func (c *crossCheck) restart() {
 	c.hashes, c.last = append(c.hashes[:0], c.machineState.Hash), c.applied()
-	c.confirmed, c.asked = 0, 0
+	c.confirmed, c.asked, c.lastWrite = 0, 0, 0
 	c.dropAll()
 }
 

@@ -242,6 +242,9 @@ func (x *executor) onExecuted(done execution, stored statemachine.State) {
 		if e.Kind == vsr.KindRollCall {
 			x.rememberColdStart(e)
 		}
+		if e.Kind == vsr.KindOperations {
+			x.crossCheck.lastWrite = e.Index
+		}
 	}
 	x.crossCheck.onExecuted(done.hashes)
 	if x.divergence.unresolved() || stored.Corruption != nil {

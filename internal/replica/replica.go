@@ -352,6 +352,7 @@ func (r *Replica) Step() {
 	r.executor.step()
 	r.reader.step()
 	r.crossCheck.step()
+	r.ageClock.owesAnswers = r.sequencer.owesAnswers(r.divergence.unresolved())
 
 	// 6. Let other goroutines refuse the writes that would be refused here.
 	r.gateway.PublishLimits(r.Ready())

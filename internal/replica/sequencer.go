@@ -113,7 +113,7 @@ func (s *sequencer) step(diverged bool) {
 	uncommitted := int(s.state.Head.Index - s.state.Commit.Index)
 	due := flow.SpacingElapsed(s.now-s.lastProposedAt, uncommitted, s.limits.EntrySpacing)
 	for len(s.queue) > 0 && (due || s.queuedBytes >= entryBytes) && s.mayPropose() {
-		if !s.checkSpace() || !s.refuseRevocationOfQuorum() && !s.proposeEntry() {
+		if !s.checkUnconfirmedHistory() || !s.checkSpace() || !s.refuseRevocationOfQuorum() && !s.proposeEntry() {
 			return
 		}
 		s.refuseLate()
@@ -132,6 +132,27 @@ func (s *sequencer) tick() {
 	}
 	awaitsExecution := holdsAnswers && s.crossCheck.oldestWait() >= s.crossCheck.networkTime()
 	s.witnessWindow.tick(s.now, awaitsExecution, len(s.queue) > 0 && s.witnessRoom() <= 0)
+}
+
+// owesAnswers reports whether this replica is a primary that cannot yet answer some write. See [ageClock].
+func (s *sequencer) owesAnswers(diverged bool) bool {
+	stillStalled := s.ageClock.answersStalled() && s.applied() < s.state.Head.Index
+	return s.state.Leading && (diverged || s.crossCheck.writesUnconfirmed() || stillStalled)
+}
+
+// checkUnconfirmedHistory reports whether the next batch may be proposed. Under a limit on history's size, new
+// operations push out old ones, whose clients may still be retrying. So operations wait while no peer confirms any
+// answer. Other entries must not wait behind them, because a peer may need a checkpoint before it can execute again.
+func (s *sequencer) checkUnconfirmedHistory() bool {
+	answersExpire := s.crossCheck.writesUnconfirmed() && s.ageClock.unanswered > s.limits.BatchLifetime
+	if !answersExpire || s.machineState.Settings.RetainBytes == 0 {
+		return true
+	}
+	other := slices.IndexFunc(s.queue, func(p forwardedBatch) bool { return p.Kind != vsr.KindOperations })
+	for range other {
+		s.refuseFirst(gateway.Late)
+	}
+	return other >= 0
 }
 
 // witnessRoom returns how many more bytes the [witnessWindow] allows.
@@ -286,6 +307,7 @@ func (s *sequencer) answerOnceConfirmed(e proposedEntry, receipts []ledger.Recei
 			s.witnessWindow.onDropped()
 			return // the gateways will ask the next primary, or report that the outcome is unknown
 		}
+		s.ageClock.onAnswered(s.now-e.batches[len(e.batches)-1].arrivedAt <= s.limits.BatchLifetime)
 		s.witnessWindow.onConfirmed(s.now, e.bytes, s.now-e.proposedAt-2*s.crossCheck.networkTime())
 		for p, own := range e.receiptsByBatch(receipts) {
 			s.answer(p, gateway.Committed, own)

@@ -7,7 +7,7 @@
 **Cause.** An answer now [waits until a second replica has executed its entry](protocol-flipped-bit-gives-wrong-receipt.md). But no commit waits for a follower's execution, and replication credit slows writes only for a spare.
 So the follower fell ever further behind, and every answer expired.
 
-**Fix.** The primary proposes nothing while every follower that is working is more than 0.3 s behind its own execution (`awaitsWitness` in `internal/replica/sequencer.go`). Followers that have stalled stop nothing.
+**Fix.** The primary proposes nothing while every follower that is working is more than 0.3 s behind its own execution (`awaitsWitness` in `internal/replica/sequencer.go`). Followers that have stalled stop nothing, unless [history has a limit on size](protocol-history-expires-while-nobody-is-answered.md).
 One follower must also report that its execution is late. Without that condition, a primary with a thin link stopped proposing, and was replaced too late (seed 390).
 
 **Test.** `TestTheLogWaitsForTheOnlyFollowersExecution` in the simulator, and the mutant `log-outruns-every-follower`. Beside a faster follower, as in

@@ -1,0 +1,116 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/work"
+)
+
+const shortWindow = 5 * time.Second
+
+// newForgetfulPair returns a cluster with a short duplicate window, in which only a primary and one follower run.
+func newForgetfulPair(retainBytes int64, retainAge time.Duration) (c *overloadCluster, primary, follower *process) {
+	c = newOverloadCluster(func(p *plan) {
+		p.settings = statemachine.Settings{SegmentBytes: 4 << 10, CheckpointBytes: 4 << 10, ChunkBytes: 4 << 10, RetainBytes: retainBytes, RetainAge: retainAge}
+	})
+	primary = c.primary()
+	c.kill(c.machines[(primary.slot+1)%3], killed)
+	c.runFor(time.Second)
+	return c, primary, c.machines[(primary.slot+2)%3].process
+}
+
+// retryFor sends an operation again and again, beside other writes, and reports whether it was answered in the span.
+func (c *overloadCluster) retryFor(span time.Duration, at *process, op *operation) bool {
+	for end := c.now + span; c.now < end; {
+		r := c.write(at, op)
+		for waits := true; waits; waits = !r.ended {
+			c.write(at, c.next())
+			c.runFor(50 * time.Millisecond)
+		}
+		if r.err == nil {
+			return true
+		}
+	}
+	return false
+}
+
+func TestNothingExpiresWhileNoWriteCanBeAnswered(t *testing.T) {
+	type outage func(primary, follower *process) (end func())
+	hang := func(_, follower *process) func() {
+		follower.hang(work.Apply)
+		return func() { follower.unhang(work.Apply) }
+	}
+	slow := func(processes ...*process) func() {
+		set := func(delay time.Duration) {
+			for _, p := range processes {
+				p.machine.slowness[work.Apply] = delay
+			}
+		}
+		set(2500 * time.Millisecond) // longer than a gateway waits
+		return func() { set(0) }
+	}
+	for name, test := range map[string]struct {
+		bytes int64
+		age   time.Duration
+		begin outage
+	}{
+		"age, the follower hangs":   {0, shortWindow, hang},
+		"age, the follower is late": {0, shortWindow, func(_, follower *process) func() { return slow(follower) }},
+		"age, both are late":        {0, shortWindow, func(primary, follower *process) func() { return slow(primary, follower) }},
+		"size, the follower hangs":  {32 << 10, 0, hang},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, primary, follower := newForgetfulPair(test.bytes, test.age)
+			end, op := test.begin(primary, follower), c.next()
+			if c.retryFor(20*shortWindow, primary, op) {
+				t.Fatal("the write was answered during the outage")
+			}
+			end()
+			if !c.retryFor(4*shortWindow, primary, op) {
+				t.Fatal("the write was not answered after the outage")
+			}
+			first := op.receipts[0].Position
+			for _, receipt := range op.receipts {
+				if receipt.Position != first {
+					t.Fatalf("the write ran at position %d, and again at %d", first, receipt.Position)
+				}
+			}
+			for range 200 {
+				c.retryFor(time.Second, primary, c.next())
+			}
+			if c.oracle.reference.oldest() <= first {
+				t.Error("history no longer expires after the outage")
+			}
+		})
+	}
+}
+
+// No write is answered after the outage, so only the follower's confirmation can end it.
+func TestAnIdleLogAgesAgainOnceItsWritesAreConfirmed(t *testing.T) {
+	c, primary, follower := newForgetfulPair(0, shortWindow)
+	follower.hang(work.Apply)
+	c.retryFor(shortWindow, primary, c.next())
+	c.runFor(shortWindow)
+	before := primary.replica.Protocol().HeadAge()
+	follower.unhang(work.Apply)
+	c.runFor(time.Minute)
+	c.retryFor(time.Second, primary, c.next())
+	if aged := primary.replica.Protocol().HeadAge() - before; (aged - time.Minute).Abs() > time.Second {
+		t.Errorf("the log aged by %v in an idle minute", aged)
+	}
+}
+
+// A primary whose state is in doubt proposes nothing, so its log looks idle.
+func TestTheLogDoesNotAgeWhileThePrimaryCannotFinishARepair(t *testing.T) {
+	s := &script{t: t}
+	s.playLines("cluster 3", "write w at 0", "wait 1", "kill 2", "hold marks Beacon 1 -> 0", "wait 5", "write x at 0")
+	wroteAt := s.now
+	s.playLines("corrupt 0 balance", "await diverged 0")
+	before := s.process("0").replica.Protocol().HeadAge() + s.now - wroteAt
+	s.playLines("wait 100", "expect diverged 0", "expect leader 0", "lift marks", "expect ready 0", "write y at 0", "expect committed y")
+	if aged := s.process("0").replica.Protocol().HeadAge() - before; aged > 10*election {
+		t.Errorf("the log aged by %v in an outage of %v", aged, 100*election)
+	}
+}

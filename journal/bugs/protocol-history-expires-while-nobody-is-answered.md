@@ -1,0 +1,28 @@
+# History expired while no write could be answered, so a client that never stopped retrying paid twice
+
+**Status: fixed.**
+
+**How it showed.** An independent tester of the core ran three processes with `retain_age = "10s"`. One member was dead. The other follower still synced its write-ahead log, but its
+checkpoints hung, so it stopped executing. For 35 s no client got a receipt. A JSON client retried one transfer throughout, without `after`. Its only receipt said "duplicate", and the money had moved twice.
+
+**The cause.** The log's age stood still only while the primary's own execution did. But an answer also [waits for a second replica](protocol-flipped-bit-gives-wrong-receipt.md), and a commit does not.
+So the log went on ageing, and the first copy expired before anybody had been told of it. The simulator missed this because its oracle counts all the time with a primary as service.
+
+The simulator then showed four siblings:
+
+- The only follower executes, but confirms every entry too late for its answer.
+- The primary executes every entry too late for its answer.
+- The primary's state is in doubt, and no peer confirms its repair. It proposes nothing, so its log looked idle, and aged.
+- With `retain_size`, writes that nobody could be told of pushed the first copy out of history.
+
+**The fix.** The primary counts the time for which writes have waited since it last answered one in time (`internal/replica/ageclock.go`). A write waits from its execution until a peer confirms it,
+even if its answer has been dropped or an earlier primary proposed it. The primary's repair counts as such a wait. After 0.4 s, or after a late answer, the age stands still whenever a write waits.
+A log whose writes are all confirmed ages as before, whether it is idle or refuses writes for want of space.
+
+With a limit on size, the primary also proposes no operations after 2 s of such waiting, until a peer has caught up (`checkUnconfirmedHistory` in `internal/replica/sequencer.go`). Checkpoints and changes of settings still pass.
+
+**The tests** are in the simulator: `TestNothingExpiresWhileNoWriteCanBeAnswered`, `TestTheLogDoesNotAgeWhileThePrimaryCannotFinishARepair` and `TestAnIdleLogAgesAgainOnceItsWritesAreConfirmed`.
+The first catches the mutants `log-ages-while-answers-stall`, `late-answers-age-the-log` and `unanswered-writes-push-history-out`.
+
+**The cost.** History lasts longer by the length of such a stall, and a little longer wherever a confirmation takes over 0.4 s. With a limit on size, writes in such a stall are refused, where they used to commit and end as unknown.
+The first 2 s of a stall's writes still count towards that limit. No format or message changes, and the fix holds whenever the primary runs this build.
