@@ -53,6 +53,8 @@ type machine struct {
 	losesForwards bool
 	losesReports  bool // those that it sends
 	losesBulk     bool // the bulk frames that are sent to it
+	losesEntries  bool // those that it is sent; heartbeats still arrive
+	hangs         bool // it executes no more entries
 }
 
 // newCluster founds a cluster at slot 0, with machines at the given distances, and runs it for a second.
@@ -149,7 +151,10 @@ func (m *machine) Now() time.Duration { return m.c.now }
 func (m *machine) Wall() time.Time    { return time.Unix(1_700_000_000, 0).Add(m.c.now + m.c.clockError) }
 
 // Go runs a job at once, as on an infinitely fast disk.
-func (m *machine) Go(_ work.Lane, job work.Job) {
+func (m *machine) Go(lane work.Lane, job work.Job) {
+	if m.hangs && lane == work.Apply {
+		return
+	}
 	m.after(0, func() {
 		if then := job(); then != nil {
 			then()
@@ -172,6 +177,9 @@ func (m *machine) Send(to vsr.Slot, parts ...[]byte) {
 		}
 	}
 	if _, ok := message.(vsr.Report); ok && m.losesReports {
+		return
+	}
+	if prepare, ok := message.(vsr.Prepare); ok && peer.losesEntries && len(prepare.Entries) > 0 {
 		return
 	}
 	peer.after(m.distance+peer.distance, func() { peer.replica.Receive(m.slot, frame, nil) })

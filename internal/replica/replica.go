@@ -168,6 +168,7 @@ type Replica struct {
 	label       versionLabel
 
 	logAge        logAge
+	horizonAge    time.Duration // the log's age by which the local horizon was last computed
 	revocationLag revocationLag
 	servingList   servingList
 	rateOrder     rateOrder

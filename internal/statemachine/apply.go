@@ -151,14 +151,17 @@ func (m *Machine) executeGroup() (count int, err error) {
 	}
 	for checkpointed := false; count < len(g.entries) && !checkpointed; count++ {
 		e := &g.entries[count]
+		s.noteUncountedTime(e.Entry)
 		for i := e.from; i < e.to; i++ {
 			m.executeOp(i, e.Entry)
 		}
 		s.advance(e.Entry, e.shortOps)
 		m.hashes = append(m.hashes, uint64(s.hash))
-		settings := s.settings
+		settings, hold := s.settings, s.settings.hold
 		if e.settings != nil {
 			settings = settings.after(e.Kind, *e.settings)
+			settings.hold = s.settings.hold
+			hold = s.holdAfter(settings)
 		}
 		checkpointed = s.checkpointDue(e.Kind)
 		if size := s.history.Open().Span().Size; size >= s.settings.SegmentBytes || checkpointed && size > 0 {
@@ -167,6 +170,10 @@ func (m *Machine) executeGroup() (count int, err error) {
 		}
 		// New settings take effect only now, so the open segment has ended under the old ones.
 		s.settings = settings
+		if checkpointed {
+			s.expire()
+		}
+		s.settings.hold = hold // a change that also lowers a limit has freed its space first
 		if checkpointed {
 			s.beginCheckpoint()
 		} else if m.bookmarkWanted.Swap(false) && s.accounts.Directory().Corruption() == nil {

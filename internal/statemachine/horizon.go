@@ -38,7 +38,7 @@ func (m *Machine) Horizon(age time.Duration) ledger.Position {
 // DueToExpire reports whether a position has expired, or would expire if a checkpoint fell now.
 func (m *Machine) DueToExpire(p ledger.Position) bool {
 	snap := m.snapshot.Load()
-	return p < snap.history.FirstRetained(snap.settings.actualRetention(snap.rules), 0, snap.applied.Age)
+	return p < snap.firstKept(snap.settings.actualRetention(snap.rules), 0, snap.applied.Age)
 }
 
 // Retains reports whether history from position p on is sure to be retained after some more entries.
@@ -52,5 +52,8 @@ func (m *Machine) Retains(p ledger.Position, entryBytes int64, maxAge time.Durat
 	if recordBytes >= kept.Bytes || p > snap.history.Last() && maxAge-snap.applied.Age >= kept.Age {
 		return false
 	}
-	return p >= snap.history.FirstRetained(kept, recordBytes, maxAge)
+	if snap.settings.hold.until > snap.history.Last() && maxAge-snap.applied.Age >= kept.Age {
+		return false // and that would end the hold
+	}
+	return p >= snap.firstKept(kept, recordBytes, maxAge)
 }

@@ -42,6 +42,7 @@ func payments(log *chain, settings Settings, count int) []*vsr.Entry {
 func TestFormatIsStable(t *testing.T) {
 	requireManifest(t, &chain{}, "7431fe632113c8e736cc43a4b63ae776ba71be1e4c3263cde9e3ad002a9709ea")
 	requireManifest(t, &chain{version: 3}, "fd1b335e8021bc3cc883047ba3cec7198a097227f3810e9f6dc8aff2b88f3205")
+	requireManifest(t, &chain{version: 4}, "ac3ceaf585ecb9dc7717fc7aa4122b2606be79dc1f2a68a88ead5ef3ebc519f3")
 }
 
 func requireManifest(t *testing.T, log *chain, want string) {

@@ -24,6 +24,8 @@ type Rules struct {
 	HashesAccounts bool
 	// MinGrace is the least time for which history is retained beyond the duplicate window's limit on age.
 	MinGrace time.Duration
+	// HoldsExpiry says that a change which lengthens retention sets an [expiryHold].
+	HoldsExpiry bool
 }
 
 // A Release has the rules of every cluster version that one build supports.
@@ -39,7 +41,9 @@ func ThisRelease() *Release {
 	third := first
 	third.HashesAccounts = true
 	third.MinGrace = time.Second // more than a round trip by satellite
-	return &Release{Oldest: vsr.FirstVersion, Rules: []Rules{first, first, third}}
+	fourth := third
+	fourth.HoldsExpiry = true
+	return &Release{Oldest: vsr.FirstVersion, Rules: []Rules{first, first, third, fourth}}
 }
 
 // WithoutMinGrace returns the release with no lower limit on the grace. It is for the simulator,

@@ -43,6 +43,8 @@ type Settings struct {
 	Directory Directory
 	// Predecessor is zero unless this log was begun on the history of another. It never changes.
 	Predecessor Predecessor
+	// hold is set by execution, whatever a change proposes.
+	hold expiryHold
 
 	// Version is 1 when the cluster is founded, and each change adds 1.
 	Version uint64
@@ -106,8 +108,11 @@ func (s Settings) Encode() []byte {
 	for _, id := range s.changes[:s.changeCount()] {
 		b = binary.AppendUvarint(b, uint64(id))
 	}
-	if s.Predecessor != (Predecessor{}) {
+	if s.Predecessor != (Predecessor{}) || s.hold != (expiryHold{}) {
 		b = binary.AppendUvarint(append(b, s.Predecessor.Log[:]...), uint64(s.Predecessor.Position))
+	}
+	if s.hold != (expiryHold{}) {
+		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(s.hold.until)), uint64(s.hold.idleHorizon))
 	}
 	return b
 }
@@ -129,6 +134,9 @@ func DecodeSettings(b []byte) (Settings, error) {
 	if r.Len() > 0 {
 		r.Fill(s.Predecessor.Log[:])
 		s.Predecessor.Position = ledger.Position(r.Uvarint())
+	}
+	if r.Len() > 0 {
+		s.hold = expiryHold{until: ledger.Position(r.Uvarint()), idleHorizon: ledger.Position(r.Uvarint())}
 	}
 	if err := r.Finish(); err != nil {
 		return Settings{}, fmt.Errorf("settings: %w", err)

@@ -115,6 +115,10 @@ func (s *replicatedState) hashSchedule() {
 	for _, word := range s.schedule() {
 		s.hash.add(uint64(word))
 	}
+	if hold := s.settings.hold; hold != (expiryHold{}) {
+		s.hash.add(uint64(hold.until))
+		s.hash.add(uint64(hold.idleHorizon))
+	}
 }
 
 func (s *replicatedState) schedule() [10]int64 {
@@ -132,7 +136,7 @@ func (s *replicatedState) scheduleCheckWord() (check uint64) {
 	for _, word := range s.schedule() {
 		check ^= uint64(word)
 	}
-	return check
+	return check ^ uint64(s.settings.hold.until) ^ uint64(s.settings.hold.idleHorizon)
 }
 
 // checkpointDue reports whether a checkpoint falls on the entry just executed.
@@ -144,9 +148,8 @@ func (s *replicatedState) checkpointDue(kind vsr.Kind) bool {
 	return requested || aged || s.entryBytes >= s.settings.CheckpointBytes
 }
 
-// beginCheckpoint applies retention and stages a checkpoint. The open segment must be empty.
+// beginCheckpoint stages a checkpoint. The open segment must be empty.
 func (s *replicatedState) beginCheckpoint() {
-	s.history.Expire(s.settings.actualRetention(s.rules()), s.applied.Age)
 	s.lastCheckpoint = s.applied.Index
 	s.checkpointAge = s.applied.Age
 	s.entryBytes = 0

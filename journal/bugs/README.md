@@ -39,6 +39,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [storage-returning-replica-pays-twice](storage-returning-replica-pays-twice.md) | fixed | A replica that returned after a cold start had lost writes kept the id index of those writes, and paid retries twice | format: the upgrade builds the index again; a replica that sets its data aside is rebuilt |
 | [storage-install-keeps-wrong-index](storage-install-keeps-wrong-index.md) | fixed | An install kept the id index of a wrong execution for good | format: the upgrade builds the index again, an hour or more at 2 TB without a vote |
 | [client-retry-inside-window-pays-twice](client-retry-inside-window-pays-twice.md) | fixed | A Go client's retry that began within the duplicate window paid twice if the network delayed it | with retention, a call that waits longer than the grace fails; protocol: one field |
+| [client-lengthened-window-pays-twice](client-lengthened-window-pays-twice.md) | fixed | After retention was lengthened, a retry that was sent within the window and delayed paid twice | format: cluster version 4; history exceeds the new limits once |
 | [client-late-single-call-pays-twice](client-late-single-call-pays-twice.md) | partly fixed | A single call over gRPC or JSON paid twice if an attempt arrived after its id had expired | with retention: pings, idle HTTP/1 connections are closed, and a call that is later than the grace is refused; protocol: `after` |
 | [client-zero-id-pays-twice](client-zero-id-pays-twice.md) | fixed | `ledgerlog transfer` took an id of zeros for no id, so repeating the command paid again | none |
 | [client-busy-replica-says-log-is-empty](client-busy-replica-says-log-is-empty.md) | fixed | A replica with many readers answered `ReadLog` with an empty page, although the log had records | a gRPC `Tail` that gets no turn in 4 s ends, and must be resumed |

@@ -158,6 +158,7 @@ var mutants = []mutant{
 	{name: "expiry-in-flight-is-ignored", patches: []patch{{"replica/sequencer.go", `int64(s.pipeline.bytes+sealBytes*len(s.pipeline.entries))`, `0`}}},
 	{name: "inherited-entries-are-ignored", patches: []patch{{"replica/sequencer.go", `applied.View != s.state.View || `, ``}}},
 	{name: "settings-in-flight-are-ignored", patches: []patch{{"replica/sequencer.go", `s.lastSettings.Index > applied.Index`, `false`}}},
+	{name: "longer-window-holds-nothing", tests: []string{"./internal/statemachine", "-run=OutlivesAnID"}, patches: []patch{{"statemachine/expiry_hold.go", `return firstRetained <= h.until`, `return false`}}},
 	{name: "entries-in-flight-never-expire-by-size", patches: []patch{{"statemachine/horizon.go", `recordBytes >= kept.Bytes || `, ``}}},
 	{name: "entries-in-flight-never-expire-by-age", tests: []string{"./internal/statemachine", "-run=StillInFlight"}, patches: []patch{{"statemachine/horizon.go", ` || p > snap.history.Last() && maxAge-snap.applied.Age >= kept.Age`, ``}}},
 

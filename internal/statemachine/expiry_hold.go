@@ -1,0 +1,71 @@
+package statemachine
+
+import (
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// An expiryHold keeps an id from expiring before a horizon that a retry of that id may name.
+//
+// A longer window takes back the history that had left the old window, but had not expired. Clients, connections
+// and lagging replicas may remember horizons that lie after that history, and no message is sure to reach them.
+// So that history is held until the last of those horizons expires, and then all of it expires at one checkpoint.
+//
+// The hold is zero before [Rules.HoldsExpiry].
+type expiryHold struct {
+	// until is the position that must expire if any does. It has no effect once it has expired.
+	until ledger.Position
+	// idleHorizon bounds the horizons that replicas gave during idle time which the log's age then did not count.
+	idleHorizon ledger.Position
+}
+
+// minLeadInGraces, times [Rules.MinGrace], is far longer than a replica stays in touch without hearing its primary.
+const minLeadInGraces = 10
+
+// forbids reports whether the hold forbids expiring the history before a position.
+func (h expiryHold) forbids(firstRetained ledger.Position) bool { return firstRetained <= h.until }
+
+// latestHorizon bounds the horizons that any replica has given under the present settings, when the log has reached an age.
+func (s *replicatedState) latestHorizon(age time.Duration) ledger.Position {
+	window, history := s.settings.promisedRetention(), s.history.Snapshot()
+	// A replica goes on moving its horizon for a while, until it hears that the log has grown.
+	lead := max(s.settings.actualRetention(s.rules()).Age-window.Age, minLeadInGraces*s.rules().MinGrace)
+	return max(s.settings.hold.idleHorizon, history.FirstRetained(window, 0, age+lead))
+}
+
+// noteUncountedTime must be called before the state advances to an entry. Replicas move their horizons while the log is
+// idle, but a new view does not count that time. The log's time cannot tell such time from an outage, so both count here.
+func (s *replicatedState) noteUncountedTime(e *vsr.Entry) {
+	elapsed := time.Duration(e.Time - s.applied.Time)
+	if s.settings.RetainAge != 0 && s.rules().HoldsExpiry && elapsed > e.Age-s.applied.Age+s.rules().MinGrace {
+		s.settings.hold.idleHorizon = s.latestHorizon(s.applied.Age + elapsed)
+	}
+}
+
+// holdAfter returns the hold that must be in force once next has replaced the settings.
+func (s *replicatedState) holdAfter(next Settings) expiryHold {
+	hold, before, after := s.settings.hold, s.settings.promisedRetention(), next.promisedRetention()
+	if s.rules().HoldsExpiry && (after.Bytes > before.Bytes || after.Age > before.Age) {
+		hold.until = max(hold.until, s.latestHorizon(s.applied.Age))
+	}
+	return hold
+}
+
+// expire applies retention, unless the hold forbids that. The open segment must be empty.
+func (s *replicatedState) expire() {
+	retention, history := s.settings.actualRetention(s.rules()), s.history.Snapshot()
+	if !s.settings.hold.forbids(history.FirstRetained(retention, 0, s.applied.Age)) {
+		s.history.Expire(retention, s.applied.Age)
+	}
+}
+
+// firstKept is [storage.History.FirstRetained], but it obeys the hold.
+func (s *snapshot) firstKept(r storage.Retention, moreBytes int64, age time.Duration) ledger.Position {
+	if first := s.history.FirstRetained(r, moreBytes, age); !s.settings.hold.forbids(first) {
+		return first
+	}
+	return s.history.Oldest()
+}
