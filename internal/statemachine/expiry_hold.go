@@ -25,6 +25,12 @@ type expiryHold struct {
 // minLeadInGraces, times [Rules.MinGrace], is far longer than a replica stays in touch without hearing its primary.
 const minLeadInGraces = 10
 
+// withoutHold returns the settings as the last change proposed them.
+func (s Settings) withoutHold() Settings {
+	s.hold = expiryHold{}
+	return s
+}
+
 // forbids reports whether the hold forbids expiring the history before a position.
 func (h expiryHold) forbids(firstRetained ledger.Position) bool { return firstRetained <= h.until }
 

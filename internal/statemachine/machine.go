@@ -119,7 +119,7 @@ func (m *Machine) State() State {
 		Position:        snap.history.Last(),
 		Oldest:          snap.history.Oldest(),
 		Hash:            snap.hash,
-		Settings:        snap.settings,
+		Settings:        snap.settings.withoutHold(),
 		Accounts:        int64(snap.accounts.Len()),
 		RetainedBytes:   snap.history.Bytes(),
 		Checkpoint:      disk.Checkpoint,
