@@ -83,6 +83,7 @@ type trial struct {
 	ends    *linkFault   // the fault that ends if a replica passes its own test
 	targets []target
 	needed  int           // how many targets must reply in time
+	bare    bool          // the cluster has only a quorum of voters
 	slack   time.Duration // extra time for the stages before the whole train, which are too short to absorb jitter
 	longer  time.Duration // by how much the whole train is longer than Tuning.TrialSpan
 
@@ -98,9 +99,12 @@ type trial struct {
 type stage uint8
 
 const (
+	// onePacket is like firstProbe, but has only one full packet. It is sent only in a bare quorum.
+	// Commits then need the same links, and on a very thin one even a single probe would hold them up.
+	onePacket stage = iota
 	// firstProbe is one probe of the pilot, with the whole pilot's time. It spares a link that is so
 	// thin that even the pilot would hold up acknowledgements.
-	firstProbe stage = iota
+	firstProbe
 	pilot
 	wholeTrain
 )
@@ -117,6 +121,13 @@ type target struct {
 // the trial's rate, plus a round trip. The targets take turns, so that none has a shared link to itself.
 func (t *trial) send(now time.Duration, tuning Tuning, train uint64) (sends []ProbeSend) {
 	count, bytes, span := t.shape(tuning)
+	if t.stage == onePacket {
+		if t.bare && bytes > largeFrameBytes {
+			bytes = largeFrameBytes
+		} else {
+			t.stage = firstProbe
+		}
+	}
 	t.train, t.replied, t.arriveBy = train, 0, now+span
 	for _, to := range t.targets {
 		if to.counts {
@@ -147,7 +158,7 @@ func (t *trial) shape(tuning Tuning) (count, bytes int, span time.Duration) {
 	}
 	bytes = count * bytes / pilotDivisor / pilotProbes
 	span = span/pilotDivisor*(pilotProbes+1)/pilotProbes + t.slack
-	if t.stage == firstProbe {
+	if t.stage <= firstProbe {
 		return 1, bytes, span
 	}
 	return pilotProbes, bytes, span

@@ -11,6 +11,11 @@ On sound links nothing changes. Two other ways were tried. Backing off by time a
 
 **Test.** `TestThreeVotersElectAPrimaryOverAThinLink`. Writes resume after 2.9 s.
 
+**Later: a trial's first probe.** That time had grown to about 5 s, and the test passed or failed by the lengths of the hashes in its messages. With twelve different state hashes it failed eight times.
+The new primary asked a follower for a trial, whose first probe took half a second of the thin link that the backlog needed. Likewise an old primary's own trial failed
+`TestAnOldPrimarysTrialDoesNotDisturbItsSuccessor` with two of the twelve. In a bare quorum a trial now begins with one packet, which costs it one more round trip. Both tests pass with all twelve,
+and writes resume after 4.2 to 4.6 s.
+
 **Cost.** For 1.6 s after a peer has been slow to answer, an election that needs it may begin up to 0.2 s later.
 
 **What remains.** A link that heartbeats and beacons nearly fill keeps no primary for long. On real processes at 150 kbit/s, where framing adds to every message, primaries are now elected and lose their quorum
