@@ -20,7 +20,7 @@ The simulator's script `stalest-disk` now waits one election timeout before it w
 The size lies in bytes that were zero, and an earlier build reads a hole as it reads a prepared file. A copy that lacks only the file's unused space is reported too.
 
 **What no check of a directory can show.** A copy may be an exact image of an earlier moment, for example if its control file was copied while the replica ran, or if a replica has since been started on it.
-A tool that gives a file its full size before it copies the contents leaves what looks like a prepared file. And the rule holds only for entries that this build wrote.
+A tool that gives a file its full size, and then copies only its first entries, leaves what looks like a prepared file. (A file with no entry at all [is noticed](operator-salvage-accepts-a-zeroed-log-file.md).) And the rule holds only for entries that this build wrote.
 
 **Review.** An independent review found a false alarm. An earlier build that opened the log and wrote nothing trimmed the file, and left the recorded size as it was. A file that ends exactly with
 an entry, in the middle of a block, now counts as trimmed: `TestAFileThatAnEarlierBuildHasTrimmedIsNotCutShort`.

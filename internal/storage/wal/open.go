@@ -89,7 +89,7 @@ type Report struct {
 	ErasDamaged     bool      // the start of some older era is corrupt or unreadable
 	Files           int       // files in use
 	Bytes           int64     // their total size
-	LacksNewestFile bool      // the file to which entries were last written is missing, or cut short
+	LacksNewestFile bool      // the file to which entries were last written is missing, cut short or blank
 	LacksOlderFile  bool      // a file begins past the end of the log, so an earlier file is missing, cut short or corrupt
 	Detached        bool      // the log continues a base that is later than any checkpoint; see [StoreBase]
 }
@@ -112,22 +112,23 @@ func Inspect(disk vfs.FS, base vsr.Base) (Report, error) {
 	for _, file := range l.files {
 		report.Bytes += file.size
 	}
-	report.LacksNewestFile, report.Detached, report.ErasDamaged = l.lacksNewestFile(), l.detached, l.control.eras.damaged
+	report.LacksNewestFile, report.Detached, report.ErasDamaged = l.lacksNewestFile(found), l.detached, l.control.eras.damaged
 	report.HalfStored = l.control.halfStored
 	report.LacksOlderFile = found.strandedFile
 	return report, l.Close()
 }
 
-// lacksNewestFile reports whether the file that the control file names as the newest is missing or
-// cut short, although no reset has discarded it. Entries in a later file mean that an older build has
-// since written the log.
-func (l *Log) lacksNewestFile() bool {
+// lacksNewestFile reports whether the file that the control file names as the newest is missing, cut
+// short or blank, although no reset has discarded it. The control file names a file only after an entry
+// in that file is durable. Entries in a later file mean that an older build has since written the log.
+func (l *Log) lacksNewestFile(found *replay) bool {
 	newest := l.control.state.newestFile
 	if newest == 0 || newest < l.control.state.firstFile {
 		return false
 	}
 	superseded := len(l.locations) > 0 && l.locations[len(l.locations)-1].file.number > newest
-	return !superseded && !slices.ContainsFunc(l.files, func(f *logFile) bool { return f.number == newest && !l.isCutShort(f) })
+	present := slices.ContainsFunc(l.files, func(f *logFile) bool { return f.number == newest && !l.isCutShort(f) })
+	return !superseded && (!present || slices.Contains(found.blankFiles, newest))
 }
 
 // isCutShort reports whether the newest file is smaller than the control file says. An earlier build trims that file to
@@ -266,6 +267,8 @@ type replay struct {
 	// strandedFile says that one of the stranded frames is the first of its file. No torn write
 	// causes that, because the first entry of every write attaches to the log.
 	strandedFile bool
+	// blankFiles has the numbers of the scanned files that hold no intact frame, as a spare does.
+	blankFiles []uint64
 }
 
 // A coveredFrame is a frame whose index the checkpoint covers.
@@ -316,11 +319,16 @@ func (r *replay) scan(file *logFile) error {
 	if err != nil {
 		return err
 	}
+	blank := true
 	for f, err := range frames(data, file.number) {
 		if err != nil {
 			return fmt.Errorf("%s: %w", file.name, err)
 		}
 		r.add(f.entry, location{file: file, offset: f.offset, size: len(f.entry.Encoded()), hash: f.entry.Hash})
+		blank = false
+	}
+	if blank {
+		r.blankFiles = append(r.blankFiles, file.number)
 	}
 	// The entries of the uncommitted tail alias the buffer, so copy them before it is reused.
 	tail := r.disk.Tail

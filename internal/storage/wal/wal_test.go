@@ -431,6 +431,51 @@ func TestInspectNoticesThatOnlyTheNewestFileIsMissing(t *testing.T) {
 	}
 }
 
+func TestInspectNoticesThatTheNewestFileIsZeroed(t *testing.T) {
+	disk := memfs.New()
+	l, _ := open(t, disk, vsr.Base{}, 8192)
+	for _, e := range chain(vsr.Point{View: 1}, 5, 3000) {
+		check(t, l.Write(vsr.Write{HardState: vsr.HardState{View: 1, EverSeated: true}, Entries: []*vsr.Entry{e}}))
+		prepare(t, l) // the spare is all zeros too
+		zeroed := disk.Clone()
+		whole := !lacksFiles(t, zeroed)
+		file, err := zeroed.Open(l.current.name, vfs.Direct)
+		check(t, err)
+		_, err = file.WriteAt(vfs.Aligned(int(l.offset)), 0)
+		check(t, err)
+		if noticed := lacksFiles(t, zeroed); !whole || !noticed {
+			t.Errorf("after entry %d, the whole log passes: %t, and the zeros are noticed: %t", e.Index, whole, noticed)
+		}
+	}
+}
+
+// The checkpoint may be anywhere, so the replay may skip the newest file, or keep none of its entries.
+func TestNoPowerCutLooksLikeAZeroedFile(t *testing.T) {
+	entries, hardState := chain(vsr.Point{View: 1}, 7, 3000), vsr.HardState{View: 1}
+	eachCut(memfs.New(), 5, func(disk vfs.FS) error {
+		l, _, err := Open(disk, vsr.Base{}, Options{FileBytes: 8192})
+		for _, first := range []int{0, 2, 1, 3} { // the third write replaces entries
+			if err == nil {
+				err = l.Prepare()
+			}
+			if err == nil {
+				err = l.Write(vsr.Write{HardState: hardState, Entries: entries[first : first+2]})
+			}
+		}
+		return err
+	}, func(disk vfs.FS) {
+		var base vsr.Base
+		for _, e := range entries {
+			report, err := Inspect(disk, base)
+			check(t, err)
+			if report.LacksNewestFile {
+				t.Fatalf("with a checkpoint at entry %d, got %+v", base.Index, report)
+			}
+			base.Advance(e)
+		}
+	})
+}
+
 // lacksFilesIfHalved writes some entries to one file, and inspects a copy that has only half of that file's entries.
 func lacksFilesIfHalved(t *testing.T, prepared bool) bool {
 	disk := memfs.New()
