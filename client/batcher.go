@@ -57,6 +57,7 @@ type batcher struct {
 	retries clientflow.RetryBudget
 	limits  [balancer.Verbs]clientflow.ConcurrencyLimit
 	hurried [balancer.Verbs]hurriedLimit
+	stay    readerStay // only the reader of a Tail uses this
 }
 
 // newBatcher returns a batcher whose balancer is yet to be set.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -96,6 +97,61 @@ func TestTailLeavesAReplicaWhoseReadersAreAllTaken(t *testing.T) {
 		w.firstPage(c, 1)
 		if took := time.Since(began); took > 2*time.Second { // the crowd is refused after four seconds
 			w.Errorf("the first page took %v", took)
+		}
+	})
+}
+
+// follow starts a tail, and returns a function that pays once and says how long the tail took to deliver that payment.
+func (w *world) follow(c *client.Client) (delay func() time.Duration) {
+	var reached atomic.Uint64
+	go c.Tail(w.Context(), 1, func(records []client.Record) error { //nolint:errcheck // it ends with the test
+		reached.Store(records[len(records)-1].Position)
+		return nil
+	})
+	return func() time.Duration {
+		receipt, err := c.Transfer(w.within(time.Minute), payment())
+		w.must(err)
+		began := time.Now()
+		for reached.Load() < receipt.Position && time.Since(began) < time.Minute {
+			time.Sleep(10 * time.Millisecond)
+		}
+		return time.Since(began)
+	}
+}
+
+func TestTailBacksOffWhileEveryReplicaIsCrowded(t *testing.T) {
+	inWorld(t, []float64{1, 2, 3}, func(w *world) {
+		c, _ := paid(w)
+		for _, m := range w.machines {
+			m.Set(apitest.OverloadedHere)
+		}
+		before := w.attempts()
+		time.AfterFunc(40*time.Second, func() {
+			if dials := w.attempts() - before; dials > 40 {
+				w.Errorf("one tail made %d dials in 40 s", dials)
+			}
+			w.machines[2].Set(apitest.Healthy)
+		})
+		w.firstPage(c, 1)
+	})
+}
+
+// The tail returns to the nearest replica now and then, and is refused each time.
+func TestOneCrowdedReplicaHardlyDelaysATail(t *testing.T) {
+	inWorld(t, []float64{1, 2, 3}, func(w *world) {
+		c, _ := paid(w)
+		delay := w.follow(c)
+		delay()
+		w.machines[0].Set(apitest.OverloadedHere)
+		delay() // the read that was waiting
+		if took := delay(); took > 2500*time.Millisecond {
+			w.Errorf("the tail took %v to leave", took)
+		}
+		for range 300 {
+			time.Sleep(200 * time.Millisecond)
+			if took := delay(); took > 200*time.Millisecond {
+				w.Fatalf("a later record took %v", took)
+			}
 		}
 	})
 }

@@ -183,6 +183,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [client-returns-to-its-replica-in-two-moves](client-returns-to-its-replica-in-two-moves.md) | fixed | A quiet Go client that had left two replicas wasted handshakes on its way back, and a test failed now and then | a client may return to a replica up to 2.1 s later |
 | [client-suspended-client-pays-twice](client-suspended-client-pays-twice.md) | fixed | One call of the Go client paid twice, if its machine was suspended for longer than the duplicate window | with retention, one more round trip for a write after a second's silence, and more calls may end as unknown; protocol: one field |
 | [client-tail-stays-at-a-crowded-replica](client-tail-stays-at-a-crowded-replica.md) | fixed | A Go `Tail` waited silently at a replica whose log readers were all taken, while the others were idle | none in speed, format or protocol |
+| [client-tails-redial-when-every-replica-is-crowded](client-tails-redial-when-every-replica-is-crowded.md) | fixed | Go tails redialled constantly when every replica was at its limit of log readers | a refused `Tail` may wait up to 4 s at a replica before it tries the next |
 | [client-write-through-a-restart-is-stale](client-write-through-a-restart-is-stale.md) | partly fixed | With retention, a new write that waits through its replica's restart is refused as stale | none |
 | [client-wrong-position-refuses-a-sound-cluster](client-wrong-position-refuses-a-sound-cluster.md) | fixed | One replica's wrong position made a Go client refuse a sound cluster | none |
 | [clock-stalled-primary-dates-entries-early](clock-stalled-primary-dates-entries-early.md) | fixed | After the primary had stood still, receipts were dated early by the length of the stall, although every clock was right | one more round trip after the primary has stalled; a primary that keeps stalling proposes nothing |
@@ -195,6 +196,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [operator-reversed-swap-says-done](operator-reversed-swap-says-done.md) | fixed | A swap with its slots the wrong way round says "Done", and advises as if it had been made | none |
 | [operator-rollback-outruns-the-index](operator-rollback-outruns-the-index.md) | fixed | `--safe-to-stop` allowed every step of a rollback to the first release, and then no replica could execute a write until it had indexed its history | `status` makes one look-up at each voter of that release, and may wait 2 s for it |
 | [operator-salvage-accepts-a-log-file-cut-short](operator-salvage-accepts-a-log-file-cut-short.md) | fixed | `salvage` and `verify` accepted a copy of a directory whose newest log file was cut short | one more sync at most starts, and whenever a file of the log grows by a step; format: a size in the control file |
+| [operator-salvage-accepts-a-zeroed-log-file](operator-salvage-accepts-a-zeroed-log-file.md) | fixed | `salvage` and `verify` accepted a directory whose newest log file was all zeros | none |
 | [operator-salvage-misses-an-older-log-file](operator-salvage-misses-an-older-log-file.md) | fixed | `salvage` accepted a copy that lacked any file of its write-ahead log but the newest, and dropped every later file | damage that cuts off a later file needs `--from-checkpoint` too |
 | [operator-salvage-misses-the-newest-log-file](operator-salvage-misses-the-newest-log-file.md) | fixed | `salvage` and `verify` accepted a directory that lacked only the newest file of its write-ahead log | one more sync for each file of the log; format: a number in the control file |
 | [operator-salvage-takes-a-firewall-for-a-stopped-replica](operator-salvage-takes-a-firewall-for-a-stopped-replica.md) | fixed | Behind a firewall that rejects connections to the client ports, `salvage` began a second log beside a cluster that was serving | nearly every salvage needs `--without` |

@@ -10,4 +10,4 @@
 
 **Test.** `TestTailLeavesAReplicaWhoseReadersAreAllTaken` fails without the fix.
 
-**Cost.** If every replica is at the limit, a refused Go `Tail` goes round them, instead of waiting at one.
+**Cost.** If every replica is at the limit, a refused Go `Tail` goes round them, instead of waiting at one. At first it did so [far too fast](client-tails-redial-when-every-replica-is-crowded.md).

@@ -332,6 +332,12 @@ func (r *Replica) Read(query replica.Query, done func(replica.Answer, error)) {
 
 // AwaitRecord implements api.Backend.
 func (r *Replica) AwaitRecord(ctx context.Context, at ledger.Position) error {
+	r.mu.Lock()
+	crowded := r.mode == OverloadedHere
+	r.mu.Unlock()
+	if crowded {
+		return replica.OverloadedHereError{Refusal: replica.ErrOverloaded}
+	}
 	for r.Status().Ready {
 		records, grown, err := r.Log.page(at)
 		if err != nil || len(records) > 0 {
