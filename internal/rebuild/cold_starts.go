@@ -68,16 +68,31 @@ func DecodeColdStarts(b []byte) ColdStarts {
 	return list
 }
 
-// checkColdStarts returns [storage.ErrReplaced] if a donor of the copy's target has had a cold start that
-// lacked this replica's last committed entry.
-func (r *Receiver) checkColdStarts() error {
+// checkColdStarts returns [storage.ErrReplaced] if a donor of the copy's target has had a cold start that lacked this
+// replica's last committed entry. A disk can keep the record of a branch that it has since left. So more than f
+// peers, and at least two, must have the same record. claimed reports whether some donor has one, confirmed or not.
+func (r *Receiver) checkColdStarts() (claimed bool, err error) {
 	own := &r.local
 	for _, p := range r.peers.all {
 		c := p.inventory.ColdStart
 		excludes := c.Index <= own.Commit && c.Time > own.CommitTime
-		if excludes && c.belongsTo(own.Log) && r.peers.offering(r.copy.target).Has(p.slot) {
-			return fmt.Errorf("%w: a cold start went on from entry %d, after this disk had committed entry %d", storage.ErrReplaced, c.Index-1, own.Commit)
+		if !excludes || !c.belongsTo(own.Log) || !r.peers.offering(r.copy.target).Has(p.slot) {
+			continue
+		}
+		claimed = true
+		if r.peers.remembering(c) > max(p.inventory.Membership.Faults(), 1) {
+			return true, fmt.Errorf("%w: a cold start went on from entry %d, after this disk had committed entry %d", storage.ErrReplaced, c.Index-1, own.Commit)
 		}
 	}
-	return nil
+	return claimed, nil
+}
+
+// remembering returns how many peers' inventories name a cold start.
+func (s *peerSet) remembering(c coldStart) (count int) {
+	for _, p := range s.all {
+		if p.inventory.ColdStart == c {
+			count++
+		}
+	}
+	return count
 }

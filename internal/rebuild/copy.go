@@ -24,6 +24,7 @@ const compactionBytesPerSecond = 400e6
 // advanceCopy starts, continues or abandons the copy of a checkpoint.
 func (r *Receiver) advanceCopy() {
 	c := &r.copy
+	forkClaimed, fork := r.checkColdStarts()
 	switch {
 	case !r.peers.polling: // without inventories there is nothing to decide by
 	case c.phase == planning || c.phase == installing: // the job's completion makes the next transition
@@ -34,10 +35,11 @@ func (r *Receiver) advanceCopy() {
 	case r.targetIsShunned():
 		r.host.Probe("rebuild: gave up a checkpoint of a rival branch")
 		r.abandonCopy()
-	case r.checkColdStarts() != nil:
+	case fork != nil:
 		if !r.local.AwaitsPrimary { // the protocol would ignore the evidence, and every donor would be excluded in vain
-			r.refuseBranch(r.checkColdStarts())
+			r.refuseBranch(fork)
 		}
+	case forkClaimed && !r.peers.allPolled(r.now): // a farther peer may yet confirm the claim
 	case r.shouldAbandonCopy():
 		r.host.Probe("rebuild: the log overtook a copy")
 		r.abandonCopy()

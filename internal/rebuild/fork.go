@@ -30,9 +30,9 @@ func (r *Receiver) onEntryToCompare(donor vsr.Slot, m logReply) {
 	}
 }
 
-// exclude stops using a peer whose history contradicts this replica's.
+// exclude stops using a peer whose history contradicts this replica's. The peer remains a witness of its cold start.
 func (s *peerSet) exclude(now time.Duration, p *peer) {
-	p.inventory = inventory{}
+	p.inventory = inventory{ColdStart: p.inventory.ColdStart}
 	p.excludedUntil = now + excludeTimeouts*s.timeout
 }
 

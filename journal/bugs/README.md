@@ -54,6 +54,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [client-unknown-exit-without-id](client-unknown-exit-without-id.md) | fixed | A command that could not print its receipt said to retry with the same id, and did not name the id | none |
 | [operator-exit-1-after-the-change](operator-exit-1-after-the-change.md) | fixed | `resume --confirm`, `member add --wait` and `init` exited with 1, "committed nothing", after they had made their change | `init` first asks every replica for its status |
 | [operator-finalize-succeeds-without-finalising](operator-finalize-succeeds-without-finalising.md) | fixed | `upgrade finalize` said "nothing to finalise" and exited with 0 when it had heard from no replica | with a replica down and nothing to do, the command needs a flag to succeed |
+| [stall-stale-cold-start-condemns-a-sound-replica](stall-stale-cold-start-condemns-a-sound-replica.md) | partly fixed | One disk's stale record of a cold start made a sound replica set its data aside, or stalled a cold start | a lost branch that retention has passed is noticed only if more than f peers remember |
 | [stall-copying-replica-passes-on-a-lost-branch](stall-copying-replica-passes-on-a-lost-branch.md) | fixed | Two replicas passed a lost branch back and forth, if their copies were slow | a rebuild that only a recovering replica can help waits 5 s |
 | [stall-spare-ignores-links-between-followers](stall-spare-ignores-links-between-followers.md) | partly fixed | With a link between followers cut, status said "2 more may fail" and "safe to stop", and doing so stopped all writes | spares count 0.3 to 2 s later after a start; protocol: two fields |
 | [stall-lag-is-underestimated-when-load-falls](stall-lag-is-underestimated-when-load-falls.md) | fixed | After a peak, status counted a follower that was 17 s behind as a spare | none |

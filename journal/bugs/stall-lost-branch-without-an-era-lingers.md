@@ -1,6 +1,6 @@
 # After every machine was restored from images, a disk with the lost writes could discard them, or keep replicas from their votes
 
-**Status: partly fixed.** A returning replica now sets its data aside, and the votes come back with no operator. But it still drops lost writes that its disk does not show to have committed, or of which no peer has any evidence left.
+**Status: partly fixed.** A returning replica now sets its data aside, and the votes come back with no operator. But it still drops lost writes that its disk does not show to have committed, or of which too few peers have evidence left.
 
 **How it showed.** An independent review put all five machines back from images, in virtual time, which is far beyond the fault budget. One machine then returned with the disk that it had before.
 It should set its data aside, and be rebuilt. Three other things could happen. None was run on real processes.
@@ -39,7 +39,7 @@ A repair that its peers have trimmed past executes its log once more before the 
 `TestAReplicaThatReturnsToARestoredClusterKeepsItsOnlyLostWrite` shows that, and is expected to fail. The replica has the same disk, and gets the same messages, as a follower whose last entry never committed. So it cannot tell by itself.
 To list every such entry would write a file and a warning after ordinary elections. [A second cluster](storage-second-cluster-outranks-the-real-one.md) can do the same harm.
 
-A replica also drops a whole lost branch if retention has passed that branch, and [no peer remembers the cold start](storage-retention-hides-a-lost-branch.md).
-`TestAReturningReplicaKeepsALostBranchThatNoPeerRemembers` shows that, and is expected to fail. With no such peer, it may also install a checkpoint before its restart has executed the first lost write. That case was found by reading, and has no test.
+A replica also drops a whole lost branch if retention has passed that branch, and [no more than f peers remember the cold start](storage-retention-hides-a-lost-branch.md).
+`TestAReturningReplicaKeepsALostBranchThatNoPeerRemembers` shows that, and is expected to fail. With so few, it may also install a checkpoint before its restart has executed the first lost write. That case was found by reading, and has no test.
 
 **The way out** is in [the runbook](../../docs/runbooks.md#a-replica-has-set-its-data-aside): move a newer disk's data away before its replica starts.

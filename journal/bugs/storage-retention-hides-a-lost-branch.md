@@ -1,6 +1,6 @@
 # A returning disk silently discarded lost writes, once retention had passed them
 
-**Status: fixed.** The fix needs a peer that remembers the cold start that lost the writes. [The earlier bug](stall-lost-branch-without-an-era-lingers.md) stays open for the rest.
+**Status: fixed.** The fix needs more than f peers that remember the cold start that lost the writes. At first it believed one, which [caused a bug](stall-stale-cold-start-condemns-a-sound-replica.md). [The earlier bug](stall-lost-branch-without-an-era-lingers.md) stays open for the rest.
 
 **How it showed.** An independent tester restored all five machines from images, on real processes, and let the cluster's retention pass the lost positions. A disk then returned with 15,000 lost writes.
 It installed the cluster's checkpoint and voted within a second. It set nothing aside, and logged no warning.
