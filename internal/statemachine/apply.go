@@ -155,7 +155,9 @@ func (m *Machine) executeGroup() (count int, err error) {
 		for i := e.from; i < e.to; i++ {
 			m.executeOp(i, e.Entry)
 		}
+		rules := s.rules()
 		s.advance(e.Entry, e.shortOps)
+		s.noteUpgrade(e.Entry, rules)
 		m.hashes = append(m.hashes, uint64(s.hash))
 		settings, hold := s.settings, s.settings.hold
 		if e.settings != nil {
@@ -169,11 +171,12 @@ func (m *Machine) executeGroup() (count int, err error) {
 			s.history.Seal(s.chunkBytes())
 		}
 		// New settings take effect only now, so the open segment has ended under the old ones.
+		before := s.settings.actualRetention(s.rules())
 		s.settings = settings
 		if checkpointed {
-			s.expire()
+			s.expire(before)
 		}
-		s.settings.hold = hold // a change that also lowers a limit has freed its space first
+		s.settings.hold = hold // a new hold begins after its own checkpoint
 		if checkpointed {
 			s.beginCheckpoint()
 		} else if m.bookmarkWanted.Swap(false) && s.accounts.Directory().Corruption() == nil {

@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"math"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
@@ -13,6 +14,7 @@ import (
 // A longer window takes back the history that had left the old window, but had not expired. Clients, connections
 // and lagging replicas may remember horizons that lie after that history, and no message is sure to reach them.
 // So that history is held until the last of those horizons expires, and then all of it expires at one checkpoint.
+// Only a change that lowers a limit deletes held history sooner, because full disks allow no write that would end the hold.
 //
 // The hold is zero before [Rules.HoldsExpiry].
 type expiryHold struct {
@@ -51,6 +53,14 @@ func (s *replicatedState) noteUncountedTime(e *vsr.Entry) {
 	}
 }
 
+// noteUpgrade must be called after the state has advanced to an entry, with the rules from before that entry.
+// Older rules kept no record of uncounted time, so a replica may have given any horizon up to the end of history.
+func (s *replicatedState) noteUpgrade(e *vsr.Entry, before *Rules) {
+	if e.Kind == vsr.KindUpgrade && !before.HoldsExpiry && s.rules().HoldsExpiry && s.settings.RetainAge != 0 {
+		s.settings.hold.idleHorizon = s.history.Open().Span().End()
+	}
+}
+
 // holdAfter returns the hold that must be in force once next has replaced the settings.
 func (s *replicatedState) holdAfter(next Settings) expiryHold {
 	hold, before, after := s.settings.hold, s.settings.promisedRetention(), next.promisedRetention()
@@ -60,12 +70,25 @@ func (s *replicatedState) holdAfter(next Settings) expiryHold {
 	return hold
 }
 
-// expire applies retention, unless the hold forbids that. The open segment must be empty.
-func (s *replicatedState) expire() {
-	retention, history := s.settings.actualRetention(s.rules()), s.history.Snapshot()
-	if !s.settings.hold.forbids(history.FirstRetained(retention, 0, s.applied.Age)) {
-		s.history.Expire(retention, s.applied.Age)
+// lowered returns those limits of after that are lower than in before, and no limit otherwise.
+func lowered(before, after storage.Retention) storage.Retention {
+	if after.Bytes >= before.Bytes {
+		after.Bytes = math.MaxInt64
 	}
+	if after.Age >= before.Age {
+		after.Age = math.MaxInt64
+	}
+	return after
+}
+
+// expire applies retention, given the retention from before this entry. If the hold forbids that, only the
+// limits that this entry has lowered apply, and the hold stays for the rest. The open segment must be empty.
+func (s *replicatedState) expire(before storage.Retention) {
+	retention, history := s.settings.actualRetention(s.rules()), s.history.Snapshot()
+	if s.settings.hold.forbids(history.FirstRetained(retention, 0, s.applied.Age)) {
+		retention = lowered(before, retention)
+	}
+	s.history.Expire(retention, s.applied.Age)
 }
 
 // firstKept is [storage.History.FirstRetained], but it obeys the hold.

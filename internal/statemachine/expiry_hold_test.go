@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -115,5 +116,81 @@ func TestAChangeThatAlsoLowersALimitFreesSpaceAtOnce(t *testing.T) {
 	applyAll(t, s, log.next(vsr.KindSettings, next.Encode()))
 	if oldest := s.State().Oldest; deleted == 0 || int64(oldest) != deleted+1 {
 		t.Errorf("history begins at %d, and the dry run deleted %d operations", oldest, deleted)
+	}
+}
+
+// setLimits executes a change of retention, and returns how many operations it deleted. The dry run must agree.
+func setLimits(t *testing.T, s *Machine, log *chain, to limits) (deleted int64) {
+	t.Helper()
+	oldest, next := s.State().Oldest, s.State().Settings.Successor(1)
+	next.RetainBytes, next.RetainAge = to.bytes, to.age
+	impact := s.RetentionImpact(next, log.head.Age)
+	applyAll(t, s, log.next(vsr.KindSettings, next.Encode()))
+	deleted = int64(s.State().Oldest - oldest)
+	if deleted != impact.DeletedOperations || deleted > 0 && !impact.Shortens {
+		t.Errorf("the change to %+v deleted %d operations, and its dry run said %+v", to, deleted, impact)
+	}
+	return deleted
+}
+
+// idleLog returns a log that has been idle for longer than its limit on age of a minute, though its age does not count
+// that time. It also returns the horizon that a replica gave meanwhile, which is the end of history.
+func idleLog(t *testing.T, version vsr.Version) (*Machine, *chain, ledger.Position) {
+	s, log, settings := open(t, memfs.New(), tiny), &chain{version: version}, small
+	settings.RetainBytes, settings.RetainAge = 0, time.Minute
+	applyAll(t, s, payments(log, settings, 200)...)
+	horizon := s.Horizon(log.head.Age + 2*time.Minute)
+	log.head.Time += int64(2 * time.Minute)
+	applyAll(t, s, log.next(vsr.KindCheckpoint, nil))
+	if s.State().Oldest != 1 || horizon != s.Last()+1 {
+		t.Fatalf("history runs from %d to %d, and the horizon is %d", s.State().Oldest, s.Last(), horizon)
+	}
+	return s, log, horizon
+}
+
+// Only a new write can end a hold at the end of history, and full disks allow none.
+func TestLoweringALimitFreesHeldHistory(t *testing.T) {
+	for name, lower := range map[string]limits{"size": {bytes: 1 << 10}, "age": {bytes: 1 << 30, age: time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			s, log, _ := idleLog(t, 4)
+			setLimits(t, s, log, limits{bytes: 1 << 30})
+			log.head.Age += 5 * time.Second
+			if setLimits(t, s, log, lower) == 0 {
+				t.Error("nothing was freed")
+			}
+		})
+	}
+}
+
+func TestWhatALowerLimitKeepsIsStillHeld(t *testing.T) {
+	s, log, horizon := idleLog(t, 4)
+	setLimits(t, s, log, limits{age: time.Hour})
+	setLimits(t, s, log, limits{bytes: 1 << 10, age: time.Hour})
+	log.head.Age += 2 * time.Hour
+	if deleted := setLimits(t, s, log, limits{bytes: 1 << 10, age: time.Hour}); deleted > 0 && !s.DueToExpire(horizon) {
+		t.Errorf("%d more ids have expired before the old horizon", deleted)
+	}
+}
+
+// Version 3 keeps no record of the idle time that the log's age did not count.
+func TestTheHoldCoversHorizonsFromBeforeTheUpgrade(t *testing.T) {
+	s, log, horizon := idleLog(t, 3)
+	log.version = 4
+	applyAll(t, s, log.next(vsr.KindUpgrade, nil))
+	setLimits(t, s, log, limits{age: time.Hour})
+	log.head.Age += 2 * time.Hour
+	applyAll(t, s, log.next(vsr.KindCheckpoint, nil))
+	if oldest := s.State().Oldest; oldest > 1 && !s.DueToExpire(horizon) {
+		t.Errorf("the ids before %d have expired, and a retry with horizon %d would still run", oldest, horizon)
+	}
+}
+
+// A retry of the first id is sent inside the longer window, with the old horizon, and is delayed until a limit has been lowered.
+func TestNoHorizonOutlivesAnIDThatALowerLimitDeletes(t *testing.T) {
+	knownbug.Open(t, "client-lengthened-window-pays-twice")
+	s, log, horizon := idleLog(t, 4)
+	setLimits(t, s, log, limits{age: time.Hour})
+	if setLimits(t, s, log, limits{bytes: 1 << 10}) > 0 && !s.DueToExpire(horizon) {
+		t.Error("the id has expired, and the retry would still run")
 	}
 }

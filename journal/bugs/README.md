@@ -39,7 +39,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [storage-returning-replica-pays-twice](storage-returning-replica-pays-twice.md) | fixed | A replica that returned after a cold start had lost writes kept the id index of those writes, and paid retries twice | format: the upgrade builds the index again; a replica that sets its data aside is rebuilt |
 | [storage-install-keeps-wrong-index](storage-install-keeps-wrong-index.md) | fixed | An install kept the id index of a wrong execution for good | format: the upgrade builds the index again, an hour or more at 2 TB without a vote |
 | [client-retry-inside-window-pays-twice](client-retry-inside-window-pays-twice.md) | fixed | A Go client's retry that began within the duplicate window paid twice if the network delayed it | with retention, a call that waits longer than the grace fails; protocol: one field |
-| [client-lengthened-window-pays-twice](client-lengthened-window-pays-twice.md) | fixed | After retention was lengthened, a retry that was sent within the window and delayed paid twice | format: cluster version 4; history exceeds the new limits once |
+| [client-lengthened-window-pays-twice](client-lengthened-window-pays-twice.md) | partly fixed | After retention was lengthened, a retry that was sent within the window and delayed paid twice | format: cluster version 4; history exceeds the new limits once |
 | [client-late-single-call-pays-twice](client-late-single-call-pays-twice.md) | partly fixed | A single call over gRPC or JSON paid twice if an attempt arrived after its id had expired | with retention: pings, idle HTTP/1 connections are closed, and a call that is later than the grace is refused; protocol: `after` |
 | [client-zero-id-pays-twice](client-zero-id-pays-twice.md) | fixed | `ledgerlog transfer` took an id of zeros for no id, so repeating the command paid again | none |
 | [client-busy-replica-says-log-is-empty](client-busy-replica-says-log-is-empty.md) | fixed | A replica with many readers answered `ReadLog` with an empty page, although the log had records | a gRPC `Tail` that gets no turn in 4 s ends, and must be resumed |
@@ -176,6 +176,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [client-crashed-command-looks-declined](client-crashed-command-looks-declined.md) | fixed | After SIGQUIT or a crash, a command exited with 2, "declined", although its transfer was applied | a command dumps its goroutines only at a second SIGQUIT |
 | [client-distant-client-is-always-stale](client-distant-client-is-always-stale.md) | partly fixed | With a duplicate window of a few seconds, a sound cluster refused every new write of a distant Go client | up to 0.875 s more history; format: cluster version 3 |
 | [client-follows-a-cluster-that-went-back](client-follows-a-cluster-that-went-back.md) | fixed | A client went on writing to a cluster that lacked what the client had already seen | a read after each failover; clients that saw lost writes must be restarted; protocol: one field |
+| [client-horizon-from-before-the-upgrade-pays-twice](client-horizon-from-before-the-upgrade-pays-twice.md) | fixed | A delayed retry paid twice if retention was lengthened just after the upgrade to version 4 | a lengthening soon after the upgrade holds more history |
 | [client-never-returns-to-a-degraded-replica](client-never-returns-to-a-degraded-replica.md) | fixed | A Go client with `InOrder` never returned to a replica that had been degraded | one or two handshakes a minute with a degraded replica |
 | [client-new-clients-measure-replicas-to-a-standstill](client-new-clients-measure-replicas-to-a-standstill.md) | fixed | Go clients that started together kept the replicas busy with measurements, and their calls timed out | in a crowd, a client may find its nearest replica later |
 | [client-new-writes-refused-as-stale](client-new-writes-refused-as-stale.md) | fixed | A sound cluster with a short duplicate window refused new writes of stock clients as stale | with retention, one more search of memory for a stock client's write |
@@ -231,6 +232,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [stall-copy-follows-checkpoints-for-ever](stall-copy-follows-checkpoints-for-ever.md) | fixed | A copy could follow the latest checkpoint for ever, on a link that was faster than the log | a copy may lose its target more often |
 | [stall-distant-replica-never-asks-its-last-peers](stall-distant-replica-never-asks-its-last-peers.md) | fixed | A distant replica asked the same few peers for a missing blob for ever, and never regained its vote | a peer that has refused is asked again up to a round later |
 | [stall-era-of-another-log-blocks-catching-up](stall-era-of-another-log-blocks-catching-up.md) | fixed | A blank replica believed an era of another log, and from then on copied nothing while it had no primary | none |
+| [stall-expiry-hold-keeps-disks-full](stall-expiry-hold-keeps-disks-full.md) | fixed | On full disks, the hold on expiry could last for ever, and no lower limit brought writes back | a retry that is in flight when held history is deleted can pay twice |
 | [stall-follower-of-three-lags-after-a-pause](stall-follower-of-three-lags-after-a-pause.md) | partly fixed | In a cluster of three with full links, a follower that has paused stays far behind, and the next failure stops writes for over ten seconds | up to 75% of the throughput for a while, after a pause in an overload |
 | [stall-go-clients-never-finish-reconnecting](stall-go-clients-never-finish-reconnecting.md) | fixed | Ten thousand Go clients that lost their connections at once kept giving up their handshakes, and goodput halved | a quiet client may stay at a distant replica for a minute |
 | [stall-grey-primary-of-a-bare-quorum-stays](stall-grey-primary-of-a-bare-quorum-stays.md) | partly fixed | A primary with a thin link was never replaced while the cluster had only a bare quorum | the handover waits for the backlog, about 15 s at a tenth of the need; protocol: one field |

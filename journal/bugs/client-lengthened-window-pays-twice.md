@@ -1,6 +1,6 @@
 # After retention was lengthened, a retry that was sent within the window and delayed paid twice
 
-**Status: fixed.** An existing cluster has the fix once it is finalised to cluster version 4.
+**Status: partly fixed.** An existing cluster has the fix once it is finalised to cluster version 4.
 
 **How it showed.** An independent tester of the clients found it. `retain_age` was 32 s. When a payment was 33 s old, and in its grace period, the operator set 48 s. At 40 s the
 command line sent the payment again, through a proxy that delayed it. The record expired, the request arrived, and the payee had twice the amount. It showed in 3 runs of 3.
@@ -20,8 +20,11 @@ Our tests missed it because none checked a delayed retry across a change of rete
 `TestADelayedRetryRunsOnceAfterRetentionIsLengthened` runs five replicas, with a follower that is stuck or lacks entries. The tester's script now pays once.
 
 **Cost.** Cluster version 4, whose settings may end with two more positions. After a lengthening, history [exceeds the new limits once](../../docs/storage.md#retention): usually by the old grace
-and a checkpoint interval, and by up to the old window if the cluster has just had an outage. Until then, a lower limit frees space only if it passes the recorded position. If that position is in the
-newest segment, no limit on size can, and disks that fill meanwhile need more space.
+and a checkpoint interval, and by up to the old window if the cluster has just had an outage. Disks that fill meanwhile need [a lower limit](stall-expiry-hold-keeps-disks-full.md), or more space.
 
-**What remains.** Under a limit on age, the bound assumes that a replica which is in touch with the primary hears of a commit within the grace or 10 s, whichever is longer.
+**What remains.** A change that lowers a limit deletes held history, since an operator must be able to free space. A retry that was sent before that change, with a horizon from before the lengthening,
+pays twice if it arrives afterwards and only its id was deleted. Refusing the old horizons would refuse new writes too, which name the same positions. Deleting up to the old horizons would cut
+into the new window. `TestNoHorizonOutlivesAnIDThatALowerLimitDeletes` shows it, and is expected to fail.
+
+Under a limit on age, the bound assumes that a replica which is in touch with the primary hears of a commit within the grace or 10 s, whichever is longer.
 The bound on uncounted idle time assumes that the log's time is not standing still.
