@@ -145,8 +145,10 @@ func requireForkIsNoticedAfterManyResumes(t *testing.T, forgets bool) {
 	if forgets {
 		want = "the cluster may have lost acknowledged writes"
 		f.restart(withoutOlderEras(t, f.images()), f.absent)
-		f.pay(0)
+	} else {
+		f.restart(forgetColdStarts(t, f.images()), f.absent) // so only the older eras can show the fork
 	}
+	f.pay(0)
 	f.requireForkIsNoticed()
 
 	f.mayStop = true
