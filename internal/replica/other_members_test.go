@@ -226,7 +226,8 @@ func TestACheckpointOfALongerCopyDoesNotReplaceTheOnlyWriteOfAClusterThatHasLost
 }
 
 // The first voter has given up its seat when the others meet the copies, so no quorum of voters is left to ask.
-func TestAVoterPassesOnItsProofOfAFork(t *testing.T) {
+func TestALongerCopyDoesNotReplaceTheWritesOfAClusterThatItMeetsOneVoterFirst(t *testing.T) {
+	knownbug.Open(t, "storage-second-cluster-outranks-the-real-one")
 	t.Parallel()
 	for first := range resumedSide.All {
 		t.Run(fmt.Sprint(first), func(t *testing.T) {
@@ -333,6 +334,24 @@ func TestARollCallOfALongerCopyDoesNotReplaceWritesThatItsRetentionHasPassed(t *
 	for slot := range resumedSide.All {
 		c.machines[slot].distance = 20 * ms // so the call outruns the real cluster's election
 	}
+	c.meet()
+	c.requireRealSideHolds(acknowledged)
+}
+
+// The real followers cannot tell the primary's last entry from one that unseats a voter, so they find no proof.
+func TestALongerCopyDoesNotReplaceTheWritesOfAClusterWhoseLogsDifferInLength(t *testing.T) {
+	knownbug.Open(t, "storage-second-cluster-outranks-the-real-one")
+	t.Parallel()
+	c, acknowledged := besideCopies(newRestartable(t), shrinkAndExpire, func() {})
+	c.runFor(2 * time.Second)
+	for slot := range resumedSide.All {
+		m := c.machines[slot]
+		m.losesEntries = true
+		if m.replica.state.Leading {
+			m.submit(ledger.Op{Kind: ledger.Transfer, ID: ledger.ID{7}, Debit: ledger.ID{2}, Credit: ledger.ID{3}, Amount: 1})
+		}
+	}
+	c.runFor(20 * ms)
 	c.meet()
 	c.requireRealSideHolds(acknowledged)
 }

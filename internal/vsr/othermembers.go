@@ -18,7 +18,7 @@ import (
 // is sought against a primary with the replica's own members, since that primary's quorum overlaps every other.
 //
 // A proof cannot be repeated, because the replicas that made it then lose their seats and enter the other side's view.
-// So a replica stores its proof, and passes the proof on in its reports.
+// So a replica stores its proof. It takes none from a peer, because a false proof would spread and halt a sound cluster.
 
 // quorumWaitTimeouts is for how many election timeouts a replica waits for silent members that could complete a proof.
 // The wait must end, because those members may have been removed since.
@@ -31,6 +31,7 @@ type survey struct {
 	sent, ends time.Duration // when the Poll was last sent, and when the survey is over
 	answered   SlotSet
 	lacking    SlotSet // the voters of this log's roster whose logs end before commit
+	ahead      SlotSet // the peers that hold entries which this log lacks
 }
 
 // quorumEvidence is what a replica knows of the logs of its own members. It is only in memory.
@@ -68,6 +69,9 @@ func (r *Replica) sendSurvey() {
 }
 
 // noteSurveyAnswer takes in any report, and ends the survey as soon as its outcome is known.
+//
+// A voter with entries that this log lacks is no part of a proof. Those entries may have unseated another voter of
+// this log's roster, and the cluster may have gone on with that voter's successor.
 func (r *Replica) noteSurveyAnswer(from Sender, m Report) {
 	s, own, primary := &r.upstream.survey, r.Membership(), r.primaryOf(r.hardState.View)
 	if !r.surveying() || m.Nonce != s.nonce {
@@ -77,10 +81,13 @@ func (r *Replica) noteSurveyAnswer(from Sender, m Report) {
 	if r.log.roster().counts(from.voterID()) && m.Membership == own && m.Head.Index < s.commit {
 		s.lacking |= SetOf(from.Slot)
 	}
+	if m.Head.Index > r.log.committed.Index && !r.log.has(m.Head) {
+		s.ahead |= SetOf(from.Slot)
+	}
 	switch lacking := s.lacking | SetOf(r.slot); {
 	case from.Slot == primary && m.Membership.Members == own.Members, !own.HasQuorum(lacking | ^s.answered):
 		s.ends = r.now
-	case s.answered.Has(primary) && own.HasQuorum(lacking) && r.voter && r.log.head().Index < s.commit:
+	case s.answered.Has(primary) && own.HasQuorum(lacking&^s.ahead) && r.voter && r.log.head().Index < s.commit:
 		r.probe("quorum of voters lacks the primary's commit")
 		s.ends = r.now
 		r.ProveFork()
@@ -88,9 +95,9 @@ func (r *Replica) noteSurveyAnswer(from Sender, m Report) {
 }
 
 // noteStored records the end of a disk's log from its report. A replica that has a vote or a primary may
-// be reporting entries that are not yet on its disk.
+// be reporting entries that are not yet on its disk. A replaced disk may have stored entries too, but no election asks that disk.
 func (r *Replica) noteStored(from Sender, m Report) {
-	if m.History && m.Log == r.logID && m.Head.View == m.View && !from.Voter && !m.InTouch {
+	if r.hasOwnHistory(peerReport{from: from, Report: m}) && m.Log == r.logID && m.Head.View == m.View && !from.Voter && !m.InTouch {
 		r.evidence.stored[from.Slot] = m.Head
 	}
 }
@@ -192,15 +199,6 @@ func (r *Replica) forkedIn() View {
 		return view
 	}
 	return 0
-}
-
-// adoptProof takes over the proof of a peer whose log has the same members as this log, and ends in the same view.
-func (r *Replica) adoptProof(m Report) {
-	sameBranch := m.Log == r.logID && m.ForkedIn == r.log.head().View && m.Membership.Members == r.Membership().Members
-	if m.ForkedIn != 0 && sameBranch && r.forkedIn() == 0 {
-		r.probe("peer passes on the proof of a fork")
-		r.ProveFork()
-	}
 }
 
 // leadsOtherMembers reports whether a peer has other members than this log, and has committed beyond this log.

@@ -233,6 +233,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [stall-distant-replica-never-asks-its-last-peers](stall-distant-replica-never-asks-its-last-peers.md) | fixed | A distant replica asked the same few peers for a missing blob for ever, and never regained its vote | a peer that has refused is asked again up to a round later |
 | [stall-era-of-another-log-blocks-catching-up](stall-era-of-another-log-blocks-catching-up.md) | fixed | A blank replica believed an era of another log, and from then on copied nothing while it had no primary | none |
 | [stall-expiry-hold-keeps-disks-full](stall-expiry-hold-keeps-disks-full.md) | fixed | On full disks, the hold on expiry could last for ever, and no lower limit brought writes back | a retry that is in flight when held history is deleted can pay twice |
+| [stall-false-proof-of-a-fork](stall-false-proof-of-a-fork.md) | partly fixed | A replaced machine completed a false proof of a fork, which spread and halted a sound cluster | copies of a majority of the machines can replace writes in two more cases |
 | [stall-follower-of-three-lags-after-a-pause](stall-follower-of-three-lags-after-a-pause.md) | partly fixed | In a cluster of three with full links, a follower that has paused stays far behind, and the next failure stops writes for over ten seconds | up to 75% of the throughput for a while, after a pause in an overload |
 | [stall-go-clients-never-finish-reconnecting](stall-go-clients-never-finish-reconnecting.md) | fixed | Ten thousand Go clients that lost their connections at once kept giving up their handshakes, and goodput halved | a quiet client may stay at a distant replica for a minute |
 | [stall-grey-primary-of-a-bare-quorum-stays](stall-grey-primary-of-a-bare-quorum-stays.md) | partly fixed | A primary with a thin link was never replaced while the cluster had only a bare quorum | the handover waits for the backlog, about 15 s at a tenth of the need; protocol: one field |
@@ -269,7 +270,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [storage-lost-branch-outranks-a-resume-by-a-slow-clock](storage-lost-branch-outranks-a-resume-by-a-slow-clock.md) | fixed | A lost branch that had a resume of its own outranked the cluster's, if the clocks were set back between the two | rivals without a quorum await an operator; protocol: 30 bytes an era in a report; format: 32 bytes of hard state |
 | [storage-lost-branch-outvotes-sound-replicas](storage-lost-branch-outvotes-sound-replicas.md) | fixed | Two replicas that return from a lost branch made the sound replicas take their own state for corrupt | protocol: up to 24 bytes in a beacon |
 | [storage-returning-replica-keeps-nothing-aside](storage-returning-replica-keeps-nothing-aside.md) | fixed | A replica that returned with writes which a cold start had lost discarded them, if it could not tell that they were lost | a replica may warn, or set its data aside, in vain; format: 192 bytes of hard state; protocol: longer reports |
-| [storage-second-cluster-outranks-the-real-one](storage-second-cluster-outranks-the-real-one.md) | partly fixed | With eras, a second cluster on old disks always displaced the real one when they met | both sides may stall until an operator stops one; a replica that has missed a change of members may rejoin 0.8 s later; protocol: two fields; format: one field of the control file |
+| [storage-second-cluster-outranks-the-real-one](storage-second-cluster-outranks-the-real-one.md) | partly fixed | With eras, a second cluster on old disks always displaced the real one when they met | both sides may stall until an operator stops one; a replica that has missed a change of members may rejoin 0.8 s later; protocol: one field; format: one field of the control file |
 | [storage-sound-replicas-set-their-data-aside](storage-sound-replicas-set-their-data-aside.md) | fixed | One replica that returned from a lost branch made the sound replicas set their data aside | data is set aside up to 2 s later; a cold start that hears both branches may stall |
 | [storage-torn-write-loses-starts-of-eras](storage-torn-write-loses-starts-of-eras.md) | partly fixed | A power cut can lose the stored starts of older eras | none |
 | [storage-undone-resume-excludes-a-sound-replica](storage-undone-resume-excludes-a-sound-replica.md) | fixed | The stored start of an era outlived a resume that was undone, and could make a sound replica set its data aside | none |

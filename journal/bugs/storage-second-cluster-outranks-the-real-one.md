@@ -1,6 +1,6 @@
 # With eras, a second cluster on old disks always displaced the real one when they met
 
-**Status: partly fixed.** A real cluster with a quorum now keeps its data once a fork is proven. But copies of all the machines can still replace its writes if nothing proves the fork, which now takes a restart of either side before or as they meet, a real cluster whose quorum is not in reach, or an earlier build.
+**Status: partly fixed.** A real cluster with a quorum now keeps its data once a fork is proven. But copies of all the machines can still replace its writes if nothing proves the fork, which now takes a restart of either side before or as they meet, a real cluster that is busy or whose quorum is not in reach, replicas that meet the copies one at a time, or an earlier build.
 
 **How it showed.** An independent review of [eras](storage-lost-branch-disrupts-the-cluster.md) ran five replicas in virtual time. The cluster shrinks to three, and one member and the two former members
 [go on from old images](protocol-a-quorum-of-old-disks-forks.md), cut off. No client reaches them. When the network healed, the two sound members set their data aside, and the log lost every write since the images.
@@ -75,8 +75,8 @@ Either proof counts as a contradiction, and the replica copies nothing from the 
 The rules only delay or refuse, so the specification already allows them. They change no message or format.
 
 They cost a voter that has missed an election one round trip before it pulls. A replica that has missed a change of members waits up to two election timeouts, if its silent former members could complete a proof.
-Two running sides now stall even if the real one has taken no write since the copies. A voter counts by its own roster. So if a replaced process still runs, and answers in its successor's slot,
-a voter that has missed both that and a change of members could set its data aside for nothing. So could a replica whose fellow holders of an unacknowledged write have since forgotten it. Neither was reproduced.
+Two running sides now stall even if the real one has taken no write since the copies. At first [a replaced machine could complete a false proof](stall-false-proof-of-a-fork.md).
+A replica whose fellow holders of an unacknowledged write have since forgotten it could set its data aside for nothing. That was not reproduced.
 
 The sides then met in 132 combinations of retention, eras, load, restarts and distances. The real cluster kept its write in 72, and the other 60 are the cases below.
 Without a fork, absent voters, deposed primaries and old images returned in 168 combinations, with and without a change of members, a resume and retention. None saw a fork, and all voted again within 1.3 s.
@@ -89,12 +89,13 @@ Without a fork, absent voters, deposed primaries and old images returned in 168 
   An entry of nothing but repeats makes no record, and is not sought. The test is `TestACheckpointOfALongerCopyDoesNotReplaceTheOnlyWriteOfAClusterThatHasLostPower`.
   `TestAFormerMemberInstallsACheckpointThatFollowsAWriteOfAQuorum` takes the same path without a fork.
 - **One real voter met the copies three seconds before the others.** It proved the fork and gave up its seat, so the others found no quorum of voters to ask.
-  Now a report carries its sender's proof, and a replica with the same members takes the proof over if its log ends in the same view. The test is `TestAVoterPassesOnItsProofOfAFork`.
+  One attempt had a report carry its sender's proof, for replicas with the same members to take over. That kept the write, but was undone, because [a false proof spread too, and halted a sound cluster](stall-false-proof-of-a-fork.md).
+  `TestALongerCopyDoesNotReplaceTheWritesOfAClusterThatItMeetsOneVoterFirst` is expected to fail.
 - **The real replicas restarted during the stall,** and forgot their proofs. Now the proof is part of the hard state (`ForkedIn`). The test is `TestTheProofOfAQuorumOutlastsRestarts`.
 
-`Report` gains a field, and the log's control file uses eight bytes that were zero. An earlier build ignores the field, and stores those bytes as zero. The new rules too only delay or refuse.
+The log's control file uses eight bytes that were zero. An earlier build stores those bytes as zero. The new rules too only delay or refuse.
 A restart no longer clears a proof, which lapses only once the replica's branch commits in a later view. So a replica that has a proof, and then misses both the end of the stall and a change of members, sets its data aside for nothing.
-The two false proofs above would also be stored and passed on. None of the three was reproduced.
+That was not reproduced.
 
 **What remains** is a fork whose replicas see exactly what they could see without one. A rule that kept their writes would stall a sound cluster, or keep a sound replica from its vote for good.
 
@@ -107,8 +108,9 @@ Other gaps remain too, which a rule could close.
 If the copies have restarted, and their retention has passed the real cluster, their roll call can take the real voters' seats before any survey begins. That was seen in one of four runs on real processes.
 `TestARollCallOfALongerCopyDoesNotReplaceWritesThatItsRetentionHasPassed` is expected to fail. One attempt had a voter survey its peers before it answered a caller that had committed in a later view.
 It failed that test. The real voters were electing meanwhile, which ended the survey, and put their logs in a later view than the caller's commit. A survey by index that outlasts an election was not tried.
-A real replica on an earlier build neither makes a proof nor takes one over. It joins the copies, and the rest may then be no quorum.
-A replica that cannot execute or search its own log, because of damage or a full disk, cannot tell which entries make records. It installs the checkpoint, unless a peer has passed on a proof.
+A real replica on an earlier build makes no proof. It joins the copies, and the rest may then be no quorum.
+So does a voter whose log is shorter than those of the peers that its survey needs, as is usual under load: their further entries might have unseated a voter. `TestALongerCopyDoesNotReplaceTheWritesOfAClusterWhoseLogsDifferInLength` is expected to fail.
+A replica that cannot execute or search its own log, because of damage or a full disk, cannot tell which entries make records. It installs the checkpoint.
 What a replica knows of its fellow holders is only in memory until it has a proof. So a write that no disk shows as committed is still lost if its holders restart after they have entered the copies' view, and before any has a proof.
 That window lasts as long as the copy of a checkpoint. `TestALongerCopyDoesNotReplaceTheOnlyWriteOfAClusterThatLosesPowerAgainAsTheyMeet` is expected to fail. Stop one side before you restart anything.
 A side that has lost its quorum of disks still gives way, as a lost branch must.
