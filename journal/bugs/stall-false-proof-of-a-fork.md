@@ -26,3 +26,5 @@ A voter that would have made a false proof waits up to two election timeouts bef
 **What remains.** Without a watermark, nothing tells a disk from a copy of it. Suppose that a copy takes a machine's seat, and that the original runs again and stores a primary's last write, which never commits.
 The cluster then changes its members without that write's holders. If those holders restart and return together, they look like a quorum that stored the write, and halt the cluster until the original is stopped.
 They see exactly what a real cluster sees when it meets its copies after a power cut. `TestADiskThatItsCopyReplacedDoesNotHaltTheCluster` is expected to fail. Erase a machine once its disk has been copied to another.
+
+One attempt had a replica with a quorum's proof keep its data, but not object. That ended this halt. But the copies in a real fork then went on taking writes, with no notice in their status, and nine tests failed. It was not kept.
