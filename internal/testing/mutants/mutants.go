@@ -17,12 +17,12 @@ var mutants = []mutant{
 		{"vsr/recovery.go", `seated := committed.Roster.Has(r.slot, r.incarnation)`, `seated := r.log.roster().Has(r.slot, r.incarnation)`},
 	}},
 	{name: "restart-keeps-its-seat", patches: []patch{
-		{"vsr/replica.go", "\tr.identifyDisk()\n\treturn r", `r.identifyDisk()
+		{"vsr/replica.go", "\tr.noteStored(r.Self(), r.report(0))\n\treturn r", `r.noteStored(r.Self(), r.report(0))
 			if seat := r.log.committed.Roster.Seats[r.slot]; seat != 0 && r.hardState.EverSeated { r.incarnation, r.recovery.offeredToVote = seat, true }
 			return r`},
 	}},
 	{name: "restart-keeps-its-seat-once-fit", patches: []patch{
-		{"vsr/replica.go", "\tr.identifyDisk()\n\treturn r", `r.identifyDisk()
+		{"vsr/replica.go", "\tr.noteStored(r.Self(), r.report(0))\n\treturn r", `r.noteStored(r.Self(), r.report(0))
 			if seat := r.log.committed.Roster.Seats[r.slot]; seat != 0 && r.hardState.EverSeated { r.incarnation = seat }
 			return r`},
 	}},
