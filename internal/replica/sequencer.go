@@ -39,6 +39,7 @@ type sequencer struct {
 	unconfirmedBytes int             // in those entries
 	awaitsWitness    bool            // nothing may be proposed until some follower has executed more
 	witnessWindow    witnessWindow
+	stall            stallProbe
 
 	lastProposedAt time.Duration
 	lastTook       time.Duration // from the proposal of an entry to its execution, for the latest
@@ -98,6 +99,9 @@ func (s *sequencer) sendResult(p forwardedBatch, m gateway.Result) {
 // step proposes what is queued, or refuses it if this replica is not the primary.
 // It proposes nothing while this replica's state has diverged, or while it could not date an entry.
 func (s *sequencer) step(diverged bool) {
+	if !s.state.Leading || !s.historyAtRisk() {
+		s.stall = stallProbe{}
+	}
 	if !s.state.Leading {
 		for _, p := range s.queue {
 			s.answer(p, gateway.NotPrimary, nil)
@@ -113,7 +117,7 @@ func (s *sequencer) step(diverged bool) {
 	uncommitted := int(s.state.Head.Index - s.state.Commit.Index)
 	due := flow.SpacingElapsed(s.now-s.lastProposedAt, uncommitted, s.limits.EntrySpacing)
 	for len(s.queue) > 0 && (due || s.queuedBytes >= entryBytes) && s.mayPropose() {
-		if !s.checkUnconfirmedHistory() || !s.checkSpace() || !s.refuseRevocationOfQuorum() && !s.proposeEntry() {
+		if !s.checkUnconfirmedHistory() || !s.checkSpace() || !s.checkStall() || !s.refuseRevocationOfQuorum() && !s.proposeEntry() {
 			return
 		}
 		s.refuseLate()
@@ -136,18 +140,19 @@ func (s *sequencer) tick() {
 
 // owesAnswers reports whether this replica is a primary that cannot yet answer some write. See [ageClock].
 func (s *sequencer) owesAnswers(diverged bool) bool {
-	stillStalled := s.ageClock.answersStalled() && s.applied() < s.state.Head.Index
+	stillStalled := s.ageClock.answersStalled() && (s.applied() < s.state.Head.Index || s.now < s.stall.activeTill)
 	return s.state.Leading && (diverged || s.crossCheck.writesUnconfirmed() || stillStalled)
 }
 
 // checkUnconfirmedHistory reports whether the next batch may be proposed. Under a limit on history's size, new
-// operations push out old ones, whose clients may still be retrying. So operations wait while no peer confirms any
-// answer. Other entries must not wait behind them, because a peer may need a checkpoint before it can execute again.
+// operations push out old ones, whose clients may still be retrying. So operations wait while no peer confirms any answer.
 func (s *sequencer) checkUnconfirmedHistory() bool {
-	answersExpire := s.crossCheck.writesUnconfirmed() && s.ageClock.unanswered > s.limits.BatchLifetime
-	if !answersExpire || s.machineState.Settings.RetainBytes == 0 {
-		return true
-	}
+	return !s.historyAtRisk() || !s.crossCheck.writesUnconfirmed() || s.skipToOtherKind()
+}
+
+// skipToOtherKind reports whether a batch that holds no operations is queued, and if so refuses the batches ahead of it.
+// Such a batch must not wait in a stall, because a peer may need a checkpoint before it can execute again.
+func (s *sequencer) skipToOtherKind() bool {
 	other := slices.IndexFunc(s.queue, func(p forwardedBatch) bool { return p.Kind != vsr.KindOperations })
 	for range other {
 		s.refuseFirst(gateway.Late)
@@ -256,6 +261,9 @@ func (s *sequencer) proposeEntry() bool {
 	s.lastProposedAt = s.now
 	if kind == vsr.KindSettings {
 		s.lastSettings = entry.Point
+	}
+	if kind == vsr.KindOperations {
+		s.noteOperations(entry.Index, size)
 	}
 	return true
 }

@@ -220,7 +220,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [protocol-late-beacon-sets-the-time-back](protocol-late-beacon-sets-the-time-back.md) | fixed | A beacon that was delayed across a restart could set the cluster time back by its delay | protocol: one field |
 | [protocol-repeated-founding-looks-replaced](protocol-repeated-founding-looks-replaced.md) | fixed | After a repeated `init` and a power cut, the disks that it had seated count as replaced, and the cluster stalls | one more write before a new disk votes; format: a field in the control file |
 | [protocol-replaced-disk-holds-a-roll-call](protocol-replaced-disk-holds-a-roll-call.md) | fixed | A replaced machine counted as a holder of a roll call's entry, and a later cold start lost writes | a replaced machine votes a moment later after a cold start |
-| [protocol-history-expires-while-nobody-is-answered](protocol-history-expires-while-nobody-is-answered.md) | fixed | History expired while no write could be answered, so a client that never stopped retrying paid twice | history outlasts such a stall; with `retain_size`, writes are refused during it |
+| [protocol-history-expires-while-nobody-is-answered](protocol-history-expires-while-nobody-is-answered.md) | fixed | History expired while no write could be answered, so a client that never stopped retrying paid twice | history outlasts such a stall; with `retain_size`, writes are refused during it, and large ones may be for a while after it |
 | [protocol-resume-counts-a-replaced-disk](protocol-resume-counts-a-replaced-disk.md) | fixed | `resume` counted a disk that its own log showed to be replaced, and could lose writes | with fewer than three other disks, only `salvage` is left |
 | [protocol-silent-standbys-block-a-short-cold-start](protocol-silent-standbys-block-a-short-cold-start.md) | open | Three silent machines block a restart after a power cut, even if some of them are only standbys | no fix |
 | [protocol-stopped-clock-says-a-slot-is-taken](protocol-stopped-clock-says-a-slot-is-taken.md) | fixed | A replica whose clock stood still made a restarted peer exit, as if its slot were taken | none |

@@ -21,8 +21,18 @@ A log whose writes are all confirmed ages as before, whether it is idle or refus
 
 With a limit on size, the primary also proposes no operations after 2 s of such waiting, until a peer has caught up (`checkUnconfirmedHistory` in `internal/replica/sequencer.go`). Checkpoints and changes of settings still pass.
 
-**The tests** are in the simulator: `TestNothingExpiresWhileNoWriteCanBeAnswered`, `TestTheLogDoesNotAgeWhileThePrimaryCannotFinishARepair` and `TestAnIdleLogAgesAgainOnceItsWritesAreConfirmed`.
-The first catches the mutants `log-ages-while-answers-stall`, `late-answers-age-the-log` and `unanswered-writes-push-history-out`.
+**A gap in that fix.** Another independent tester used `retain_size`, and a follower whose syncs took 1 s, so that it confirmed every large batch too late. Each late confirmation let the whole queue through.
+For 60 s nobody got a receipt, and five payments of 1 left a balance of up to 15. Our test had tried a late follower only with a limit on age.
+
+Now a stall that outlasts the first such release opens a circuit breaker (`internal/replica/stallprobe.go`). The primary proposes empty entries, which add no history, until one is confirmed in time.
+It then tries one entry of the smallest waiting batches. Once such trials add up to 1/64 of the limit, they back off exponentially. An answer in time, to any client, ends the stall.
+So a client that is unlucky while others are answered has only the usual window.
+
+**The tests** are in the simulator: `TestNothingExpiresWhileNoWriteCanBeAnswered`, `TestLargeBatchesUseLittleHistoryInAStallThatStillEndsPromptly`, `TestTheLogDoesNotAgeWhileThePrimaryCannotFinishARepair` and `TestAnIdleLogAgesAgainOnceItsWritesAreConfirmed`.
+The first catches the mutants `log-ages-while-answers-stall`, `late-answers-age-the-log`, `unanswered-writes-push-history-out` and `late-answers-push-history-out`.
 
 **The cost.** History lasts longer by the length of such a stall, and a little longer wherever a confirmation takes over 0.4 s. With a limit on size, writes in such a stall are refused, where they used to commit and end as unknown.
-The first 2 s of a stall's writes still count towards that limit. No format or message changes, and the fix holds whenever the primary runs this build.
+The first 2 to 4 s of a stall's writes, and its trials, still count towards that limit.
+If the follower was prompt for empty entries but late for real ones, and the trials have begun to back off, writes can be refused after its recovery for as long again as the stall had lasted.
+A batch of at most half the size of the smallest trial does not wait, and its answer ends the stall for everybody.
+No format or message changes, and the fix holds whenever the primary runs this build.

@@ -56,10 +56,13 @@ func TestNothingExpiresWhileNoWriteCanBeAnswered(t *testing.T) {
 		age   time.Duration
 		begin outage
 	}{
-		"age, the follower hangs":   {0, shortWindow, hang},
-		"age, the follower is late": {0, shortWindow, func(_, follower *process) func() { return slow(follower) }},
-		"age, both are late":        {0, shortWindow, func(primary, follower *process) func() { return slow(primary, follower) }},
-		"size, the follower hangs":  {32 << 10, 0, hang},
+		"age, the follower hangs":            {0, shortWindow, hang},
+		"age, the follower is late":          {0, shortWindow, func(_, follower *process) func() { return slow(follower) }},
+		"age, both are late":                 {0, shortWindow, func(primary, follower *process) func() { return slow(primary, follower) }},
+		"size, the follower hangs":           {32 << 10, 0, hang},
+		"size, the follower is late":         {32 << 10, 0, func(_, follower *process) func() { return slow(follower) }},
+		"size, both are late":                {32 << 10, 0, func(primary, follower *process) func() { return slow(primary, follower) }},
+		"size and age, the follower is late": {32 << 10, shortWindow, func(_, follower *process) func() { return slow(follower) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, primary, follower := newForgetfulPair(test.bytes, test.age)
@@ -82,6 +85,55 @@ func TestNothingExpiresWhileNoWriteCanBeAnswered(t *testing.T) {
 			}
 			if c.oracle.reference.oldest() <= first {
 				t.Error("history no longer expires after the outage")
+			}
+		})
+	}
+}
+
+// writeUntilAnswered sends new batches of some size, one at a time, and reports whether one was answered in the span.
+func (c *overloadCluster) writeUntilAnswered(span time.Duration, at *process, size int) bool {
+	for end := c.now + span; c.now < end; {
+		ops := make([]*operation, size)
+		for i := range ops {
+			ops[i] = c.next()
+		}
+		r := c.write(at, ops...)
+		for waits := true; waits; waits = !r.ended {
+			c.runFor(50 * time.Millisecond)
+		}
+		if r.err == nil {
+			return true
+		}
+	}
+	return false
+}
+
+func TestLargeBatchesUseLittleHistoryInAStallThatStillEndsPromptly(t *testing.T) {
+	const batch = 100
+	for name, test := range map[string]struct {
+		begin    func(follower *machine)
+		mostOps  int // that may commit in the stall
+		nextSize int // of the batches after the stall
+	}{
+		"every entry is late":      {func(m *machine) { m.slowness[work.Apply] = 2500 * time.Millisecond }, 4 * batch, batch},
+		"only large ones are late": {func(m *machine) { m.executeRate = 32 << 10 }, 12 * batch, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, primary, follower := newForgetfulPair(2<<20, 0)
+			before := primary.replica.Position()
+			test.begin(follower.machine)
+			if c.writeUntilAnswered(3*time.Minute, primary, batch) {
+				t.Fatal("a write was answered during the outage")
+			}
+			if committed := int(primary.replica.Position() - before); committed > test.mostOps {
+				t.Errorf("%d operations committed, and none was answered", committed)
+			}
+			follower.machine.slowness[work.Apply], follower.machine.executeRate = 0, 0
+			if !c.writeUntilAnswered(5*time.Second, primary, test.nextSize) {
+				t.Fatal("the stall outlasted its cause")
+			}
+			if !c.writeUntilAnswered(time.Millisecond, primary, batch) {
+				t.Error("a large batch failed after the stall")
 			}
 		})
 	}
