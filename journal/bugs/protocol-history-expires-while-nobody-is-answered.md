@@ -29,7 +29,8 @@ It then tries one entry of the smallest waiting batches. Once such trials add up
 So a client that is unlucky while others are answered has only the usual window.
 
 **The tests** are in the simulator: `TestNothingExpiresWhileNoWriteCanBeAnswered`, `TestLargeBatchesUseLittleHistoryInAStallThatStillEndsPromptly`, `TestTheLogDoesNotAgeWhileThePrimaryCannotFinishARepair` and `TestAnIdleLogAgesAgainOnceItsWritesAreConfirmed`.
-The first catches the mutants `log-ages-while-answers-stall`, `late-answers-age-the-log`, `unanswered-writes-push-history-out` and `late-answers-push-history-out`.
+The first catches the mutants `log-ages-while-answers-stall`, `late-answers-age-the-log` and `late-answers-push-history-out`.
+`TestTheLogStopsGrowingWhileTheOnlyFollowerHangs` catches `unanswered-writes-push-history-out`.
 
 **The cost.** History lasts longer by the length of such a stall, and a little longer wherever a confirmation takes over 0.4 s. With a limit on size, writes in such a stall are refused, where they used to commit and end as unknown.
 The first 2 to 4 s of a stall's writes, and its trials, still count towards that limit.

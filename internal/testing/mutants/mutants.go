@@ -187,7 +187,7 @@ var mutants = []mutant{
 	{name: "log-ages-while-execution-stalls", patches: []patch{{"replica/ageclock.go", `step = min(step, s.maxWait-s.waited)`, ``}}},
 	{name: "log-ages-while-answers-stall", tests: []string{"./internal/testing/sim", "-run=NothingExpiresWhileNoWrite"}, patches: []patch{{"replica/sequencer.go", `diverged || s.crossCheck.writesUnconfirmed()`, `diverged`}}},
 	{name: "late-answers-age-the-log", tests: []string{"./internal/testing/sim", "-run=NothingExpiresWhileNoWrite"}, patches: []patch{{"replica/ageclock.go", `if inTime {`, `if true {`}}},
-	{name: "unanswered-writes-push-history-out", tests: []string{"./internal/testing/sim", "-run=NothingExpiresWhileNoWrite"}, patches: []patch{{"replica/sequencer.go", `!s.checkUnconfirmedHistory() || `, ``}}},
+	{name: "unanswered-writes-push-history-out", tests: []string{"./internal/testing/sim", "-run=TheLogStopsGrowingWhileTheOnly"}, patches: []patch{{"replica/sequencer.go", `!s.checkUnconfirmedHistory() || `, ``}}},
 	{name: "late-answers-push-history-out", tests: []string{"./internal/testing/sim", "-run=NothingExpiresWhileNoWrite"}, patches: []patch{{"replica/sequencer.go", `!s.checkStall() || `, ``}}},
 	{name: "log-ages-by-the-primarys-timer", patches: []patch{{"clock/stopwatch.go", `step = max(min(step, credits[len(credits)-s.witnesses]), 0)`, ``}}},
 	{name: "log-ages-in-an-outage", patches: []patch{{"vsr/primary.go", `ageOffset: r.log.headAge() - r.ageClock`, `ageOffset: r.log.headAge() - r.ageClock + time.Duration(max(r.wall-r.log.headTime(), 0)*min(r.log.headTime(), 1))`}}},

@@ -139,6 +139,18 @@ func TestLargeBatchesUseLittleHistoryInAStallThatStillEndsPromptly(t *testing.T)
 	}
 }
 
+// Even empty entries fill the disks, and lengthen the follower's way back.
+func TestTheLogStopsGrowingWhileTheOnlyFollowerHangs(t *testing.T) {
+	c, primary, follower := newForgetfulPair(32<<10, 0)
+	follower.hang(work.Apply)
+	c.retryFor(2*shortWindow, primary, c.next())
+	before := primary.replica.Protocol().State().Head.Index
+	c.retryFor(2*shortWindow, primary, c.next())
+	if added := primary.replica.Protocol().State().Head.Index - before; added > 0 {
+		t.Errorf("the log grew by %d entries", added)
+	}
+}
+
 // No write is answered after the outage, so only the follower's confirmation can end it.
 func TestAnIdleLogAgesAgainOnceItsWritesAreConfirmed(t *testing.T) {
 	c, primary, follower := newForgetfulPair(0, shortWindow)
