@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
 	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
@@ -163,6 +164,24 @@ func TestABitThatFlipsInANewRecordGetsNoValidChecksum(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// The blob's hash covers the flipped bit, so no peer has that blob. Only executing the log again can mend the segment.
+func TestASegmentThatWasCorruptBeforeItWasStoredCountsAsCorruptMemory(t *testing.T) {
+	m, log := open(t, memfs.New(), Options{MemoryBytes: 1}), new(chain)
+	applyAll(t, m, log.next(vsr.KindFounding, DefaultSettings().Encode()), log.operations(opening(0), opening(1), transfer(2, 0, 1)))
+	slab, _, _ := m.state.history.Open().BeginRecord() // changes no byte within a block
+	slab[len(slab)-1] ^= 1
+	applyAll(t, m, log.next(vsr.KindCheckpoint, nil))
+	if err := m.State().Corruption; err != nil {
+		t.Fatalf("the bit was found before the segment was stored: %v", err)
+	}
+	if _, _, err := m.Lookup([]ledger.ID{numbered(2)}); !errors.Is(err, storage.ErrDamaged) {
+		t.Fatalf("the look-up gives %v", err)
+	}
+	if m.State().Corruption == nil {
+		t.Error("the replica would wait for a peer to repair the segment")
 	}
 }
 

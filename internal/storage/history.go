@@ -141,6 +141,9 @@ func (s *Store) Read(h *History, from Position, limit, maxBytes int, decode segm
 	err := s.segmentFile(holder.Span, ref).Read(from, limit, maxBytes, decode)
 	if errors.Is(err, segment.ErrDamaged) {
 		s.options.Probe("store: a read found corruption")
+		if s.blobs.Has(ref) { // so that only the first failure reads the whole segment
+			_ = s.checkIntact(h, holder.Span, ref) // the read that meets an unknown record reports it
+		}
 		s.blobs.MarkDamaged(ref)
 	}
 	return AsDamage(err)

@@ -250,6 +250,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [stall-primary-that-hears-only-a-lagging-follower-stays](stall-primary-that-hears-only-a-lagging-follower-stays.md) | open | A primary stays if the only follower that it hears has fallen behind on a thin link | no fix |
 | [stall-primary-that-loses-large-frames-may-stay](stall-primary-that-loses-large-frames-may-stay.md) | fixed | A primary that lost its large frames was now and then not replaced | none |
 | [stall-second-cluster-halts-the-real-one](stall-second-cluster-halts-the-real-one.md) | open | A second cluster on old disks can halt the running real one until an operator chooses | no fix |
+| [stall-segment-stored-corrupt-is-never-repaired](stall-segment-stored-corrupt-is-never-repaired.md) | fixed | A replica waited for ever for a peer to repair a segment that had been corrupted in its own memory | one read of a segment that is found corrupt |
 | [stall-segments-expire-before-they-are-copied](stall-segments-expire-before-they-are-copied.md) | open | A rebuild never ends while history expires sooner than a segment can be fetched | no fix |
 | [stall-standby-cut-from-the-primary-gets-no-seat](stall-standby-cut-from-the-primary-gets-no-seat.md) | fixed | A standby that only the primary could not reach got no seat for as long as that primary led | one handover for a broken link to a standby; protocol: one field |
 | [stall-standby-fails-during-its-promotion](stall-standby-fails-during-its-promotion.md) | fixed | A standby that lost its disk just as it was promoted could stall the cluster for good | with as many members down as may be, only those can be swapped out, and the cluster cannot grow |
