@@ -77,3 +77,23 @@ func TestADelayedRetryRunsOnceAfterRetentionIsLengthened(t *testing.T) {
 		})
 	}
 }
+
+// A new view does not count the idle time before it, and the expiry hold allows for only one idle period at a time.
+// A handover can be so quick that no tick finds the replica without a primary.
+func TestAHorizonDoesNotAddUpTheIdleTimeOfTwoViews(t *testing.T) {
+	c := newCluster(t, [5]time.Duration{})
+	c.retain(40 * time.Second)
+	c.writeEverySecond(1)
+	c.runFor(25 * time.Second)
+	first := c.primary()
+	first.after(0, func() { first.replica.protocol.HandOver((first.slot+1)%5, "the test asks") })
+	c.runFor(25 * time.Second)
+	if c.primary() == first {
+		t.Fatal("the primary has not changed")
+	}
+	for _, m := range c.machines {
+		if horizon := m.replica.Horizon(); horizon != 1 {
+			t.Errorf("replica %d gives horizon %d, though the first operation is 25 s old by the log's age", m.slot, horizon)
+		}
+	}
+}

@@ -84,7 +84,7 @@ func isTemporary(err error) bool {
 func (h gatewayHost) LocalHorizon() ledger.Position {
 	r := h.r
 	headAge, applied := r.protocol.HeadAge(), r.applied()
-	age := r.logAge.update(headAge, r.ageClock.elapsed, r.state.InTouch)
+	age := r.logAge.update(r.state.Head, headAge, r.ageClock.elapsed, r.state.InTouch)
 	if r.protocol.LacksCommitted() {
 		age = max(headAge, min(age, r.horizonAge))
 	}

@@ -176,6 +176,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [client-crashed-command-looks-declined](client-crashed-command-looks-declined.md) | fixed | After SIGQUIT or a crash, a command exited with 2, "declined", although its transfer was applied | a command dumps its goroutines only at a second SIGQUIT |
 | [client-distant-client-is-always-stale](client-distant-client-is-always-stale.md) | partly fixed | With a duplicate window of a few seconds, a sound cluster refused every new write of a distant Go client | up to 0.875 s more history; format: cluster version 3 |
 | [client-follows-a-cluster-that-went-back](client-follows-a-cluster-that-went-back.md) | fixed | A client went on writing to a cluster that lacked what the client had already seen | a read after each failover; clients that saw lost writes must be restarted; protocol: one field |
+| [client-horizon-adds-up-idle-views](client-horizon-adds-up-idle-views.md) | fixed | After a handover on an idle log, a delayed retry could still pay twice when retention was lengthened | the hold has 5 s less margin after such a handover |
 | [client-horizon-from-before-the-upgrade-pays-twice](client-horizon-from-before-the-upgrade-pays-twice.md) | fixed | A delayed retry paid twice if retention was lengthened just after the upgrade to version 4 | a lengthening soon after the upgrade holds more history |
 | [client-never-returns-to-a-degraded-replica](client-never-returns-to-a-degraded-replica.md) | fixed | A Go client with `InOrder` never returned to a replica that had been degraded | one or two handshakes a minute with a degraded replica |
 | [client-new-clients-measure-replicas-to-a-standstill](client-new-clients-measure-replicas-to-a-standstill.md) | fixed | Go clients that started together kept the replicas busy with measurements, and their calls timed out | in a crowd, a client may find its nearest replica later |

@@ -26,5 +26,5 @@ and a checkpoint interval, and by up to the old window if the cluster has just h
 pays twice if it arrives afterwards and only its id was deleted. Refusing the old horizons would refuse new writes too, which name the same positions. Deleting up to the old horizons would cut
 into the new window. `TestNoHorizonOutlivesAnIDThatALowerLimitDeletes` shows it, and is expected to fail.
 
-Under a limit on age, the bound assumes that a replica which is in touch with the primary hears of a commit within the grace or 10 s, whichever is longer.
+Under a limit on age, the bound assumes that a replica which is in touch with the primary hears of a commit within the grace or 10 s, whichever is longer, or 5 s less [after a handover on an idle log](client-horizon-adds-up-idle-views.md).
 The bound on uncounted idle time assumes that the log's time is not standing still.
