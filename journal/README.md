@@ -334,7 +334,7 @@ These pages record what was run or read at one commit, and what it showed. They 
 - [An audit of the documents for promises that the fixes weakened](checks/audit-of-the-promises.md).
   No promise of safety was weakened. Three known bugs had been written as rules, and six narrower promises have no marked test. **Current.**
 - [The correctness fixes cost about 0.7 ms and 9% more processor time, and more while the primary's neighbour is rebuilt](cost-of-the-fixes.md).
-  `steady` and two rebuilds, timed alternately before and after the fixes. **Current.**
+  `steady` and two rebuilds, timed alternately before and after the fixes. The latest fixes came later, and cost some more. **Current.**
 
 ## Adding an entry
 

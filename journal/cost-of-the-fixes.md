@@ -3,7 +3,9 @@
 **Status: current.**
 
 We keep a fix even if it costs speed. This page records what [the fixes](bugs/README.md) between bb8dd17 ("old") and 7e0537f ("new") cost together.
-[The last fixes](#the-last-fixes) were measured separately. Few costs were traced to a single fix.
+[The fixes up to 465236d](#the-last-fixes) were measured separately. Few costs were traced to a single fix.
+
+**The figures for a cluster, and the title's, predate [the fixes since a03a63f2](#fixes-that-came-after-these-figures), some of which cost time on the common path.**
 
 - At the reference load, p50 rose from 4.7 to 5.4 ms, and the busiest replica's cores from 2.45 to 2.67.
 - A rebuild takes about as long as it did.
@@ -113,3 +115,17 @@ The machine was busy, so the table gives user time, as the median of at least fo
 | [The question to the peers](bugs/operator-wrong-directory-is-changed.md) | After a power cut, a wait of up to 1 s between reading the log and opening the id index. This follows from the code, and was not timed apart. | The wait runs while the log is read. |
 | [The accounts' check words, hash tree and second hash](bugs/protocol-flipped-bit-gives-wrong-receipt.md) | 0.7 s to load, about 0.1 s to redo, and 36 MiB | 0.3 s to load, the same to redo, and 26 MiB |
 | [Indexing the ids after the checkpoint again](bugs/storage-install-keeps-wrong-index.md) | About 0.1 s and 47 MiB, for one sealed segment | All of it |
+
+## Fixes that came after these figures
+
+No run on this page includes the fixes since a03a63f2. Two of them add work for every operation, on every replica. [Their bug's page](bugs/protocol-flipped-bit-gives-wrong-receipt.md#a-wrong-place-in-the-index) has the details.
+These are medians on a very busy machine, and the runs of most pairs overlap.
+
+| Fix | Benchmark | Before, ns | After, ns |
+|---|---|---|---|
+| 693e421e encodes each record twice | `BenchmarkAppendRecord` | 105 | 166 |
+| 34a89bd3 computes each id's place in the index twice | `BenchmarkFindAndAdd`, random and time-ordered ids | 412 and 279 | 440 and 343 |
+| | `BenchmarkAddSegment` | 129 | 163 |
+| Both | `BenchmarkApply` | 744 | 794 |
+
+[The index of bugs](bugs/README.md) gives the costs of the others.

@@ -1,9 +1,9 @@
 # The bugs
 
-Independent reviews of commit bb8dd17 found these bugs, and checks of the fixes found those in the last table. Each page says how the bug showed, its cause, its fix,
+Independent reviews of commit bb8dd17 found 111 bugs, and later checks found those in the last table. Each page says how the bug showed, its cause, its fix,
 the test that shows it, and what the fix cost. [The README](../../README.md#known-issues) tells users what is still broken.
 
-The last column gives the main cost of each fix. "Format" marks a change to what is stored, and "protocol" a change to what is sent. [The cost of all the fixes together](../cost-of-the-fixes.md) was measured too.
+The last column gives the main cost of each fix. "Format" marks a change to what is stored, and "protocol" a change to what is sent. [The cost of all the fixes together](../cost-of-the-fixes.md) was measured too, before the latest of them.
 
 A bug that is not fixed has a test that is [marked as expected to fail](../../internal/testing/knownbug), or links to a bug that has. `go test` skips those tests, and `scripts/known-bugs` runs them.
 `go test ./internal/testing/knownbug` checks that the marks, the pages, this index and the README agree.
@@ -20,7 +20,6 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [operator-init-founds-over-history](operator-init-founds-over-history.md) | partly fixed | `init` founded an empty ledger beside running replicas that held the old one | to discard a ledger, delete its watermarks too; a new cluster's files must agree |
 | [operator-admin-calls-ignore-log-id](operator-admin-calls-ignore-log-id.md) | fixed | Admin commands ignored `--log-id`, so a change meant for one cluster could delete the history of another | protocol: one optional header |
 | [default-wiped-running-replica-keeps-voting](default-wiped-running-replica-keeps-voting.md) | fixed | A replica whose data directory was emptied while it ran went on voting, and acknowledged writes into deleted files | one `fstat` for each sync of the log |
-| [storage-retention-hides-a-lost-branch](storage-retention-hides-a-lost-branch.md) | fixed | A returning disk silently discarded lost writes, once retention had passed them | format: the file `cold-starts`; protocol: four fields in an inventory and its request |
 | [storage-returning-replica-never-recovers](storage-returning-replica-never-recovers.md) | fixed | A replica that returned with writes which a cold start had lost stayed `recovering` in silence, and later deleted them | the disk must hold both histories |
 | [operator-salvage-takes-denial-for-silence](operator-salvage-takes-denial-for-silence.md) | fixed | `salvage` took a refused certificate for a replica that is not running, and forked a healthy cluster | a salvage beside silent machines needs `--without` |
 | [operator-interrupt-disables-salvage-checks](operator-interrupt-disables-salvage-checks.md) | fixed | Ctrl-C switched off the checks of `salvage`, and the salvage went ahead | none |
@@ -39,7 +38,6 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [storage-returning-replica-pays-twice](storage-returning-replica-pays-twice.md) | fixed | A replica that returned after a cold start had lost writes kept the id index of those writes, and paid retries twice | format: the upgrade builds the index again; a replica that sets its data aside is rebuilt |
 | [storage-install-keeps-wrong-index](storage-install-keeps-wrong-index.md) | fixed | An install kept the id index of a wrong execution for good | format: the upgrade builds the index again, an hour or more at 2 TB without a vote |
 | [client-retry-inside-window-pays-twice](client-retry-inside-window-pays-twice.md) | fixed | A Go client's retry that began within the duplicate window paid twice if the network delayed it | with retention, a call that waits longer than the grace fails; protocol: one field |
-| [client-lengthened-window-pays-twice](client-lengthened-window-pays-twice.md) | partly fixed | After retention was lengthened, a retry that was sent within the window and delayed paid twice | format: cluster version 4; history exceeds the new limits once |
 | [client-late-single-call-pays-twice](client-late-single-call-pays-twice.md) | partly fixed | A single call over gRPC or JSON paid twice if an attempt arrived after its id had expired | with retention: pings, idle HTTP/1 connections are closed, and a call that is later than the grace is refused; protocol: `after` |
 | [client-zero-id-pays-twice](client-zero-id-pays-twice.md) | fixed | `ledgerlog transfer` took an id of zeros for no id, so repeating the command paid again | none |
 | [client-busy-replica-says-log-is-empty](client-busy-replica-says-log-is-empty.md) | fixed | A replica with many readers answered `ReadLog` with an empty page, although the log had records | a gRPC `Tail` that gets no turn in 4 s ends, and must be resumed |
@@ -54,8 +52,6 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [client-unknown-exit-without-id](client-unknown-exit-without-id.md) | fixed | A command that could not print its receipt said to retry with the same id, and did not name the id | none |
 | [operator-exit-1-after-the-change](operator-exit-1-after-the-change.md) | fixed | `resume --confirm`, `member add --wait` and `init` exited with 1, "committed nothing", after they had made their change | `init` first asks every replica for its status |
 | [operator-finalize-succeeds-without-finalising](operator-finalize-succeeds-without-finalising.md) | fixed | `upgrade finalize` said "nothing to finalise" and exited with 0 when it had heard from no replica | with a replica down and nothing to do, the command needs a flag to succeed |
-| [stall-stale-cold-start-condemns-a-sound-replica](stall-stale-cold-start-condemns-a-sound-replica.md) | partly fixed | One disk's stale record of a cold start made a sound replica set its data aside, or stalled a cold start | a lost branch that retention has passed is noticed only if more than f peers remember |
-| [stall-copying-replica-passes-on-a-lost-branch](stall-copying-replica-passes-on-a-lost-branch.md) | fixed | Two replicas passed a lost branch back and forth, if their copies were slow | a rebuild that only a recovering replica can help waits 5 s |
 | [stall-spare-ignores-links-between-followers](stall-spare-ignores-links-between-followers.md) | partly fixed | With a link between followers cut, status said "2 more may fail" and "safe to stop", and doing so stopped all writes | spares count 0.3 to 2 s later after a start; protocol: two fields |
 | [stall-lag-is-underestimated-when-load-falls](stall-lag-is-underestimated-when-load-falls.md) | fixed | After a peak, status counted a follower that was 17 s behind as a spare | none |
 | [stall-spare-counts-a-voter-that-cannot-acknowledge](stall-spare-counts-a-voter-that-cannot-acknowledge.md) | fixed | Status counted a follower as a spare although none of its acknowledgements reached the primary | two empty probes a second to each member |
@@ -178,6 +174,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [client-follows-a-cluster-that-went-back](client-follows-a-cluster-that-went-back.md) | fixed | A client went on writing to a cluster that lacked what the client had already seen | a read after each failover; clients that saw lost writes must be restarted; protocol: one field |
 | [client-horizon-adds-up-idle-views](client-horizon-adds-up-idle-views.md) | fixed | After a handover on an idle log, a delayed retry could still pay twice when retention was lengthened | the hold has 5 s less margin after such a handover |
 | [client-horizon-from-before-the-upgrade-pays-twice](client-horizon-from-before-the-upgrade-pays-twice.md) | fixed | A delayed retry paid twice if retention was lengthened just after the upgrade to version 4 | a lengthening soon after the upgrade holds more history |
+| [client-lengthened-window-pays-twice](client-lengthened-window-pays-twice.md) | partly fixed | After retention was lengthened, a retry that was sent within the window and delayed paid twice | format: cluster version 4; history exceeds the new limits once |
 | [client-never-returns-to-a-degraded-replica](client-never-returns-to-a-degraded-replica.md) | fixed | A Go client with `InOrder` never returned to a replica that had been degraded | one or two handshakes a minute with a degraded replica |
 | [client-new-clients-measure-replicas-to-a-standstill](client-new-clients-measure-replicas-to-a-standstill.md) | fixed | Go clients that started together kept the replicas busy with measurements, and their calls timed out | in a crowd, a client may find its nearest replica later |
 | [client-new-writes-refused-as-stale](client-new-writes-refused-as-stale.md) | fixed | A sound cluster with a short duplicate window refused new writes of stock clients as stale | with retention, one more search of memory for a stock client's write |
@@ -185,7 +182,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [client-quiet-client-stays-with-a-frozen-replica](client-quiet-client-stays-with-a-frozen-replica.md) | fixed | After a call with a short deadline, a quiet Go client stayed with a frozen replica for the whole of its next call | none |
 | [client-returns-to-its-replica-in-two-moves](client-returns-to-its-replica-in-two-moves.md) | fixed | A quiet Go client that had left two replicas wasted handshakes on its way back, and a test failed now and then | a client may return to a replica up to 2.1 s later |
 | [client-suspended-client-pays-twice](client-suspended-client-pays-twice.md) | fixed | One call of the Go client paid twice, if its machine was suspended for longer than the duplicate window | with retention, one more round trip for a write after a second's silence, and more calls may end as unknown; protocol: one field |
-| [client-tail-stays-at-a-crowded-replica](client-tail-stays-at-a-crowded-replica.md) | fixed | A Go `Tail` waited silently at a replica whose log readers were all taken, while the others were idle | none in speed, format or protocol |
+| [client-tail-stays-at-a-crowded-replica](client-tail-stays-at-a-crowded-replica.md) | fixed | A Go `Tail` waited silently at a replica whose log readers were all taken, while the others were idle | if every replica is crowded, a `Tail` goes round them |
 | [client-tails-redial-when-every-replica-is-crowded](client-tails-redial-when-every-replica-is-crowded.md) | fixed | Go tails redialled constantly when every replica was at its limit of log readers | a refused `Tail` may wait up to 4 s at a replica before it tries the next |
 | [client-write-through-a-restart-is-stale](client-write-through-a-restart-is-stale.md) | partly fixed | With retention, a new write that waits through its replica's restart is refused as stale | none |
 | [client-wrong-position-refuses-a-sound-cluster](client-wrong-position-refuses-a-sound-cluster.md) | fixed | One replica's wrong position made a Go client refuse a sound cluster | none |
@@ -231,6 +228,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [stall-answers-wait-for-a-follower-that-never-catches-up](stall-answers-wait-for-a-follower-that-never-catches-up.md) | partly fixed | If every running follower executed more slowly than the log grew, writes went on committing and none was answered | writes go no faster than the fastest follower executes |
 | [stall-blocked-spares-slow-a-new-primary](stall-blocked-spares-slow-a-new-primary.md) | open | After a slow handover, the new primary slows writes for two followers that receive nothing | no fix |
 | [stall-copy-follows-checkpoints-for-ever](stall-copy-follows-checkpoints-for-ever.md) | fixed | A copy could follow the latest checkpoint for ever, on a link that was faster than the log | a copy may lose its target more often |
+| [stall-copying-replica-passes-on-a-lost-branch](stall-copying-replica-passes-on-a-lost-branch.md) | fixed | Two replicas passed a lost branch back and forth, if their copies were slow | a rebuild that only a recovering replica can help waits 5 s |
 | [stall-distant-replica-never-asks-its-last-peers](stall-distant-replica-never-asks-its-last-peers.md) | fixed | A distant replica asked the same few peers for a missing blob for ever, and never regained its vote | a peer that has refused is asked again up to a round later |
 | [stall-era-of-another-log-blocks-catching-up](stall-era-of-another-log-blocks-catching-up.md) | fixed | A blank replica believed an era of another log, and from then on copied nothing while it had no primary | none |
 | [stall-expiry-hold-keeps-disks-full](stall-expiry-hold-keeps-disks-full.md) | fixed | On full disks, the hold on expiry could last for ever, and no lower limit brought writes back | a retry that is in flight when held history is deleted can pay twice |
@@ -253,6 +251,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [stall-second-cluster-halts-the-real-one](stall-second-cluster-halts-the-real-one.md) | open | A second cluster on old disks can halt the running real one until an operator chooses | no fix |
 | [stall-segment-stored-corrupt-is-never-repaired](stall-segment-stored-corrupt-is-never-repaired.md) | fixed | A replica waited for ever for a peer to repair a segment that had been corrupted in its own memory | one read of a segment that is found corrupt |
 | [stall-segments-expire-before-they-are-copied](stall-segments-expire-before-they-are-copied.md) | open | A rebuild never ends while history expires sooner than a segment can be fetched | no fix |
+| [stall-stale-cold-start-condemns-a-sound-replica](stall-stale-cold-start-condemns-a-sound-replica.md) | partly fixed | One disk's stale record of a cold start made a sound replica set its data aside, or stalled a cold start | a lost branch that retention has passed is noticed only if more than f peers remember |
 | [stall-standby-cut-from-the-primary-gets-no-seat](stall-standby-cut-from-the-primary-gets-no-seat.md) | fixed | A standby that only the primary could not reach got no seat for as long as that primary led | one handover for a broken link to a standby; protocol: one field |
 | [stall-standby-fails-during-its-promotion](stall-standby-fails-during-its-promotion.md) | fixed | A standby that lost its disk just as it was promoted could stall the cluster for good | with as many members down as may be, only those can be swapped out, and the cluster cannot grow |
 | [stall-stock-clients-fill-their-link-with-resends](stall-stock-clients-fill-their-link-with-resends.md) | partly fixed | Stock gRPC clients that move to another site fill the link with resends, and then never get an answer in time | a connection whose calls mostly expire in its own queue is paused for up to 4 s after that queue has drained, or for up to 16 s if the queue keeps returning |
@@ -271,6 +270,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [storage-lost-branch-indexed-late-pays-twice](storage-lost-branch-indexed-late-pays-twice.md) | fixed | A replica that executed some positions while it indexed a lost branch's segment at those positions paid a retry twice | one atomic store for each batch |
 | [storage-lost-branch-outranks-a-resume-by-a-slow-clock](storage-lost-branch-outranks-a-resume-by-a-slow-clock.md) | fixed | A lost branch that had a resume of its own outranked the cluster's, if the clocks were set back between the two | rivals without a quorum await an operator; protocol: 30 bytes an era in a report; format: 32 bytes of hard state |
 | [storage-lost-branch-outvotes-sound-replicas](storage-lost-branch-outvotes-sound-replicas.md) | fixed | Two replicas that return from a lost branch made the sound replicas take their own state for corrupt | protocol: up to 24 bytes in a beacon |
+| [storage-retention-hides-a-lost-branch](storage-retention-hides-a-lost-branch.md) | fixed | A returning disk silently discarded lost writes, once retention had passed them | format: the file `cold-starts`; protocol: four fields in an inventory and its request |
 | [storage-returning-replica-keeps-nothing-aside](storage-returning-replica-keeps-nothing-aside.md) | fixed | A replica that returned with writes which a cold start had lost discarded them, if it could not tell that they were lost | a replica may warn, or set its data aside, in vain; format: 192 bytes of hard state; protocol: longer reports |
 | [storage-second-cluster-outranks-the-real-one](storage-second-cluster-outranks-the-real-one.md) | partly fixed | With eras, a second cluster on old disks always displaced the real one when they met | both sides may stall until an operator stops one; a replica that has missed a change of members may rejoin 0.8 s later; protocol: one field; format: one field of the control file |
 | [storage-sound-replicas-set-their-data-aside](storage-sound-replicas-set-their-data-aside.md) | fixed | One replica that returned from a lost branch made the sound replicas set their data aside | data is set aside up to 2 s later; a cold start that hears both branches may stall |

@@ -21,7 +21,7 @@ And nothing told a blank replica which branch a donor was on. Our tests of forks
 | A checkpoint is compared with the log on disk before an install (`checkAgainstStoredLog`). | `TestARepairInstallsNoCheckpointOverALostBranch` |
 | A repair that has emptied the store executes its log again, before it installs a checkpoint beyond that log (`awaitsReplay`). | `TestARepairKeepsALostBranchThatTheClusterHasTrimmedPast` |
 | A replica that its primary contradicts offers no entries and no checkpoint. | `TestTwoReplicasDoNotPassALostBranchBackAndForth` |
-| A replica that has a primary copies neither from a peer that has no vote and no primary. | `TestABlankReplicaCopiesNoLostBranchFromAPeerWithoutAPrimary` |
+| A replica that has a primary copies neither from a peer that has no vote and no primary. [A later fix](stall-copying-replica-passes-on-a-lost-branch.md) made this rule stricter. | `TestABlankReplicaCopiesNoLostBranchFromAPeerWithoutAPrimary` |
 
 These tests are in `internal/replica/restored_test.go`, with the review's two for the first case. The third and fifth rules close two more cases that the work on this fix found. In both, the primary cannot reach the returning replica.
 

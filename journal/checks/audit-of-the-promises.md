@@ -33,6 +33,8 @@ None loses a write. Each is the cost or the remainder of a fix, and the document
 | W15: the Go client fails over in the times that the API's page lists. | After a refusal or a late response, a frozen replica can cost a busy client 2.3 s, where it cost 0.1 s. | Quick failovers [turned an overload into a storm of dials](../bugs/stall-go-clients-turn-overload-into-a-dial-storm.md). |
 | U1: any replica may go back until `upgrade finalize`. | The first release takes a disk that has discarded its state for a blank one. It also changes members without asking for `--allow-old-disks`. | [A full replica now discards its state](../bugs/known-full-replica-never-votes-again.md), in a way that the first release cannot read. |
 | A3: a replica that is silent for `vacate` loses its seat. | It can take a tenth longer. | [Short silences are not passed on](../bugs/default-new-primary-restarts-vacate.md) to a new primary. At bb8dd17 none was. |
+| D10: a file that a replica cannot open stops it. | Only a file that it must read or write. | [A later check](power-cuts-and-io-errors.md) found that other opens do not. To stop for those would protect nothing. |
+| W16: a command exits with 2 only if the ledger declined. | A container's first process also does so if it crashes. | Such a process [cannot be ended by its own signal](../bugs/client-crashed-command-looks-declined.md). |
 
 Two more changes narrow a promise so as to keep P1. `cold_start_wait` is ignored without `--allow-old-disks` (C4), which [the page on upgrades](../../docs/upgrades.md) now warns of.
 And `resume` counts no disk that was replaced (C5). Both belong to [the defence against old machines](../old-machines.md).

@@ -2,7 +2,7 @@
 
 **Status: current.**
 
-An independent check ran these at e077a522, and [another repeated them after the last fixes](#the-repeat-after-the-last-fixes). That repeat has the latest verdicts, and the sections before it describe the first check.
+An independent check ran these at e077a522, and [another repeated them after the last fixes](#the-repeat-after-the-last-fixes). The sections before that repeat describe the first check. [The list of promises](../../docs/promises.md) has the latest verdicts.
 The first check's author wrote none of the code. The machine was starved: its load average was between 160 and 330 for most of the time, on 32 processors.
 
 **The result.** Only `images-before-shrink`, which aims at [an open fork](../bugs/protocol-a-quorum-of-old-disks-forks.md), lost a promised write or gave a wrong answer.
@@ -102,7 +102,7 @@ The test now tries all eight moments, and shows [its bug](../bugs/stall-jitter-f
 
 ### The latest verdicts
 
-[The list of promises](../../docs/promises.md) now has these verdicts in place of those of e077a522. They also take in [the whole promise check](whole-promise-check.md), which ran at e077a522.
+[The list of promises](../../docs/promises.md) then took these verdicts in place of those of e077a522. They also take in [the whole promise check](whole-promise-check.md), which ran at e077a522.
 Each bug that is open or partly fixed is linked from some verdict.
 
 | | At bb8dd17 | At e077a522 | At e16a48e6 |
