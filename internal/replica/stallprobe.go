@@ -28,6 +28,7 @@ const (
 type stallProbe struct {
 	firstEntry vsr.Index     // the first entry of operations that was proposed in this stall, or zero
 	peerIsWell bool          // an empty entry was confirmed in time, and no trial has followed
+	queueIsOld bool          // the queued batches have waited for an empty entry
 	activeTill time.Duration // clients count as waiting before this time, even though their batches were refused
 
 	spentBytes int           // in all trials
@@ -86,6 +87,13 @@ func (s *sequencer) checkStall() bool {
 	if !s.stall.peerIsWell {
 		entry := s.protocol.Propose(vsr.KindOperations)
 		s.crossCheck.hold(entry.Index, func(confirmed bool) { s.stall.peerIsWell = confirmed })
+		s.stall.queueIsOld = true
+		return false
+	}
+	// A batch that has spent half of its time on the empty entry would fail its trial, and so would each retry in turn.
+	if s.stall.queueIsOld {
+		s.stall.queueIsOld = false
+		s.keepNewest(0)
 		return false
 	}
 	smallest := math.MaxInt

@@ -28,6 +28,9 @@ Now a stall that outlasts the first such release opens a circuit breaker (`inter
 It then tries one entry of the smallest waiting batches. Once such trials add up to 1/64 of the limit, they back off exponentially. An answer in time, to any client, ends the stall.
 So a client that is unlucky while others are answered has only the usual window.
 
+**A stall that the breaker caused.** A third tester found that a lone client was never answered again, if each write took just over half of the time allowed. Its batch waited for the empty entry, was then the trial, and so was late.
+Batches that have waited for an empty entry are now refused, and a retry is the trial. `TestAStallEndsForALoneClientWhoseWritesTakeOverHalfOfTheirTime` fails without that. The tester's script went from 0 of 35 writes answered to 49 of 50.
+
 **The tests** are in the simulator: `TestNothingExpiresWhileNoWriteCanBeAnswered`, `TestLargeBatchesUseLittleHistoryInAStallThatStillEndsPromptly`, `TestTheLogDoesNotAgeWhileThePrimaryCannotFinishARepair` and `TestAnIdleLogAgesAgainOnceItsWritesAreConfirmed`.
 The first catches the mutants `log-ages-while-answers-stall`, `late-answers-age-the-log` and `late-answers-push-history-out`.
 `TestTheLogStopsGrowingWhileTheOnlyFollowerHangs` catches `unanswered-writes-push-history-out`.
