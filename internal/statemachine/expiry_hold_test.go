@@ -185,6 +185,25 @@ func TestTheHoldCoversHorizonsFromBeforeTheUpgrade(t *testing.T) {
 	}
 }
 
+func TestRaisingTheAgeAfterAnUpgradeKeepsTheLimitOnSize(t *testing.T) {
+	knownbug.Open(t, "stall-hold-after-an-upgrade-fills-the-disks")
+	const size = 4 << 10
+	s, log, settings := open(t, memfs.New(), tiny), &chain{version: 3}, small
+	settings.RetainBytes, settings.RetainAge = size, time.Hour
+	applyAll(t, s, payments(log, settings, 600)...)
+	log.version = 4
+	applyAll(t, s, log.next(vsr.KindUpgrade, nil))
+	setLimits(t, s, log, limits{bytes: size, age: 2 * time.Hour})
+	oldest := s.State().Oldest
+	for n := range uint64(s.Last()-oldest) * 3 / 4 {
+		applyAll(t, s, log.operations(transfer(1<<20+n, 0, 1)))
+	}
+	applyAll(t, s, log.next(vsr.KindCheckpoint, nil))
+	if s.State().Oldest == oldest {
+		t.Errorf("nothing has expired, although history has grown by three quarters, to the positions from %d to %d", oldest, s.Last())
+	}
+}
+
 // A retry of the first id is sent inside the longer window, with the old horizon, and is delayed until a limit has been lowered.
 func TestNoHorizonOutlivesAnIDThatALowerLimitDeletes(t *testing.T) {
 	knownbug.Open(t, "client-lengthened-window-pays-twice")

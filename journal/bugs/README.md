@@ -231,7 +231,9 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [stall-copying-replica-passes-on-a-lost-branch](stall-copying-replica-passes-on-a-lost-branch.md) | fixed | Two replicas passed a lost branch back and forth, if their copies were slow | a rebuild that only a recovering replica can help waits 5 s |
 | [stall-distant-replica-never-asks-its-last-peers](stall-distant-replica-never-asks-its-last-peers.md) | fixed | A distant replica asked the same few peers for a missing blob for ever, and never regained its vote | a peer that has refused is asked again up to a round later |
 | [stall-era-of-another-log-blocks-catching-up](stall-era-of-another-log-blocks-catching-up.md) | fixed | A blank replica believed an era of another log, and from then on copied nothing while it had no primary | none |
+| [stall-breaker-outlasts-its-cause](stall-breaker-outlasts-its-cause.md) | open | With `retain_size`, large writes can be refused for as long again after a stall of answers has ended | no fix |
 | [stall-expiry-hold-keeps-disks-full](stall-expiry-hold-keeps-disks-full.md) | fixed | On full disks, the hold on expiry could last for ever, and no lower limit brought writes back | a retry that is in flight when held history is deleted can pay twice |
+| [stall-hold-after-an-upgrade-fills-the-disks](stall-hold-after-an-upgrade-fills-the-disks.md) | open | Raising `retain_age` soon after finalising version 4 suspends `retain_size`, and can fill the disks | no fix |
 | [stall-false-proof-of-a-fork](stall-false-proof-of-a-fork.md) | partly fixed | A replaced machine completed a false proof of a fork, which spread and halted a sound cluster | copies of a majority of the machines can replace writes in two more cases |
 | [stall-follower-of-three-lags-after-a-pause](stall-follower-of-three-lags-after-a-pause.md) | partly fixed | In a cluster of three with full links, a follower that has paused stays far behind, and the next failure stops writes for over ten seconds | up to 75% of the throughput for a while, after a pause in an overload |
 | [stall-go-clients-never-finish-reconnecting](stall-go-clients-never-finish-reconnecting.md) | fixed | Ten thousand Go clients that lost their connections at once kept giving up their handshakes, and goodput halved | a quiet client may stay at a distant replica for a minute |

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
@@ -136,6 +137,20 @@ func TestLargeBatchesUseLittleHistoryInAStallThatStillEndsPromptly(t *testing.T)
 				t.Error("a large batch failed after the stall")
 			}
 		})
+	}
+}
+
+func TestLargeBatchesAreAnsweredSoonAfterAStallOfLargeBatches(t *testing.T) {
+	knownbug.Open(t, "stall-breaker-outlasts-its-cause")
+	const batch = 100
+	c, primary, follower := newForgetfulPair(2<<20, 0)
+	follower.machine.executeRate = 32 << 10
+	if c.writeUntilAnswered(3*time.Minute, primary, batch) {
+		t.Fatal("a write was answered during the outage")
+	}
+	follower.machine.executeRate = 0
+	if !c.writeUntilAnswered(5*time.Second, primary, batch) {
+		t.Error("the stall outlasted its cause")
 	}
 }
 
