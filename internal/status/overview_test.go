@@ -41,6 +41,38 @@ func TestAReplicaThatIsReadyWithoutAPrimaryDoesNotMakeTheClusterAvailable(t *tes
 	}
 }
 
+// Replicas 0 and 1 are held up, and still report that 0 leads view 1. Those in view 2 have no primary.
+func TestADesertedViewDoesNotMakeTheClusterAvailable(t *testing.T) {
+	for _, c := range []struct {
+		name      string
+		change    func(last *Replica, stale []Report)
+		available bool
+	}{
+		{"three of five have left", func(*Replica, []Report) {}, false},
+		{"only two have left", func(last *Replica, _ []Report) { last.View = 1 }, true},
+		{"the third has another log", func(last *Replica, _ []Report) { last.LogID = "other" }, true},
+		{"the third has no vote", func(last *Replica, _ []Report) { last.Role = Recovering }, true},
+		{"one replica has answered twice", func(last *Replica, _ []Report) { last.Slot = 3 }, true},
+		{"the later view has a primary", func(last *Replica, _ []Report) { last.Role, last.Ready, last.Primary = Primary, true, 4 }, true},
+		{"a standby makes no quorum", func(_ *Replica, stale []Report) {
+			for _, r := range stale {
+				r.Peers = append(r.Peers, Peer{Slot: 5, Standby: true})
+			}
+		}, false},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			reports := append(cluster("PFFFF")[:2], cluster("--EEE")[2:]...)
+			for slot, view := range []uint64{1, 1, 2, 2, 2} {
+				reports[slot].Replica.View = view
+			}
+			c.change(reports[4].Replica, reports[:2])
+			if o := Assess(reports...); o.Available != c.available {
+				t.Errorf("got %+v", o)
+			}
+		})
+	}
+}
+
 func TestAssess(t *testing.T) {
 	same := func(r []Report) []Report { return r }
 	for _, c := range []struct {

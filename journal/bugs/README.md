@@ -262,6 +262,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [stall-stuck-copy-keeps-the-lease](stall-stuck-copy-keeps-the-lease.md) | fixed | A replica whose copy was stuck kept every donor's only lease, so another replica's rebuild never ended | a copy that pauses for 10 s may fetch the balances again |
 | [stall-stuttering-primary-is-replaced-late](stall-stuttering-primary-is-replaced-late.md) | partly fixed | A primary that runs only for moments between pauses may be replaced late, and writes fail until it is | stalls of 400 ms, and not 450, make a replica slow |
 | [stall-thin-former-primary-takes-clients-again](stall-thin-former-primary-takes-clients-again.md) | open | A former primary with a thin link takes clients again once it has caught up, and their writes fail | no fix |
+| [status-believes-a-deserted-view](status-believes-a-deserted-view.md) | fixed | Status said "available" throughout an election of 2.6 s, on the word of an old primary whose loop was held up | none for writes; status shows more elections as unavailable |
 | [status-blames-the-salvaged-replica](status-blames-the-salvaged-replica.md) | fixed | After a salvage, `status` blames the salvaged replica if another still runs on its old directory | none |
 | [status-forecast-ignores-retention](status-forecast-ignores-retention.md) | fixed | Status and two alerts forecast a full disk, although retention will stop the growth long before | another program's slow writing may be reported later |
 | [status-overstates-spares-with-slow-processors](status-overstates-spares-with-slow-processors.md) | fixed | Status said that two replicas may fail, and when they did, the new primary kept losing its two followers, whose processors were slow | a slow start after such a failover; a primary may step down 0.8 s later |
