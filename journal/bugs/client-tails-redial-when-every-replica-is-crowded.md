@@ -13,3 +13,5 @@ If the next replicas refuse the same read, the tail stays 1 to 4 s at each. Writ
 **Tests.** `TestTailBacksOffWhileEveryReplicaIsCrowded` fails without the fix. `TestOneCrowdedReplicaHardlyDelaysATail` checks that a tail still leaves one crowded replica promptly.
 
 **Cost.** A tail that loses its place moves up to 2 s later, and each further crowded replica on its way costs up to 4 s. None in format or protocol.
+
+**Review.** Another tester found that the back-off is only in the new Go client. An earlier client at crowded new replicas still dials about 400 times a second. So rebuild the applications that tail the log.

@@ -12,6 +12,7 @@
 **Test.** `TestVerifyPassesAReplicaThatWasKilledBetweenTheCopiesOfItsHardState` fails without the fix. The tester's script now passes.
 
 **Review.** A second tester found that the first form of the fix covered only one such kill, and not two in a row. The test now has three.
+A third found that `verify` still fails if each of the first three starts on an empty directory is killed at that moment. Such a directory holds nothing, so we left that.
 
 **Cost.** A disk that silently dropped just that one write looks the same, and now passes too. The next start stores both copies again.
 
