@@ -319,6 +319,8 @@ These pages record what was run or read at one commit, and what it showed. They 
   No write was lost. It found a corrupted record in a tail, a storm that one site never recovered from, and slow restarts. **Current.**
 - [The promises, with power cuts that lose unsynced data](checks/power-cuts-and-io-errors.md).
   An independent tester also injected wrong clocks and I/O errors. Only known bugs lost a write or paid twice. **Current.**
+- [The promises, after nearly the last fixes](checks/promises-after-the-last-fixes.md).
+  The outside checker found nothing new, and only the known fork lost writes. The lab's check did not finish. **Current.**
 - [A review of the tests that changed with the first fixes](checks/review-of-the-first-fixes.md).
   Three tests were tightened again, and seven are looser than they were. **Current.**
 - [A review of ten tests that were loosened with no known defect behind them](checks/review-of-ten-loosened-tests.md).

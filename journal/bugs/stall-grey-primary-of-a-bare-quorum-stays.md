@@ -55,6 +55,7 @@ One fix was tried: keepalives went on for as long as the stream delivered entrie
 It has not been tried again since that was fixed. It did not help at 25 KB/s, where even keepalives come too late.
 A follower's acknowledgements and beacons take about 25 KB/s at this load. On a link that is little faster, the probes of trials still make some writes fail after the handover.
 With five replicas at 35 KB/s that happened in 8 of 12 runs, and in all 12 with every heartbeat. `TestTrialsEndAfterAHandoverOnAVeryThinLink` is expected to fail.
+Lately that test and `TestABareQuorumRecoversFromABacklogThatOutlastsKeepalives` have passed. Both depend on the schedule, and nobody has shown that their causes are gone, so they keep their marks.
 
 A faster link also stalls if its connection is reset during the handover. The backlog is then sent again in full messages. At a tenth of the need each takes over 2 s, so the primary resigns too soon, and is elected again and again.
 That was so before heartbeats were left out, too. `TestABareQuorumRecoversFromABacklogLostOnAVeryThinLink` is expected to fail.
