@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -42,5 +43,22 @@ func TestAPrimaryThatStarvesOneFollowerAndWaitsForASlowOneHandsOver(t *testing.T
 				t.Errorf("the reason is %q, and the successor %d, after %+v", b.reason, b.successor, b.requests)
 			}
 		})
+	}
+}
+
+// On TCP, heartbeats wait behind the first large segment that is lost. So follower 1's stream is silent, and only its beacons arrive.
+func TestAPrimaryHandsOverIfTheStarvedFollowersHeartbeatsAreHeldUpToo(t *testing.T) {
+	knownbug.Open(t, "stall-primary-starves-sound-followers")
+	b := newBench(true)
+	b.passes = func(vsr.Slot, TrialRequest) bool { return true }
+	b.peers[2].Progress.Fault = status.SlowDisk
+	starved := &b.sample.Streams[1]
+	b.run(3*b.tuning.Patience, func() {
+		b.sample.HeldFor = 700 * ms
+		starved.Sent++
+		starved.Silence = 18 * time.Second
+	})
+	if b.reason != LinksAreSlow {
+		t.Errorf("the reason is %q, after %+v", b.reason, b.requests)
 	}
 }

@@ -248,7 +248,7 @@ A bug that is not fixed has a test that is [marked as expected to fail](../../in
 | [stall-overloaded-disk-is-called-slow](stall-overloaded-disk-is-called-slow.md) | fixed | One of several equally overloaded disks was called slow after a single long flush | a hung disk is called slow about 0.4 s later |
 | [stall-power-cut-after-a-change-of-peers](stall-power-cut-after-a-change-of-peers.md) | partly fixed | A power cut just after `certs unrevoke replica-N` or `member remove` had succeeded stalled the restart, although every member was back | such a change takes one more commit |
 | [stall-primaries-take-turns-beside-thin-followers](stall-primaries-take-turns-beside-thin-followers.md) | fixed | After a failover beside two followers with thin links, the two sound members deposed each other for ever, and nothing committed | while a follower catches up, a successor must show about 7 Mbit/s |
-| [stall-primary-starves-sound-followers](stall-primary-starves-sound-followers.md) | fixed | A primary that got no entries to half of its followers stayed, and committed at the pace of a slow one | trials, and perhaps a handover, in that situation |
+| [stall-primary-starves-sound-followers](stall-primary-starves-sound-followers.md) | partly fixed | A primary that got no entries to half of its followers stayed, and committed at the pace of a slow one | trials, and perhaps a handover, in that situation |
 | [stall-primary-that-hears-only-a-lagging-follower-stays](stall-primary-that-hears-only-a-lagging-follower-stays.md) | open | A primary stays if the only follower that it hears has fallen behind on a thin link | no fix |
 | [stall-primary-that-loses-large-frames-may-stay](stall-primary-that-loses-large-frames-may-stay.md) | fixed | A primary that lost its large frames was now and then not replaced | none |
 | [stall-second-cluster-halts-the-real-one](stall-second-cluster-halts-the-real-one.md) | open | A second cluster on old disks can halt the running real one until an operator chooses | no fix |

@@ -1,6 +1,6 @@
 # A primary that got no entries to half of its followers stayed, and committed at the pace of a slow one
 
-**Status: fixed.**
+**Status: partly fixed.** The fix works in the simulator, but not for lost packets on real TCP.
 
 **How it showed.** The simulator's seed 9708 broke "a sound quorum carries the load within 5 s". Of seven members, 1, 2, 3 and 6 were sound.
 The primary lost every frame of over 400 bytes, and 30% of its frames to 3 and 6. Once those two had missed a few entries, each message that would have mended the gap was too large, so they got only heartbeats.
@@ -26,3 +26,8 @@ A first attempt counted writes that had waited for a third of the target. In one
 
 **Cost.** Trials in that situation, and a handover if one passes. No format or message changes. One of the 400 seeds from 1001 changed its schedule.
 The rule is narrow on purpose: it does not act if entries still trickle to the sound followers, or if the slow follower does not report a fault.
+
+**What remains.** An independent tester ran the case on real processes. The kernel dropped large packets from the primary to two followers, and a third follower's flushes took 1.5 s. The primary stayed, and 8 of 423 writes succeeded, with the fix as without it.
+On TCP the heartbeats wait behind the first lost segment, so the rule takes those followers for silent. A trial build that ignored their silence handed over in 3.7 s, but it would count dead followers too, and was not kept.
+The rule should perhaps go by beacons. `TestAPrimaryHandsOverIfTheStarvedFollowersHeartbeatsAreHeldUpToo` shows the gap, and is expected to fail.
+Its fix must also change the case "the follower is silent" of the test above, in which beacons still arrive. Until then, restart the primary.
