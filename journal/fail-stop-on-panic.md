@@ -33,7 +33,7 @@ There are three separate mechanisms, because a loop can also hang without a pani
   [waking a thread](fewer-thread-wake-ups.md) costs more than a pass.
 - **Exit on any handler's panic.** Then a bug in decoding would let one request stop every replica.
   A panic in a handler that touches no replica state is still recovered.
-- **The watchdog ends the process.** A loop can wait on a full log pipe and then go on. Its peers have already replaced it,
+- **The watchdog ends the process.** A loop could wait on a full log pipe ([no longer](logs-never-block.md)) and then go on. Its peers have already replaced it,
   so the choice is left to the liveness probe or the operator.
 
 SIGHUP had Go's default action, which ends the process silently. It now rereads the certificates and logs the result.

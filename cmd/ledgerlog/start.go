@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/config"
+	"github.com/ledgerlog/ledgerlog/internal/logqueue"
 	"github.com/ledgerlog/ledgerlog/internal/server"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -63,7 +64,7 @@ func (v *startVerb) Run(ctx context.Context) error {
 	signal.Notify(hangups, syscall.SIGHUP)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	go exitIfStopHangs(ctx, os.Stderr, os.Exit)
+	go exitIfStopHangs(ctx, logqueue.Stderr(), os.Exit)
 
 	cluster, err := config.Load(v.Config)
 	if err != nil {
@@ -90,15 +91,11 @@ const stopLimit = 24 * time.Second
 
 // exitIfStopHangs ends the process if it is still running long after ctx has ended. That is
 // always safe, because an orderly stop saves nothing that a crash would lose.
-func exitIfStopHangs(ctx context.Context, stderr io.Writer, exit func(code int)) {
+func exitIfStopHangs(ctx context.Context, stderr *logqueue.Queue, exit func(code int)) {
 	<-ctx.Done()
 	time.Sleep(stopLimit)
-	// The hang may be because nobody reads standard error, so the exit must not wait for this
-	// report.
-	go func() {
-		fmt.Fprintf(stderr, "ledgerlog: exiting, because the replica has not stopped within %v; its goroutines are:\n", stopLimit)
-		_ = pprof.Lookup("goroutine").WriteTo(stderr, 1)
-	}()
-	time.Sleep(time.Second / 2)
+	fmt.Fprintf(stderr, "ledgerlog: exiting, because the replica has not stopped within %v; its goroutines are:\n", stopLimit)
+	_ = pprof.Lookup("goroutine").WriteTo(stderr, 1)
+	stderr.Flush()
 	exit(1)
 }

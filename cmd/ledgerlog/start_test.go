@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/config"
+	"github.com/ledgerlog/ledgerlog/internal/logqueue"
 	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
 )
 
@@ -63,7 +64,7 @@ func TestAStopThatHangsEndsTheProcessThoughNobodyReadsItsLog(t *testing.T) {
 		defer unread.Close()
 		ctx, terminate := context.WithCancel(t.Context())
 		exits := make(chan int, 1)
-		go exitIfStopHangs(ctx, stderr, func(code int) { exits <- code })
+		go exitIfStopHangs(ctx, logqueue.New(stderr), func(code int) { exits <- code })
 		time.Sleep(time.Hour)
 		if len(exits) > 0 {
 			t.Fatal("it exited before it was asked to stop")

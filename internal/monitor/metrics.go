@@ -15,7 +15,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/status"
 )
 
-func metrics(describe func() status.Replica, usage func() []api.Usage, certificateExpiry func() time.Time) http.Handler {
+func metrics(describe func() status.Replica, usage func() []api.Usage, process Process) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(
 		collectors.NewGoCollector(),
@@ -36,7 +36,8 @@ func metrics(describe func() status.Replica, usage func() []api.Usage, certifica
 			s.background()
 			s.rebuild()
 			s.links()
-			s.gauge("certificate_expiry_timestamp_seconds", "When this replica's certificate runs out.", float64(certificateExpiry().Unix()))
+			s.gauge("certificate_expiry_timestamp_seconds", "When this replica's certificate runs out.", float64(process.CertificateExpiry().Unix()))
+			s.counter("dropped_log_lines_total", "Lines for people that standard error did not take.", int64(process.DroppedLogLines()))
 		}))
 	return oneAtATime(promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}))
 }

@@ -20,9 +20,15 @@ import (
 	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
 )
 
+// A Process reports what the replica's own status does not.
+type Process struct {
+	CertificateExpiry func() time.Time
+	DroppedLogLines   func() uint64
+}
+
 // Mount adds the endpoints to a server that is not yet serving. Health checks need no
 // certificate, because few health checkers can present one. So they reveal only yes or no.
-func Mount(apiServer *api.Server, describe func() status.Replica, certificateExpiry func() time.Time) {
+func Mount(apiServer *api.Server, describe func() status.Replica, process Process) {
 	handle := func(pattern string, role pki.Role, handler http.Handler) {
 		apiServer.Handle(pattern, role, withDeadlines(handler))
 	}
@@ -34,7 +40,7 @@ func Mount(apiServer *api.Server, describe func() status.Replica, certificateExp
 		connect.WithCompression("gzip", nil, nil)) // a compressor takes most of a megabyte
 	handle(prefix, api.Anyone, handler)
 
-	handle("GET /metrics", pki.RoleRead, metrics(describe, apiServer.Usage, certificateExpiry))
+	handle("GET /metrics", pki.RoleRead, metrics(describe, apiServer.Usage, process))
 	page := Page(func(context.Context) status.Overview { return assess(describe()) })
 	handle("GET /{$}", pki.RoleRead, page)
 	handle("GET /page/", pki.RoleRead, page)

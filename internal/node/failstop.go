@@ -71,7 +71,6 @@ func (n *Node) reportStuck(last *snapshot, logger *slog.Logger) {
 		return
 	}
 	n.advanced.notify()
-	// Log last, because a blocked logger may be the reason that the loop is stuck.
 	var stacks strings.Builder
 	_ = pprof.Lookup("goroutine").WriteTo(&stacks, 1) // a Builder never fails
 	logger.Error("the event loop is stuck; this replica now reports that it is neither live nor ready", "goroutines", stacks.String())
