@@ -19,8 +19,7 @@ func (m *FS) Clone() *FS {
 	copies := make(map[*inode]*inode, len(m.names))
 	copyOf := func(n *inode) *inode {
 		if copies[n] == nil {
-			n.shared = true
-			copies[n] = &inode{data: n.data, shared: true, removed: n.removed, unsynced: slices.Clone(n.unsynced), bad: n.bad}
+			copies[n] = &inode{data: n.data.clone(), removed: n.removed, unsynced: slices.Clone(n.unsynced), bad: n.bad}
 		}
 		return copies[n]
 	}
@@ -74,7 +73,7 @@ func (m *FS) Crash(rng *rand.Rand) *FS {
 		n := names[name].crash(rng)
 		n.bad = names[name].bad
 		crashed.names[name], crashed.durable[name] = n, n
-		crashed.used += int64(len(n.data))
+		crashed.used += int64(n.data.size)
 	}
 	return crashed
 }
@@ -89,18 +88,19 @@ func drawOdds(rng *rand.Rand) float64 {
 // crash returns a copy of the file as a power cut could leave it.
 func (n *inode) crash(rng *rand.Rand) *inode {
 	if len(n.unsynced) == 0 {
-		n.shared = true
-		return &inode{data: n.data, shared: true}
+		return &inode{data: n.data.clone()}
 	}
 	survives := drawOdds(rng)
 	// Undo the changes from newest to oldest. A sector is settled once a change to it survives.
-	extent := len(n.data)
+	extent := n.data.size
 	for _, c := range n.unsynced {
 		extent = max(extent, c.oldSize)
 	}
-	data := resized(slices.Clone(n.data), extent)
+	data := n.data.clone()
+	data.resize(extent)
 	settled := make([]bool, extent/SectorSize+1)
-	size, sizeSettled := len(n.data), false
+	size, sizeSettled := n.data.size, false
+	var buffer [SectorSize]byte
 	for _, c := range slices.Backward(n.unsynced) {
 		kept := rng.Float64() < survives
 		for from := c.from; from < c.to; from = (from/SectorSize + 1) * SectorSize {
@@ -108,15 +108,17 @@ func (n *inode) crash(rng *rand.Rand) *inode {
 			if settled[sector] {
 				continue
 			}
-			part := data[from:min(c.to, (sector+1)*SectorSize)]
+			part := buffer[:min(c.to, (sector+1)*SectorSize)-from]
 			switch {
 			case c.truncates && (kept || sizeSettled), !c.truncates && rng.Float64() < survives:
 				settled[sector] = true
 			case !c.truncates && survives > 0 && rng.IntN(32) == 0:
 				settled[sector] = true
 				scramble(rng, part)
+				data.write(part, from)
 			default:
 				clear(part[copy(part, c.old[min(from-c.from, len(c.old)):]):])
+				data.write(part, from)
 			}
 		}
 		switch {
@@ -129,7 +131,8 @@ func (n *inode) crash(rng *rand.Rand) *inode {
 			size = c.oldSize
 		}
 	}
-	return &inode{data: data[:size]}
+	data.resize(size)
+	return &inode{data: data}
 }
 
 func scramble(rng *rand.Rand, b []byte) {
@@ -149,9 +152,8 @@ func (m *FS) Corrupt(rng *rand.Rand, match func(name string) bool) (name string,
 		return "", false
 	}
 	n := m.names[name]
-	n.unshare()
 	from := at &^ (SectorSize - 1)
-	sector := n.data[from:min(len(n.data), from+SectorSize)]
+	sector := n.data.slice(from, from+SectorSize)
 	before := bytes.Clone(sector)
 	switch rng.IntN(8) {
 	case 0:
@@ -160,15 +162,16 @@ func (m *FS) Corrupt(rng *rand.Rand, match func(name string) bool) (name string,
 		scramble(rng, sector)
 	}
 	if bytes.Equal(sector, before) {
-		n.data[at] ^= 1 << rng.IntN(8)
+		sector[at-from] ^= 1 << rng.IntN(8)
 	}
+	n.data.write(sector, from)
 	return name, true
 }
 
 // chooseByte draws a file whose name matches, and an offset in that file.
 func (m *FS) chooseByte(rng *rand.Rand, match func(name string) bool) (name string, at int, ok bool) {
 	candidates := slices.DeleteFunc(slices.Sorted(maps.Keys(m.names)), func(name string) bool {
-		return len(m.names[name].data) == 0 || match != nil && !match(name)
+		return m.names[name].data.size == 0 || match != nil && !match(name)
 	})
 	if len(candidates) == 0 {
 		return "", 0, false
@@ -177,9 +180,9 @@ func (m *FS) chooseByte(rng *rand.Rand, match func(name string) bool) (name stri
 	n := m.names[name]
 	// Prefer a byte that is not zero. Padding and preallocated space are zeros, and corruption
 	// there would test nothing.
-	at = rng.IntN(len(n.data))
-	for try := 0; try < 16 && n.data[at] == 0; try++ {
-		at = rng.IntN(len(n.data))
+	at = rng.IntN(n.data.size)
+	for try := 0; try < 16 && n.data.slice(at, at+1)[0] == 0; try++ {
+		at = rng.IntN(n.data.size)
 	}
 	return name, at, true
 }

@@ -113,7 +113,7 @@ func (m *FS) change(c nameChange) {
 	}
 	if replaced != nil {
 		replaced.removed = true
-		m.used -= int64(len(replaced.data))
+		m.used -= int64(replaced.data.size)
 	}
 	c.apply(m.names)
 	m.unsynced = append(m.unsynced, c)
@@ -287,7 +287,7 @@ func (l lock) Close() error {
 
 // resize accounts for a file that is about to take this size.
 func (m *FS) resize(node *inode, size int) error {
-	growth := int64(size - len(node.data))
+	growth := int64(size - node.data.size)
 	if node.removed {
 		return nil
 	}
