@@ -66,6 +66,7 @@ func (c *overloadCluster) requireCalm(t *testing.T, app *application) {
 }
 
 func TestClientsThatResendAtOnceCauseNoCollapse(t *testing.T) {
+	t.Parallel()
 	type point struct {
 		timeout           time.Duration
 		sessions, callOps int
@@ -86,7 +87,7 @@ func TestClientsThatResendAtOnceCauseNoCollapse(t *testing.T) {
 		{500 * ms, 500, 8, 400 * ms, true},
 	}
 	sweep(t, 2, points, func(t *testing.T, p point) {
-		c := newOverloadCluster(func(plan *plan) { plan.replica.Protocol.Election = p.election })
+		c := newOverloadCluster(t, func(plan *plan) { plan.replica.Protocol.Election = p.election })
 		app := &application{slots: everySlot, rate: 10 * linkCapacity, callOps: p.callOps, sessions: p.sessions, timeout: p.timeout, goClient: p.goClient}
 		c.serve(400*ms, app)
 		app.rate = linkCapacity * 3 / 4 // the backlog keeps every session busy
@@ -102,8 +103,9 @@ func TestClientsThatResendAtOnceCauseNoCollapse(t *testing.T) {
 }
 
 func TestAFollowersDeathStartsNoRetryStorm(t *testing.T) {
+	t.Parallel()
 	sweep(t, 1, []time.Duration{200 * ms, 100 * ms, 500 * ms, time.Second}, func(t *testing.T, timeout time.Duration) {
-		c := newOverloadCluster(func(*plan) {})
+		c := newOverloadCluster(t, func(*plan) {})
 		app := &application{slots: everySlot, rate: linkCapacity * 7 / 10, callOps: 4, sessions: 1000, timeout: timeout}
 		c.serve(time.Second, app)
 		c.kill(c.machines[(c.primary().slot+1)%3], killed)
@@ -114,6 +116,7 @@ func TestAFollowersDeathStartsNoRetryStorm(t *testing.T) {
 
 // This is property 5: a modest certificate gets all that it offers, and greedy ones get equal shares.
 func TestCertificatesShareCapacityFairly(t *testing.T) {
+	t.Parallel()
 	type point struct {
 		bulkSlots, otherSlots []vsr.Slot
 		bulkCallOps           int
@@ -129,7 +132,7 @@ func TestCertificatesShareCapacityFairly(t *testing.T) {
 		{[]vsr.Slot{1}, everySlot, 8, 2 * linkCapacity},
 	}
 	sweep(t, 2, points, func(t *testing.T, p point) {
-		c := newOverloadCluster(func(*plan) {})
+		c := newOverloadCluster(t, func(*plan) {})
 		bulk := &application{tenant: 1, slots: p.bulkSlots, rate: 10 * linkCapacity, callOps: p.bulkCallOps, sessions: 4000 / p.bulkCallOps, timeout: callDeadline}
 		other := &application{tenant: 2, slots: p.otherSlots, rate: p.otherRate, callOps: 4, sessions: 300, timeout: callDeadline}
 		const capacity = 2 * linkCapacity
@@ -149,7 +152,8 @@ func TestCertificatesShareCapacityFairly(t *testing.T) {
 }
 
 func TestOldRetriesAndLookupsCrowdOutNobody(t *testing.T) {
-	c := newOverloadCluster(func(p *plan) {
+	t.Parallel()
+	c := newOverloadCluster(t, func(p *plan) {
 		p.settings.SegmentBytes, p.jobTime[work.Precheck], p.jobTime[work.Lookup] = 4<<10, 40*ms, 40*ms
 		p.replica.Store = steadyPlan(3).replica.Store
 	})
@@ -180,7 +184,8 @@ func TestOldRetriesAndLookupsCrowdOutNobody(t *testing.T) {
 
 // The batches of new transfers have one old retry each. A Bloom filter matches some of the single transfers by chance.
 func TestNewTransfersSurviveTheirOwnCertificatesOldRetries(t *testing.T) {
-	c := newOverloadCluster(func(p *plan) {
+	t.Parallel()
+	c := newOverloadCluster(t, func(p *plan) {
 		p.settings.SegmentBytes, p.jobTime[work.Precheck] = 4<<10, 40*ms
 		p.replica.Store = steadyPlan(3).replica.Store
 	})
@@ -211,7 +216,8 @@ func TestNewTransfersSurviveTheirOwnCertificatesOldRetries(t *testing.T) {
 
 // The checks of every write show that a refused write never commits.
 func TestAWriteThatWaitsAtThePrimaryBeyondItsDeadlineIsRefused(t *testing.T) {
-	c := newOverloadCluster(func(*plan) {})
+	t.Parallel()
+	c := newOverloadCluster(t, func(*plan) {})
 	primary := c.primary()
 	follower := c.machines[(primary.slot+1)%3].process
 	for _, m := range c.machines {

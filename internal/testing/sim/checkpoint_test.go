@@ -12,6 +12,7 @@ import (
 
 // Two unwritten checkpoints stop execution, so no replica may ask for a second one.
 func TestNoReplicaAsksForACheckpointWhileOneIsUnwritten(t *testing.T) {
+	t.Parallel()
 	slowExecution := func(c *overloadCluster) { c.plan.jobTime[work.Apply] = 20 * time.Millisecond }
 	for name, test := range map[string]struct {
 		strike      func(*overloadCluster)
@@ -30,7 +31,7 @@ func TestNoReplicaAsksForACheckpointWhileOneIsUnwritten(t *testing.T) {
 		}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newOverloadCluster(func(p *plan) { p.replica.ScrubPause = time.Second })
+			c := newOverloadCluster(t, func(p *plan) { p.replica.ScrubPause = time.Second })
 			for _, m := range c.machines {
 				m.process.hang(work.Flush)
 			}
@@ -57,6 +58,7 @@ func TestNoReplicaAsksForACheckpointWhileOneIsUnwritten(t *testing.T) {
 // A replica executes nothing until it has indexed its history again, as after an upgrade to another format of the
 // index. In a quiet cluster no lag shows that. If it voted, an operator would go on to restart the next replica.
 func TestAReplicaDoesNotVoteUntilItsHistoryIsIndexed(t *testing.T) {
+	t.Parallel()
 	s := &script{t: t}
 	s.playLines("cluster 3 tiny unexpiring", "write w at 0", "load 40 at 0", "wait 2", "kill 2")
 	disk := s.machines[2].disk.fs

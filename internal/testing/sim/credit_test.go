@@ -3,7 +3,6 @@ package sim
 import (
 	"flag"
 	"fmt"
-	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -28,33 +27,9 @@ const (
 	smallFlight = 128 << 10
 )
 
-// largeRuns bounds the long overloads that run at once. Each keeps its log in memory, which takes up to 3 GB.
-var largeRuns = make(chan struct{}, 4)
-
-// parallelLargeRun is [testing.T.Parallel] for such a run.
-func parallelLargeRun(t *testing.T) {
-	t.Parallel()
-	largeRuns <- struct{}{}
-	t.Cleanup(func() {
-		// A pooled object keeps its world in use for one collection more, so the heap would grow with every run.
-		runtime.GC()
-		runtime.GC()
-		<-largeRuns
-	})
-}
-
-// abandon ends a world's coroutines, which would keep all its memory in use until the last test has run.
-func (w *world) abandon() {
-	w.stopTasks()
-	for p := range w.running {
-		p.dead = true
-		_ = w.catchViolation(p.abandonJobs)
-	}
-}
-
 // newCreditCluster returns an overloadCluster of any size.
-func newCreditCluster(replicas int, maxFollowerLag time.Duration, changes ...func(*vsr.Tuning)) *overloadCluster {
-	return newOverloadCluster(func(p *plan) {
+func newCreditCluster(t *testing.T, replicas int, maxFollowerLag time.Duration, changes ...func(*vsr.Tuning)) *overloadCluster {
+	return newOverloadCluster(t, func(p *plan) {
 		sized := steadyPlan(replicas)
 		sized.auditing, sized.settings = 0, p.settings
 		sized.replica = replica.Config{Cluster: "sim", Sites: sized.replica.Sites}
@@ -143,6 +118,7 @@ func slowSparesSweep() (points []slowSpares) {
 }
 
 func TestSlowSparesSetASteadyPaceOrAreShownAsLagging(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("simulates long overloads")
 	}
@@ -151,7 +127,7 @@ func TestSlowSparesSetASteadyPaceOrAreShownAsLagging(t *testing.T) {
 			if slices.Contains(unsteadySpares, point) {
 				t.Skip("expected to fail: see TestVerySlowSparesSetASteadyPaceAndStaySpares")
 			}
-			parallelLargeRun(t)
+			t.Parallel()
 			point.run(t, i/2%2 == 0)
 		})
 	}
@@ -159,8 +135,7 @@ func TestSlowSparesSetASteadyPaceOrAreShownAsLagging(t *testing.T) {
 
 // run requires a steady rate and a spare, and then takes status at its word.
 func (s slowSpares) run(t *testing.T, sparePrimary bool) {
-	c := newCreditCluster(s.replicas, s.maxLag)
-	defer c.abandon()
+	c := newCreditCluster(t, s.replicas, s.maxLag)
 	for k := s.replicas/2 + 1; k < s.replicas; k++ {
 		c.slowDown(c.follower(k), s.by, s.percent)
 	}
@@ -201,13 +176,14 @@ func (c *overloadCluster) requireLastingSpare(t *testing.T) {
 }
 
 func TestOneSlowFollowerSetsNoPaceAndIsShownAsDegraded(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		replicas int
 		by       string
 		want     status.Bottleneck
 	}{{3, "link", status.LinkBottleneck}, {5, "disk", status.DiskBottleneck}, {5, "execution", status.ExecutionBottleneck}} {
 		t.Run(test.by, func(t *testing.T) {
-			c := newCreditCluster(test.replicas, flow.DefaultMaxFollowerLag)
+			c := newCreditCluster(t, test.replicas, flow.DefaultMaxFollowerLag)
 			slow := c.machines[0] // the lowest slot is the first to stand for election
 			if slow.process == c.primary() {
 				slow = c.machines[1]
@@ -233,11 +209,12 @@ func TestOneSlowFollowerSetsNoPaceAndIsShownAsDegraded(t *testing.T) {
 
 // Followers that do nothing are as good as failed, and the quorum must not wait for them.
 func TestStalledSparesSlowNothing(t *testing.T) {
+	t.Parallel()
 	for name, stall := range map[string]func(*process){
 		"paused":    func(p *process) { p.pause() },
 		"execution": func(p *process) { p.hang(work.Apply) },
 	} {
-		c := newCreditCluster(5, flow.DefaultMaxFollowerLag)
+		c := newCreditCluster(t, 5, flow.DefaultMaxFollowerLag)
 		c.offer(linkCapacity/4, time.Second)
 		stall(c.follower(3).process)
 		stall(c.follower(4).process)
@@ -251,10 +228,11 @@ func TestStalledSparesSlowNothing(t *testing.T) {
 }
 
 func TestSparesThatReturnFarBehindCauseNoCliff(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("simulates a long overload")
 	}
-	c := newCreditCluster(5, flow.DefaultMaxFollowerLag)
+	c := newCreditCluster(t, 5, flow.DefaultMaxFollowerLag)
 	pair := only(c.follower(3).slot) | only(c.follower(4).slot)
 	reconnect := c.isolate(pair)
 	for slot := range pair.each {
@@ -271,6 +249,7 @@ func TestSparesThatReturnFarBehindCauseNoCliff(t *testing.T) {
 // A non-voter's window was once a quarter of a voter's, and it had to come within a fixed number of
 // bytes of the commit point. So at a distance it could never keep up with a load that a voter carried.
 func TestADistantReplicaRegainsItsVote(t *testing.T) {
+	t.Parallel()
 	type point struct {
 		roundTrip         time.Duration
 		load, utilisation int // in percent: of the quorum's capacity, and of the distant replica's link
@@ -286,12 +265,11 @@ func TestADistantReplicaRegainsItsVote(t *testing.T) {
 	}
 	for _, point := range points {
 		t.Run(fmt.Sprint(point), func(t *testing.T) {
-			parallelLargeRun(t)
+			t.Parallel()
 			// Both windows are half as large again as a voter needs at this round trip and load.
 			logRate := int64(linkBytes * min(point.load, 100) / 100)
 			flight := max(int64(1.5*float64(logRate)*point.roundTrip.Seconds()), smallFlight)
-			c := newCreditCluster(3, flow.DefaultMaxFollowerLag, func(t *vsr.Tuning) { t.FlightBytes, t.WindowBytes = flight, flight })
-			defer c.abandon()
+			c := newCreditCluster(t, 3, flow.DefaultMaxFollowerLag, func(t *vsr.Tuning) { t.FlightBytes, t.WindowBytes = flight, flight })
 			far := c.follower(2)
 			for slot := range c.machines {
 				c.net.links[slot][far.slot] = link{delay: point.roundTrip / 2}
@@ -325,12 +303,12 @@ func TestADistantReplicaRegainsItsVote(t *testing.T) {
 
 // The primary's stream begins near the oldest entry in its memory, so the first acknowledgements name entries that have left.
 func TestAStreamThatBeginsAtTheEdgeOfMemoryGainsOnTheLog(t *testing.T) {
+	t.Parallel()
 	const rate, windowBytes = linkCapacity * 9 / 10, 870 << 10
 	for away := 200 * time.Millisecond; away <= 2*time.Second; away += 200 * time.Millisecond {
 		t.Run(fmt.Sprint(away), func(t *testing.T) {
 			t.Parallel()
-			c := newCreditCluster(3, flow.DefaultMaxFollowerLag, func(t *vsr.Tuning) { t.FlightBytes, t.WindowBytes = windowBytes, windowBytes })
-			defer c.abandon()
+			c := newCreditCluster(t, 3, flow.DefaultMaxFollowerLag, func(t *vsr.Tuning) { t.FlightBytes, t.WindowBytes = windowBytes, windowBytes })
 			far := c.follower(2)
 			for slot := range c.machines {
 				c.net.links[slot][far.slot] = link{delay: 150 * time.Millisecond}
@@ -350,8 +328,9 @@ func TestAStreamThatBeginsAtTheEdgeOfMemoryGainsOnTheLog(t *testing.T) {
 
 // A replica may wait long for its seat, for example while it executes a backlog.
 func TestADistantNonVoterKeepsUpWithTheStream(t *testing.T) {
+	t.Parallel()
 	const rate = linkCapacity * 4 / 10 // over a quarter of a voter's window in each round trip
-	c := newCreditCluster(3, flow.DefaultMaxFollowerLag)
+	c := newCreditCluster(t, 3, flow.DefaultMaxFollowerLag)
 	far := c.follower(2)
 	for slot := range c.machines {
 		c.net.links[slot][far.slot] = link{delay: 50 * time.Millisecond}
@@ -372,10 +351,11 @@ func TestADistantNonVoterKeepsUpWithTheStream(t *testing.T) {
 // All machines are alike, and execution is saturated. So a replica that has been away gains nothing
 // unless the primary leaves it time.
 func TestAReplicaRegainsItsVoteWhileExecutionIsSaturated(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("simulates a long overload")
 	}
-	c := newCreditCluster(3, flow.NoLagBound)
+	c := newCreditCluster(t, 3, flow.NoLagBound)
 	for _, m := range c.machines {
 		clear(c.net.links[m.slot][:])
 		c.slowDown(m, "execution", 100)

@@ -11,8 +11,8 @@ import (
 
 // Every clock is right, and the network is fast. But the readings of its peers' clocks wait while the primary is paused.
 func TestAPrimaryThatWasPausedDatesEntriesCorrectly(t *testing.T) {
-	c := newCreditCluster(5, flow.DefaultMaxFollowerLag)
-	defer c.abandon()
+	t.Parallel()
+	c := newCreditCluster(t, 5, flow.DefaultMaxFollowerLag)
 	c.offer(500, time.Second)
 	c.after(300*time.Millisecond, c.primary().pause())
 	c.offer(500, time.Second)
@@ -21,12 +21,12 @@ func TestAPrimaryThatWasPausedDatesEntriesCorrectly(t *testing.T) {
 
 // Some turns of these primaries' loops last until every reading has expired.
 func TestPrimariesWithVerySlowProcessorsDateEntriesCorrectly(t *testing.T) {
+	t.Parallel()
 	for _, percent := range []int{42, 25} {
 		for _, after := range []time.Duration{0, 44 * time.Millisecond, 88 * time.Millisecond} {
 			t.Run(fmt.Sprintf("%d%% after %v", percent, after), func(t *testing.T) {
 				t.Parallel()
-				c := newCreditCluster(5, flow.DefaultMaxFollowerLag)
-				defer c.abandon()
+				c := newCreditCluster(t, 5, flow.DefaultMaxFollowerLag)
 				c.offer(5, after)
 				for _, m := range c.machines {
 					clear(c.net.links[m.slot][:])

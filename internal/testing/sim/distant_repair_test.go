@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +15,7 @@ import (
 // Replica 2 returns and needs a segment that has since expired everywhere, so it must copy a checkpoint.
 // The protocol and the rebuild have their real timeouts, and not the simulator's.
 func TestADistantReplicaGivesUpOnAnExpiredSegment(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		standbys  int
 		roundTrip time.Duration
@@ -25,7 +25,7 @@ func TestADistantReplicaGivesUpOnAnExpiredSegment(t *testing.T) {
 			p.addMachines(c.standbys, 0)
 			p.settings.SegmentBytes, p.settings.CheckpointBytes, p.settings.RetainBytes = 128, 1<<10, 1821
 			p.replica.Protocol, p.replica.Rebuild, p.replica.Flow, p.replica.StallAfter = vsr.Tuning{}, rebuild.Config{}, flow.Tuning{}, 0
-			s := &script{t: t, world: newWorld(p, rand.New(rand.NewPCG(1, 1)), nil), writes: map[string]*operation{}, rules: map[string]*rule{}}
+			s := &script{t: t, world: newTestWorld(t, p, nil), writes: map[string]*operation{}, rules: map[string]*rule{}}
 			for slot := range s.everyone().each {
 				s.net.links[2][slot].delay = c.roundTrip * time.Millisecond / 2
 				s.net.links[slot][2].delay = c.roundTrip * time.Millisecond / 2

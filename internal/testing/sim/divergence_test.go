@@ -44,6 +44,7 @@ func (p *process) runHungJob(lane work.Lane) {
 
 // The oracle checks every answer. Two accounts are all there is, so the fault is in one of them.
 func TestAFlippedBitInAnAccountGivesNoWrongAnswer(t *testing.T) {
+	t.Parallel()
 	for _, target := range []string{"balance", "terms", "table"} {
 		for _, first := range []string{"read", "write"} {
 			t.Run(target+"/"+first, func(t *testing.T) {
@@ -68,12 +69,14 @@ func TestAFlippedBitInAnAccountGivesNoWrongAnswer(t *testing.T) {
 }
 
 func TestAFlippedBitInTheScheduleIsFoundBeforeAnEntryIsExecuted(t *testing.T) {
+	t.Parallel()
 	s := &script{t: t}
 	s.playLines("cluster 3", "write w at 0", "wait 1", "hold marks Beacon all -> 1", "corrupt 1 schedule", "write x at 0",
 		"expect reached replica finds that it has diverged", "lift marks", "heal")
 }
 
 func TestLookupThatSpansARepairIsRefused(t *testing.T) {
+	t.Parallel()
 	s := &script{t: t}
 	s.playLines("cluster 3", "write w at 0", "load 20 at 0", "wait 1")
 	p := s.process("1")
@@ -95,6 +98,7 @@ func TestLookupThatSpansARepairIsRefused(t *testing.T) {
 }
 
 func TestRetryThatSpansARepairGetsTheRightReceipt(t *testing.T) {
+	t.Parallel()
 	s := &script{t: t}
 	s.playLines("cluster 3", "write w at 0", "wait 1")
 	p := s.process("1")
@@ -125,6 +129,7 @@ func TestRetryThatSpansARepairGetsTheRightReceipt(t *testing.T) {
 }
 
 func TestReadersOutsideTheLoopDistrustARolledBackStore(t *testing.T) {
+	t.Parallel()
 	s := &script{t: t}
 	s.playLines("cluster 3", "write w at 0", "load 20 at 0", "wait 1", "corrupt 1 balance")
 	r := s.process("1").replica
@@ -145,6 +150,7 @@ func TestReadersOutsideTheLoopDistrustARolledBackStore(t *testing.T) {
 
 // The right state has no checkpoint where the wrong one made one, and no later write brings any.
 func TestCorruptScheduleThatCheckpointsEarlyIsRepaired(t *testing.T) {
+	t.Parallel()
 	s := &script{t: t}
 	s.playLines("cluster 3", "write w at 0", "wait 1", "hold marks Beacon all -> 1")
 	s.process("1").flipInMachine("entryBytes", 40)
@@ -152,6 +158,7 @@ func TestCorruptScheduleThatCheckpointsEarlyIsRepaired(t *testing.T) {
 }
 
 func TestCorruptScheduleIsRepaired(t *testing.T) {
+	t.Parallel()
 	for path, bit := range map[string]int{
 		"entryBytes": 63, "checkpointAge": 50, "history.sealedBytes": 40, "settings.CheckpointBytes": 40, "settings.RetainBytes": 40,
 	} {

@@ -11,6 +11,7 @@ import (
 // A replica must stop when a peer sends it an entry of an unknown kind. It must not
 // drop the message as damaged, or blame the peer and ask another.
 func TestAnUnknownKindFromAPeerStopsTheReplica(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ before, after, want string }{
 		"from the primary": {after: "write w at 0", want: "a message from replica 0"},
 		"in a rebuild":     {before: "wipe 2; write w at 0", after: "start 2; wait 10", want: "the log copied from replica"},

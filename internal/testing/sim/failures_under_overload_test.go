@@ -11,12 +11,14 @@ import (
 
 // The faults are those of the lab's promises/calm-after-overload, with five replicas whose processors are the bottleneck.
 func TestWritesGoOnIfThePrimaryRestartsAndAFollowerPausesUnderOverload(t *testing.T) {
+	t.Parallel()
 	restartAndPauseUnderOverload(t, 100, 6*linkCapacity)
 }
 
 // On these processors, sending a whole window to four followers takes longer than an election timeout.
 func TestWritesGoOnUnderOverloadIfEveryProcessorIsVerySlow(t *testing.T) {
 	knownbug.Open(t, "stall-overload-deposes-every-slow-primary")
+	t.Parallel()
 	restartAndPauseUnderOverload(t, 50, linkCapacity)
 	restartAndPauseUnderOverload(t, 25, linkCapacity)
 }
@@ -26,8 +28,7 @@ func restartAndPauseUnderOverload(t *testing.T, percent, rate int) {
 		killAfter := 4*time.Second + time.Duration(paused)*130*time.Millisecond
 		t.Run(fmt.Sprintf("kill after %v, pause follower %d", killAfter, paused), func(t *testing.T) {
 			t.Parallel()
-			c := newCreditCluster(5, flow.DefaultMaxFollowerLag)
-			defer c.abandon()
+			c := newCreditCluster(t, 5, flow.DefaultMaxFollowerLag)
 			for _, m := range c.machines {
 				clear(c.net.links[m.slot][:])
 				c.slowDown(m, "processor", percent)

@@ -10,7 +10,8 @@ import (
 
 // Unlike in TestCertificatesShareCapacityFairly, the flood begins in a cluster that already carries a load.
 func TestAModestCertificateIsServedFromTheStartOfAFlood(t *testing.T) {
-	c := newOverloadCluster(func(*plan) {})
+	t.Parallel()
+	c := newOverloadCluster(t, func(*plan) {})
 	bulk := &application{tenant: 1, slots: everySlot, rate: 10 * linkCapacity, callOps: 8, sessions: 500, timeout: callDeadline}
 	modest := &application{tenant: 2, slots: []vsr.Slot{0}, rate: linkCapacity / 3, callOps: 4, sessions: 300, timeout: callDeadline}
 	c.serve(time.Second, modest)

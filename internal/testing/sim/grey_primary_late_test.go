@@ -12,6 +12,7 @@ import (
 // These are points of TestAGreyPrimaryIsReplacedWithinFiveSeconds that run only with -grey-sweep,
 // and that have failed: the primary's resignation is late or lost, or its queue grows slowly.
 func TestAGreyPrimaryIsReplacedInTimeAtTheSweepsEdges(t *testing.T) {
+	t.Parallel()
 	const long, usual = 1500 * time.Millisecond, 400 * time.Millisecond
 	cases := greyCases([]int64{1, 75, 100}, nil)
 	for _, point := range []struct {
@@ -25,7 +26,7 @@ func TestAGreyPrimaryIsReplacedInTimeAtTheSweepsEdges(t *testing.T) {
 		{"link in at 100%", 7, usual},
 	} {
 		t.Run(fmt.Sprint(point.fault, "/", point.replicas, " replicas/election ", point.election), func(t *testing.T) {
-			c := newGreyCluster(point.replicas, point.election)
+			c := newGreyCluster(t, point.replicas, point.election)
 			c.serve(greyLoad, time.Second)
 			cases[slices.IndexFunc(cases, func(g greyCase) bool { return g.name == point.fault })].begin(c, c.primary().machine)
 			if took := c.serve(greyLoad, 15*time.Second); took > progressBound {
@@ -38,8 +39,9 @@ func TestAGreyPrimaryIsReplacedInTimeAtTheSweepsEdges(t *testing.T) {
 // The followers forward two thirds of the load, on average. Which of these rates fail is a matter of chance.
 func TestALinkThatNearlyCarriesTheLoadFailsNoLateWrite(t *testing.T) {
 	knownbug.Open(t, "stall-nearly-sufficient-link-is-noticed-late")
+	t.Parallel()
 	for percent := int64(72); percent <= 84; percent++ {
-		c := newGreyCluster(3, 0)
+		c := newGreyCluster(t, 3, 0)
 		c.serve(greyLoad, time.Second)
 		c.thinLink(c.into(c.primary().slot), greyLoadBytes*percent/100)
 		if took := c.serve(greyLoad, 30*time.Second); took > progressBound {
@@ -50,9 +52,10 @@ func TestALinkThatNearlyCarriesTheLoadFailsNoLateWrite(t *testing.T) {
 
 // Each frame is delayed by up to 50 ms on average, which is longer than a whole pilot may take.
 func TestJitterDoesNotKeepAPrimaryWithHalfTheLinkItNeeds(t *testing.T) {
+	t.Parallel()
 	const rate = 300
 	for _, jitter := range []time.Duration{25 * time.Millisecond, 50 * time.Millisecond} {
-		c := newGreyCluster(5, 0)
+		c := newGreyCluster(t, 5, 0)
 		c.net.jitter = jitter
 		c.serve(rate, 4*time.Second)
 		grey := c.primary()
@@ -68,6 +71,7 @@ func TestJitterDoesNotKeepAPrimaryWithHalfTheLinkItNeeds(t *testing.T) {
 // so the fault begins at several moments.
 func TestAGreyPrimaryIsReplacedDespiteHeavyJitter(t *testing.T) {
 	knownbug.Open(t, "stall-jitter-fails-every-pilot")
+	t.Parallel()
 	for delay := time.Duration(0); delay < 800*time.Millisecond; delay += 100 * time.Millisecond {
 		requireNoLateFailureUnderJitter(t, 50*time.Millisecond, 50, delay)
 	}
@@ -75,7 +79,8 @@ func TestAGreyPrimaryIsReplacedDespiteHeavyJitter(t *testing.T) {
 
 // Under this jitter the primary's links often seem late, and any follower would pass a trial that allowed for it.
 func TestHeavyJitterAloneChangesNoPrimary(t *testing.T) {
-	c := newGreyCluster(5, 0)
+	t.Parallel()
+	c := newGreyCluster(t, 5, 0)
 	c.net.jitter = 60 * time.Millisecond
 	view := c.view()
 	c.serve(300, 20*time.Second)
@@ -87,6 +92,7 @@ func TestHeavyJitterAloneChangesNoPrimary(t *testing.T) {
 // The rate of commits falls too little to show the fault, so no trial allows for jitter.
 func TestASlightlyThinPrimaryIsReplacedInTimeDespiteHeavyJitter(t *testing.T) {
 	knownbug.Open(t, "stall-jitter-fails-every-pilot")
+	t.Parallel()
 	requireNoLateFailureUnderJitter(t, 45*time.Millisecond, 85, 0)
 }
 
@@ -95,7 +101,7 @@ func TestASlightlyThinPrimaryIsReplacedInTimeDespiteHeavyJitter(t *testing.T) {
 func requireNoLateFailureUnderJitter(t *testing.T, jitter time.Duration, percent int64, delay time.Duration) {
 	t.Helper()
 	const rate = 300
-	c := newGreyCluster(5, 0)
+	c := newGreyCluster(t, 5, 0)
 	c.net.jitter = jitter
 	c.serve(rate, 4*time.Second+delay)
 	c.thinLink(c.outOf(c.primary().slot), 4*rate*largeOpBytes*percent/100)

@@ -7,6 +7,7 @@ import (
 
 // Each fault is put on every replica alike, so that no change of primary can avoid it.
 func TestGreyFaultsLimitThroughputUntilTheyEnd(t *testing.T) {
+	t.Parallel()
 	const bytesPerSecond = 200 * largeOpBytes
 	for name, test := range map[string]struct {
 		begin       func(*world, *machine) (end func())
@@ -22,7 +23,7 @@ func TestGreyFaultsLimitThroughputUntilTheyEnd(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := newOverloadCluster(func(*plan) {})
+			c := newOverloadCluster(t, func(*plan) {})
 			var ends []func()
 			for _, m := range c.machines {
 				ends = append(ends, test.begin(c.world, m))

@@ -11,6 +11,7 @@ import (
 
 // Three replicas are healthy throughout, and any one of them holds all that the returning replica needs.
 func TestARebuildEndsAlthoughAnotherReplicasDiskHasHung(t *testing.T) {
+	t.Parallel()
 	t.Run("no disk call returns", func(t *testing.T) {
 		rebuildBesideABadDisk(t, func(m *machine, lane work.Lane) { m.process.hang(lane) })
 	})
@@ -20,7 +21,7 @@ func TestARebuildEndsAlthoughAnotherReplicasDiskHasHung(t *testing.T) {
 }
 
 func rebuildBesideABadDisk(t *testing.T, spoil func(*machine, work.Lane)) {
-	cluster := newOverloadCluster(func(p *plan) {
+	cluster := newOverloadCluster(t, func(p *plan) {
 		*p = steadyPlan(5)
 		p.auditing = 0
 		p.settings = statemachine.Settings{SegmentBytes: 128 << 10, CheckpointBytes: 256 << 10, ChunkBytes: 64 << 10}

@@ -11,6 +11,7 @@ import (
 )
 
 func TestOnlyADiskThatKeepsFallingBehindSendsClientsAway(t *testing.T) {
+	t.Parallel()
 	const slow = 300 * time.Millisecond
 	for name, test := range map[string]struct {
 		strike   func(c *overloadCluster, follower *machine)
@@ -25,7 +26,7 @@ func TestOnlyADiskThatKeepsFallingBehindSendsClientsAway(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := newOverloadCluster(func(*plan) {})
+			c := newOverloadCluster(t, func(*plan) {})
 			follower := c.machines[(c.primary().slot+1)%3]
 			// A late stream makes the follower lag. Status must then blame its link, and not its disk.
 			degraded := func(m *machine) bool {
@@ -50,7 +51,8 @@ func TestOnlyADiskThatKeepsFallingBehindSendsClientsAway(t *testing.T) {
 }
 
 func TestAReplicaThatWasLongFrozenServesOnlyOnceItHasCaughtUp(t *testing.T) {
-	c := newOverloadCluster(func(*plan) {})
+	t.Parallel()
+	c := newOverloadCluster(t, func(*plan) {})
 	primary, sleeper := c.primary(), c.machines[(c.primary().slot+1)%3].process
 	sleeper.pause()
 	missed := c.write(primary, c.next())

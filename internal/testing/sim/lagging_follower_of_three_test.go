@@ -10,23 +10,26 @@ import (
 
 // The faults are those of the lab's promises/long-overload, with three replicas whose inbound links are full.
 func TestWritesResumeSoonIfOneOfThreeFailsAfterAnotherHasPaused(t *testing.T) {
+	t.Parallel()
 	failAfterAPause(t, 3, 14*time.Second)
 }
 
 func TestWritesResumeSoonIfOneOfFiveFailsAfterTwoHavePaused(t *testing.T) {
+	t.Parallel()
 	failAfterAPause(t, 5, 14*time.Second)
 }
 
 // The follower has had no time to work off any of its backlog.
 func TestWritesResumeSoonIfOneOfThreeFailsJustAfterAnotherHasPaused(t *testing.T) {
 	knownbug.Open(t, "stall-follower-of-three-lags-after-a-pause")
+	t.Parallel()
 	failAfterAPause(t, 3, time.Second)
 }
 
 // failAfterAPause pauses all the followers that a quorum can spare for 13 s. Some time after they wake, it kills another.
 func failAfterAPause(t *testing.T, replicas int, awake time.Duration) {
 	const rate, limit = 2 * linkCapacity / 4, 10 * time.Second
-	c := newCreditCluster(replicas, flow.DefaultMaxFollowerLag)
+	c := newCreditCluster(t, replicas, flow.DefaultMaxFollowerLag)
 	for _, m := range c.machines {
 		clear(c.net.links[m.slot][:])
 		c.thinLink(c.into(m.slot), linkBytes/4)

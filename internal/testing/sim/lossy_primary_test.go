@@ -10,8 +10,9 @@ import (
 // Entries get through in time, since a gap is sent again at once. An answer to a gateway is not.
 func TestNoLateWriteFailsBesideAPrimaryThatLosesSomeFrames(t *testing.T) {
 	knownbug.Open(t, "stall-lost-answers-depose-no-primary")
+	t.Parallel()
 	for _, members := range []int{3, 5, 7} {
-		c := newGreyCluster(members, 0)
+		c := newGreyCluster(t, members, 0)
 		c.serve(greyLoad, time.Second)
 		primary := c.primary().slot
 		c.gateways &^= only(primary)
@@ -19,6 +20,6 @@ func TestNoLateWriteFailsBesideAPrimaryThatLosesSomeFrames(t *testing.T) {
 		if took := c.serve(greyLoad, 3*progressBound); took > progressBound {
 			t.Errorf("with %d members, a write that was sent %v after the fault began failed", members, took)
 		}
-		c.abandon()
+		_ = c.abandon()
 	}
 }

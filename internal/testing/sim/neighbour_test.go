@@ -54,6 +54,7 @@ func (s *script) medianLatency(at string) time.Duration {
 // No byte is copied meanwhile, so this is the least that the rebuild costs. The limit is the lab's target.
 func TestARebuildOfThePrimarysNeighbourBarelySlowsWrites(t *testing.T) {
 	knownbug.Open(t, "promise-neighbours-rebuild-adds-a-round-trip")
+	t.Parallel()
 	s := newThreeSiteScript(t)
 	before := s.medianLatency("0")
 	s.intercept(func(p *packet) bool {

@@ -19,6 +19,7 @@ func (s *script) tailToEnd(slot string) ledger.Position {
 }
 
 func TestAWrongRecordIsNeverServed(t *testing.T) {
+	t.Parallel()
 	s := &script{t: t}
 	s.playLines("cluster 3", "write w at 0", "wait 1")
 	p := s.process("1")
@@ -35,6 +36,7 @@ func TestAWrongRecordIsNeverServed(t *testing.T) {
 }
 
 func TestAReaderReachesTheEndOfAQuietLog(t *testing.T) {
+	t.Parallel()
 	for name, lines := range map[string][]string{
 		"with every replica": {"write x at 0"},
 		"with a bare quorum": {"kill 2", "write x at 0"},
@@ -55,6 +57,7 @@ func TestAReaderReachesTheEndOfAQuietLog(t *testing.T) {
 }
 
 func TestAConfirmedCheckpointIsReadWithoutAPeer(t *testing.T) {
+	t.Parallel()
 	s := &script{t: t}
 	s.playLines("cluster 3 tiny unexpiring", "load 200 at 0", "wait 1", "hold marks Beacon all -> 1", "kill 1", "start 1", "expect ready 1")
 	covered := s.process("1").replica.Store().State().Checkpoint.Last
@@ -65,6 +68,7 @@ func TestAConfirmedCheckpointIsReadWithoutAPeer(t *testing.T) {
 
 // A trickle of writes never leaves a replica idle between two beacons, and takes long to fill 32 entries.
 func TestAReaderKeepsUpWithATrickleOfWrites(t *testing.T) {
+	t.Parallel()
 	const gap, allowedLag = 15 * time.Millisecond, 12 // the lag is in writes: a sample's age, and a few beacons
 	s := &script{t: t}
 	s.playLines("cluster 3", "write w at 0", "wait 1")

@@ -10,11 +10,12 @@ import (
 // trials. Then the links of four replicas of the seven are mended, which makes a sound quorum.
 // The delay depends on which candidate is tried next, so each run of four neighbours is mended in turn.
 func TestAQuorumThatHasRecoveredIsFoundInTime(t *testing.T) {
+	t.Parallel()
 	const replicas, quorum = 7, 4
 	for first := range replicas {
 		t.Run(fmt.Sprint("from ", first, " slots after the primary"), func(t *testing.T) {
 			t.Parallel()
-			c := newGreyCluster(replicas, 0)
+			c := newGreyCluster(t, replicas, 0)
 			c.serve(greyLoad, time.Second)
 			var mend []func()
 			for _, m := range c.machines {

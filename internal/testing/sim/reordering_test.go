@@ -9,7 +9,8 @@ import (
 
 // Every replica is sound, and a link delivers two forwarded writes in the wrong order.
 func TestAForwardThatWasOvertakenIsAnswered(t *testing.T) {
-	c := newGreyCluster(5, 0)
+	t.Parallel()
+	c := newGreyCluster(t, 5, 0)
 	follower := c.follower(1).process
 	forwards := c.intercept(func(p *packet) bool {
 		_, is := p.message.(gateway.Forward)

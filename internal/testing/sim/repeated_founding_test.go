@@ -4,6 +4,7 @@ import "testing"
 
 // Otherwise a log that shows only the first founding to be committed would take sound disks for replaced.
 func TestARepeatedFoundingNamesTheSameDisks(t *testing.T) {
+	t.Parallel()
 	s := &script{t: t}
 	s.playAll(`cluster 3 blank
 		hold entries Entries 0 -> 1,2

@@ -11,6 +11,7 @@ import (
 
 // Five equal replicas, whose inbound links are the bottleneck. One follower restarts, and is away for 3 s.
 func TestARestartedReplicaRegainsItsVoteUnderOverload(t *testing.T) {
+	t.Parallel()
 	for _, percent := range []int{70, 150} {
 		t.Run(fmt.Sprintf("load at %d%% of capacity", percent), func(t *testing.T) {
 			t.Parallel()
@@ -21,12 +22,13 @@ func TestARestartedReplicaRegainsItsVoteUnderOverload(t *testing.T) {
 
 // The same, with windows that take a third of a second of a link.
 func TestARestartedReplicaRegainsItsVoteOnThinLinksWithLargeWindows(t *testing.T) {
+	t.Parallel()
 	restartUnderLoad(t, 150, func(t *vsr.Tuning) { t.FlightBytes, t.WindowBytes = 200<<10, 200<<10 })
 }
 
 // restartUnderLoad offers some percent of what links of 4 Mbit/s carry.
 func restartUnderLoad(t *testing.T, percent int, changes ...func(*vsr.Tuning)) {
-	c := newCreditCluster(5, flow.DefaultMaxFollowerLag, changes...)
+	c := newCreditCluster(t, 5, flow.DefaultMaxFollowerLag, changes...)
 	for _, m := range c.machines {
 		clear(c.net.links[m.slot][:])
 		c.thinLink(c.into(m.slot), linkBytes/4)

@@ -69,12 +69,19 @@ func runAdjusted(seed uint64, adjust func(*plan), trace io.Writer, detail Detail
 	w.trace.detail = detail
 	w.note("seed %d: %v", seed, &w.plan)
 	violation := w.catchViolation(w.runSeed)
+	violation = cmp.Or(violation, w.abandon())
+	return Result{Seed: seed, Replicas: w.plan.members, Violation: violation, Probes: w.probes, Simulated: w.now, Digest: w.digest.Sum64()}
+}
+
+// abandon ends a world's coroutines, which would otherwise keep all its memory in use.
+func (w *world) abandon() (violation *Violation) {
 	w.trace.out = nil
+	w.stopTasks()
 	for p := range w.running {
 		p.dead = true
 		violation = cmp.Or(violation, w.catchViolation(p.abandonJobs))
 	}
-	return Result{Seed: seed, Replicas: w.plan.members, Violation: violation, Probes: w.probes, Simulated: w.now, Digest: w.digest.Sum64()}
+	return violation
 }
 
 // drawWholePlan adds to drawPlan the parts that are drawn from the seed alone.

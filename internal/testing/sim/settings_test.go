@@ -11,7 +11,8 @@ import (
 )
 
 func TestAReplicaThatCannotExecuteARevocationStopsServing(t *testing.T) {
-	c := newOverloadCluster(func(*plan) {})
+	t.Parallel()
+	c := newOverloadCluster(t, func(*plan) {})
 	primary := c.primary()
 	stuck := c.machines[(int(primary.slot)+1)%len(c.machines)].process
 	resume := stuck.hang(work.Apply)
@@ -44,7 +45,8 @@ func TestAReplicaThatCannotExecuteARevocationStopsServing(t *testing.T) {
 }
 
 func TestALimitOnAgeNeedsConfirmationOnAnIdleCluster(t *testing.T) {
-	c := newOverloadCluster(func(p *plan) { p.settings.RetainAge, p.settings.RetainBytes = 0, 0 })
+	t.Parallel()
+	c := newOverloadCluster(t, func(p *plan) { p.settings.RetainAge, p.settings.RetainBytes = 0, 0 })
 	primary := c.primary()
 	c.write(primary, c.next())
 	c.runFor(20 * time.Second)

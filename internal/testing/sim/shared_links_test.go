@@ -12,8 +12,8 @@ import (
 
 // newSharedLinkCluster returns the lab's five replicas in three sites. All the replicas of a site share its links.
 // The capacity is linkCapacity times scale, since the link to the west carries the log twice.
-func newSharedLinkCluster(scale float64) *overloadCluster {
-	c := newOverloadCluster(func(p *plan) {
+func newSharedLinkCluster(t *testing.T, scale float64) *overloadCluster {
+	c := newOverloadCluster(t, func(p *plan) {
 		five := steadyPlan(5)
 		five.auditing, five.settings = 0, p.settings
 		five.replica = replica.Config{Cluster: "sim", Sites: strings.Fields("east east west west south")}
@@ -41,8 +41,9 @@ func newSharedLinkCluster(scale float64) *overloadCluster {
 
 // This is the lab's noisy-neighbour, with the same bytes a second in larger operations.
 func TestAFloodOnSharedLinksCostsModestCertificatesNothing(t *testing.T) {
+	t.Parallel()
 	for _, floodAt := range []time.Duration{3 * time.Second, 3300 * time.Millisecond, 3700 * time.Millisecond} {
-		c := newSharedLinkCluster(1)
+		c := newSharedLinkCluster(t, 1)
 		bulk := &application{tenant: 1, slots: []vsr.Slot{0, 1, 2, 3}, rate: linkCapacity / 4, callOps: 8, sessions: 1000, timeout: 2 * time.Second}
 		beside := &application{tenant: 2, slots: []vsr.Slot{1}, rate: linkCapacity / 7, callOps: 1, sessions: 2000, timeout: 2 * time.Second}
 		apart := &application{tenant: 3, slots: []vsr.Slot{4}, rate: 20, callOps: 1, sessions: 200, timeout: 2 * time.Second}
@@ -72,7 +73,7 @@ func TestAFloodOnSharedLinksCostsModestCertificatesNothing(t *testing.T) {
 // Jitter makes every pilot fail, and the flood makes the gateways refuse writes. That is no reason to send whole trains.
 func TestTrialsSpareAFloodedLinkThatJitters(t *testing.T) {
 	t.Parallel()
-	c := newSharedLinkCluster(1)
+	c := newSharedLinkCluster(t, 1)
 	c.net.jitter = 40 * time.Millisecond
 	bulk := &application{tenant: 1, slots: []vsr.Slot{0, 1, 2, 3}, rate: linkCapacity / 4, callOps: 8, sessions: 1000, timeout: 2 * time.Second}
 	beside := &application{tenant: 2, slots: []vsr.Slot{1}, rate: linkCapacity / 7, callOps: 1, sessions: 2000, timeout: 2 * time.Second}

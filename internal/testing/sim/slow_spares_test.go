@@ -26,9 +26,10 @@ var unsteadySpares = []slowSpares{
 
 func TestVerySlowSparesSetASteadyPaceAndStaySpares(t *testing.T) {
 	knownbug.Open(t, "known-slow-spares-swing-and-stop-counting")
+	t.Parallel()
 	for _, point := range unsteadySpares {
 		t.Run(fmt.Sprint(point), func(t *testing.T) {
-			parallelLargeRun(t)
+			t.Parallel()
 			point.run(t, false)
 		})
 	}
@@ -37,7 +38,8 @@ func TestVerySlowSparesSetASteadyPaceAndStaySpares(t *testing.T) {
 // Five replicas with the default settings, at a quarter of their capacity. Every sync of two followers
 // takes 1.6 s, so no rate of writes can keep them within the bound. The clients use the other three.
 func TestSlowSparesAreNotWaitedForInVain(t *testing.T) {
-	c := newGreyCluster(5, 0)
+	t.Parallel()
+	c := newGreyCluster(t, 5, 0)
 	c.gateways = only(c.follower(0).slot) | only(c.follower(1).slot) | only(c.follower(2).slot)
 	c.follower(3).slowness[work.Log], c.follower(4).slowness[work.Log] = 1600*time.Millisecond, 1600*time.Millisecond
 	var percents []int
@@ -54,7 +56,7 @@ func TestSlowSparesAreNotWaitedForInVain(t *testing.T) {
 // loseTwoBesideSlowProcessors gives both spares slow processors, and once status allows it, cuts the power to
 // the primary and to one other.
 func loseTwoBesideSlowProcessors(t *testing.T, percent int) *overloadCluster {
-	c := newCreditCluster(5, flow.DefaultMaxFollowerLag)
+	c := newCreditCluster(t, 5, flow.DefaultMaxFollowerLag)
 	c.slowDown(c.follower(3), "processor", percent)
 	c.slowDown(c.follower(4), "processor", percent)
 	c.offer(linkCapacity/2, 2*time.Second)
@@ -75,6 +77,7 @@ func failBesideSlowProcessors(t *testing.T, percent, times int) (c *overloadClus
 
 // The slow followers must not spend their processors on forwarding a surge, and so answer the new primary too late.
 func TestStatusKeepsItsWordBesideSlowProcessorsInASurge(t *testing.T) {
+	t.Parallel()
 	for _, percent := range []int{34, 36, 38, 40} {
 		if c, stopped := failBesideSlowProcessors(t, percent, 6); stopped > failoverLimit {
 			t.Fatalf("at %d%%, status said that two may fail, and no write was answered for %v\n  %s", percent, stopped, c.describeAll())
@@ -84,6 +87,7 @@ func TestStatusKeepsItsWordBesideSlowProcessorsInASurge(t *testing.T) {
 
 // The first answer is not enough: the new primary must also keep its quorum.
 func TestANewPrimaryKeepsFollowersWithSlowProcessorsInASurge(t *testing.T) {
+	t.Parallel()
 	for _, point := range []struct{ percent, times int }{{40, 8}, {50, 6}, {50, 8}} {
 		t.Run(fmt.Sprint(point), func(t *testing.T) {
 			t.Parallel()
@@ -108,7 +112,8 @@ func TestANewPrimaryKeepsFollowersWithSlowProcessorsInASurge(t *testing.T) {
 
 // A follower that the quorum waits for takes no writes, and when it has caught up it takes only a few at a time.
 func TestAFollowerThatTheQuorumAwaitsTakesFewWrites(t *testing.T) {
-	c := newCreditCluster(3, flow.DefaultMaxFollowerLag)
+	t.Parallel()
+	c := newCreditCluster(t, 3, flow.DefaultMaxFollowerLag)
 	standIn := c.follower(1)
 	c.slowDown(standIn, "link", 25)
 	for range 2000 { // only the primary has clients, so the follower's own admission control sees no overload
@@ -152,8 +157,9 @@ func TestAFollowerThatTheQuorumAwaitsTakesFewWrites(t *testing.T) {
 
 // An answer waits until a second replica has executed its entry. The only follower that is left executes half of the load.
 func TestWritesAreAnsweredAtThePaceOfTheOnlyFollowersExecution(t *testing.T) {
+	t.Parallel()
 	const rate = linkCapacity / 2
-	c := newCreditCluster(3, flow.DefaultMaxFollowerLag)
+	c := newCreditCluster(t, 3, flow.DefaultMaxFollowerLag)
 	c.slowDown(c.follower(1), "execution", 25)
 	c.offer(rate, time.Second)
 	if said := c.askStatus(); said.Spare != 1 {
@@ -170,7 +176,7 @@ func TestWritesAreAnsweredAtThePaceOfTheOnlyFollowersExecution(t *testing.T) {
 
 // requireAnswersBesideSlowExecution leaves one follower, whose execution is slow, and offers over three times what it executes.
 func requireAnswersBesideSlowExecution(t *testing.T, opsPerSecond int) {
-	c := newCreditCluster(3, flow.DefaultMaxFollowerLag)
+	c := newCreditCluster(t, 3, flow.DefaultMaxFollowerLag)
 	c.kill(c.follower(2), powerLost)
 	c.follower(1).executeRate = int64(opsPerSecond * largeOpBytes)
 	for range 5 {
@@ -182,17 +188,20 @@ func requireAnswersBesideSlowExecution(t *testing.T, opsPerSecond int) {
 
 // At this pace, the little that the gateways admit in any overload is more than the follower executes.
 func TestTheLogWaitsForTheOnlyFollowersExecution(t *testing.T) {
+	t.Parallel()
 	requireAnswersBesideSlowExecution(t, 60)
 }
 
 // At this pace, a window that the primary has earned by its own execution takes the follower longer than an answer is held.
 func TestWritesAreAnsweredBesideAFollowerThatBarelyExecutes(t *testing.T) {
+	t.Parallel()
 	requireAnswersBesideSlowExecution(t, 15)
 }
 
 // Each job of the only follower takes 0.75 s, whatever its size. A small window would leave almost nothing answered.
 func TestNoSmallWindowLastsBesideAFollowerWhoseEveryJobIsSlow(t *testing.T) {
-	c := newCreditCluster(3, flow.DefaultMaxFollowerLag)
+	t.Parallel()
+	c := newCreditCluster(t, 3, flow.DefaultMaxFollowerLag)
 	c.kill(c.follower(2), powerLost)
 	c.follower(1).slowness[work.Apply] = 750 * time.Millisecond
 	if g := c.offer(150, 20*time.Second); g.timely+g.late < 300 {
@@ -200,8 +209,8 @@ func TestNoSmallWindowLastsBesideAFollowerWhoseEveryJobIsSlow(t *testing.T) {
 	}
 }
 
-func newDistantCluster(roundTrip time.Duration) *greyCluster {
-	c := newGreyCluster(3, 0)
+func newDistantCluster(t *testing.T, roundTrip time.Duration) *greyCluster {
+	c := newGreyCluster(t, 3, 0)
 	for from := range c.machines {
 		for to := range c.machines {
 			c.net.links[from][to].delay = roundTrip / 2
@@ -212,8 +221,9 @@ func newDistantCluster(roundTrip time.Duration) *greyCluster {
 
 // At this distance a whole window is confirmed at once, however long its execution took.
 func TestWritesAreAnsweredBesideDistantFollowersThatExecuteSlowly(t *testing.T) {
+	t.Parallel()
 	const opsPerSecond, seconds = 60, 20
-	c := newDistantCluster(100 * time.Millisecond)
+	c := newDistantCluster(t, 100*time.Millisecond)
 	c.offer(5*opsPerSecond, 3*time.Second)
 	c.follower(1).executeRate, c.follower(2).executeRate = opsPerSecond*largeOpBytes, opsPerSecond*largeOpBytes
 	c.offer(5*opsPerSecond, failoverLimit)
@@ -224,8 +234,9 @@ func TestWritesAreAnsweredBesideDistantFollowersThatExecuteSlowly(t *testing.T) 
 
 // A proposal and its confirmation take two round trips, which here is nearly all the time that a window may take.
 func TestADistantClusterIsNotThrottledOnceItsFollowersExecuteAgain(t *testing.T) {
+	t.Parallel()
 	const rate = linkCapacity * 3 / 4
-	c := newDistantCluster(240 * time.Millisecond)
+	c := newDistantCluster(t, 240*time.Millisecond)
 	c.offer(rate, failoverLimit)
 	one, other := c.follower(1), c.follower(2)
 	one.executeRate, other.executeRate = 60*largeOpBytes, 60*largeOpBytes
@@ -239,8 +250,9 @@ func TestADistantClusterIsNotThrottledOnceItsFollowersExecuteAgain(t *testing.T)
 
 // The followers carry this load, though each job takes them long enough to make the primary wait now and then.
 func TestShortWaitsForExecutionKeepNoSmallWindowInForce(t *testing.T) {
+	t.Parallel()
 	const rate, seconds = 500, 10
-	c := newGreyCluster(3, 0)
+	c := newGreyCluster(t, 3, 0)
 	one, other := c.follower(1), c.follower(2)
 	one.slowness[work.Apply], other.slowness[work.Apply] = 200*time.Millisecond, 200*time.Millisecond
 	c.offer(rate, 6*time.Second)
@@ -257,7 +269,8 @@ func TestShortWaitsForExecutionKeepNoSmallWindowInForce(t *testing.T) {
 // primary proposes before any answer has nearly expired.
 func TestStatusKeepsItsWordBesideASpareThatBarelyExecutes(t *testing.T) {
 	knownbug.Open(t, "stall-answers-wait-for-a-follower-that-never-catches-up")
-	c := newCreditCluster(3, flow.DefaultMaxFollowerLag)
+	t.Parallel()
+	c := newCreditCluster(t, 3, flow.DefaultMaxFollowerLag)
 	c.follower(1).executeRate = 15 * largeOpBytes
 	c.offer(5, 2*time.Second)
 	if c.askStatus().Spare == 0 {
@@ -275,7 +288,8 @@ func TestStatusKeepsItsWordBesideASpareThatBarelyExecutes(t *testing.T) {
 
 // In an overload's first moments, a result enters a spare's stream and waits there for a second. Later results overtake it.
 func TestOneResultThatWaitsBehindEntriesGetsNoSpareBlamed(t *testing.T) {
-	c := newCreditCluster(5, flow.DefaultMaxFollowerLag)
+	t.Parallel()
+	c := newCreditCluster(t, 5, flow.DefaultMaxFollowerLag)
 	c.slowDown(c.follower(3), "link", 10)
 	c.slowDown(c.follower(4), "link", 10)
 	c.offer(2*linkCapacity, 3*time.Second)
@@ -288,11 +302,11 @@ func TestOneResultThatWaitsBehindEntriesGetsNoSpareBlamed(t *testing.T) {
 
 // The spare's way to the primary is thin for a while, so it is rightly blamed. Entries keep its inbound link full throughout.
 func TestASparesBlameEndsWhileAnOverloadLasts(t *testing.T) {
+	t.Parallel()
 	for _, percent := range []int{25, 100} {
 		t.Run(fmt.Sprint(percent), func(t *testing.T) {
-			parallelLargeRun(t)
-			c := newCreditCluster(5, flow.DefaultMaxFollowerLag)
-			defer c.abandon()
+			t.Parallel()
+			c := newCreditCluster(t, 5, flow.DefaultMaxFollowerLag)
 			spare := c.follower(3)
 			c.slowDown(spare, "link", percent)
 			c.slowDown(c.follower(4), "link", percent)

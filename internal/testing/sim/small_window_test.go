@@ -12,6 +12,7 @@ import (
 // These are points of TestADistantReplicaRegainsItsVote at which a pull takes
 // longer than a second to come near the head.
 func TestADistantReplicaRegainsItsVoteWithASmallWindow(t *testing.T) {
+	t.Parallel()
 	for _, point := range []struct {
 		milliseconds      int
 		load, utilisation int // in percent: of the quorum's capacity, and of the distant replica's link
@@ -19,7 +20,7 @@ func TestADistantReplicaRegainsItsVoteWithASmallWindow(t *testing.T) {
 		t.Run(fmt.Sprintf("%d ms, load %d%%, link %d%% full", point.milliseconds, point.load, point.utilisation), func(t *testing.T) {
 			roundTrip, logRate := time.Duration(point.milliseconds)*time.Millisecond, int64(linkBytes*point.load/100)
 			flight := max(int64(1.5*float64(logRate)*roundTrip.Seconds()), smallFlight)
-			c := newCreditCluster(3, flow.DefaultMaxFollowerLag, func(t *vsr.Tuning) { t.FlightBytes, t.WindowBytes = flight, flight })
+			c := newCreditCluster(t, 3, flow.DefaultMaxFollowerLag, func(t *vsr.Tuning) { t.FlightBytes, t.WindowBytes = flight, flight })
 			far := c.follower(2)
 			for slot := range c.machines {
 				c.net.links[slot][far.slot] = link{delay: roundTrip / 2}

@@ -3,7 +3,6 @@ package sim
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -28,11 +27,10 @@ type finiteCluster struct {
 }
 
 func newFiniteCluster(t *testing.T, retainAge time.Duration) *finiteCluster {
-	t.Parallel()
 	p := steadyPlan(5)
 	p.auditing, p.bookmarking, p.replica.SpaceMarginBytes = 0, 0.05, 2*spaceMarginBytes
 	p.settings = statemachine.Settings{SegmentBytes: 128 << 10, CheckpointBytes: 256 << 10, ChunkBytes: 16 << 10, RetainAge: retainAge}
-	c := &finiteCluster{overloadCluster: &overloadCluster{world: newWorld(p, rand.New(rand.NewPCG(1, 1)), nil)}, t: t}
+	c := &finiteCluster{overloadCluster: &overloadCluster{world: newTestWorld(t, p, nil)}, t: t}
 	c.next, c.supervised = func() *operation { return c.transfer(1024) }, true
 	for _, m := range c.machines {
 		c.start(m, 0)
@@ -123,9 +121,11 @@ func (c *finiteCluster) wantStops(most int) {
 }
 
 func TestEqualDisksNeverFill(t *testing.T) {
+	t.Parallel()
 	for _, rate := range []int{fillRate, 10 * fillRate} {
 		for _, room := range []int64{0, mebibyte, 3 * mebibyte} {
 			t.Run(fmt.Sprint(rate, " a second into ", room), func(t *testing.T) {
+				t.Parallel()
 				c := newFiniteCluster(t, 0)
 				for _, m := range c.machines {
 					c.resize(m, room)
@@ -156,6 +156,7 @@ func TestEqualDisksNeverFill(t *testing.T) {
 }
 
 func TestAShrinkMustLeaveAQuorumWithSpace(t *testing.T) {
+	t.Parallel()
 	c := newFiniteCluster(t, 0)
 	after := func(distance int) *machine { return c.machines[(int(c.primary().slot)+distance)%5] }
 	c.resize(after(1), 0)
@@ -172,8 +173,10 @@ func TestAShrinkMustLeaveAQuorumWithSpace(t *testing.T) {
 }
 
 func TestOneSmallDiskStopsOnlyItsReplica(t *testing.T) {
+	t.Parallel()
 	for name, distance := range map[string]int{"primary": 0, "follower": 1} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			c := newFiniteCluster(t, 0)
 			small := c.machines[(int(c.primary().slot)+distance)%5]
 			c.resize(small, 0)
@@ -199,6 +202,7 @@ func TestOneSmallDiskStopsOnlyItsReplica(t *testing.T) {
 }
 
 func TestBallastOutlastsAnotherProgramThatFillsEveryDisk(t *testing.T) {
+	t.Parallel()
 	gradually := func(biteBytes int64) func(*finiteCluster, *machine) {
 		return func(c *finiteCluster, m *machine) { c.spawn(func(t *task) { c.fillGradually(t, m, biteBytes) }) }
 	}
@@ -213,6 +217,7 @@ func TestBallastOutlastsAnotherProgramThatFillsEveryDisk(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			c := newFiniteCluster(t, 0)
 			for _, m := range c.machines {
 				fill(c, m)
@@ -232,6 +237,7 @@ func TestBallastOutlastsAnotherProgramThatFillsEveryDisk(t *testing.T) {
 }
 
 func TestAReplicaWithNoByteAndNoBallastWaits(t *testing.T) {
+	t.Parallel()
 	c := newFiniteCluster(t, 0)
 	m := c.machines[(c.primary().slot+1)%5]
 	c.kill(m, killed)
@@ -246,8 +252,10 @@ func TestAReplicaWithNoByteAndNoBallastWaits(t *testing.T) {
 }
 
 func TestWritesResumeWhenMostDisksHadNoByteAndNoBallast(t *testing.T) {
+	t.Parallel()
 	for _, count := range []int{3, 5} {
 		t.Run(fmt.Sprint(count), func(t *testing.T) {
+			t.Parallel()
 			c := newFiniteCluster(t, 0)
 			for _, m := range c.machines[:count] {
 				must(m.disk.fs.SetBallast(0))
@@ -264,9 +272,11 @@ func TestWritesResumeWhenMostDisksHadNoByteAndNoBallast(t *testing.T) {
 
 // The primary's log is the longest, so after a power cut that replica must call the roll.
 func TestTwoDisksWithNoByteLeftDoNotStopARestartOfAll(t *testing.T) {
+	t.Parallel()
 	for _, distances := range [][]int{{0, 1}, {0, 3}, {1, 2}} {
 		for _, wait := range []time.Duration{0, time.Second} {
 			t.Run(fmt.Sprint(distances, wait), func(t *testing.T) {
+				t.Parallel()
 				c := newFiniteCluster(t, 0)
 				primary := int(c.primary().slot)
 				c.offer(10*fillRate, 50*time.Millisecond)
@@ -294,6 +304,7 @@ func TestTwoDisksWithNoByteLeftDoNotStopARestartOfAll(t *testing.T) {
 // Three replicas are sound, but only two of them vote. The full voter can store no entry
 // that would seat the third, so it must give up its vote and let a roll call begin.
 func TestAVoterWithAFullDiskDoesNotKeepAPowerlessPrimaryInOffice(t *testing.T) {
+	t.Parallel()
 	c := newFiniteCluster(t, 0)
 	after := func(distance int) *machine { return c.machines[(int(c.primary().slot)+distance)%5] }
 	voter, restarted, sound := after(1), after(2), after(3)
@@ -312,6 +323,7 @@ func TestAVoterWithAFullDiskDoesNotKeepAPowerlessPrimaryInOffice(t *testing.T) {
 
 // A restart from a bookmark writes a segment again, if that segment has been sealed since.
 func TestARestartFromABookmarkWaitsForSpace(t *testing.T) {
+	t.Parallel()
 	c := newFiniteCluster(t, 0)
 	c.require("segments are large", c.configuring(func(s *statemachine.Settings) {
 		s.SegmentBytes, s.CheckpointBytes, s.ChunkBytes = mebibyte, 8*mebibyte, 4<<10
@@ -330,11 +342,13 @@ func TestARestartFromABookmarkWaitsForSpace(t *testing.T) {
 }
 
 func TestARebuildOntoTooSmallADiskPauses(t *testing.T) {
+	t.Parallel()
 	for name, relieve := range map[string]func(*finiteCluster, *machine){
 		"until the disk grows":    func(_ *finiteCluster, m *machine) { m.disk.fs.SetCapacity(0) },
 		"until retention shrinks": func(c *finiteCluster, _ *machine) { c.retain(mebibyte / 4) },
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			c := newFiniteCluster(t, 0)
 			c.offer(2*fillRate, 2*time.Second)
 			m := c.machines[(c.primary().slot+1)%5]
@@ -351,6 +365,7 @@ func TestARebuildOntoTooSmallADiskPauses(t *testing.T) {
 }
 
 func TestHistoryExpiresByAgeWhileWritesAreRefused(t *testing.T) {
+	t.Parallel()
 	c := newFiniteCluster(t, 8*time.Second)
 	for _, m := range c.machines {
 		c.fillToLastByte(m)
@@ -361,6 +376,7 @@ func TestHistoryExpiresByAgeWhileWritesAreRefused(t *testing.T) {
 }
 
 func TestStatusForecastsNoFullDiskIfRetentionFits(t *testing.T) {
+	t.Parallel()
 	c := newFiniteCluster(t, 0)
 	for _, m := range c.machines {
 		c.resize(m, 200*mebibyte)
@@ -373,6 +389,7 @@ func TestStatusForecastsNoFullDiskIfRetentionFits(t *testing.T) {
 }
 
 func TestStatusForecastsAFullDisk(t *testing.T) {
+	t.Parallel()
 	c := newFiniteCluster(t, 0)
 	for _, m := range c.machines {
 		c.resize(m, 20*mebibyte)

@@ -15,8 +15,8 @@ import (
 // These tests take status at its word, in clusters with the default timeouts.
 
 // newThreeSiteCluster returns five replicas in the sites east, east, west, west and south.
-func newThreeSiteCluster() *greyCluster {
-	c := newOverloadCluster(func(p *plan) {
+func newThreeSiteCluster(t *testing.T) *greyCluster {
+	c := newOverloadCluster(t, func(p *plan) {
 		five := steadyPlan(5)
 		five.auditing, five.settings = 0, p.settings
 		five.replica = replica.Config{Cluster: "sim", Sites: strings.Fields("east east west west south")}
@@ -38,6 +38,7 @@ func (c *greyCluster) failAndServe(t *testing.T, wantSpare int, victims ...*mach
 }
 
 func TestStatusReliesOnNoVotersWhoCannotTalk(t *testing.T) {
+	t.Parallel()
 	const west, south = slotSet(0b01100), slotSet(0b10000)
 	for name, fault := range map[string]func(*greyCluster) (end func()){
 		"cut":              func(c *greyCluster) func() { return c.cut(south, west) },
@@ -51,7 +52,7 @@ func TestStatusReliesOnNoVotersWhoCannotTalk(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := newThreeSiteCluster()
+			c := newThreeSiteCluster(t)
 			end := fault(c)
 			c.serve(100, 2*time.Second)
 			if advice := c.askStatus().Advice; !slices.ContainsFunc(advice, func(line string) bool {
@@ -72,8 +73,9 @@ func TestStatusReliesOnNoVotersWhoCannotTalk(t *testing.T) {
 }
 
 func TestTheOnlyReplicaThatReachesAllOthersIsNotSafeToStop(t *testing.T) {
+	t.Parallel()
 	const one, other = slotSet(0b10010), slotSet(0b01100)
-	c := newThreeSiteCluster()
+	c := newThreeSiteCluster(t)
 	c.cut(one, other)
 	c.cut(other, one)
 	c.serve(100, 2*time.Second)
@@ -84,13 +86,14 @@ func TestTheOnlyReplicaThatReachesAllOthersIsNotSafeToStop(t *testing.T) {
 
 // The follower receives and stores the whole log, and its beacons arrive.
 func TestAVoterWhoseAcknowledgementsNeverArriveIsNoSpare(t *testing.T) {
+	t.Parallel()
 	for name, to := range map[string]func(*greyCluster) slotSet{
 		"at the primary": func(c *greyCluster) slotSet { return only(c.primary().slot) },
 		"anywhere":       (*greyCluster).everyone,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := newGreyCluster(5, 0)
+			c := newGreyCluster(t, 5, 0)
 			mute := c.follower(4)
 			c.gateways &^= only(mute.slot)
 			c.loseFrames(route{only(mute.slot), to(c), protocolClass}, 1)
@@ -106,7 +109,7 @@ func TestAFollowerThatIsStillBehindAfterAPeakIsNoSpare(t *testing.T) {
 		t.Skip("simulates a long backlog")
 	}
 	t.Parallel()
-	c := newGreyCluster(5, 0)
+	c := newGreyCluster(t, 5, 0)
 	for from := range c.net.links {
 		clear(c.net.links[from][:])
 	}
@@ -156,10 +159,11 @@ func thinSparesSweep() (points []thinSpares) {
 }
 
 func TestStatusKeepsItsWordBesideThinLinks(t *testing.T) {
+	t.Parallel()
 	for _, point := range thinSparesSweep() {
 		t.Run(fmt.Sprint(point), func(t *testing.T) {
 			t.Parallel()
-			c := newGreyCluster(5, 0)
+			c := newGreyCluster(t, 5, 0)
 			for _, m := range []*machine{c.follower(3), c.follower(4)} {
 				c.thinLink(map[string]route{"in": c.into(m.slot), "out": c.outOf(m.slot)}[point.way], point.kibibytes<<10)
 			}
@@ -193,10 +197,13 @@ func TestStatusKeepsItsWordBesideThinLinks(t *testing.T) {
 }
 
 // The thin link carries the load of four writes a second, but not a poll from each peer at every tick.
-func TestThreeVotersElectAPrimaryOverAThinLink(t *testing.T) { requireElectionOverThinLink(t, 16<<10) }
+func TestThreeVotersElectAPrimaryOverAThinLink(t *testing.T) {
+	t.Parallel()
+	requireElectionOverThinLink(t, 16<<10)
+}
 
 func requireElectionOverThinLink(t *testing.T, bytesPerSecond int64) {
-	c := newGreyCluster(5, 0)
+	c := newGreyCluster(t, 5, 0)
 	victims := []*machine{c.follower(0), c.follower(1)}
 	c.thinLink(c.into(c.follower(4).slot), bytesPerSecond)
 	for range 60 {
@@ -219,7 +226,7 @@ func TestTheLastSpareIsKeptWhileAMemberIsAway(t *testing.T) {
 		t.Skip("simulates a long overload")
 	}
 	t.Parallel()
-	c := newCreditCluster(5, flow.DefaultMaxFollowerLag)
+	c := newCreditCluster(t, 5, flow.DefaultMaxFollowerLag)
 	away, slow, quick := c.follower(4), c.follower(3), c.follower(2)
 	c.kill(away, powerLost)
 	c.slowDown(slow, "link", 35)
@@ -239,8 +246,9 @@ func TestTheLastSpareIsKeptWhileAMemberIsAway(t *testing.T) {
 
 // Beacons and empty probes pass, and followers send each other nothing larger until the primary fails.
 func TestStatusReliesOnNoLinkThatDropsLargeFrames(t *testing.T) {
+	t.Parallel()
 	const followers = slotSet(0b11100)
-	c := newThreeSiteCluster()
+	c := newThreeSiteCluster(t)
 	c.blockLargeFrames(route{followers, followers, allClasses}, 1000)
 	c.serve(100, 13*time.Second)
 	c.failAndServe(t, 0, c.machines[:2]...)
@@ -248,6 +256,7 @@ func TestStatusReliesOnNoLinkThatDropsLargeFrames(t *testing.T) {
 
 func TestStatusReliesOnNoLinkThatDropsFramesWhichItHasNotTested(t *testing.T) {
 	knownbug.Open(t, "stall-spare-ignores-links-between-followers")
+	t.Parallel()
 	const followers = slotSet(0b11100)
 	for name, test := range map[string]struct {
 		maxBytes int
@@ -257,7 +266,7 @@ func TestStatusReliesOnNoLinkThatDropsFramesWhichItHasNotTested(t *testing.T) {
 		"since the last large probe": {1000, 3 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newThreeSiteCluster()
+			c := newThreeSiteCluster(t)
 			c.serve(100, time.Second)
 			c.blockLargeFrames(route{followers, followers, allClasses}, test.maxBytes)
 			c.serve(100, test.since)
@@ -274,7 +283,8 @@ func TestStatusReliesOnNoLinkThatDropsFramesWhichItHasNotTested(t *testing.T) {
 
 // Members once stopped testing their links while only a quorum ran, and then took those links for broken.
 func TestStatusBlamesNoLinkWhileOnlyAQuorumRuns(t *testing.T) {
-	c := newGreyCluster(3, 0)
+	t.Parallel()
+	c := newGreyCluster(t, 3, 0)
 	dead := c.follower(2)
 	c.kill(dead, powerLost)
 	c.runFor(15 * time.Second)
@@ -286,8 +296,9 @@ func TestStatusBlamesNoLinkWhileOnlyAQuorumRuns(t *testing.T) {
 
 // The link between the east and the west has long been down. The south is the last to be able to take over.
 func TestThePrimaryMovesToTheSiteThatReachesAllOthersHoweverLate(t *testing.T) {
+	t.Parallel()
 	const east, west, south = slotSet(0b00011), slotSet(0b01100), 4
-	c := newThreeSiteCluster()
+	c := newThreeSiteCluster(t)
 	c.cut(east, west)
 	c.cut(west, east)
 	c.runFor(20 * time.Second)
@@ -302,7 +313,8 @@ func TestThePrimaryMovesToTheSiteThatReachesAllOthersHoweverLate(t *testing.T) {
 
 // Whichever replica is the primary fills its own link to one follower, so that even beacons queue there.
 func TestAFullLinkToOneFollowerChangesNoPrimary(t *testing.T) {
-	c := newGreyCluster(5, 0)
+	t.Parallel()
+	c := newGreyCluster(t, 5, 0)
 	view, far := c.view(), c.follower(4).slot
 	for range 200 {
 		for from := range c.everyone().each {
@@ -321,8 +333,9 @@ func TestAFullLinkToOneFollowerChangesNoPrimary(t *testing.T) {
 
 // The links between these followers carry their beacons, and a fifth of the load.
 func TestStatusReliesOnNoThinLinkBetweenFollowers(t *testing.T) {
+	t.Parallel()
 	const followers = slotSet(0b11100)
-	c := newThreeSiteCluster()
+	c := newThreeSiteCluster(t)
 	for slot := range followers.each {
 		c.thinLink(route{only(slot), followers, allClasses}, 40<<10)
 	}
@@ -332,10 +345,11 @@ func TestStatusReliesOnNoThinLinkBetweenFollowers(t *testing.T) {
 
 // A follower sends so little that only a test of its link shows the fault, and shows that the fault has ended.
 func TestStatusCountsOutAFollowerWhileItsOutboundLinkIsThin(t *testing.T) {
+	t.Parallel()
 	for kibibytes, want := range map[int64]int{16: 1, 48: 1, 128: 1, 1024: 2} {
 		t.Run(fmt.Sprint(kibibytes), func(t *testing.T) {
 			t.Parallel()
-			c := newGreyCluster(5, 0)
+			c := newGreyCluster(t, 5, 0)
 			view := c.view()
 			end := c.thinLink(c.outOf(c.follower(4).slot), kibibytes<<10)
 			c.runFor(4 * time.Second)
@@ -356,11 +370,12 @@ func TestStatusCountsOutAFollowerWhileItsOutboundLinkIsThin(t *testing.T) {
 
 // Two followers are over a second behind, and their links from the other followers carry a sixth of what their links from the primary do.
 func TestStatusReliesOnNoLinkThatIsTooThinForAFollowersBacklog(t *testing.T) {
+	t.Parallel()
 	failBesideThinFollowerLinks(t, 0)
 }
 
 func failBesideThinFollowerLinks(t *testing.T, delay time.Duration) {
-	c := newCreditCluster(5, flow.DefaultMaxFollowerLag)
+	c := newCreditCluster(t, 5, flow.DefaultMaxFollowerLag)
 	primary, slow := only(c.primary().slot), only(c.follower(3).slot)|only(c.follower(4).slot)
 	for slot := range slow.each {
 		c.thinLink(route{primary, only(slot), allClasses}, linkBytes*8/10)
@@ -375,22 +390,24 @@ func failBesideThinFollowerLinks(t *testing.T, delay time.Duration) {
 
 // The same, with round trips of 40 ms between the followers.
 func TestStatusReliesOnNoDistantLinkThatIsTooThinForABacklog(t *testing.T) {
+	t.Parallel()
 	failBesideThinFollowerLinks(t, 20*time.Millisecond)
 }
 
 // Each sound follower's link could carry one backlog in time, but it must carry two.
 func TestStatusReliesOnNoLinkThatTwoBacklogsMustShare(t *testing.T) {
+	t.Parallel()
 	failBesideASharedLink(t, 3, 4)
 }
 
 // The same, where the followers that are behind have the lower slots, which usually send the trains.
 func TestStatusReliesOnNoLinkThatTheBacklogsOfLowerSlotsMustShare(t *testing.T) {
+	t.Parallel()
 	failBesideASharedLink(t, 1, 2)
 }
 
 func failBesideASharedLink(t *testing.T, one, other int) {
-	t.Parallel()
-	c := newCreditCluster(5, flow.DefaultMaxFollowerLag)
+	c := newCreditCluster(t, 5, flow.DefaultMaxFollowerLag)
 	primary, slow := only(c.primary().slot), only(c.follower(one).slot)|only(c.follower(other).slot)
 	for slot := range slow.each {
 		c.thinLink(route{primary, only(slot), allClasses}, linkBytes*8/10)
@@ -405,7 +422,8 @@ func failBesideASharedLink(t *testing.T, one, other int) {
 // These links carry an eighth of the load, but their shapers pass a burst of 32 KiB at full speed.
 func TestStatusReliesOnNoThinLinkThatPassesBursts(t *testing.T) {
 	knownbug.Open(t, "known-status-overstates-spares-on-thin-links")
-	c := newCreditCluster(5, flow.DefaultMaxFollowerLag)
+	t.Parallel()
+	c := newCreditCluster(t, 5, flow.DefaultMaxFollowerLag)
 	primary, slow := only(c.primary().slot), only(c.follower(3).slot)|only(c.follower(4).slot)
 	for slot := range slow.each {
 		c.thinLink(route{primary, only(slot), allClasses}, linkBytes*8/10)
@@ -418,5 +436,6 @@ func TestStatusReliesOnNoThinLinkThatPassesBursts(t *testing.T) {
 // Heartbeats and beacons alone fill this link.
 func TestThreeVotersKeepAPrimaryOverAVeryThinLink(t *testing.T) {
 	knownbug.Open(t, "known-election-polls-flood-a-thin-link")
+	t.Parallel()
 	requireElectionOverThinLink(t, 8<<10)
 }

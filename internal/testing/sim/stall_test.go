@@ -19,6 +19,7 @@ func (s *script) playAll(commands string) {
 // A replica that nobody can dial still gets answers to its polls, on its own connections. The answers
 // to a roll call would not reach it, and nor would anyone else's call.
 func TestAReplicaThatNobodyCanDialBeginsNoRollCall(t *testing.T) {
+	t.Parallel()
 	s := &script{t: t}
 	s.playAll(`
 		cluster 5
@@ -38,6 +39,7 @@ func TestAReplicaThatNobodyCanDialBeginsNoRollCall(t *testing.T) {
 // No three voters reach each other, so the restarted replica must call the roll. The call takes the voters' seats.
 func TestFourReplicasGoOnIfTheFifthDiesDuringANeededRollCall(t *testing.T) {
 	knownbug.Open(t, "default-needless-roll-call-stalls-four")
+	t.Parallel()
 	s := &script{t: t}
 	s.playAll(`
 		cluster 5
@@ -55,6 +57,7 @@ func TestFourReplicasGoOnIfTheFifthDiesDuringANeededRollCall(t *testing.T) {
 // Replicas 1, 2 and 4 reach each other, but every replica is at one end of a broken link.
 func TestAColdStartEndsAlthoughNoReplicaReachesAllOthers(t *testing.T) {
 	knownbug.Open(t, "known-one-broken-link-blocks-cold-start")
+	t.Parallel()
 	s := &script{t: t}
 	s.playAll(`
 		cluster 5
@@ -67,6 +70,7 @@ func TestAColdStartEndsAlthoughNoReplicaReachesAllOthers(t *testing.T) {
 }
 
 func TestStatusNamesTheLinksThatAColdStartAwaits(t *testing.T) {
+	t.Parallel()
 	s := &script{t: t}
 	s.playAll(`
 		cluster 3
@@ -88,6 +92,7 @@ func TestStatusNamesTheLinksThatAColdStartAwaits(t *testing.T) {
 // wakes, and only then do two machines lose power.
 func TestThreeVotersElectAPrimaryDespiteAHalfVacatedSeat(t *testing.T) {
 	knownbug.Open(t, "known-half-vacated-seat-stalls-three-voters")
+	t.Parallel()
 	s := &script{t: t}
 	s.playAll(`
 		cluster 5
@@ -106,6 +111,7 @@ func TestThreeVotersElectAPrimaryDespiteAHalfVacatedSeat(t *testing.T) {
 }
 
 func TestAStandbyThatOnlyThePrimaryCannotReachGetsItsSeat(t *testing.T) {
+	t.Parallel()
 	for _, cut := range []string{"0 -> 5", "5 -> 0"} {
 		s := &script{t: t}
 		s.playAll(`cluster 5 standbys=1
@@ -119,6 +125,7 @@ func TestAStandbyThatOnlyThePrimaryCannotReachGetsItsSeat(t *testing.T) {
 
 // Whichever members are cut off from a standby, the primary must come to rest.
 func TestABrokenLinkToAStandbyMovesThePrimaryAtMostOnce(t *testing.T) {
+	t.Parallel()
 	for cuts, want := range map[string]int{
 		"cut 0 -> 5":                   1,
 		"cut 0,1,2,3 -> 5":             1,
@@ -136,6 +143,7 @@ func TestABrokenLinkToAStandbyMovesThePrimaryAtMostOnce(t *testing.T) {
 
 // With the link between two sites down, only replica 4 reaches everyone.
 func TestARestartWhileTwoSitesAreCutOffStallsNothing(t *testing.T) {
+	t.Parallel()
 	for _, restarted := range []string{"0", "1", "2", "4"} {
 		for _, cutFor := range []string{"0", "30"} {
 			s := &script{t: t}

@@ -11,12 +11,14 @@ import (
 )
 
 func TestNoLateWriteFailsBesideAPrimaryThatRunsOnlyForMoments(t *testing.T) {
+	t.Parallel()
 	requireNoLateFailureBesideStutter(t, 20*time.Millisecond, 402*time.Millisecond, 500*time.Millisecond)
 }
 
 // These pauses are too short for the loop to count as crawling.
 func TestNoLateWriteFailsBesideAPrimaryWithManyShorterPauses(t *testing.T) {
 	knownbug.Open(t, "stall-stuttering-primary-is-replaced-late")
+	t.Parallel()
 	requireNoLateFailureBesideStutter(t, 30*time.Millisecond, 380*time.Millisecond, 390*time.Millisecond)
 }
 
@@ -30,8 +32,7 @@ func requireNoLateFailureBesideStutter(t *testing.T, jitter time.Duration, pause
 			for after := time.Duration(0); after < 98*ms; after += 14 * ms {
 				t.Run(fmt.Sprintf("paused %v, running %v, after %v", paused, running, after), func(t *testing.T) {
 					t.Parallel()
-					c := newCreditCluster(5, flow.DefaultMaxFollowerLag)
-					defer c.abandon()
+					c := newCreditCluster(t, 5, flow.DefaultMaxFollowerLag)
 					c.net.jitter = jitter
 					c.offer(20, 2*time.Second+after)
 					primary := c.primary()

@@ -9,10 +9,11 @@ import (
 // After the failover, the quorum needs a follower whose backlog takes about two seconds to cross its link.
 // That link is as thin from every replica, so a further change of primary only starts the transfer again.
 func TestANewPrimaryStaysWhileAThinFollowerCatchesUp(t *testing.T) {
+	t.Parallel()
 	for _, load := range []int{400, 600} {
 		t.Run(fmt.Sprint(load, " writes a second"), func(t *testing.T) {
 			t.Parallel()
-			c := newGreyCluster(5, 0)
+			c := newGreyCluster(t, 5, 0)
 			c.serve(load, time.Second)
 			for _, m := range []*machine{c.follower(3), c.follower(4)} {
 				for from := range (c.everyone() &^ only(m.slot)).each {

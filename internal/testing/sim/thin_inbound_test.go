@@ -9,6 +9,7 @@ import (
 // Five replicas with the default settings. The link into one becomes too thin for its peers'
 // messages. Clients choose among the replicas that call themselves ready, as the Go client does.
 func TestAReplicaThatHearsOnlyOldNewsTakesNoClients(t *testing.T) {
+	t.Parallel()
 	for _, point := range []struct {
 		primary        bool
 		bytesPerSecond int64
@@ -16,7 +17,7 @@ func TestAReplicaThatHearsOnlyOldNewsTakesNoClients(t *testing.T) {
 	}{{false, greyLoadBytes / 100, greyLoad}, {true, greyLoadBytes * 3 / 100, greyLoad}, {true, 4 << 10, 100}, {false, 4 << 10, 100}} {
 		t.Run(fmt.Sprintf("%+v", point), func(t *testing.T) {
 			t.Parallel()
-			c := newGreyCluster(5, 0)
+			c := newGreyCluster(t, 5, 0)
 			if point.rate < greyLoad {
 				c.next = func() *operation { return c.transfer(300) }
 			}
@@ -35,10 +36,11 @@ func TestAReplicaThatHearsOnlyOldNewsTakesNoClients(t *testing.T) {
 
 // A pilot is allowed only a few tens of milliseconds, which jitter alone can exceed.
 func TestAMendedGatewayServesAgainDespiteJitter(t *testing.T) {
+	t.Parallel()
 	const rate, ms = 300, time.Millisecond
 	for _, jitter := range []time.Duration{18 * ms, 30 * ms} {
 		t.Run(jitter.String(), func(t *testing.T) {
-			c := newGreyCluster(5, 0)
+			c := newGreyCluster(t, 5, 0)
 			c.net.jitter = jitter
 			c.serve(rate, 4*time.Second)
 			gateway := c.follower(1)

@@ -12,7 +12,8 @@ import (
 
 // Only the primary's links to two followers are thin, so any other member could carry the load.
 func TestAPrimaryWithThinLinksToTwoFollowersIsReplaced(t *testing.T) {
-	c := newGreyCluster(5, 0)
+	t.Parallel()
+	c := newGreyCluster(t, 5, 0)
 	c.serve(greyLoad, time.Second)
 	primary := only(c.primary().slot)
 	c.gateways &^= primary
@@ -27,12 +28,13 @@ func TestAPrimaryWithThinLinksToTwoFollowersIsReplaced(t *testing.T) {
 
 // A follower sends far less than a primary, so the same three replicas can carry the load under another primary.
 func TestAGreyPrimaryOfABareQuorumIsReplaced(t *testing.T) {
+	t.Parallel()
 	for _, replicas := range []int{3, 5, 7} {
 		// The old primary must first send what it has proposed. That is over a second of the load, so over 10 s at 10%.
 		for percent, bound := range map[int64]time.Duration{50: progressBound, 10: 4 * progressBound} {
 			t.Run(fmt.Sprintf("%d replicas/link out at %d%%", replicas, percent), func(t *testing.T) {
 				t.Parallel()
-				c := newGreyCluster(replicas, 0)
+				c := newGreyCluster(t, replicas, 0)
 				followers := replicas / 2
 				for k := followers + 1; k < replicas; k++ {
 					c.kill(c.follower(k), killed)
@@ -49,9 +51,10 @@ func TestAGreyPrimaryOfABareQuorumIsReplaced(t *testing.T) {
 
 // These links could carry the primary's backlog to both followers in about 10 and 14 s.
 func TestAPrimaryOfABareQuorumWithAVeryThinLinkIsReplaced(t *testing.T) {
+	t.Parallel()
 	const bound = 4 * progressBound
 	for _, rate := range []int64{55_000, 40_000} {
-		c := newGreyCluster(5, 0)
+		c := newGreyCluster(t, 5, 0)
 		for _, m := range []*machine{c.follower(3), c.follower(4)} {
 			c.kill(m, killed)
 			c.isolate(only(m.slot)) // so that frames for it take none of the link
@@ -67,7 +70,8 @@ func TestAPrimaryOfABareQuorumWithAVeryThinLinkIsReplaced(t *testing.T) {
 // The load ends soon after the fault begins. The link could then carry the backlog to both followers in about 40 s.
 func TestABareQuorumRecoversFromABacklogThatOutlastsKeepalives(t *testing.T) {
 	knownbug.Open(t, "stall-grey-primary-of-a-bare-quorum-stays")
-	c := newGreyCluster(5, 0)
+	t.Parallel()
+	c := newGreyCluster(t, 5, 0)
 	for _, m := range []*machine{c.follower(3), c.follower(4)} {
 		c.kill(m, killed)
 		c.isolate(only(m.slot))
@@ -87,8 +91,9 @@ func TestABareQuorumRecoversFromABacklogThatOutlastsKeepalives(t *testing.T) {
 // The followers reach a member that the primary does not hear, but that member has restarted, and so has no vote.
 func TestABareQuorumRecoversBesideAnUnheardMemberWithoutAVote(t *testing.T) {
 	knownbug.Open(t, "stall-grey-primary-of-a-bare-quorum-stays")
+	t.Parallel()
 	const bound = 6 * progressBound
-	c := newGreyCluster(5, 0)
+	c := newGreyCluster(t, 5, 0)
 	c.serve(greyLoad, time.Second)
 	primary, unheard, dead := c.primary().slot, c.follower(3), c.follower(4)
 	c.gateways &^= only(primary) | only(unheard.slot)
@@ -105,8 +110,8 @@ func TestABareQuorumRecoversBesideAnUnheardMemberWithoutAVote(t *testing.T) {
 }
 
 // newBareQuorum returns a cluster under load, from which as many members are gone as may be.
-func newBareQuorum(replicas int) *greyCluster {
-	c := newGreyCluster(replicas, 0)
+func newBareQuorum(t *testing.T, replicas int) *greyCluster {
+	c := newGreyCluster(t, replicas, 0)
 	for k := replicas/2 + 1; k < replicas; k++ {
 		m := c.follower(k)
 		c.kill(m, killed)
@@ -118,8 +123,9 @@ func newBareQuorum(replicas int) *greyCluster {
 
 // The link has little more room than the old primary's acknowledgements need.
 func TestAnOldPrimarysTrialDoesNotDisturbItsSuccessor(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{170, 850, 1190} {
-		c := newBareQuorum(3)
+		c := newBareQuorum(t, 3)
 		c.serve(greyLoad, delay*time.Millisecond)
 		c.thinLink(c.outOf(c.primary().slot), 30_000)
 		if took := c.serve(greyLoad, 6*progressBound); took > 4*progressBound {
@@ -131,7 +137,8 @@ func TestAnOldPrimarysTrialDoesNotDisturbItsSuccessor(t *testing.T) {
 // The handover takes under 30 s. Afterwards the link could carry the old primary's acknowledgements.
 func TestTrialsEndAfterAHandoverOnAVeryThinLink(t *testing.T) {
 	knownbug.Open(t, "stall-grey-primary-of-a-bare-quorum-stays")
-	c := newBareQuorum(5)
+	t.Parallel()
+	c := newBareQuorum(t, 5)
 	c.thinLink(c.outOf(c.primary().slot), 35_000)
 	if took := c.serve(greyLoad, 10*progressBound); took > 8*progressBound {
 		t.Errorf("a write that was sent %v after the fault began failed\n  %s", took, c.describeAll())
@@ -141,7 +148,8 @@ func TestTrialsEndAfterAHandoverOnAVeryThinLink(t *testing.T) {
 // The link could carry the follower's acknowledgements, if its clients went to the other replicas.
 func TestAThinFollowerOfABareQuorumSendsItsClientsAway(t *testing.T) {
 	knownbug.Open(t, "stall-grey-primary-of-a-bare-quorum-stays")
-	c := newBareQuorum(5)
+	t.Parallel()
+	c := newBareQuorum(t, 5)
 	c.thinLink(c.outOf(c.follower(1).slot), greyLoadBytes/5)
 	if took := c.serve(greyLoad, 3*progressBound); took > progressBound {
 		t.Errorf("a write that was sent %v after the fault began failed\n  %s", took, c.describeAll())
@@ -149,8 +157,9 @@ func TestAThinFollowerOfABareQuorumSendsItsClientsAway(t *testing.T) {
 }
 
 func TestAHandoverSoonNoticesThatItsBacklogWasLost(t *testing.T) {
+	t.Parallel()
 	for _, replicas := range []int{3, 5} {
-		c := newBareQuorum(replicas)
+		c := newBareQuorum(t, replicas)
 		view := c.view()
 		c.loseBacklogInHandover(greyLoadBytes * int64(replicas/2) * 30 / 100)
 		if took := c.serve(greyLoad, 2*progressBound); took > progressBound || c.view() != view+1 {
@@ -162,7 +171,8 @@ func TestAHandoverSoonNoticesThatItsBacklogWasLost(t *testing.T) {
 // The backlog is sent again in full messages, and each takes several seconds on this link.
 func TestABareQuorumRecoversFromABacklogLostOnAVeryThinLink(t *testing.T) {
 	knownbug.Open(t, "stall-grey-primary-of-a-bare-quorum-stays")
-	c := newBareQuorum(3)
+	t.Parallel()
+	c := newBareQuorum(t, 3)
 	c.loseBacklogInHandover(greyLoadBytes / 10)
 	if took := c.serve(greyLoad, 12*progressBound); took > 10*progressBound {
 		t.Errorf("a write that was sent %v after the fault began failed\n  %s", took, c.describeAll())
@@ -196,6 +206,7 @@ func (c *greyCluster) loseBacklogInHandover(bytesPerSecond int64) {
 
 // The primary's entries reach one of its two followers, which can then be elected. The other never gets the whole log.
 func TestAHandoverInABareQuorumEndsOnceAnyFollowerHasTheLog(t *testing.T) {
+	t.Parallel()
 	for name, begin := range map[string]func(*world, route, int) func(){
 		"lost":    (*world).loseLargeFrames,
 		"blocked": (*world).blockLargeFrames,
@@ -203,7 +214,7 @@ func TestAHandoverInABareQuorumEndsOnceAnyFollowerHasTheLog(t *testing.T) {
 		for _, cut := range []int{1, 2} {
 			t.Run(fmt.Sprintf("large frames to follower %d are %s", cut, name), func(t *testing.T) {
 				const rate = 200
-				c := newGreyCluster(5, 0)
+				c := newGreyCluster(t, 5, 0)
 				c.kill(c.follower(3), powerLost)
 				c.kill(c.follower(4), powerLost)
 				c.serve(rate, time.Second)
@@ -219,12 +230,13 @@ func TestAHandoverInABareQuorumEndsOnceAnyFollowerHasTheLog(t *testing.T) {
 // The two followers are a quorum, but the primary hears only one, and its entries reach neither.
 // That one still answers keepalives, which jitter makes last longer.
 func TestAHandoverEndsWhenEntriesStopReachingTheSuccessor(t *testing.T) {
+	t.Parallel()
 	for name, begin := range map[string]func(*world, route, int) func(){
 		"lost":    (*world).loseLargeFrames,
 		"blocked": (*world).blockLargeFrames,
 	} {
 		t.Run("large frames are "+name, func(t *testing.T) {
-			c := newGreyCluster(3, 0)
+			c := newGreyCluster(t, 3, 0)
 			c.net.jitter = 5 * time.Millisecond
 			c.serve(greyLoad, time.Second)
 			primary, successor, unheard := c.primary(), c.follower(1), c.follower(2)
@@ -241,10 +253,11 @@ func TestAHandoverEndsWhenEntriesStopReachingTheSuccessor(t *testing.T) {
 
 // The two followers are a quorum, but the primary hears only one, and its entries trickle to both.
 func TestAHandoverAwaitsNoTrickleIfTheFollowersAreAQuorum(t *testing.T) {
+	t.Parallel()
 	for _, deafAfter := range []time.Duration{0, 800 * time.Millisecond} {
 		for _, percent := range []int64{7, 4, 3} {
 			t.Run(fmt.Sprintf("deaf after %v/link out at %d%%", deafAfter, percent), func(t *testing.T) {
-				c := newGreyCluster(3, 0)
+				c := newGreyCluster(t, 3, 0)
 				c.serve(greyLoad, time.Second)
 				c.thinLink(c.outOf(c.primary().slot), 2*greyLoadBytes*percent/100)
 				requireProgressBesideADeafPrimary(t, c, deafAfter)
@@ -256,8 +269,9 @@ func TestAHandoverAwaitsNoTrickleIfTheFollowersAreAQuorum(t *testing.T) {
 // The one follower that the primary hears has fallen behind, on a link that is thin only from the primary.
 func TestAPrimaryThatHearsOnlyALaggingFollowerIsReplaced(t *testing.T) {
 	knownbug.Open(t, "stall-primary-that-hears-only-a-lagging-follower-stays")
+	t.Parallel()
 	const deafAfter = 1400 * time.Millisecond
-	c := newGreyCluster(3, 0)
+	c := newGreyCluster(t, 3, 0)
 	c.serve(greyLoad, time.Second)
 	c.thinLink(route{only(c.primary().slot), only(c.follower(1).slot), allClasses}, greyLoadBytes/10)
 	requireProgressBesideADeafPrimary(t, c, deafAfter)
@@ -275,7 +289,8 @@ func requireProgressBesideADeafPrimary(t *testing.T, c *greyCluster, delay time.
 
 func TestAFormerPrimaryWithAThinLinkFailsNoWritesOnceItHasCaughtUp(t *testing.T) {
 	knownbug.Open(t, "stall-thin-former-primary-takes-clients-again")
-	c := newGreyCluster(5, 0)
+	t.Parallel()
+	c := newGreyCluster(t, 5, 0)
 	c.serve(greyLoad, time.Second)
 	c.thinLink(c.outOf(c.primary().slot), greyLoadBytes/10)
 	if took := c.serve(greyLoad, time.Minute); took > progressBound {
@@ -286,7 +301,8 @@ func TestAFormerPrimaryWithAThinLinkFailsNoWritesOnceItHasCaughtUp(t *testing.T)
 // The three sound replicas are a quorum, and the other two are the only possible spares.
 func TestANewPrimaryDoesNotWaitForSparesThatReceiveNothing(t *testing.T) {
 	knownbug.Open(t, "stall-blocked-spares-slow-a-new-primary")
-	c := newGreyCluster(5, 0)
+	t.Parallel()
+	c := newGreyCluster(t, 5, 0)
 	c.serve(greyLoad, time.Second)
 	for _, slot := range []vsr.Slot{c.primary().slot, c.follower(1).slot} {
 		c.gateways &^= only(slot)
@@ -299,7 +315,8 @@ func TestANewPrimaryDoesNotWaitForSparesThatReceiveNothing(t *testing.T) {
 
 // Here the two followers are as slow from every replica, so no other primary would do better.
 func TestThinLinksIntoTwoFollowersChangeNoPrimary(t *testing.T) {
-	c := newGreyCluster(5, 0)
+	t.Parallel()
+	c := newGreyCluster(t, 5, 0)
 	c.serve(greyLoad, time.Second)
 	view := c.view()
 	for _, follower := range []*machine{c.follower(3), c.follower(4)} {
@@ -312,6 +329,7 @@ func TestThinLinksIntoTwoFollowersChangeNoPrimary(t *testing.T) {
 }
 
 func TestOverloadChangesNoPrimaryOfABareQuorum(t *testing.T) {
+	t.Parallel()
 	const capacity = greyLoadBytes / 2
 	for _, replicas := range []int{3, 5} {
 		followers := replicas / 2
@@ -321,7 +339,7 @@ func TestOverloadChangesNoPrimaryOfABareQuorum(t *testing.T) {
 		} {
 			t.Run(fmt.Sprintf("%s/%d replicas", name, replicas), func(t *testing.T) {
 				t.Parallel()
-				c := newGreyCluster(replicas, 0)
+				c := newGreyCluster(t, replicas, 0)
 				view := c.view()
 				for k := followers + 1; k < replicas; k++ {
 					c.kill(c.follower(k), killed)
@@ -340,7 +358,8 @@ func TestOverloadChangesNoPrimaryOfABareQuorum(t *testing.T) {
 
 // Replica 0 is nearest to a quorum, and its thin links leave it a quorum but no spare.
 func TestANearReplicaWithoutASpareDoesNotLeadAgain(t *testing.T) {
-	c := newGreyCluster(5, 0)
+	t.Parallel()
+	c := newGreyCluster(t, 5, 0)
 	hub := c.primary()
 	for a := range (c.everyone() &^ only(hub.slot)).each {
 		for b := range (c.everyone() &^ only(hub.slot)).each {
@@ -360,13 +379,14 @@ func TestANearReplicaWithoutASpareDoesNotLeadAgain(t *testing.T) {
 // The primary's large frames reach nobody, while its heartbeats pass. In these plans its ticks
 // often fall between a follower's report of the gap and the entries' being sent again.
 func TestAPrimaryThatLosesLargeFramesAndHearsFewFollowersIsReplaced(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{289, 329, 446} {
 		random := rand.New(rand.NewPCG(seed, 7))
 		w := newWorld(drawWholePlan(seed, random), random, nil)
 		if violation := w.catchViolation(w.loseLargeFramesOfAHalfDeafPrimary); violation != nil {
 			t.Errorf("plan %d: %v", seed, violation)
 		}
-		w.abandon()
+		_ = w.abandon()
 	}
 }
 

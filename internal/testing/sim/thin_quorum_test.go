@@ -10,7 +10,8 @@ import (
 
 // The quorum needs a follower whose own clients have filled its outbound link.
 func TestAcknowledgementsOvertakeAFollowersForwardedWrites(t *testing.T) {
-	c := newGreyCluster(3, 0)
+	t.Parallel()
+	c := newGreyCluster(t, 3, 0)
 	primary, thin := c.primary(), c.follower(1)
 	c.kill(c.follower(2), powerLost)
 	c.thinLink(c.outOf(thin.slot), 64<<10)
@@ -27,7 +28,8 @@ func TestAcknowledgementsOvertakeAFollowersForwardedWrites(t *testing.T) {
 
 // A candidate's trial needs a quorum without the primary, so it cannot pass while only a quorum runs.
 func TestABareQuorumSendsNoTrialThatCannotPass(t *testing.T) {
-	c := newGreyCluster(5, 0)
+	t.Parallel()
+	c := newGreyCluster(t, 5, 0)
 	primary := c.primary().slot
 	c.thinLink(c.into(c.follower(3).slot), 64<<10)
 	c.thinLink(c.into(c.follower(4).slot), 64<<10)

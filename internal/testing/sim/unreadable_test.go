@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"path"
 	"regexp"
 	"testing"
@@ -20,7 +19,7 @@ func newBusyCluster(t *testing.T) *world {
 	p.settings = statemachine.Settings{SegmentBytes: 2 << 10, CheckpointBytes: 3 << 10, ChunkBytes: 1 << 10}
 	p.replica.Protocol.WindowBytes, p.replica.Store.MemoryBytes, p.replica.Store.Index.MemoryBytes = 1, 1, 4<<10
 	p.replica.Log.FileBytes = 16 << 10
-	w := newWorld(p, rand.New(rand.NewPCG(1, 1)), nil)
+	w := newTestWorld(t, p, nil)
 	mustKeepPromises(t, w, func() {
 		w.heal()
 		w.found(w.machines[0].process)
@@ -156,6 +155,7 @@ func TestReadsThatFailOnlyDuringAStartLoseNothing(t *testing.T) {
 // With no manifest to start from, a replica copies a checkpoint, but keeps its segments. One
 // sector is enough for that if the replica has just been rebuilt, and has only one checkpoint.
 func TestUnreadableManifestsCostNoSegments(t *testing.T) {
+	t.Parallel()
 	w := newBusyCluster(t)
 	m := w.machines[1]
 	served := func() int64 {

@@ -1,0 +1,32 @@
+package sim
+
+import (
+	"flag"
+	"io"
+	"math/rand/v2"
+	"runtime"
+	"runtime/debug"
+	"strconv"
+	"testing"
+)
+
+// TestMain bounds the tests' memory. A world under load keeps its logs in memory, which takes 1 GiB
+// on average and up to 3 GiB. So at most eight tests run at once, unless -parallel says otherwise.
+func TestMain(m *testing.M) {
+	parallel := flag.Lookup("test.parallel").Value.(flag.Getter)
+	_ = parallel.Set(strconv.Itoa(min(runtime.GOMAXPROCS(0), 8)))
+	flag.Parse()
+	debug.SetMemoryLimit(int64(4+parallel.Get().(int)) << 30)
+	debug.SetGCPercent(400) // a seed's live heap is tiny, and the usual pace would collect it all the time
+	m.Run()
+}
+
+// newTestWorld returns a world that is freed when the test ends.
+func newTestWorld(t *testing.T, p plan, trace io.Writer) *world {
+	w := newWorld(p, rand.New(rand.NewPCG(1, 1)), trace)
+	t.Cleanup(func() {
+		_ = w.abandon()
+		w = nil // t keeps this function until its parent test ends
+	})
+	return w
+}
