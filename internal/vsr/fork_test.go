@@ -131,7 +131,7 @@ func TestAFlippedBitInThePrimarysLogStopsNoFollower(t *testing.T) {
 	for end := c.now + 10*primary.replica.tuning.Election; c.now < end; {
 		c.now += tickInterval
 		for _, n := range c.nodes {
-			c.input(n, (*Replica).Tick)
+			c.input(n, tickAgain)
 		}
 		for i, e := range c.queue {
 			if m, ok := e.Message.(Prepare); ok && m.View == view {
@@ -250,7 +250,7 @@ func TestAFlippedBitStopsNoFollowerOfAPrimaryWithTheLongestTimeout(t *testing.T)
 	c.step("run", []string{"1s"})
 	primary := c.nodes[0]
 	view, election := primary.replica.State().View, primary.replica.tuning.Election
-	primary.replica.SetElectionTimeout(3 * election)
+	primary.replica.takeHints(Hints{ElectionTimeout: 3 * election})
 	flipped := primary.replica.log.committed.Point
 	flipped.Hash[0] ^= 1
 	flippedAt := c.now + 3*tickInterval + 2*time.Millisecond
@@ -270,7 +270,7 @@ func TestAFlippedBitStopsNoFollowerOfAPrimaryWithTheLongestTimeout(t *testing.T)
 		c.settle()
 		if c.now%tickInterval == 0 {
 			for _, n := range c.nodes {
-				c.input(n, (*Replica).Tick)
+				c.input(n, tickAgain)
 			}
 		}
 	}
@@ -291,7 +291,7 @@ func TestAContradictionThatOnlyOneFollowerSeesHaltsNobodyElse(t *testing.T) {
 	for end := c.now + 12*primary.tuning.Election; c.now < end && follower.Err() == nil; {
 		c.now += tickInterval
 		for _, n := range c.nodes {
-			c.input(n, (*Replica).Tick)
+			c.input(n, tickAgain)
 		}
 		for i, e := range c.queue {
 			if m, ok := e.Message.(Prepare); ok && e.To == follower.slot {

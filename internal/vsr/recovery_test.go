@@ -16,7 +16,7 @@ func TestARestartedReplicaOutwaitsItsPredecessor(t *testing.T) {
 	for ; r.Err() == nil && now < 100*election; now += 50 * time.Millisecond {
 		r.SetTime(now, 0, 0)
 		r.SetWitnessedTime(now)
-		r.Tick()
+		r.Tick(Hints{})
 		r.Receive(Sender{Slot: 0, Incarnation: 1, Voter: true}, Report{Nonce: r.poll.nonce, Taken: true})
 		r.Drain()
 	}
@@ -34,7 +34,7 @@ func TestAFastClockDoesNotShortenTheWaitForAPredecessor(t *testing.T) {
 		for ; r.Err() == nil && trueTime < 2*tuning.Taken; trueTime += tuning.Heartbeat / speed {
 			r.SetTime(speed*trueTime, 0, 0)
 			r.SetWitnessedTime(trueTime)
-			r.Tick()
+			r.Tick(Hints{})
 			r.Receive(Sender{Slot: 0, Incarnation: 1, Voter: true}, Report{Nonce: r.poll.nonce, Taken: true})
 			r.Drain()
 		}
@@ -48,7 +48,7 @@ func TestAReplicaOnAnotherClustersDiskExits(t *testing.T) {
 	ours, theirs := LogID{1}, LogID{2}
 	base := Base{Point: Point{Index: 1}, Roster: Roster{Log: ours}}
 	r := New(Config{Slot: 2, Founding: Membership{Members: FirstSlots(3)}, Rand: rand.New(rand.NewPCG(1, 1))}, Disk{Base: base}, 0)
-	r.Tick()
+	r.Tick(Hints{})
 	r.Drain()
 
 	// A foreign process gets an empty report, and cannot move this replica's view.

@@ -8,7 +8,7 @@ func init() {
 			{"health/succession.go", `case p.links.verdict.holds && p.links.holdsWritesUp():`, `case false:`},
 		}},
 		{name: "grey-primary-stands-again", tests: sim("Scripts/black-hole"), patches: []patch{
-			{"vsr/viewchange.go", `timer.reluctant && !timer.designated`, `false`},
+			{"vsr/viewchange.go", `r.hints.Reluctant && !timer.designated`, `false`},
 		}},
 		{name: "successor-needs-no-trial", tests: sim("OverloadChangesNoPrimary|NoGreyReplicaSucceeds"), patches: []patch{
 			{"health/succession.go", ` || !result.Passed {`, ` {`},
