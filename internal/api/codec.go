@@ -19,9 +19,10 @@ const (
 	largeDecoders     = 2
 )
 
-// codecs returns the protobuf and JSON codecs. They differ from the RPC library's own in two
+// codecs returns the protobuf and JSON codecs. They differ from the RPC library's own in three
 // ways. JSON output includes zero values, such as a balance of zero. An unknown JSON field is an
-// error, so that a misspelt field is not silently dropped from a transfer.
+// error, so that a misspelt field is not silently dropped from a transfer. An integer must be written in
+// digits alone: see [unmarshalJSON].
 func codecs() []connect.HandlerOption {
 	largeDecodes := make(chan struct{}, largeDecoders)
 	toJSON := protojson.MarshalOptions{EmitDefaultValues: true}.Marshal
@@ -31,8 +32,8 @@ func codecs() []connect.HandlerOption {
 	}
 	return []connect.HandlerOption{
 		connect.WithCodec(&codec{"proto", proto.Marshal, proto.Unmarshal, largeDecodes}),
-		connect.WithCodec(&codec{"json", marshalJSON, protojson.Unmarshal, largeDecodes}),
-		connect.WithCodec(&codec{"json; charset=utf-8", marshalJSON, protojson.Unmarshal, largeDecodes}),
+		connect.WithCodec(&codec{"json", marshalJSON, unmarshalJSON, largeDecodes}),
+		connect.WithCodec(&codec{"json; charset=utf-8", marshalJSON, unmarshalJSON, largeDecodes}),
 	}
 }
 
