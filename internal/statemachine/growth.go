@@ -13,6 +13,15 @@ const (
 	leastPaceSpan = 10 * time.Minute
 )
 
+// KeptReceiptBytes is about how much disk one kept receipt takes, with its entry in the id index.
+const KeptReceiptBytes = 36
+
+// KeptReceipts is the amount of the receipts that expired history has left.
+type KeptReceipts struct {
+	Count int64
+	Bytes int64 // of their files, without the id index
+}
+
 // Growth describes history, how fast it grows, and what limits it. It comes from the stored
 // segments, so a process knows it as soon as it starts.
 type Growth struct {
@@ -20,6 +29,10 @@ type Growth struct {
 	RandomShare    float64 // the fraction of the ids that are not ordered by time
 	BytesPerSecond float64 // over the last day, or all history if that is shorter; 0 if it is too short to tell
 
+	Kept      KeptReceipts
+	KeptShare float64 // about what fraction of the retained records will leave a receipt when they expire
+
+	RetainIDs        time.Duration
 	RetainBytes      int64
 	RetainAge        time.Duration
 	UntilExpiry      time.Duration // how long until the oldest history reaches RetainAge; 0 if it has, or there is no such limit
@@ -40,6 +53,7 @@ func (m *Machine) Growth() Growth {
 	_, oldest := snap.history.BytesSince(0)
 	g.UntilExpiry = max(g.RetainAge-(snap.applied.Age-oldest), 0)
 	g.RandomShare = m.IndexStats().RandomShare
+	g.KeptShare, g.RetainIDs = g.RandomShare, snap.settings.RetainIDs
 	return g
 }
 

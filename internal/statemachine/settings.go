@@ -34,6 +34,9 @@ type Settings struct {
 	// RetainAge limits the window by the log's age, which outages and the time of day do not affect.
 	// History expires when it is past either limit. Zero sets no limit.
 	RetainAge time.Duration
+	// RetainIDs is the age of the log after which a kept receipt is dropped, so that its id can run again.
+	// Zero keeps receipts for ever. It must be zero before [Rules.KeepsIDs], since older builds can't decode it.
+	RetainIDs time.Duration
 	// MaxAccounts limits the number of accounts, all of which are in memory. Zero means
 	// [ledger.DefaultMaxAccounts].
 	MaxAccounts int64
@@ -57,6 +60,9 @@ type Predecessor struct {
 	Log      vsr.LogID
 	Position ledger.Position // the last position that the two logs are known to share
 }
+
+// MinRetainIDs is the least [Settings.RetainIDs] that sets a limit.
+const MinRetainIDs = 24 * time.Hour
 
 // settingsFormat is the first byte of encoded settings.
 const settingsFormat = 3
@@ -93,6 +99,9 @@ func (s Settings) Validate() error {
 	if s.RetainAge < 0 {
 		return fmt.Errorf("the retained age %v is negative: use 0 to keep history for ever", s.RetainAge)
 	}
+	if s.RetainIDs != 0 && s.RetainIDs < MinRetainIDs {
+		return fmt.Errorf("ids would be retained for only %v: choose at least %v, or 0 to keep them for ever", s.RetainIDs, MinRetainIDs)
+	}
 	return nil
 }
 
@@ -108,11 +117,17 @@ func (s Settings) Encode() []byte {
 	for _, id := range s.changes[:s.changeCount()] {
 		b = binary.AppendUvarint(b, uint64(id))
 	}
-	if s.Predecessor != (Predecessor{}) || s.hold != (expiryHold{}) {
+	// The remaining fields were added later. Each is left out if it and all that follow it are zero.
+	hasRetainIDs := s.RetainIDs != 0
+	hasHold := hasRetainIDs || s.hold != expiryHold{}
+	if hasHold || s.Predecessor != (Predecessor{}) {
 		b = binary.AppendUvarint(append(b, s.Predecessor.Log[:]...), uint64(s.Predecessor.Position))
 	}
-	if s.hold != (expiryHold{}) {
+	if hasHold {
 		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(s.hold.until)), uint64(s.hold.idleHorizon))
+	}
+	if hasRetainIDs {
+		b = binary.AppendVarint(b, int64(s.RetainIDs))
 	}
 	return b
 }
@@ -137,6 +152,9 @@ func DecodeSettings(b []byte) (Settings, error) {
 	}
 	if r.Len() > 0 {
 		s.hold = expiryHold{until: ledger.Position(r.Uvarint()), idleHorizon: ledger.Position(r.Uvarint())}
+	}
+	if r.Len() > 0 {
+		s.RetainIDs = time.Duration(r.Varint())
 	}
 	if err := r.Finish(); err != nil {
 		return Settings{}, fmt.Errorf("settings: %w", err)
