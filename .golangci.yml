@@ -9,7 +9,7 @@ formatters:
 
 linters:
   default: standard # errcheck, govet, ineffassign, staticcheck, unused
-  enable: [bodyclose, copyloopvar, depguard, errorlint, forbidigo, funlen, nolintlint, unconvert]
+  enable: [bodyclose, copyloopvar, depguard, errorlint, exhaustive, forbidigo, funlen, nolintlint, unconvert]
 
   exclusions:
     generated: strict
@@ -30,6 +30,10 @@ linters:
 
     staticcheck:
       checks: [all, -QF*, -ST1000, -ST1016, -ST1020, -ST1021, -ST1022] # bugs and naming, not taste
+
+    # A switch without a default lists every member of its enum. So a new kind of operation fails lint wherever it needs code.
+    exhaustive:
+      default-signifies-exhaustive: true
 
     funlen:
       lines: 80

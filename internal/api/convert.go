@@ -37,19 +37,27 @@ func encodeOps(operations []*pb.Operation) (joined []byte, err error) {
 	return joined, nil
 }
 
-func parseOp(operation *pb.Operation) (op ledger.Op, err error) {
-	if open := operation.GetOpenAccount(); open != nil {
-		op = ledger.Op{Kind: ledger.OpenAccount, Overdraft: open.GetOverdraft()}
-		if len(open.GetCurrency()) != len(op.Currency) {
-			return op, fmt.Errorf("currency %.16q is not three capital letters or digits: use a code such as USD", open.GetCurrency())
-		}
-		copy(op.Currency[:], open.GetCurrency())
-		return op, parseID(&op.ID, "id", open.GetId())
+func parseOp(operation *pb.Operation) (ledger.Op, error) {
+	switch kind := operation.GetKind().(type) {
+	case *pb.Operation_OpenAccount:
+		return parseOpening(kind.OpenAccount)
+	case *pb.Operation_Transfer:
+		return parseTransfer(kind.Transfer)
 	}
-	transfer := operation.GetTransfer()
-	if transfer == nil {
-		return op, errors.New(`give either "openAccount" or "transfer"`)
+	return ledger.Op{}, errors.New(`give either "openAccount" or "transfer"`)
+}
+
+func parseOpening(open *pb.OpenAccountRequest) (op ledger.Op, err error) {
+	op = ledger.Op{Kind: ledger.OpenAccount, Overdraft: open.GetOverdraft()}
+	if len(open.GetCurrency()) != len(op.Currency) {
+		return op, fmt.Errorf("currency %.16q is not three capital letters or digits: use a code such as USD", open.GetCurrency())
 	}
+	copy(op.Currency[:], open.GetCurrency())
+	err = parseID(&op.ID, "id", open.GetId())
+	return op, err
+}
+
+func parseTransfer(transfer *pb.TransferRequest) (op ledger.Op, err error) {
 	op = ledger.Op{Kind: ledger.Transfer, Amount: transfer.GetAmount(), Memo: transfer.GetMemoBytes()}
 	if op.Memo == nil {
 		op.Memo = []byte(transfer.GetMemo())
@@ -99,11 +107,23 @@ func showRecords(records []ledger.Record) []*pb.Record {
 }
 
 func showOp(op *ledger.Op) *pb.Operation {
-	id := streamcodec.FormatID(op.ID)
-	if op.Kind == ledger.OpenAccount {
-		return openAccountOperation(&pb.OpenAccountRequest{Id: id, Currency: op.Currency.String(), Overdraft: op.Overdraft})
+	switch op.Kind {
+	case ledger.OpenAccount:
+		return showOpening(op)
+	case ledger.Transfer:
+		return showTransfer(op)
 	}
-	transfer := &pb.TransferRequest{Id: id, Debit: streamcodec.FormatID(op.Debit), Credit: streamcodec.FormatID(op.Credit), Amount: op.Amount}
+	return nil
+}
+
+func showOpening(op *ledger.Op) *pb.Operation {
+	return openAccountOperation(&pb.OpenAccountRequest{Id: streamcodec.FormatID(op.ID), Currency: op.Currency.String(), Overdraft: op.Overdraft})
+}
+
+func showTransfer(op *ledger.Op) *pb.Operation {
+	transfer := &pb.TransferRequest{
+		Id: streamcodec.FormatID(op.ID), Debit: streamcodec.FormatID(op.Debit), Credit: streamcodec.FormatID(op.Credit), Amount: op.Amount,
+	}
 	switch {
 	case !utf8.Valid(op.Memo):
 		transfer.Note = &pb.TransferRequest_MemoBytes{MemoBytes: op.Memo}

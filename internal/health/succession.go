@@ -264,6 +264,7 @@ func (p *Progress) maySucceed(now time.Duration, slot vsr.Slot, reason Reason) b
 		// compaction looks like an unfinished flush, so that condition lapses in the end.
 		flushed := !peer.Backlogged || now-p.succession.slowSince > 3*p.tuning.Patience
 		return fault == status.NoFault && !peer.Progress.ExecutionLate && flushed
+	default:
 	}
 	return fault == status.NoFault && p.peers.betterPlaced(now, slot)
 }

@@ -7,12 +7,6 @@ import "math"
 // Zero means no account.
 type Ordinal uint32
 
-// Parties are the accounts that a transfer names.
-type Parties struct{ Debit, Credit Ordinal }
-
-// Known reports whether both accounts exist.
-func (p Parties) Known() bool { return p.Debit != 0 && p.Credit != 0 }
-
 // pageAccounts makes a page of balances 4 KiB, which is cheap to copy.
 const pageAccounts = 512
 
@@ -67,6 +61,7 @@ type Accounts struct {
 	spare         []*balancePage // free pages, for copies
 	attributesSum uint64         // see [checksum]
 	tree          hashTree
+	decision      Decision // working memory of Execute and Redo
 
 	attributesArena arena[[pageAccounts]attributes]
 	balanceArena    arena[balancePage]

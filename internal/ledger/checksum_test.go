@@ -29,7 +29,7 @@ func verifyInSteps(a *Accounts) (err error) {
 func TestEveryFlippedBitOfAnAccountIsFound(t *testing.T) {
 	const flipped = Ordinal(600)
 	a := openedAccounts(1001)
-	a.Apply(Effects{parties: Parties{flipped, 1}, amount: 12345})
+	a.Apply(moving(12345, Parties{flipped, 1}))
 	attributes := a.directory.attributes(flipped)
 	parts := map[string][]byte{
 		"id": attributes.id[:], "currency": attributes.currency[:],
@@ -96,7 +96,7 @@ func TestLaterChangesDoNotDisturbVerification(t *testing.T) {
 	for i := range 5000 {
 		a.Execute(&Op{Kind: OpenAccount, ID: ID{0xff, byte(i), byte(i >> 8)}}, new(Resolved), NoAccountLimit)
 	}
-	a.Apply(Effects{parties: Parties{1, 4000}, amount: 5})
+	a.Apply(moving(5, Parties{1, 4000}))
 	if err := s.Verify(s.Len()); err != nil {
 		t.Error(err)
 	}
@@ -111,4 +111,11 @@ func BenchmarkVerifyTenMillionAccounts(b *testing.B) {
 		}
 		s.Release()
 	}
+}
+
+// moving returns a decision to move money, whatever the rules say.
+func moving(amount int64, p Parties) *Decision {
+	d := &Decision{Outcome: Applied}
+	d.postTransfer(&Resolved{p, Unlimited}, amount)
+	return d
 }

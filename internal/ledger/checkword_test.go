@@ -31,7 +31,7 @@ func TestEveryFlippedBitOfAnAccountIsFoundByItsFirstUse(t *testing.T) {
 	decide := func(debit, credit ID, named Parties) {
 		ops, resolved := []Op{{Kind: Transfer, Debit: debit, Credit: credit, Amount: 1}}, make([]Resolved, 1)
 		a.Directory().Resolve(ops, []Parties{named}, resolved)
-		a.Decide(&ops[0], &resolved[0], NoAccountLimit)
+		a.Decide(new(Decision), &ops[0], &resolved[0], NoAccountLimit)
 	}
 	for use, read := range map[string]func(){
 		"read":       func() { a.Get(id) },

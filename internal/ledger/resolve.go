@@ -93,22 +93,9 @@ func (d *Directory) guess(ops []Op, guesses []Parties) {
 func (a *Accounts) Warm(ops []Op, resolved []Resolved) {
 	touched := int64(0)
 	for i := range ops {
-		if accounts := &resolved[i]; accounts.Known() {
-			touched += a.touch(accounts.Debit) + a.touch(accounts.Credit)
-		} else if table := a.directory.table; ops[i].Kind == OpenAccount {
-			touched += int64(table.first(table.hash(&ops[i].ID)))
-		}
+		touched += a.warm(&ops[i], resolved[i].Parties)
 	}
 	runtime.KeepAlive(touched)
-}
-
-// warmRecord is Warm for one record that is about to be redone.
-func (a *Accounts) warmRecord(r *StoredRecord) {
-	if a.has(r.Parties) {
-		runtime.KeepAlive(a.touch(r.Parties.Debit) + a.touch(r.Parties.Credit))
-	} else if table := a.directory.table; r.Op.Kind == OpenAccount {
-		runtime.KeepAlive(table.first(table.hash(&r.Op.ID)))
-	}
 }
 
 // touch loads an account's balance, its check word and its parent in the hash tree. No branch depends on them, so many loads can overlap.

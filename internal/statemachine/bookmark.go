@@ -82,7 +82,7 @@ func (s *replicatedState) skipTo(b *checkpoint.Bookmark) error {
 // redo changes the accounts as a segment's records say.
 func (s *replicatedState) redo(replayed *storage.ReplayedSegment) error {
 	var block recordList
-	return segment.Scan(replayed.Contents, replayed.Span, block.decode, func() error {
+	return segment.Scan(replayed.Contents, replayed.Span, block.replace, func() error {
 		if !s.accounts.Redo(block) {
 			return segment.ErrDamaged
 		}
@@ -95,7 +95,6 @@ func (s *replicatedState) redo(replayed *storage.ReplayedSegment) error {
 				s.records.append(s.history.Open(), &r.Op, r.Parties, r.Outcome, r.Time, replayed.LastAge)
 			}
 		}
-		block = block[:0]
 		return nil
 	})
 }

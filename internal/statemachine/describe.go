@@ -21,20 +21,8 @@ func (m *Machine) Describe(entries []*vsr.Entry) (text []byte) {
 			}
 			rest = next
 			text = fmt.Appendf(text, "entry=%v time=%s kind=%q id=%v %s\n",
-				e.Point, time.Unix(0, e.Time).UTC().Format(time.RFC3339Nano), op.Kind, op.ID, describeTerms(&op, named, accounts))
+				e.Point, time.Unix(0, e.Time).UTC().Format(time.RFC3339Nano), op.Kind, op.ID, accounts.DescribeTerms(&op, named))
 		}
 	}
 	return text
-}
-
-// describeTerms names an account by its ordinal if this replica has yet to execute the account's opening.
-func describeTerms(op *ledger.Op, named ledger.Parties, accounts ledger.Directory) string {
-	if op.Kind != ledger.Transfer {
-		return fmt.Sprintf("currency=%v overdraft=%d", op.Currency, op.Overdraft)
-	}
-	if !accounts.Holds(named) {
-		return fmt.Sprintf("debit_ordinal=%d credit_ordinal=%d amount=%d memo=%q", named.Debit, named.Credit, op.Amount, op.Memo)
-	}
-	accounts.Expand(op, named)
-	return fmt.Sprintf("debit=%v credit=%v amount=%d memo=%q", op.Debit, op.Credit, op.Amount, op.Memo)
 }

@@ -153,7 +153,7 @@ func TestABitThatFlipsInANewRecordGetsNoValidChecksum(t *testing.T) {
 		for bit := range 8 * ledger.MinRecordBytes {
 			b, data := build(records, func(b *segment.Builder) {
 				if b.Span().Count == flipAfter {
-					slab, _, _ := b.BeginRecord() // changes no byte within a block
+					slab, _, _ := b.BeginRecord(ledger.MaxRecordBytes) // changes no byte within a block
 					slab[len(slab)-1-bit/8] ^= 1 << (bit % 8)
 				}
 			})
@@ -171,7 +171,7 @@ func TestABitThatFlipsInANewRecordGetsNoValidChecksum(t *testing.T) {
 func TestASegmentThatWasCorruptBeforeItWasStoredCountsAsCorruptMemory(t *testing.T) {
 	m, log := open(t, memfs.New(), Options{MemoryBytes: 1}), new(chain)
 	applyAll(t, m, log.next(vsr.KindFounding, DefaultSettings().Encode()), log.operations(opening(0), opening(1), transfer(2, 0, 1)))
-	slab, _, _ := m.state.history.Open().BeginRecord() // changes no byte within a block
+	slab, _, _ := m.state.history.Open().BeginRecord(ledger.MaxRecordBytes) // changes no byte within a block
 	slab[len(slab)-1] ^= 1
 	applyAll(t, m, log.next(vsr.KindCheckpoint, nil))
 	if err := m.State().Corruption; err != nil {

@@ -37,6 +37,7 @@ func (l Lag) String() string {
 		reason = "its disk is too slow"
 	case ExecutionBottleneck:
 		reason = "it executes too slowly; check its processors and its disk"
+	default:
 	}
 	if l.CatchUp >= time.Hour {
 		return "it is behind and makes no progress: " + reason

@@ -44,6 +44,7 @@ func (o *Overview) adviseOnLinksOf(r *Replica) {
 		case LimitedByBuffers:
 			o.advise("Socket buffers limit what replica %d can send to replica %d: raise net.ipv4.tcp_wmem on that host.", r.Slot, link.Peer)
 			return
+		default:
 		}
 	}
 }

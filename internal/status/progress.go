@@ -26,6 +26,7 @@ func (f Fault) Explain() string {
 		return "its links were too slow for a primary, so clients are sent to the others; check their speed and their MTU"
 	case SlowGateway:
 		return "its link to the primary is too slow, so it serves no clients; check that link's speed and its MTU"
+	default:
 	}
 	return ""
 }

@@ -66,7 +66,7 @@ func (l *longHistory) grow(segments int, keep Retention) {
 	for range segments {
 		var record fixedRecord
 		binary.BigEndian.PutUint64(record[:], uint64(a.Open().Span().First))
-		buffer, twin, _ := a.Open().BeginRecord()
+		buffer, twin, _ := a.Open().BeginRecord(1024)
 		a.Open().EndRecord(append(buffer, record[:]...), append(twin, record[:]...), 0)
 		a.Seal(64)
 	}

@@ -84,7 +84,7 @@ func TestRecordsAndStateOfAnyFormatSurviveARestart(t *testing.T) {
 	check(t, err)
 	for n := byte(1); n <= count; n++ {
 		record := fixedRecord{n, 16: n}
-		buffer, twin, _ := a.Open().BeginRecord()
+		buffer, twin, _ := a.Open().BeginRecord(1024)
 		a.Open().EndRecord(append(buffer, record[:]...), append(twin, record[:]...), 0)
 		a.IndexNewest([][16]byte{{n}})
 	}

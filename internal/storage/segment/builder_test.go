@@ -8,7 +8,7 @@ import (
 
 func appendRecords(b *Builder, count int) {
 	for i := range count {
-		buffer, twin, _ := b.BeginRecord()
+		buffer, twin, _ := b.BeginRecord(MinRecordBytes)
 		record := [MinRecordBytes]byte{byte(i + 1), 16: 1, 2, 7}
 		b.EndRecord(append(buffer, record[:]...), append(twin, record[:]...), 9)
 	}

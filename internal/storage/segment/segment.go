@@ -27,9 +27,9 @@ import (
 const (
 	// BlockRecords is the number of records in every block but a segment's last.
 	BlockRecords = 32
-	// MinRecordBytes and MaxRecordBytes bound the size of an encoded record.
+	// MinRecordBytes and MaxRecordBytes bound the size of an encoded record. No buffer is sized by the maximum.
 	MinRecordBytes = 20
-	MaxRecordBytes = 1095
+	MaxRecordBytes = 1 << 16
 
 	checksumBytes = 4
 	offsetBytes   = 4

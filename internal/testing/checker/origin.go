@@ -144,6 +144,7 @@ func (c *checker) checkOrigin(w *worker, position uint64, held cell) {
 	case sentInTime:
 		c.fail(noStrayCopyRuns, "position %d, first seen at %s, holds %s, but every call for it was told otherwise, had run already, or was sent within the duplicate window; its positions are %v",
 			position, c.formatTime(c.firstSeen(position)), c.describe(held), c.reruns[held.operation()])
+	default:
 	}
 }
 

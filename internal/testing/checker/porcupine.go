@@ -122,6 +122,7 @@ func (c *checker) crossCheck() error {
 		return nil
 	case porcupine.Illegal:
 		c.fail(linearizable, "no order of the %d calls explains their answers", len(operations))
+	default:
 	}
 	w.checked[linearizable] += int64(len(operations))
 	return nil

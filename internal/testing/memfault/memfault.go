@@ -84,6 +84,7 @@ func (in *Injector) Corrupt(store *statemachine.Machine, target Target, random *
 		return nil
 	case Record:
 		return flipOne(field(machine, "history", "open", "image", "tail", "bytes").Bytes(), random)
+	default:
 	}
 
 	accounts := field(machine, "accounts")

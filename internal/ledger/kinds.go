@@ -1,0 +1,136 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+)
+
+// This file has every dispatch on an operation's kind, and no rule. Each kind has a file of its own,
+// such as transfer.go. To add a kind, write its file and add its constant here. Lint then names each
+// switch that lacks the kind, here and in the API.
+//
+// These are switches, and not a table of functions, because an [Op] that is passed
+// to a function value escapes to the heap.
+
+// A Kind says what an operation does.
+type Kind uint8
+
+// The kinds of operation. Their numbers are stored on disk. Number 3 is [shortTransfer].
+const (
+	OpenAccount Kind = iota + 1
+	Transfer
+)
+
+func (k Kind) String() string {
+	switch k {
+	case OpenAccount:
+		return "open-account"
+	case Transfer:
+		return "transfer"
+	}
+	return fmt.Sprintf("kind-%d", uint8(k))
+}
+
+// IDNamesAccount reports whether an operation's id lives on as the id of an account.
+func (k Kind) IDNamesAccount() bool {
+	switch k {
+	case OpenAccount:
+		return true
+	case Transfer:
+	}
+	return false
+}
+
+// validateTerms checks an operation's terms, which are all its fields but the kind and the id.
+func (op *Op) validateTerms() error {
+	switch op.Kind {
+	case OpenAccount:
+		return op.validateOpening()
+	case Transfer:
+		return op.validateTransfer()
+	}
+	return errors.New("an operation must either open an account or be a transfer")
+}
+
+// sameTerms compares two valid operations of one kind.
+func (op *Op) sameTerms(other *Op) bool {
+	switch op.Kind {
+	case OpenAccount:
+		return op.sameOpening(other)
+	case Transfer:
+		return op.sameTransfer(other)
+	}
+	return false
+}
+
+// appendTerms writes an encoding that delimits itself, and that is equal for equal terms.
+func (op *Op) appendTerms(b []byte) []byte {
+	switch op.Kind {
+	case OpenAccount:
+		return op.appendOpening(b)
+	case Transfer:
+		return op.appendTransfer(b)
+	}
+	return b
+}
+
+// decodeTerms fills in an operation that has only its kind and id. It accepts only valid terms.
+func (op *Op) decodeTerms(b []byte) (rest []byte, ok bool) {
+	switch op.Kind {
+	case OpenAccount:
+		return op.decodeOpening(b)
+	case Transfer:
+		return op.decodeTransfer(b)
+	}
+	return nil, false
+}
+
+// DescribeTerms lists the terms of an operation from the log for an operator, as key=value pairs.
+func (d Directory) DescribeTerms(op *Op, named Parties) string {
+	switch op.Kind {
+	case OpenAccount:
+		return op.describeOpening()
+	case Transfer:
+		return d.describeTransfer(op, named)
+	}
+	return ""
+}
+
+// Decide sets d to the outcome and the effects that a new operation would have now, if at most
+// maxAccounts may be opened. It does not change the accounts.
+//
+// The resolved argument is what [Directory.Resolve] gave for the operation, or zero. Decide fills
+// in the parties that exist. A transfer in short form must be either resolved or expanded.
+func (a *Accounts) Decide(d *Decision, op *Op, resolved *Resolved, maxAccounts int64) {
+	d.reset()
+	switch op.Kind {
+	case OpenAccount:
+		d.Outcome = a.decideOpening(d, op, maxAccounts)
+	case Transfer:
+		d.Outcome = a.decideTransfer(d, op, resolved)
+	}
+}
+
+// recall sets d to the effects of a record whose outcome is Applied. It checks only that they are
+// possible, and so need not read any account's attributes.
+func (a *Accounts) recall(d *Decision, r *StoredRecord) {
+	d.reset()
+	switch r.Op.Kind {
+	case OpenAccount:
+		d.Outcome = a.decideOpening(d, &r.Op, NoAccountLimit)
+	case Transfer:
+		d.Outcome = a.recallTransfer(d, r)
+	}
+}
+
+// warm loads into the processor's cache what an operation is about to need. It returns a sum of the
+// words, so that the compiler keeps the loads.
+func (a *Accounts) warm(op *Op, parties Parties) int64 {
+	switch op.Kind {
+	case OpenAccount:
+		return a.warmOpening(op)
+	case Transfer:
+		return a.warmTransfer(parties)
+	}
+	return 0
+}

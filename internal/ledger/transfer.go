@@ -1,0 +1,130 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+)
+
+// A [Transfer] moves an amount from one account to another of the same currency.
+//
+//	terms: debit, credit, uvarint(amount), uvarint(len(memo)), memo
+//
+// Nearly every operation is a transfer, so transfers alone also have short forms (short.go and
+// record.go) and a prefetch of their accounts (resolve.go).
+
+const (
+	// MaxMemoBytes bounds a transfer's memo.
+	MaxMemoBytes = 1024
+
+	maxTransferBytes = 2*idBytes + 9 + 2 + MaxMemoBytes
+)
+
+// Parties are the accounts that a transfer names.
+type Parties struct{ Debit, Credit Ordinal }
+
+// Known reports whether both accounts exist.
+func (p Parties) Known() bool { return p.Debit != 0 && p.Credit != 0 }
+
+func (op *Op) validateTransfer() error {
+	switch {
+	case op.Amount <= 0:
+		return fmt.Errorf("amount %d is not positive: to move money the other way, swap debit and credit", op.Amount)
+	case len(op.Memo) > MaxMemoBytes:
+		return fmt.Errorf("the memo has %d bytes: shorten it to %d", len(op.Memo), MaxMemoBytes)
+	case op.Currency != Currency{} || op.Overdraft != 0:
+		return errors.New("a transfer takes no currency or overdraft: those belong to its accounts")
+	}
+	return nil
+}
+
+func (op *Op) sameTransfer(other *Op) bool {
+	return op.Debit == other.Debit && op.Credit == other.Credit && op.Amount == other.Amount && bytes.Equal(op.Memo, other.Memo)
+}
+
+func (op *Op) appendTransfer(b []byte) []byte {
+	return op.appendAmountAndMemo(append(append(b, op.Debit[:]...), op.Credit[:]...))
+}
+
+func (op *Op) appendAmountAndMemo(b []byte) []byte {
+	b = binary.AppendUvarint(b, uint64(op.Amount))
+	return append(binary.AppendUvarint(b, uint64(len(op.Memo))), op.Memo...)
+}
+
+func (op *Op) decodeTransfer(b []byte) (rest []byte, ok bool) {
+	if len(b) < 2*idBytes {
+		return nil, false
+	}
+	op.Debit, op.Credit = ID(b), ID(b[idBytes:])
+	return op.decodeAmountAndMemo(b[2*idBytes:])
+}
+
+func (op *Op) decodeAmountAndMemo(b []byte) (rest []byte, ok bool) {
+	amount, rest, _ := uvarint(b)
+	size, rest, ok := uvarint(rest)
+	op.Amount = int64(amount)
+	if !ok || op.Amount <= 0 || size > uint64(min(len(rest), MaxMemoBytes)) {
+		return nil, false
+	}
+	if size > 0 {
+		op.Memo = rest[:size:size]
+	}
+	return rest[size:], true
+}
+
+// describeTransfer names an account by its ordinal if this directory does not have the account yet.
+func (d Directory) describeTransfer(op *Op, named Parties) string {
+	if !d.Holds(named) {
+		return fmt.Sprintf("debit_ordinal=%d credit_ordinal=%d amount=%d memo=%q", named.Debit, named.Credit, op.Amount, op.Memo)
+	}
+	d.Expand(op, named)
+	return fmt.Sprintf("debit=%v credit=%v amount=%d memo=%q", op.Debit, op.Credit, op.Amount, op.Memo)
+}
+
+func (a *Accounts) decideTransfer(d *Decision, op *Op, resolved *Resolved) Outcome {
+	oneCurrency := true
+	if !resolved.Known() {
+		resolved.Parties = Parties{Debit: a.find(&op.Debit), Credit: a.find(&op.Credit)}
+		if resolved.Known() {
+			*resolved, oneCurrency = a.directory.resolve(resolved.Parties)
+		}
+	}
+	if resolved.Known() {
+		d.postTransfer(resolved, op.Amount)
+	}
+	switch {
+	case resolved.Debit == resolved.Credit && op.Debit == op.Credit:
+		return SameAccount
+	case resolved.Debit == 0:
+		return UnknownDebitAccount
+	case resolved.Credit == 0:
+		return UnknownCreditAccount
+	case !oneCurrency:
+		return CurrencyMismatch
+	}
+	return a.checkFunds(d.postings)
+}
+
+func (a *Accounts) recallTransfer(d *Decision, r *StoredRecord) Outcome {
+	if !a.has(r.Parties) {
+		return UnknownDebitAccount
+	}
+	d.postTransfer(&Resolved{r.Parties, Unlimited}, r.Op.Amount)
+	return a.checkFunds(d.postings)
+}
+
+func (d *Decision) postTransfer(accounts *Resolved, amount int64) {
+	d.postings = append(d.postings,
+		posting{account: accounts.Debit, change: -amount, overdraft: accounts.overdraft},
+		posting{account: accounts.Credit, change: amount, overdraft: Unlimited})
+}
+
+func (a *Accounts) warmTransfer(p Parties) int64 {
+	if !a.has(p) {
+		return 0
+	}
+	return a.touch(p.Debit) + a.touch(p.Credit)
+}
+
+func (a *Accounts) has(p Parties) bool { return a.directory.has(p.Debit) && a.directory.has(p.Credit) }
