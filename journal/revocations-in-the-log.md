@@ -41,6 +41,22 @@ We did not end it when the peer withdraws its claim: a peer that restarts withdr
 
 [The guarantees](../docs/guarantees.md#revocation) list the windows that remain.
 
+## The cutoff, with other authorities
+
+`ledgerlog certs` backdates by a day, for slow clocks, so the cutoff was put a day back too. An independent check then revoked a name whose certificate
+a company's authority had renewed an hour before. The command reported success, and that certificate went on paying. `member remove` had the same gap.
+
+One function now dates both new certificates and cutoffs (`internal/pki/cutoff.go`). It backdates only if ledgerlog made every trusted authority, and the holder's
+known certificate. Nothing that is stored or sent changes, so replicas of earlier builds enforce the new cutoffs.
+
+| Option not taken | Why |
+|---|---|
+| Never backdate | Renewals would fail on slow clocks, and an earlier build's `certs replica` would make revoked certificates for a day. |
+| Put the time of issue in an extension | An earlier build's `certs revoke` would miss such certificates. |
+| Replicas date other authorities' certificates a day earlier | A stored `--keep-latest` would then revoke the certificate that it spared. |
+
+What remains is a name that is served by both `ledgerlog certs` and another tool with the same `ca.key`: nothing that the operator holds shows the second tool.
+
 ## Locking yourself out
 
 A certificate can't revoke itself, so an admin always remains. A replica is not revoked if the quorum needs it. A cutoff can't be
