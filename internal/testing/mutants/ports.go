@@ -1,13 +1,5 @@
 package main
 
-import (
-	"context"
-	"errors"
-	"fmt"
-	"os/exec"
-	"regexp"
-)
-
 // The simulator has no sockets, so these mutants name the tests that must catch them.
 func init() {
 	mutants = append(mutants, []mutant{
@@ -45,23 +37,4 @@ func init() {
 			{"preauth/preauth.go", `c.pool = &l.known`, `c.pool = &l.unknown`},
 		}},
 	}...)
-}
-
-// tryTests returns the first of the mutant's own tests that fails with it, and passes without.
-func (m mutant) tryTests(ctx context.Context, root, dir string) (string, error) {
-	overlay, err := m.writeOverlay(root, dir)
-	if err != nil {
-		return "", err
-	}
-	test := func(flags ...string) *exec.Cmd {
-		return exec.CommandContext(ctx, "go", append(append([]string{"test", "-vet=off"}, flags...), m.tests...)...)
-	}
-	if out, err := test().CombinedOutput(); err != nil {
-		return "", fmt.Errorf("its tests must pass without it:\n%s", out)
-	}
-	out, _ := test("-overlay", overlay).CombinedOutput() // failure is the hope
-	if found := regexp.MustCompile(`--- FAIL: (\S+)`).FindSubmatch(out); found != nil {
-		return string(found[1]), nil
-	}
-	return "", errors.New("it SURVIVED its tests:\n" + string(out))
 }
