@@ -103,6 +103,12 @@ linters:
             - github.com/ledgerlog/ledgerlog/internal/status
             - github.com/ledgerlog/ledgerlog/internal/vsr
             - github.com/ledgerlog/ledgerlog/internal/wire
+        replica-parts: # each reaches the replica only through its Host
+          files: ["**/internal/replica/*/*.go", "!$test"]
+          list-mode: lax
+          deny:
+            - { pkg: github.com/ledgerlog/ledgerlog/internal/replica$, desc: a part does not know the replica }
+            - { pkg: github.com/ledgerlog/ledgerlog/internal/rebuild, desc: a part names what it needs of the rebuild in an interface }
         rate: # pure controllers: samples and a time in, a limit out
           files: ["**/internal/rebuild/rate/*.go"]
           list-mode: strict

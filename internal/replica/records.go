@@ -6,7 +6,7 @@ import "github.com/ledgerlog/ledgerlog/internal/ledger"
 // computed too, by its state hash or by a checkpoint. The position may go back after a rollback or
 // an install. Any goroutine may call ConfirmedPosition.
 func (r *Replica) ConfirmedPosition() ledger.Position {
-	return ledger.Position(r.divergence.confirmedPosition.Load())
+	return r.divergence.ConfirmedPosition()
 }
 
 // Records is [statemachine.Machine.Records] for readers of the log. A reader feeds other systems and
@@ -15,14 +15,14 @@ func (r *Replica) ConfirmedPosition() ledger.Position {
 // Records returns [ErrNotReady] if a repair of the state overlaps the call. It may read the disk, so
 // it must be called from outside the loop.
 func (r *Replica) Records(from ledger.Position, maxBytes int) ([]ledger.Record, error) {
-	epoch := r.divergence.epoch.current()
+	epoch := r.divergence.Epoch().Current()
 	from, last := max(from, 1), r.ConfirmedPosition()
 	var records []ledger.Record
 	var err error
 	if from <= last {
 		records, err = r.machine.RecordsThrough(from, last, maxBytes)
 	}
-	if !r.divergence.epoch.soundSince(epoch) {
+	if !r.divergence.Epoch().SoundSince(epoch) {
 		return nil, ErrNotReady
 	}
 	return records, err

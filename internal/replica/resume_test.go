@@ -57,7 +57,7 @@ func TestARollbackForgetsTheRevocationsThatWereLookedUpBeforeIt(t *testing.T) {
 		if list, err := r.LoggedRevocations(); err != nil || len(list.Cutoffs()) == 0 {
 			t.Errorf("the corrupt list was not read: %v", err)
 		}
-		r.divergence.beginRepair("the settings are corrupt", false)
+		r.divergence.BeginRepair("the settings are corrupt", false)
 	})
 	c.runFor(2 * time.Second)
 	if list, err := m.replica.LoggedRevocations(); err != nil || len(list.Cutoffs()) > 0 {

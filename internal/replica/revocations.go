@@ -76,10 +76,10 @@ func (r *Replica) CurrentRevocations() (statemachine.Revocations, error) {
 // latest has committed. It returns [ErrNotReady] while the replica is replaying its log, or is
 // reading the part of the log that it cannot execute.
 func (r *Replica) LoggedRevocations() (statemachine.Revocations, error) {
-	if r.executor.replaying() {
+	if r.executor.Replaying() {
 		return statemachine.Revocations{}, ErrNotReady
 	}
-	settings, known := r.executor.settingsAtHead()
+	settings, known := r.executor.SettingsAtHead()
 	if !known {
 		return statemachine.Revocations{}, ErrNotReady
 	}

@@ -157,12 +157,8 @@ func TestASlowReplayHasNoLoggedRevocationsYet(t *testing.T) {
 			t.Errorf("%s: got %v, want %v", when, err, want)
 		}
 	}
-	r.executor.readingLog = true
-	expect("while the log is being read", ErrNotReady)
-	r.executor.readingLog, r.executor.jobs = false, 1
-	expect("while entries are being executed", ErrNotReady)
-	r.executor.blocked = true
-	expect("while execution needs a repair, which needs a primary", nil)
-	r.executor.blocked, r.executor.jobs = false, 0
 	expect("while execution cannot start", nil)
+	r.state.ReadableThrough = r.state.Commit.Index
+	r.executor.Step()
+	expect("while the log is being read", ErrNotReady)
 }

@@ -86,7 +86,7 @@ func (s *sequencer) checkStall() bool {
 	}
 	if !s.stall.peerIsWell {
 		entry := s.protocol.Propose(vsr.KindOperations)
-		s.crossCheck.hold(entry.Index, func(confirmed bool) { s.stall.peerIsWell = confirmed })
+		s.crossCheck.Hold(entry.Index, func(confirmed bool) { s.stall.peerIsWell = confirmed })
 		s.stall.queueIsOld = true
 		return false
 	}

@@ -1,4 +1,4 @@
-package replica
+package executor
 
 import (
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
@@ -14,14 +14,14 @@ type settingsLookahead struct {
 	reading  bool // a job is reading the entries that follow
 }
 
-// settingsAtHead returns the settings as they will be once the whole log has been executed.
+// SettingsAtHead returns the settings as they will be once the whole log has been executed.
 // If it must first read entries from the disk, it starts to, and returns false.
-func (x *executor) settingsAtHead() (statemachine.Settings, bool) {
-	if x.lookahead == nil || x.lookahead.through < x.applied() {
-		x.lookahead = &settingsLookahead{settings: x.machineState.Settings, through: x.applied()}
+func (x *Executor) SettingsAtHead() (statemachine.Settings, bool) {
+	if x.lookahead == nil || x.lookahead.through < x.host.Applied() {
+		x.lookahead = &settingsLookahead{settings: x.host.Stored().Settings, through: x.host.Applied()}
 	}
 	l := x.lookahead
-	if l.through < x.state.ReadableThrough && len(x.protocol.Committed(l.through, 1)) == 0 {
+	if l.through < x.host.State().ReadableThrough && len(x.protocol.Committed(l.through, 1)) == 0 {
 		x.readAhead(l)
 		return statemachine.Settings{}, false
 	}
@@ -31,13 +31,13 @@ func (x *executor) settingsAtHead() (statemachine.Settings, bool) {
 
 // readAhead reads on to the end of the committed entries, one job at a time. It stops at an entry
 // that cannot be read, because that entry may be a revocation. The next caller tries again.
-func (x *executor) readAhead(l *settingsLookahead) {
-	from, through := l.through+1, x.state.ReadableThrough
+func (x *Executor) readAhead(l *settingsLookahead) {
+	from, through := l.through+1, x.host.State().ReadableThrough
 	if l.reading || from > through {
 		return
 	}
 	l.reading = true
-	x.env.Go(work.Prefetch, func() func() {
+	x.host.Go(work.Prefetch, func() func() {
 		entries, _ := x.log.Read(from, replayBytes)
 		entries = entries[:min(len(entries), int(through-from+1))]
 		return func() {

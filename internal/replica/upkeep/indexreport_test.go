@@ -1,4 +1,4 @@
-package replica
+package upkeep
 
 import (
 	"testing"
@@ -7,7 +7,7 @@ import (
 )
 
 func TestTheIndexReportDividesNewReadsByNewOperations(t *testing.T) {
-	var r indexReport
+	var r IndexReport
 	r.update(idindex.Stats{FalseReads: 900}, 1000)
 	r.update(idindex.Stats{FalseReads: 950, RandomIDs: 34e9}, 1200)
 	if got := r.latest; got.ReadsPerID != 0.25 || got.NeededBytes < 16<<30 || got.NeededBytes > 32<<30 {

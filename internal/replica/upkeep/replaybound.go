@@ -1,4 +1,4 @@
-package replica
+package upkeep
 
 import (
 	"time"
@@ -16,36 +16,41 @@ const (
 	checkpointIntervalPerAccount = 2 * time.Microsecond
 )
 
-// A replayBound limits how long a restart spends replaying the log, during which the replica serves
+// A ReplayBound limits how long a restart spends replaying the log, during which the replica serves
 // nobody. It saves progress after a set amount of busy time, which is time spent executing. Bytes
 // would be a poor measure: the same log takes a tenth of a second or a minute, depending on the
 // index and the disk.
-type replayBound struct {
-	*shared
-	askForCheckpoint func()
+type ReplayBound struct {
+	host     Host
+	bookmark func() // asks the store for a bookmark
 
 	sinceBookmark   time.Duration // busy time
 	sinceCheckpoint time.Duration // busy time
 	checkpoint      vsr.Index     // the entry of the checkpoint that sinceCheckpoint counts from
 }
 
-// addBusyTime asks for a bookmark or a checkpoint if one is due. While execution is stalled it
+// NewReplayBound returns a ReplayBound that calls bookmark to have the store save its progress.
+func NewReplayBound(host Host, bookmark func()) *ReplayBound {
+	return &ReplayBound{host: host, bookmark: bookmark}
+}
+
+// AddBusyTime asks for a bookmark or a checkpoint if one is due. While execution is stalled it
 // asks for no checkpoint, since the requests would only pile up.
-func (b *replayBound) addBusyTime(busy time.Duration, stalled bool) {
+func (b *ReplayBound) AddBusyTime(busy time.Duration, stalled bool) {
 	b.sinceBookmark += busy
 	if b.sinceBookmark > bookmarkInterval {
 		b.sinceBookmark = 0
-		b.machine.Bookmark()
+		b.bookmark()
 	}
-	if newest := b.machineState.Checkpoint.Base.Index; newest != b.checkpoint {
+	if newest := b.host.Stored().Checkpoint.Base.Index; newest != b.checkpoint {
 		b.checkpoint = newest
 		b.sinceCheckpoint = 0
 	}
 	b.sinceCheckpoint += busy
-	interval := checkpointInterval + time.Duration(b.machineState.Accounts)*checkpointIntervalPerAccount
-	if b.state.Leading && !stalled && b.sinceCheckpoint > interval {
-		b.probe("slow execution brings a checkpoint forward")
+	interval := checkpointInterval + time.Duration(b.host.Stored().Accounts)*checkpointIntervalPerAccount
+	if b.host.State().Leading && !stalled && b.sinceCheckpoint > interval {
+		b.host.Probe("slow execution brings a checkpoint forward")
 		b.sinceCheckpoint = 0
-		b.askForCheckpoint()
+		b.host.AskForCheckpoint()
 	}
 }

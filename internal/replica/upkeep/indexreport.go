@@ -1,9 +1,10 @@
-package replica
+package upkeep
 
 import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/replica/loop"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
 )
@@ -15,21 +16,25 @@ const (
 	ampleReadsPerID = 0.1
 )
 
-// An indexReport keeps the id index's figures for status.
-type indexReport struct {
+// An IndexReport keeps the id index's figures for status.
+type IndexReport struct {
 	latest   status.Index
 	position ledger.Position // the last that had been executed when latest was gathered
 	nextAt   time.Duration
 }
 
-func (r *indexReport) tick(s *shared) {
-	if s.now >= r.nextAt {
-		r.nextAt = s.now + indexReportInterval
-		r.update(s.machine.IndexStats(), s.machineState.Position)
+// Tick calls stats if new figures are due.
+func (r *IndexReport) Tick(l loop.Loop, stats func() idindex.Stats) {
+	if l.Now() >= r.nextAt {
+		r.nextAt = l.Now() + indexReportInterval
+		r.update(stats(), l.Stored().Position)
 	}
 }
 
-func (r *indexReport) update(stats idindex.Stats, position ledger.Position) {
+// Latest returns the latest figures.
+func (r *IndexReport) Latest() status.Index { return r.latest }
+
+func (r *IndexReport) update(stats idindex.Stats, position ledger.Position) {
 	next := status.Index{
 		FalseReads: stats.FalseReads, RandomIDs: stats.RandomIDs, NeededBytes: idindex.MemoryFor(stats.RandomIDs, ampleReadsPerID),
 		MemoryBytes: stats.MemoryBytes, DiskBytes: stats.DiskBytes, Files: stats.Runs,

@@ -1,0 +1,33 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/ledgerlog/ledgerlog/internal/replica/upkeep"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// ErrMakingRoom reports that a replica has stopped only to be opened again, when it will discard its old state.
+var ErrMakingRoom = upkeep.ErrMakingRoom
+
+// finishDiscarding runs before the data is opened. It returns the entry through which the log has no
+// checkpoint and no entries, or zero.
+func (r *Replica) finishDiscarding() (vsr.Index, error) {
+	base, err := wal.StoredBase(r.config.FS)
+	if err != nil || base.Index == 0 {
+		return 0, err
+	}
+	superseded, err := storage.DiscardThrough(r.config.FS, base.Index)
+	if err != nil {
+		return 0, fmt.Errorf("discard the old state: %w", err)
+	}
+	if superseded {
+		return 0, wal.DropBase(r.config.FS)
+	}
+	return base.Index, nil
+}
+
+// awaitsCheckpoint reports whether the replica has discarded its state, and has yet to install a peer's.
+func (s *shared) awaitsCheckpoint() bool { return s.applied() < s.discardedThrough }

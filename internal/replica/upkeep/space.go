@@ -1,0 +1,256 @@
+package upkeep
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/headroom"
+	"github.com/ledgerlog/ledgerlog/internal/health"
+	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/work"
+)
+
+const (
+	// A disk is measured at every tick once its room is less than this many headrooms.
+	// With more room, it is measured as often as beacons are sent.
+	nearlyFullHeadrooms = 8
+	// longestExpiryGap is the most time between the checkpoints that let history expire by
+	// age while writes are refused.
+	longestExpiryGap = time.Minute
+)
+
+// Space is backpressure from disk space. It applies package headroom to a replica: it measures
+// the disk, keeps the ballast file, and decides whether the cluster has room for new writes.
+type Space struct {
+	host     Host
+	config   SpaceConfig
+	protocol Protocol
+	store    MeasuredStore
+	log      *wal.Log
+	copier   Copier
+	peers    Peers
+	outlook  *Outlook
+
+	meter  spaceMeter
+	gauge  headroom.Gauge
+	trend  headroom.Trends
+	report health.SpaceReport // what beacons say of this disk; its Refusing is the cluster's decision
+
+	measuring         bool
+	nextMeasurementAt time.Duration
+	nextExpiryAt      time.Duration // when a checkpoint may next be asked for, to let history expire
+	ballastFailed     bool          // the ballast could not be set, and that has been logged
+
+	voters []headroom.Voter // scratch space for judge
+}
+
+// SpaceConfig describes the disk and the timers of a [Space].
+type SpaceConfig struct {
+	FS           vfs.FS
+	LogFileBytes int64 // zero for the default
+	MarginBytes  int64 // see [headroom.Needs]; zero for the default
+	Heartbeat    time.Duration
+	StallAfter   time.Duration // the unit of the timers that have nothing to do with failover
+}
+
+// Protocol is the part of [vsr.Replica] that disk space concerns.
+type Protocol interface {
+	After(vsr.Index) (entries, bytes int64)
+	CommittedBase() vsr.Base
+	SetShortOfSpace(vsr.SlotSet)
+	SetDiskFull(bool)
+}
+
+// Peers is the part of [health.Monitor] that has the peers' reports of their disks.
+type Peers interface {
+	Peer(vsr.Slot) *health.Peer
+	Reachable(now time.Duration, slot vsr.Slot) bool
+}
+
+// NewSpace returns a Space that has measured nothing yet. Call Open before Tick.
+func NewSpace(outlook *Outlook, config SpaceConfig, protocol Protocol, store MeasuredStore, log *wal.Log, peers Peers) *Space {
+	return &Space{
+		host: outlook.host, config: config, protocol: protocol, store: store, log: log, copier: outlook.copier, peers: peers, outlook: outlook,
+	}
+}
+
+// Gauge returns the state of this disk. The caller must not change it.
+func (s *Space) Gauge() *headroom.Gauge { return &s.gauge }
+
+// Report returns what beacons say of this disk. Its Refusing is the cluster's decision. The caller must not change it.
+func (s *Space) Report() *health.SpaceReport { return &s.report }
+
+// Open takes the first measurement, so that a replica never writes without knowing its free space.
+func (s *Space) Open() error {
+	s.meter = spaceMeter{
+		fs: s.config.FS, store: s.store, logFileBytes: cmp.Or(s.config.LogFileBytes, wal.DefaultFileBytes),
+		marginBytes: cmp.Or(s.config.MarginBytes, headroom.DefaultMarginBytes),
+	}
+	got, err := s.meter.measure(0, false)
+	if err != nil {
+		return fmt.Errorf("measure free space: %w", err)
+	}
+	s.onMeasurement(got)
+	s.copier.Allow(0, got.needs.CopyLimit(got.Space))
+	return nil
+}
+
+// Tick measures the disk if that is due, and acts on the latest measurement.
+func (s *Space) Tick() {
+	s.updateReport()
+	s.protocol.SetShortOfSpace(s.host.State().Membership.Slots().Where(s.short))
+	s.expireWithoutWrites()
+	if s.gauge.Full() && s.host.State().Leading && s.host.HandOver("its disk is full") {
+		s.host.Probe("primary with a full disk hands over")
+	}
+	if s.host.Now() >= s.nextMeasurementAt {
+		s.startMeasurement()
+	}
+}
+
+// MeasureIfBallastInTheWay measures the disk at once if the entries just accepted may not fit beside the
+// ballast. They could be written out before the next tick.
+func (s *Space) MeasureIfBallastInTheWay() {
+	report := &s.report
+	if report.BallastBytes > 0 && s.costAfter(report.Through) > report.FreeBytes-report.BallastBytes {
+		s.startMeasurement()
+	}
+}
+
+func (s *Space) startMeasurement() {
+	if s.measuring {
+		return
+	}
+	s.measuring = true
+	if s.report.RoomBytes() > nearlyFullHeadrooms*s.report.HeadroomBytes {
+		s.nextMeasurementAt = s.host.Now() + 2*s.config.Heartbeat
+	}
+	meter, pendingBytes := s.meter, s.costAfter(s.report.Through)
+	copiedBytes := s.copier.StoredBytes()
+	falling := s.gauge.FellSince(s.host.Now() - s.config.StallAfter)
+	s.host.Go(work.Space, func() func() {
+		// This comes first, or the measurement would make a new ballast in a directory that has been emptied.
+		if err := s.log.CheckPresent(); err != nil {
+			return s.host.Then("check the data directory", err, nil)
+		}
+		got, err := meter.measure(pendingBytes, falling)
+		return s.host.Then("measure free space", err, func() {
+			s.measuring = false
+			s.onMeasurement(got)
+			s.copier.Allow(copiedBytes, got.needs.CopyLimit(got.Space))
+		})
+	})
+}
+
+func (s *Space) onMeasurement(got measurement) {
+	if got.ballastErr != nil && !s.ballastFailed {
+		s.ballastFailed = true
+		s.host.Logger().Warn("cannot keep a ballast file: if another program fills this disk, the replica will wait for space", "error", got.ballastErr)
+	}
+	if s.copier.Copying() || s.report.Short() {
+		// A rebuild will end, and writes stop when a disk is short. So the present rate predicts nothing.
+		s.trend = headroom.Trends{}
+	} else {
+		s.trend.Add(s.host.Now(), got.TotalBytes-got.UsableBytes(), s.host.Stored().RetainedBytes)
+	}
+	s.gauge.Measure(s.host.Now(), got.Space, got.needs)
+	s.report.Through = got.through
+	s.updateReport()
+}
+
+// updateReport brings this replica's report up to date, and acts on it.
+func (s *Space) updateReport() {
+	was := s.report
+	s.gauge.UpdateFull(s.costAfter(s.report.Through))
+	s.protocol.SetDiskFull(s.gauge.Full())
+	s.report.Disk = s.gauge.Disk()
+	if !s.report.Short() {
+		s.report.TimeUntilFull = s.trend.TimeToUse(s.report.RoomBytes(), s.finalHistoryBytes())
+	}
+	if s.report.State != cmp.Or(was.State, status.DiskOK) {
+		s.host.Probe("disk is " + string(s.report.State))
+		s.host.LogEvent("disk space", "state", s.report.State, "free_bytes", s.report.FreeBytes, "headroom_bytes", s.report.HeadroomBytes)
+	}
+
+	// A follower repeats the primary's decision, since it may not hear the same voters.
+	primary := s.peers.Peer(s.host.State().Primary)
+	if s.host.State().InTouch && !s.host.State().Leading && s.peers.Reachable(s.host.Now(), s.host.State().Primary) {
+		s.report.Refusing = primary.Space.Refusing
+	} else {
+		s.report.Refusing = s.Judge() == headroom.Refuse
+	}
+	if s.report.Refusing != was.Refusing && s.host.State().InTouch {
+		s.host.LogEvent("space for writes", "refusing", s.report.Refusing)
+	}
+}
+
+// finalHistoryBytes returns the size at which retention will hold history, or zero if it will not.
+// History outgrows its limit by the grace, which is an eighth at most, and by one checkpoint interval.
+func (s *Space) finalHistoryBytes() int64 {
+	limit := s.outlook.latest.FinalBytes
+	if limit == 0 {
+		return 0
+	}
+	return limit + limit/8 + s.host.Stored().Settings.CheckpointBytes
+}
+
+// short reports whether a slot's disk was low or full when it last reported.
+func (s *Space) short(slot vsr.Slot) bool {
+	if slot == s.host.State().Slot {
+		return s.report.Short()
+	}
+	return s.peers.Peer(slot).Space.Short()
+}
+
+// hasRoomForSmallFile reports whether a few blocks are free outside the ballast.
+func (s *Space) hasRoomForSmallFile() bool {
+	return s.report.FreeBytes-s.report.BallastBytes >= 4*vfs.BlockSize
+}
+
+// costAfter returns an upper bound on the disk space needed by the log's entries after an index.
+func (s *Space) costAfter(index vsr.Index) int64 {
+	entries, bytes := s.protocol.After(index)
+	return headroom.EntryCost(entries, bytes)
+}
+
+// Judge says whether the voters that this replica hears have room for more writes.
+func (s *Space) Judge() headroom.Decision {
+	s.voters = s.voters[:0]
+	add := func(report *health.SpaceReport) {
+		s.voters = append(s.voters, headroom.Voter{Disk: report.Disk, PendingBytes: s.costAfter(report.Through)})
+	}
+	if s.host.State().Voter && s.host.State().Membership.Members.Has(s.host.State().Slot) {
+		add(&s.report)
+	}
+	for slot := range s.host.State().Membership.Members.All {
+		if p := s.peers.Peer(slot); s.peers.Reachable(s.host.Now(), slot) && p.Role.Votes() {
+			add(&p.Space)
+		}
+	}
+	return headroom.Judge(s.voters, s.host.State().Membership.Quorum(), s.meter.marginBytes)
+}
+
+// expireWithoutWrites keeps retention going while writes are refused. History expires only
+// at checkpoints, and checkpoints usually follow from writes.
+func (s *Space) expireWithoutWrites() {
+	stored := s.host.Stored()
+	refusing := s.host.State().Leading && s.report.Refusing
+	if !refusing || s.host.Now() < s.nextExpiryAt || stored.RetainedBytes == 0 {
+		return
+	}
+	gap := 2 * s.config.StallAfter
+	switch age := stored.Settings.RetainAge; {
+	case s.store.DueToExpire(stored.Oldest):
+	case age > 0:
+		gap = max(gap, min(age/8, longestExpiryGap))
+	default:
+		return
+	}
+	s.host.Probe("checkpoint lets history expire without writes")
+	s.nextExpiryAt = s.host.Now() + gap
+	s.host.AskForCheckpoint()
+}
