@@ -54,7 +54,7 @@ linters:
         protocol: # knows nothing of money, files or sockets
           files: ["**/internal/vsr/*.go", "!$test"]
           list-mode: strict
-          allow: [$gostd, github.com/zeebo/xxh3, github.com/ledgerlog/ledgerlog/internal/wire]
+          allow: [$gostd, github.com/zeebo/xxh3, github.com/ledgerlog/ledgerlog/internal/lineage, github.com/ledgerlog/ledgerlog/internal/wire]
           deny:
             - { pkg: os, desc: the protocol does no I/O }
             - { pkg: io/fs, desc: the protocol does no I/O }
@@ -170,7 +170,7 @@ linters:
             - github.com/ledgerlog/ledgerlog/internal/wire
             - github.com/ledgerlog/ledgerlog/internal/work
         foundations: # anything may import them, so they import only the standard library
-          files: ["**/internal/{order,wire,work,storage/vfs}/*.go", "!$test"]
+          files: ["**/internal/{lineage,order,wire,work,storage/vfs}/*.go", "!$test"]
           list-mode: strict
           allow: [$gostd]
         clock:

@@ -42,7 +42,7 @@ func TestADiskTakesItsSeatsIDOnlyWhereAnEarlierBuildNeverStoredIt(t *testing.T) 
 		disk.EverSeated = true
 		disk.Base.Roster.seat(0, 5, seated)
 		r := New(Config{Rand: rand.New(rand.NewPCG(1, 1)), KeepsWatermark: c.watermark}, disk, 0)
-		if !r.watermark.disk.sameOrigin(c.want) || !r.hardState.Disk.sameOrigin(c.want) || !r.hardState.LastingID {
+		if r.watermark.disk>>32 != c.want>>32 || r.hardState.Disk>>32 != c.want>>32 || !r.hardState.LastingID {
 			t.Errorf("%+v: has the id %x, and stores %+v", c, r.watermark.disk, r.hardState)
 		}
 	}

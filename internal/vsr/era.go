@@ -8,7 +8,7 @@ import "time"
 // and checkpoint names its view, and so shows which of two branches the cluster went on with.
 //
 // Any higher view is safe, and within the fault budget there is only one branch. So the clock that numbers
-// the eras has no bearing on the promises. Nor does it choose between two branches that both began eras: see lineage.go.
+// the eras has no bearing on the promises. Nor does it choose between two branches that both began eras: see rivals_v4.go.
 
 // An Era is a range of consecutive views.
 type Era uint64

@@ -69,7 +69,7 @@ func (r *Replica) compareWithPrimary(from Sender, m Prepare) {
 	if theirs := r.comparableCommit(m); theirs.Index <= m.Commit && r.log.contradicts(theirs) {
 		r.Contradicted(from.Slot, r.forkAt(theirs))
 		c.view = theirs.View
-		c.rival = c.rival || r.lineage().skips(theirs.View.Era())
+		c.rival = c.rival || r.eraPath().skips(theirs.View.Era())
 	} else if r.departed(r.branches.peers[from.Slot]) {
 		r.Contradicted(from.Slot, r.errDeparted())
 	} else if theirs.Index >= r.log.committed.Index && r.log.has(theirs) {
@@ -196,7 +196,7 @@ func (r *Replica) CheckInstall(base Base) error {
 	if r.log.contradicts(base.Point) {
 		return r.forkAt(base.Point)
 	}
-	if r.departed(peerLineage{lineage: lineage{log: base.Roster.Log, commit: base.Point}, members: base.Roster.Members}) {
+	if r.departed(peerLineage{eraPath: eraPath{log: base.Roster.Log, commit: base.Point}, members: base.Roster.Members}) {
 		return r.errDeparted()
 	}
 	return r.upstream.contradiction.cause

@@ -232,7 +232,7 @@ func TestAFlippedBitInTheStartOfAnEraMakesNoRival(t *testing.T) {
 		flips[3].Fingerprint ^= 1 << (bit % 32)
 		for _, flipped := range flips {
 			starts := EraStarts{flipped}
-			if lineageOf(LogID{}, head, head, starts).rivals(lineageOf(LogID{}, head, head, EraStarts{sound})) {
+			if eraPathOf(LogID{}, head, head, starts).rivals(eraPathOf(LogID{}, head, head, EraStarts{sound})) {
 				t.Fatalf("%+v makes a rival of %+v", flipped, sound)
 			}
 			starts.add(sound)

@@ -114,7 +114,7 @@ func (r *Replica) compareEraStarts(report peerReport) {
 
 // unprovenFrom returns the era after that of this log's last commit, if peers have gone on to later eras, and
 // none of them remembers where the first of those began. Otherwise it returns zero.
-func (r *Replica) unprovenFrom(own lineage) Era {
+func (r *Replica) unprovenFrom(own eraPath) Era {
 	era := own.commit.View.Era()
 	later := r.peersWhose(own.trailsByAnEra)
 	leavesEra := func(s EraStart) bool { return s.AfterView.Era() <= era && era < s.Era }

@@ -3,6 +3,8 @@ package vsr
 import (
 	"cmp"
 	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/lineage"
 )
 
 // A Watermark records how far a disk has got. The host stores it on another device, so that a
@@ -18,19 +20,8 @@ type Watermark struct {
 	Stored Point // the log is both durable and committed through this entry
 }
 
-// A DiskID tells apart the disks that have held one slot, and every seat records one. A machine that
-// was replaced may return with its old disk, which still reaches its old watermark. That disk lacks
-// all that its successor acknowledged, and only its id shows it.
-//
-// The id has two random halves. The upper half is the disk's origin, and lasts for as long as the
-// disk has history. The lower half lasts only while a watermark vouches for the disk, because any
-// other disk may be a copy. Zero means that no id is known.
-type DiskID uint64
-
-const originMask DiskID = 0xffffffff << 32
-
-// sameOrigin reports whether two ids belong to one disk, or to copies of one disk.
-func (id DiskID) sameOrigin(other DiskID) bool { return id&originMask == other&originMask }
+// A DiskID tells apart the disks that have held one slot.
+type DiskID = lineage.DiskID
 
 // identifyDisk gives this process's disk its id. The first incarnation serves as the random number.
 func (r *Replica) identifyDisk() {
@@ -45,7 +36,7 @@ func (r *Replica) identifyDisk() {
 	case state.Vouched:
 		r.watermark.disk = state.Disk
 	case state.LastingID:
-		r.watermark.disk = state.Disk&originMask | random&^originMask
+		r.watermark.disk = state.Disk.Renewed(random)
 	default:
 		r.watermark.disk = random // stored with the first seat
 	}

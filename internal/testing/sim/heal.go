@@ -213,9 +213,12 @@ func (w *world) requireRestart() {
 }
 
 // require runs the simulation until a condition holds. Taking longer than livenessTimeout is a
-// violation of P5.
+// violation of P5, unless a cold start must wait for an operator.
 func (w *world) require(what string, holds func() bool) {
 	for deadline := w.now + livenessTimeout; !holds(); w.runFor(tick) {
+		if w.now >= deadline && w.hasOperator && w.emptyReplacedDisks() {
+			deadline = w.now + livenessTimeout
+		}
 		if w.now >= deadline {
 			violate(liveness, "after %v without a fault it is still not so that %s\n  %s", livenessTimeout, what, w.describeAll())
 		}

@@ -20,6 +20,7 @@
 //	coldstart.go               watermarks, and starting without every machine
 //	membership.go              standbys, and changes of members
 //	old_machines.go            former members and replaced machines that return
+//	replaced_disks.go          the one wait for an operator that P5 allows
 //	upgrade.go                 mixed builds, rollbacks, and the cluster version
 //	fault_budget.go            how many disks may forget while the promises still hold
 //	clients.go, model.go       checks of the promises as a client sees them
@@ -104,6 +105,7 @@ func (w *world) startSupervised() {
 
 func (w *world) runSeed() {
 	w.startSupervised()
+	w.hasOperator = true
 	if w.plan.slots > w.plan.members {
 		w.tendMembership()
 	}

@@ -34,6 +34,7 @@ type world struct {
 	triggers     []*trigger
 	incarnations int  // the number that have begun so far
 	supervised   bool // a supervisor restarts processes that stop by themselves
+	hasOperator  bool // see emptyReplacedDisks
 	faultsEnded  bool // the cluster is being healed, so no new fault may start
 
 	silenceIsBounded bool // the silent slots and the forgetful disks together number at most f

@@ -17,16 +17,16 @@ import (
 //
 // Within the fault budget all commits are on one branch, so no log has a rival. But see weighUnprovenPeers.
 
-// A lineage is the way that a committed log has taken through the eras.
-type lineage struct {
+// An eraPath is the way that a committed log has taken through the eras.
+type eraPath struct {
 	log    LogID
 	commit Point
 	head   View       // the view of the last entry, which need not have committed
 	starts []EraStart // newest first
 }
 
-func lineageOf(log LogID, commit, head Point, latest EraStarts, older ...EraStart) lineage {
-	l := lineage{log: log, commit: commit, head: head.View}
+func eraPathOf(log LogID, commit, head Point, latest EraStarts, older ...EraStart) eraPath {
+	l := eraPath{log: log, commit: commit, head: head.View}
 	for _, start := range slices.Concat(latest[:], older) {
 		if start.fitsBefore(commit) {
 			l.starts = append(l.starts, start)
@@ -36,22 +36,22 @@ func lineageOf(log LogID, commit, head Point, latest EraStarts, older ...EraStar
 	return l
 }
 
-func (r *Replica) lineage() lineage {
-	return lineageOf(r.logID, r.log.committed.Point, r.log.head(), r.hardState.Eras, r.hardState.OlderEras.unpack()...)
+func (r *Replica) eraPath() eraPath {
+	return eraPathOf(r.logID, r.log.committed.Point, r.log.head(), r.hardState.Eras, r.hardState.OlderEras.unpack()...)
 }
 
 // skips reports whether the log is known to have no entry of an era, although it has entries of a later era.
-func (l lineage) skips(era Era) bool {
+func (l eraPath) skips(era Era) bool {
 	return slices.ContainsFunc(l.starts, func(s EraStart) bool { return s.AfterView.Era() < era && era < s.Era })
 }
 
 // excludes reports whether the log began an era without a committed entry.
-func (l lineage) excludes(committed Point) bool {
+func (l eraPath) excludes(committed Point) bool {
 	return slices.ContainsFunc(l.starts, func(s EraStart) bool { return s.excludes(committed) })
 }
 
 // lacksEraOf reports whether another log has an era that this log has skipped, or has begun with another entry.
-func (l lineage) lacksEraOf(other lineage) bool {
+func (l eraPath) lacksEraOf(other eraPath) bool {
 	if other.head.Era() > other.commit.View.Era() && l.excludes(other.commit) {
 		return true // the era is not known to have committed, but it follows a commit that this log lacks
 	}
@@ -60,7 +60,7 @@ func (l lineage) lacksEraOf(other lineage) bool {
 
 // lacksAny reports whether this log has skipped the era of any of some starts, or has begun that era with another entry.
 // The starts are newest first. Lists may have thousands of starts, so it makes one pass over both.
-func (l lineage) lacksAny(starts []EraStart) bool {
+func (l eraPath) lacksAny(starts []EraStart) bool {
 	rest, earliestLeft := l.starts, Era(math.MaxUint64) // the earliest era that this log left for one later than theirs
 	for _, theirs := range starts {
 		for ; len(rest) > 0 && rest[0].Era > theirs.Era; rest = rest[1:] {
@@ -78,17 +78,17 @@ func (l lineage) lacksAny(starts []EraStart) bool {
 }
 
 // rivals reports whether two logs have forked, and each has begun an era since.
-func (l lineage) rivals(other lineage) bool {
+func (l eraPath) rivals(other eraPath) bool {
 	return l.log == other.log && (l.lacksEraOf(other) || other.lacksEraOf(l))
 }
 
 // trailsByAnEra reports whether a peer has committed an entry of a later era than this log has.
-func (l lineage) trailsByAnEra(peer peerLineage) bool {
+func (l eraPath) trailsByAnEra(peer peerLineage) bool {
 	return l.log == peer.log && l.commit.View.Era() < peer.commit.View.Era()
 }
 
 // wentOnWithout reports whether this log began an era without some commit of another log. Rivals have each done so.
-func (l lineage) wentOnWithout(other lineage) bool {
+func (l eraPath) wentOnWithout(other eraPath) bool {
 	return l.log == other.log && (l.excludes(other.commit) || l.rivals(other))
 }
 
@@ -107,7 +107,7 @@ type branches struct {
 }
 
 type peerLineage struct {
-	lineage
+	eraPath
 	history bool // see Report.History
 	voter   bool
 	members SlotSet
@@ -119,10 +119,10 @@ const objectionLasts = 3
 
 // noteLineage takes in a report, whatever poll it answers.
 func (r *Replica) noteLineage(from Sender, m Report) {
-	theirs := lineageOf(m.Log, m.Commit, m.Head, m.Eras, m.OlderEras.unpack()...)
+	theirs := eraPathOf(m.Log, m.Commit, m.Head, m.Eras, m.OlderEras.unpack()...)
 	r.branches.peers[from.Slot] = peerLineage{theirs, m.History, from.Voter, m.Membership.Members, r.now + electionsFailAfter*r.tuning.Election}
 	r.compareLineages()
-	if own := r.lineage(); own.rivals(theirs) {
+	if own := r.eraPath(); own.rivals(theirs) {
 		r.probe("peer holds a rival branch")
 		r.Contradicted(from.Slot, fmt.Errorf("%w: the cluster's log and this disk's, which is committed through %v, have had different cold starts", ErrReplaced, own.commit))
 	}
@@ -161,10 +161,10 @@ func (r *Replica) peersWhose(holds func(peerLineage) bool) SlotSet {
 }
 
 func (r *Replica) compareLineages() {
-	b, own := &r.branches, r.lineage()
-	b.shunned = r.peersWhose(func(peer peerLineage) bool { return r.shuns(own, peer.lineage) || r.departed(peer) })
-	b.objectsTo = r.peersWhose(func(peer peerLineage) bool { return r.objectsTo(own, peer.lineage) })
-	b.withstands = r.peersWhose(func(peer peerLineage) bool { return r.withstands(own, peer.lineage) })
+	b, own := &r.branches, r.eraPath()
+	b.shunned = r.peersWhose(func(peer peerLineage) bool { return r.shuns(own, peer.eraPath) || r.departed(peer) })
+	b.objectsTo = r.peersWhose(func(peer peerLineage) bool { return r.objectsTo(own, peer.eraPath) })
+	b.withstands = r.peersWhose(func(peer peerLineage) bool { return r.withstands(own, peer.eraPath) })
 	b.unproven, b.doubted = r.unprovenFrom(own), 0
 	if b.unproven != 0 {
 		r.weighUnprovenPeers(own)
@@ -174,7 +174,7 @@ func (r *Replica) compareLineages() {
 // weighUnprovenPeers decides what to do during a cold start about peers that cannot show where they left this log's era.
 // Their lists have a gap, which an earlier build or damage has left.
 // Within the fault budget this replica has merely been away for long, and the cold start may need its disk.
-func (r *Replica) weighUnprovenPeers(own lineage) {
+func (r *Replica) weighUnprovenPeers(own eraPath) {
 	b, later := &r.branches, r.peersWhose(own.trailsByAnEra)
 	switch {
 	case later&r.peersWhose(func(peer peerLineage) bool { return peer.voter }) != 0:
@@ -188,7 +188,7 @@ func (r *Replica) weighUnprovenPeers(own lineage) {
 }
 
 // mayOutnumberRivals reports whether this log can have a rival, and a quorum of the members may hold its era.
-func (r *Replica) mayOutnumberRivals(own lineage) bool {
+func (r *Replica) mayOutnumberRivals(own eraPath) bool {
 	era := own.commit.View.Era()
 	elsewhere := r.peersWhose(func(peer peerLineage) bool { return !peer.history || peer.commit.View.Era() != era })
 	return era > 0 && r.Membership().HasQuorum(^elsewhere)
@@ -196,7 +196,7 @@ func (r *Replica) mayOutnumberRivals(own lineage) bool {
 
 // shuns reports whether this replica must not copy a peer's log. A replica that is blank, or from before
 // the fork, must not add its disk to either of two rivals. So it copies neither, until it has a primary.
-func (r *Replica) shuns(own, peer lineage) bool {
+func (r *Replica) shuns(own, peer eraPath) bool {
 	if own.rivals(peer) {
 		return true
 	}
@@ -209,24 +209,24 @@ func (r *Replica) shuns(own, peer lineage) bool {
 // lacksCommitsOf reports whether a peer's log has forked from this one, and also lacks commits of another log, which may
 // be this one. If no start of an era proves the fork, only a primary that has outlasted a contradiction does. The logs
 // that have not joined that primary then count as this branch's, since a report shows no more.
-func (r *Replica) lacksCommitsOf(own, peer, other lineage) bool {
+func (r *Replica) lacksCommitsOf(own, peer, other eraPath) bool {
 	if peer.wentOnWithout(own) {
 		return peer.wentOnWithout(other)
 	}
-	joined := func(l lineage) bool { return l.head >= r.hardState.View && !r.log.has(l.commit) }
+	joined := func(l eraPath) bool { return l.head >= r.hardState.View && !r.log.has(l.commit) }
 	return r.upstream.contradiction.outlasted && peer.log == own.log && other.log == own.log && joined(peer) && !joined(other)
 }
 
 // objectsTo reports whether a peer's log went on without commits that a quorum of this log's members still hold. The call that
 // did so cannot have heard such a quorum, so the peer may be one of a second cluster on old disks. A voter
 // elects instead, or else gives up its seat: see defendsBranch and giveWay.
-func (r *Replica) objectsTo(own, peer lineage) bool {
+func (r *Replica) objectsTo(own, peer eraPath) bool {
 	if r.voter || !r.hardState.EverSeated || !r.lacksCommitsOf(own, peer, own) {
 		return false
 	}
 	proven := peer.wentOnWithout(own)
 	holders := r.peersWhose(func(other peerLineage) bool {
-		return other.history && r.lacksCommitsOf(own, peer, other.lineage) && (proven || r.reportedInThisView(other))
+		return other.history && r.lacksCommitsOf(own, peer, other.eraPath) && (proven || r.reportedInThisView(other))
 	})
 	return r.Membership().HasQuorum(holders | SetOf(r.slot))
 }
@@ -240,11 +240,11 @@ func (r *Replica) reportedInThisView(peer peerLineage) bool {
 
 // withstands reports whether this replica must not give way to a peer, because it may yet come to object: the silent
 // members would complete a quorum. If both branches have the same members, the peer's own quorum rules that out.
-func (r *Replica) withstands(own, peer lineage) bool {
+func (r *Replica) withstands(own, peer eraPath) bool {
 	if r.voter || !r.hardState.EverSeated || !r.lacksCommitsOf(own, peer, own) {
 		return false
 	}
-	elsewhere := r.peersWhose(func(other peerLineage) bool { return !other.history || !r.lacksCommitsOf(own, peer, other.lineage) })
+	elsewhere := r.peersWhose(func(other peerLineage) bool { return !other.history || !r.lacksCommitsOf(own, peer, other.eraPath) })
 	return r.Membership().HasQuorum(^elsewhere)
 }
 
@@ -254,9 +254,9 @@ func (r *Replica) outnumbersRivals(reports *peerReports) bool {
 	peers, rivals := &r.branches.peers, reports.where(func(report peerReport) bool { return report.shunned })
 	for rival := range rivals.All {
 		holders := reports.where(r.hasOwnHistory).Where(func(slot Slot) bool {
-			return slot == r.slot || peers[slot].rivals(peers[rival].lineage)
+			return slot == r.slot || peers[slot].rivals(peers[rival].eraPath)
 		})
-		isRival := r.lineage().rivals(peers[rival].lineage)
+		isRival := r.eraPath().rivals(peers[rival].eraPath)
 		if !isRival || !r.Membership().HasQuorum(holders) || reports[rival].Membership.HasQuorum(rivals) {
 			return false
 		}

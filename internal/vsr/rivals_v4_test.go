@@ -40,13 +40,13 @@ func TestTheLongestListsOfErasDoNotHoldUpARebuiltReplica(t *testing.T) {
 func TestListsOfErasCompareAsTheirStartsDoOneByOne(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	commit := Point{Index: 100, View: Era(20).Start()}
-	draw := func() lineage {
+	draw := func() eraPath {
 		starts := make([]EraStart, rng.IntN(7))
 		for i := range starts {
 			era := Era(3 + rng.IntN(10))
 			starts[i] = startOf(era, era-1-Era(rng.IntN(7)/5*(1+rng.IntN(2))))
 		}
-		return lineageOf(LogID{}, commit, commit, EraStarts{}, starts...)
+		return eraPathOf(LogID{}, commit, commit, EraStarts{}, starts...)
 	}
 	for range 10_000 {
 		own, other := draw(), draw()
