@@ -1,0 +1,538 @@
+-- What happens after a fork: copies of disks run beside their originals, start a second branch of the log, and meet them.
+-- ledgerlog.m stops at the first lost write, and has one process in a slot. This model goes on, and has two.
+-- In exchange an election, a roll call and a seating are single steps, and any two of the three members may close
+-- a roll call. Only generations tell the branches apart: no rule compares hashes, as if retention had passed every replica.
+--
+-- A generation runs from one opening entry to the next. A log's list names its openings, committed or not, each with the
+-- index and view of the entry before it. A replica's standing is its generation, its commit index and its commit view.
+
+const
+  N: 4;                -- machines: one for each slot, and the rest for copies, which are made at any moment
+  ENTRIES: 2;          -- entries appended after the founding, on all branches together
+  VIEWS: ENTRIES;
+  ANY_TIME: true;      -- restarts and seatings are steps of their own; if false, a voter restarts just as a stranger reaches it
+  WRITES: true;
+
+  -- Further events.
+  --
+  -- Gain: each brings its own rules under test. Four of them exposed a hole in the first design.
+  -- Off because each multiplies the number of states.
+  -- Turn it on as runs.txt does, after a change to generations.
+  -- Journal: journal/a-model-of-forks.md.
+  STANDBYS: 0;         -- 1 adds a fourth slot, which may be swapped for a member
+  WIPES: false;
+  GIVING_WAY: false;   -- every cold start is a short call, so a replica that it left out may set its data aside
+  FAILED_CALLS: false; -- a roll call may raise its caller's view and go no further
+  UPGRADE: false;      -- the log is founded at version 4, where a cold start begins no generation
+  SALVAGE: false;      -- needs WIPES, for the blank replicas
+
+  -- Mutants. Each takes one rule out, as in ledgerlog.m.
+  M_ANY_LIST: false;           -- G1: a replica heeds a peer whatever its list says
+  M_NO_END_INDEX: false;       -- G1: it does not check at which index its own generation ended
+  M_NO_END_VIEW: false;        -- G1: nor in which view
+  M_GENERATION_NOT_STORED: false; -- G1: its generation is that of its last committed entry
+  M_VIEW_NOT_STORED: false;    -- G1: so is its commit view
+  M_VOTES_FIRST: false;        -- G1: it votes in a generation before it has stored that generation
+  M_BLANK_STORES_NONE: false;  -- G1: a disk without history stores no generation
+  M_FORKED_ANSWERS: false;     -- G1: a replica answers a caller whose list it does not admit
+  M_FORKED_VETOES: false;      -- G1: a better log stops a call although the caller does not admit its list
+  M_CALLER_TESTS: false;       -- G1: an answer counts only if the caller admits the answerer's list too
+  M_LEAVES_PRIMARY: false;     -- G2: a voter with a working primary heeds another cold start
+  M_KEEPS_CALL: false;         -- G2: a replica that joins another generation goes on with a roll call
+  M_ANY_VIEW: false;           -- G2: a primary takes a higher view from any peer
+  M_OWN_VIEWS_ONLY: false;     -- G2: it takes one only from its own generation
+  M_DROPS_TAILS: false;        -- G3: no replaced entry is saved
+  M_STOPS_UNTESTED: false;     -- G4: a primary stops for a peer that admits its list
+  M_ALWAYS_STOPS: false;       -- G4: it stops whichever side left the shared generation first
+  M_RESTARTED_STOPS: false;    -- G4: it stops whenever it has left the shared generation
+  M_TIE_GOES_ON: false;        -- G4: both sides go on if they left at the same point
+  M_PRIMARIES_ONLY: false;     -- G4: only a primary speaks for its side, and only a primary listens
+  M_SEATED_GIVES_WAY: false;   -- G5: a replica gives way to an opening that seated its slot
+  M_ANY_MEMBERS: false;        -- G5: or to one that seated no majority of its own members
+  M_COMMITTED_MEMBERS: false;  -- G5: it checks only its last committed roster
+  M_OUTNUMBERED: false;        -- G5: in place of those tests, it gives way once its other members seem blank or forked
+  M_VOTER_GIVES_WAY: false;    -- G5: a voter with a working primary gives way
+  M_HISTORY_STARTS_OVER: false;-- G5: a disk with history deletes its log, as one that was never seated does
+  M_UPGRADE_IS_COLD: false;    -- version 4: G2 takes the upgrade for a cold start
+  M_TRUSTS_VERSION_4: false;   -- version 4: a replica from before the upgrade relies on G1, and keeps no replaced log
+  M_G4_IGNORES_VERSION: false; -- version 4: G4 takes the time before the upgrade for one more generation
+  M_KEEPS_STANDING: false;     -- salvage: the disk keeps its standing
+
+type
+  Id: 0..ENTRIES;      -- an entry, and the log that ends there; a generation is named by its opening entry
+  View: 0..VIEWS;
+  Slot: scalarset(N);  -- a machine; search.c needs this name
+  Place: 0..3;         -- the slot in which a machine runs
+  Kind: enum { Plain, ColdStart, Upgrade };
+
+var
+  log: array [Id] of record
+    parent, index, generation: Id; view: View; kind: Kind;
+    standby: Place;                       -- the slot that is not a member
+    seated: array [Place] of boolean;     -- by this cold start
+    start: Id;                            -- ghost: the last cold start, even one of version 4
+    committed: boolean;                   -- ghost: by a primary of that cold start
+  end;
+  last: Id;
+  rep: array [Slot] of record
+    slot: Place; present: boolean;
+    view: View; head, logId: Id; history: boolean; -- its disk
+    generation, commit: Id; commitView: View;      -- its disk: its standing
+    voter, leads: boolean;                         -- its memory
+    seat: Id;                                      -- its memory: the opening that seats it, until that commits
+    counted: Id;                                   -- ghost: a commit rested on its copy of this log
+    left: Id;                                      -- ghost: the opening to which it has given way
+  end;
+
+------------------------------------------------------------------------------ logs
+
+function Within(a: Id; b: Id): boolean; -- log b passes through a
+var x: Id;
+begin
+  x := b;
+  while x > a do x := log[x].parent; end;
+  return x = a;
+end;
+
+function Agree(a: Id; b: Id): boolean; begin return Within(a, b) | Within(b, a); end;
+
+function Beats(a: Id; b: Id): boolean;
+begin
+  if log[a].view != log[b].view then return log[a].view > log[b].view; end;
+  return log[a].index > log[b].index;
+end;
+
+function Previous(generation: Id): Id; begin return log[log[generation].parent].generation; end;
+
+function Lists(h: Id; generation: Id): boolean; begin return Within(generation, h); end;
+
+function Successor(h: Id; generation: Id): Id; -- the opening that ends a generation in log h, or 0
+var opening, successor: Id;
+begin
+  opening := log[h].generation; successor := 0;
+  while opening > generation do successor := opening; opening := Previous(opening); end;
+  if opening = generation then return successor; end;
+  return 0;
+end;
+
+function Shared(a: Id; b: Id): Id; -- the last generation that both logs list
+var generation: Id;
+begin
+  generation := log[a].generation;
+  while !Lists(b, generation) do generation := Previous(generation); end;
+  return generation;
+end;
+
+function Version4(generation: Id): boolean; begin return UPGRADE & generation = 0; end;
+
+function LastColdStart(generation: Id): Id; -- as far as a list shows
+begin
+  if log[generation].kind = Upgrade & !M_UPGRADE_IS_COLD then return 0; end;
+  return generation;
+end;
+
+function Latest(): Id; -- ghost: the last entry that was made, of those that have committed
+var e: Id;
+begin
+  e := last;
+  while !log[e].committed do e := e - 1; end;
+  return e;
+end;
+
+function Forked(): boolean; begin return exists e: Id do log[e].committed & !Within(e, Latest()) end; end;
+
+------------------------------------------------------------------------------ quorums
+
+function Empty(m: Slot): boolean; begin return !rep[m].history & rep[m].head = 0; end;
+
+function Peers(m: Slot; p: Slot): boolean; -- p accepts m's messages
+begin return rep[m].present & rep[p].present & rep[m].slot != rep[p].slot & (rep[m].logId = rep[p].logId | Empty(p)); end;
+
+function ListsRoster(m: Slot; e: Id): boolean; begin return e >= rep[m].commit & Within(e, rep[m].head); end;
+
+function Quorum(m: Slot; p: Slot): boolean; -- of every roster that m lists
+begin
+  return Peers(m, p) & (STANDBYS = 0
+    | forall e: Id do !ListsRoster(m, e) | log[e].standby != rep[m].slot & log[e].standby != rep[p].slot end);
+end;
+
+function Together(m: Slot; p: Slot): boolean; -- one roster seats both
+begin return rep[m].voter & rep[p].voter & log[rep[m].head].start = log[rep[p].head].start & (m = p | Peers(m, p)); end;
+
+function Follows(m: Slot; p: Slot): boolean; begin return rep[p].leads & rep[m].view = rep[p].view & Together(m, p); end;
+
+function Working(p: Slot): boolean; -- it is a primary that a quorum follows
+begin return rep[p].leads & exists m: Slot do Follows(m, p) & Quorum(p, m) end; end;
+
+function InTouch(m: Slot): boolean; -- it is a voter with a working primary
+begin return ANY_TIME & rep[m].voter & exists p: Slot do Follows(m, p) & Working(p) end; end;
+
+------------------------------------------------------------------------------ the rules
+
+-- G1. A replica heeds a primary, candidate, caller or donor only if it admits that peer's list.
+function Admits(m: Slot; h: Id): boolean;
+var successor, tail: Id;
+begin
+  if M_ANY_LIST then return true; end;
+  -- Version 4 has rules of its own, which are not modelled. This stands for them.
+  if Version4(rep[m].generation) & Version4(log[h].generation) then return Agree(rep[m].commit, h); end;
+  successor := Successor(h, rep[m].generation); tail := log[successor].parent;
+  return Lists(h, rep[m].generation)
+    & (successor = 0 | (log[tail].index >= log[rep[m].commit].index | M_NO_END_INDEX)
+                       & (log[tail].view >= rep[m].commitView | M_NO_END_VIEW));
+end;
+
+-- G1 in a roll call. The answerer tests the caller's list. The caller tests a peer's list only to see whether a better log counts.
+function Answers(m: Slot; caller: Slot): boolean;
+begin return (Admits(m, rep[caller].head) | M_FORKED_ANSWERS) & (Admits(caller, rep[m].head) | !M_CALLER_TESTS); end;
+
+function Vetoes(m: Slot; caller: Slot): boolean;
+begin return Beats(rep[m].head, rep[caller].head) & (Admits(caller, rep[m].head) | M_FORKED_VETOES); end;
+
+-- G2. A voter with a working primary takes nothing from another cold start.
+function SameColdStart(m: Slot; h: Id): boolean;
+begin return LastColdStart(log[h].generation) = LastColdStart(rep[m].generation); end;
+
+function Heeds(m: Slot; h: Id): boolean;
+begin return Admits(m, h) & (SameColdStart(m, h) | !InTouch(m) | M_LEAVES_PRIMARY); end;
+
+-- G2. But a primary takes a higher view from any peer that admits its list, since that peer could otherwise never follow it.
+function TakesView(p: Slot; m: Slot): boolean;
+begin return (Admits(m, rep[p].head) | M_ANY_VIEW) & (rep[m].generation = rep[p].generation | !M_OWN_VIEWS_ONLY); end;
+
+-- G3. A replica saves the entries that it drops, if its last entry and the sender's are of different generations.
+function SavesTail(m: Slot; h: Id): boolean;
+begin return log[rep[m].head].generation != log[h].generation & !M_DROPS_TAILS; end;
+
+function LeftNoLater(a: Id; b: Id): boolean; -- log a left the generation that both share, and log b did not leave it earlier
+var shared, ours, theirs: Id;
+begin
+  shared := Shared(a, b); ours := Successor(a, shared); theirs := Successor(b, shared);
+  if ours = 0 then return false; end;
+  if theirs = 0 | M_RESTARTED_STOPS | Version4(shared) & !M_G4_IGNORES_VERSION then return true; end;
+  if M_TIE_GOES_ON then return Beats(log[theirs].parent, log[ours].parent); end;
+  return !Beats(log[ours].parent, log[theirs].parent);
+end;
+
+-- G4. Whether primary p refuses writes and current reads on a report from m, a voter with a working primary.
+function StopsFor(p: Slot; m: Slot): boolean;
+begin
+  if rep[p].logId != rep[m].logId then return false; end;
+  if !M_G4_IGNORES_VERSION then
+    if Version4(rep[m].generation) then return false; end;
+    if Version4(rep[p].generation) then return !Lists(rep[p].head, rep[m].generation); end;
+  end;
+  return (!Admits(m, rep[p].head) | M_STOPS_UNTESTED) & (LeftNoLater(rep[p].head, rep[m].head) | M_ALWAYS_STOPS);
+end;
+
+-- G4. Two primaries may hold the same slot, and so have no link. Every voter reports, and tells its primary what it hears.
+function StopsForSideOf(p: Slot; q: Slot): boolean;
+begin
+  return exists a: Slot do exists b: Slot do
+    Follows(a, p) & Follows(b, q) & Peers(b, a) & (a = p & b = q | !M_PRIMARIES_ONLY) & StopsFor(p, b)
+  end end;
+end;
+
+function Outnumbered(m: Slot): boolean; -- not a rule: see M_OUTNUMBERED
+begin
+  return forall s: Place do s = 3 | s = rep[m].slot | exists x: Slot do
+    rep[x].present & rep[x].slot = s & (!rep[x].history | !Admits(m, rep[x].head))
+  end end;
+end;
+
+-- G5. Whether a replica that does not admit a working primary's log h sets its data aside by itself.
+function MayGiveWay(m: Slot; h: Id): boolean;
+var opening: Id;
+begin
+  opening := Successor(h, rep[m].generation);
+  if M_OUTNUMBERED then return opening > 0 & !InTouch(m) & Outnumbered(m); end;
+  return log[opening].kind = ColdStart & (!InTouch(m) | M_VOTER_GIVES_WAY)
+    & (!log[opening].seated[rep[m].slot] | M_SEATED_GIVES_WAY)
+    & (M_ANY_MEMBERS | forall e: Id do -- two slots are seated, so they are a majority unless one is the standby
+         !ListsRoster(m, e) | !log[opening].seated[log[e].standby] | M_COMMITTED_MEMBERS & e != rep[m].commit
+       end);
+end;
+
+------------------------------------------------------------------------------ one machine
+
+procedure StepDown(m: Slot); begin rep[m].leads := false; rep[m].seat := 0; end;
+
+procedure Restart(m: Slot); begin StepDown(m); rep[m].voter := false; end;
+
+procedure EnterView(m: Slot; v: View); begin if v > rep[m].view then StepDown(m); rep[m].view := v; end; end;
+
+procedure Wipe(m: Slot);
+begin
+  Restart(m);
+  rep[m].view := 0; rep[m].head := 0; rep[m].logId := 0; rep[m].history := false; rep[m].counted := 0;
+  rep[m].generation := 0; rep[m].commit := 0; rep[m].commitView := 0;
+end;
+
+procedure Append(p: Slot; kind: Kind);
+begin
+  last := last + 1;
+  log[last] := log[rep[p].head];
+  log[last].parent := rep[p].head; log[last].index := log[last].index + 1; log[last].view := rep[p].view;
+  log[last].kind := kind; log[last].committed := false;
+  for s: Place do log[last].seated[s] := false; end;
+  if kind = ColdStart then log[last].start := last; end;
+  if kind = Upgrade | kind = ColdStart & !Version4(log[last].generation) then log[last].generation := last; end;
+  rep[p].head := last;
+end;
+
+function MayLead(p: Slot; q: Slot): boolean;
+begin return last < ENTRIES & rep[p].view < VIEWS & rep[q].view < VIEWS & Admits(p, rep[p].head); end;
+
+procedure Lead(p: Slot; q: Slot; kind: Kind);
+begin
+  EnterView(p, rep[q].view); EnterView(p, rep[p].view + 1); EnterView(q, rep[p].view);
+  rep[p].leads := true; Append(p, kind);
+end;
+
+procedure CloseRollCall(p: Slot; q: Slot);
+begin
+  Restart(p); Restart(q); Lead(p, q, ColdStart);
+  rep[p].seat := last; rep[q].seat := last;
+  if GIVING_WAY then log[last].seated[rep[p].slot] := true; log[last].seated[rep[q].slot] := true; end;
+end;
+
+-- G2. To join another generation ends a roll call, and to join another cold start ends a vote.
+procedure Join(m: Slot; h: Id);
+begin
+  if rep[m].voter & !SameColdStart(m, h) then
+    assert !InTouch(m) "DISPLACED: a stranger took a voter from a working primary";
+    Restart(m);
+  elsif !rep[m].voter & log[h].generation != rep[m].generation & log[h].generation != rep[m].seat & !M_KEEPS_CALL then
+    StepDown(m);
+  end;
+end;
+
+procedure Replace(m: Slot; e: Id; h: Id); -- machine m's log becomes e, which is part of log h
+begin
+  if !Within(rep[m].commit, e) then
+    -- Version 4 may have forked and left no sign in a list. So a replica from that time keeps any log that it replaces.
+    assert Version4(rep[m].generation) & !M_TRUSTS_VERSION_4 "OVERWRITTEN: a replica replaced an entry that it had committed";
+    rep[m].commit := 0; rep[m].commitView := 0;
+  end;
+  if !Within(rep[m].counted, e) then
+    assert SavesTail(m, h) | Version4(log[h].generation) "DROPPED: an acknowledged entry was not saved";
+    rep[m].counted := 0;
+  end;
+  if rep[m].voter & log[e].start != log[rep[m].head].start then Restart(m); end; -- the roster does not seat it
+  if rep[m].leads then StepDown(m); end;
+  rep[m].head := e;
+end;
+
+procedure Learn(m: Slot; e: Id; generation: Id; v: View); -- a standing only rises
+begin
+  if e > rep[m].commit then rep[m].commit := e; end;
+  if generation > rep[m].generation then rep[m].generation := generation; end;
+  if v > rep[m].commitView then rep[m].commitView := v; end;
+  if M_GENERATION_NOT_STORED | M_BLANK_STORES_NONE & !rep[m].history then rep[m].generation := log[rep[m].commit].generation; end;
+  if M_GENERATION_NOT_STORED | M_VIEW_NOT_STORED | Version4(rep[m].generation) then rep[m].commitView := log[rep[m].commit].view; end;
+end;
+
+-- Machine m takes log e from peer p, whose list is that of log h. It stores p's standing, up to what it was given.
+procedure Take(m: Slot; p: Slot; e: Id; h: Id);
+begin
+  Join(m, h);
+  if !Within(e, rep[m].head) then Replace(m, e, h); end;
+  rep[m].logId := rep[p].logId;
+  if Within(e, rep[p].commit) then Learn(m, e, rep[p].generation, rep[p].commitView);
+  else Learn(m, rep[p].commit, rep[p].generation, rep[p].commitView); end;
+end;
+
+procedure Commit(p: Slot; q: Slot);
+var h: Id;
+begin
+  h := rep[p].head;
+  for e: Id do
+    if e <= last & log[e].start = log[h].start then
+      if Within(e, h) then log[e].committed := true; end;
+      assert !log[e].committed | Agree(e, h) "FORKED: two commits contradict each other with no cold start between them";
+    end;
+  end;
+  Learn(p, h, log[h].generation, log[h].view); rep[p].counted := h; rep[q].counted := h;
+end;
+
+-- Ghost: whether a majority of the members of m's branch have given way to an opening.
+function TookMajority(opening: Id; m: Slot): boolean;
+var e: Id; c: 0..4;
+begin
+  e := last; c := 0;
+  while e > rep[m].commit & !(log[e].committed & Within(rep[m].commit, e) & !Within(opening, e)) do e := e - 1; end;
+  for s: Place do
+    if s != log[e].standby & exists x: Slot do rep[x].slot = s & rep[x].left = opening end then c := c + 1; end;
+  end;
+  return c >= 2;
+end;
+
+------------------------------------------------------------------------------ steps
+
+startstate "founded"
+var i: 0..N;
+begin
+  last := 0; i := 0;
+  for e: Id do
+    log[e].parent := 0; log[e].index := 0; log[e].generation := 0; log[e].view := 0; log[e].kind := Plain;
+    log[e].standby := 3; log[e].start := 0; log[e].committed := e = 0;
+    for s: Place do log[e].seated[s] := false; end;
+  end;
+  for m: Slot do
+    Wipe(m);
+    rep[m].slot := i % (3 + STANDBYS); rep[m].present := i < 3 + STANDBYS; rep[m].left := 0;
+    rep[m].history := rep[m].present; rep[m].voter := rep[m].present; rep[m].leads := i = 0;
+    i := i + 1;
+  end;
+end;
+
+ruleset r: Slot do
+  rule "write" WRITES & rep[r].leads & rep[r].voter & last < ENTRIES ==> begin Append(r, Plain); end;
+
+  rule "upgrade" Version4(log[rep[r].head].generation) & rep[r].leads & rep[r].voter & last < ENTRIES ==>
+  begin Append(r, Upgrade); end;
+
+  rule "restart" ANY_TIME & rep[r].voter ==> begin Restart(r); end;
+
+  rule "wipe" WIPES & rep[r].present ==> begin Wipe(r); end;
+
+  rule "call in vain" FAILED_CALLS & rep[r].history & !InTouch(r) & rep[r].view < VIEWS ==>
+  begin Restart(r); EnterView(r, rep[r].view + 1); end;
+
+  ruleset q: Slot do
+    rule "is copied to" rep[r].present & !rep[q].present ==>
+    begin rep[q] := rep[r]; Restart(q); rep[q].counted := 0; end;
+
+    rule "sends its log to" rep[r].leads & Peers(r, q) & rep[r].view >= rep[q].view & Heeds(q, rep[r].head) ==>
+    begin Take(q, r, rep[r].head, rep[r].head); EnterView(q, rep[r].view); end;
+
+    ruleset e: Id do
+      rule "donates committed entries to" -- a donor has committed the opening of its own generation
+        log[e].index > log[rep[q].commit].index & Peers(r, q) & Within(e, rep[r].commit)
+        & log[rep[r].commit].generation = rep[r].generation & Heeds(q, rep[r].commit) ==>
+      begin Take(q, r, e, rep[r].commit); EnterView(q, rep[r].commitView); end;
+    end;
+
+    rule "commits with"
+      Follows(q, r) & Quorum(r, q) & rep[q].head = rep[r].head & rep[r].commit != rep[r].head
+      & Admits(r, rep[r].head) & Admits(q, rep[r].head) ==>
+    begin Commit(r, q); end;
+
+    rule "is elected by"
+      Together(r, q) & Quorum(r, q) & MayLead(r, q) & Admits(q, rep[r].head) & !Beats(rep[q].head, rep[r].head) ==>
+    begin Lead(r, q, Plain); end;
+
+    rule "takes a higher view from" FAILED_CALLS & rep[r].leads & Peers(q, r) & rep[q].view > rep[r].view & TakesView(r, q) ==>
+    begin
+      assert Agree(rep[q].commit, rep[r].head) | log[rep[q].commit].start = log[rep[r].head].start
+        "DEPOSED: a replica of another branch made a primary resign";
+      EnterView(r, rep[q].view);
+    end;
+
+    rule "seats"
+      ANY_TIME & Working(r) & Peers(r, q) & rep[q].view = rep[r].view & rep[q].head = rep[r].head
+      & rep[q].generation = rep[r].generation & !exists m: Slot do rep[m].slot = rep[q].slot & Together(m, r) end ==>
+    begin
+      StepDown(q); rep[q].voter := true; rep[q].history := true;
+      if !Within(rep[q].left, rep[q].head) then rep[q].left := 0; end;
+    end;
+
+    rule "swaps for the standby"
+      STANDBYS > 0 & rep[r].leads & rep[r].commit = rep[r].head & last < ENTRIES & Peers(r, q)
+      & rep[q].slot != log[rep[r].head].standby
+      & exists m: Slot do rep[m].slot = log[rep[r].head].standby & Follows(m, r) end ==>
+    begin Append(r, Plain); log[last].standby := rep[q].slot; end;
+
+    rule "closes a roll call with"
+      MayLead(r, q) & rep[r].history & rep[q].history & Quorum(r, q) & !InTouch(r) & !InTouch(q) & Answers(q, r) & !Vetoes(q, r) ==>
+    begin
+      assert Within(rep[q].commit, rep[r].head) | Version4(rep[q].generation) "ENLISTED: a replica answered another branch's roll call";
+      CloseRollCall(r, q);
+    end;
+
+    rule "commits the opening with"
+      rep[r].leads & rep[r].seat > 0 & Peers(r, q) & rep[q].seat = rep[r].seat & rep[q].head = rep[r].seat ==>
+    begin
+      Commit(r, q);
+      if !M_VOTES_FIRST then Learn(q, 0, rep[r].generation, rep[r].commitView); end; -- its log need not show the commit
+      rep[r].voter := true; rep[q].voter := true; rep[q].history := true; rep[r].seat := 0; rep[q].seat := 0;
+    end;
+
+    rule "gives way to" -- G5: its data is set aside, and none is deleted
+      GIVING_WAY & rep[r].history & Working(q) & Peers(q, r) & !Admits(r, rep[q].head) & MayGiveWay(r, rep[q].head) ==>
+    begin
+      assert !InTouch(r) "DISPLACED: a voter with a working primary gave way";
+      rep[r].left := Successor(rep[q].head, rep[r].generation);
+      assert !TookMajority(rep[r].left, r) "DRAINED: a majority of a branch gave way to one cold start";
+      Wipe(r);
+    end;
+
+    rule "starts its copy again for" -- G5: a disk that was never seated has promised nothing
+      (!rep[r].history | M_HISTORY_STARTS_OVER) & Working(q) & Peers(q, r) & !Admits(r, rep[q].head) ==>
+    begin
+      assert rep[r].counted = 0 "DROPPED: an acknowledged entry was deleted";
+      Wipe(r);
+    end;
+
+    rule "is salvaged and founded with" -- all of its log counts as committed, under a new log id
+      SALVAGE & last < ENTRIES & rep[r].view < VIEWS & rep[r].history & Empty(q) & Quorum(r, q) ==>
+    begin
+      rep[r].commit := rep[r].head;
+      if !M_KEEPS_STANDING then rep[r].generation := log[rep[r].head].generation; rep[r].commitView := log[rep[r].head].view; end;
+      rep[q].view := 0; CloseRollCall(r, q); rep[r].logId := last;
+      assert Admits(r, rep[r].head) "REFUSED: a salvaged disk does not admit its own log";
+    end;
+  end;
+end;
+
+------------------------------------------------------------------------------ invariants
+
+function Current(p: Slot): boolean; begin return rep[p].present & Within(Latest(), rep[p].head); end;
+
+function HoldsStanding(p: Slot): boolean; -- its log has reached the generation and the view of its standing
+begin return log[rep[p].commit].generation = rep[p].generation & log[rep[p].commit].view = rep[p].commitView; end;
+
+function Settled(p: Slot): boolean; -- it is a working primary, and its followers know what it has committed
+begin
+  return Working(p) & forall m: Slot do !Follows(m, p) | rep[m].commit = rep[p].commit & rep[m].generation = rep[p].generation end;
+end;
+
+-- Ghost: m's branch began with a cold start that lost a write, and p holds that write. So p's is the real cluster.
+function CopyOf(m: Slot; p: Slot): boolean;
+begin
+  return exists e: Id do
+    log[e].committed & Within(e, rep[p].commit) & !Within(e, rep[m].head) & Within(log[e].start, rep[m].head)
+  end;
+end;
+
+-- To G4, a cold start of version 4 is invisible, and an upgrade is a restart whose place in the log proves nothing.
+function UpgradedApart(m: Slot; p: Slot): boolean;
+begin return !Version4(rep[m].generation) & (Version4(rep[p].generation) | Version4(Shared(rep[m].head, rep[p].head))); end;
+
+invariant "REFUSED: a replica cannot rejoin although the log has not forked"
+  Forked() | forall p: Slot do !Current(p) | !Working(p) | forall m: Slot do
+    !Peers(p, m) | Admits(m, rep[p].head) & (!Follows(m, p) | Heeds(m, rep[p].head)) & (rep[m].view <= rep[p].view | TakesView(p, m))
+  end end;
+
+invariant "SILENCED: an answer to a roll call does not count although the log has not forked"
+  Forked() | forall p: Slot do !Current(p) | log[rep[p].head].generation != log[Latest()].generation | forall m: Slot do
+    !Peers(p, m) | Answers(m, p)
+  end end;
+
+invariant "VETOED: a log that lacks the caller's commit stops a roll call"
+  forall p: Slot do Version4(rep[p].generation) | !HoldsStanding(p) | forall m: Slot do
+    !Peers(m, p) | !Vetoes(m, p) | Within(rep[p].commit, rep[m].head)
+  end end;
+
+-- The next two take a report from any machine, since a report may arrive long after its sender had a working primary.
+invariant "HALTED: a primary stops although the log has not forked"
+  Forked() | forall p: Slot do !Current(p) | !Working(p) | forall m: Slot do !StopsFor(p, m) end end;
+
+invariant "HALTED: a copy stops the real cluster"
+  forall p: Slot do !Working(p) | forall m: Slot do !CopyOf(m, p) | UpgradedApart(m, p) | !StopsFor(p, m) end end;
+
+invariant "SPLIT: two primaries whose commits contradict each other both go on"
+  forall p: Slot do !Settled(p) | forall q: Slot do
+    !Settled(q) | Agree(rep[p].commit, rep[q].commit) | rep[p].logId != rep[q].logId
+    | Version4(rep[p].generation) & Version4(rep[q].generation) | StopsForSideOf(p, q) | StopsForSideOf(q, p)
+  end end;
