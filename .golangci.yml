@@ -229,6 +229,7 @@ linters:
           files: ["**/client/*.go", "**/client/internal/{balancer,timing}/*.go", "**/internal/streamcodec/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/ledgerlog/ledgerlog/internal/exactjson
             - github.com/ledgerlog/ledgerlog/client/internal
             - github.com/ledgerlog/ledgerlog/internal/clientflow
             - github.com/ledgerlog/ledgerlog/internal/ledger

@@ -69,7 +69,7 @@ func (c *cluster) transferByCommand(op Op, timeout time.Duration, flags ...strin
 	}, flags...)...)
 	call.End = c.now()
 	var printed struct {
-		Position  uint64
+		Position  uint64 `json:",string"`
 		Time      time.Time
 		Outcome   string
 		Duplicate bool

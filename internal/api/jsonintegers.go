@@ -56,8 +56,9 @@ func isInteger(field protoreflect.FieldDescriptor) bool {
 	case protoreflect.BoolKind, protoreflect.EnumKind, protoreflect.FloatKind, protoreflect.DoubleKind,
 		protoreflect.StringKind, protoreflect.BytesKind, protoreflect.MessageKind, protoreflect.GroupKind:
 		return false
+	default:
+		return true
 	}
-	return true
 }
 
 // checkIntegers scans JSON, without allocating, for a value of an integer field that is not all digits.

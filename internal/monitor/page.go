@@ -3,10 +3,10 @@ package monitor
 import (
 	"context"
 	"embed"
-	"encoding/json"
 	"net/http"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/exactjson"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 )
 
@@ -25,7 +25,7 @@ func Page(fetchOverview func(context.Context) status.Overview) http.Handler {
 	mux.HandleFunc("GET /page/overview.json", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
 		w.Header().Set("Cache-Control", "no-store")
-		_ = json.NewEncoder(w).Encode(struct { // an error means that the browser has gone
+		_ = exactjson.WriteLine(w, struct { // an error means that the browser has gone
 			status.Overview
 			LatencyBounds []time.Duration `json:"latency_bounds_ns"`
 		}{fetchOverview(r.Context()), status.LatencyBounds[:]})

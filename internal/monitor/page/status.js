@@ -193,7 +193,9 @@ function show(o) {
 async function ask() {
   const response = await fetch("page/overview.json", { signal: AbortSignal.timeout(3 * period) });
   if (!response.ok) throw new Error(await response.text());
-  const o = await response.json();
+  // 64-bit numbers come as strings. The page only draws them, so it may round them.
+  const names = new Set(["cluster", "site", "log_id", "incarnation", "text", "remark"]);
+  const o = JSON.parse(await response.text(), (key, value) => typeof value === "string" && /^-?\d+$/.test(value) && !names.has(key) ? +value : value);
   if (!o.members) throw new Error(o.advice.join("; "));
   return { ...o, time: performance.now() };
 }

@@ -65,8 +65,10 @@ func (*GetStatusRequest) Descriptor() ([]byte, []int) {
 
 type GetStatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The same object as this replica's entry in `ledgerlog status --json`.
-	Status        *structpb.Struct `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
+	// The object of status_json, with every number as a double, which rounds those above 2^53.
+	Status *structpb.Struct `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
+	// This replica's entry in `ledgerlog status --json`. Its 64-bit numbers are strings, and exact.
+	StatusJson    string `protobuf:"bytes,2,opt,name=status_json,json=statusJson,proto3" json:"status_json,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -106,6 +108,13 @@ func (x *GetStatusResponse) GetStatus() *structpb.Struct {
 		return x.Status
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetStatusJson() string {
+	if x != nil {
+		return x.StatusJson
+	}
+	return ""
 }
 
 type InitRequest struct {
@@ -1129,9 +1138,11 @@ var File_ledgerlog_v1_admin_proto protoreflect.FileDescriptor
 const file_ledgerlog_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x18ledgerlog/v1/admin.proto\x12\fledgerlog.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1cgoogle/protobuf/struct.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1dledgerlog/v1/membership.proto\"\x12\n" +
-	"\x10GetStatusRequest\"D\n" +
+	"\x10GetStatusRequest\"e\n" +
 	"\x11GetStatusResponse\x12/\n" +
-	"\x06status\x18\x01 \x01(\v2\x17.google.protobuf.StructR\x06status\"\r\n" +
+	"\x06status\x18\x01 \x01(\v2\x17.google.protobuf.StructR\x06status\x12\x1f\n" +
+	"\vstatus_json\x18\x02 \x01(\tR\n" +
+	"statusJson\"\r\n" +
 	"\vInitRequest\"%\n" +
 	"\fInitResponse\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\tR\x05logId\"?\n" +

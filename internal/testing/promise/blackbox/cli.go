@@ -29,7 +29,7 @@ func (c commandLine) submit(ctx context.Context, ops []Op) ([]Receipt, error) {
 		"--id", op.ID, "--memo", op.Memo, "--json", "--config", c.config, "--timeout", c.timeout.String())
 	output, err := command.Output()
 	var printed struct {
-		Position  uint64
+		Position  uint64 `json:",string"`
 		Time      time.Time
 		Outcome   string
 		Duplicate bool
