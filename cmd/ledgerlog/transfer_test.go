@@ -18,7 +18,7 @@ import (
 type staleOnce struct{ *apitest.Replica }
 
 func (r staleOnce) Submit(w replica.Write, done func([]ledger.Receipt, error)) {
-	r.Log.Expire(1)
+	r.Log.AtVersion4().Expire(1)
 	r.Replica.Submit(w, done)
 }
 

@@ -35,7 +35,11 @@ type harness struct {
 }
 
 func open(t testing.TB, options api.Options, prepare ...func(*api.Server)) *harness {
-	d := &harness{TB: t, replica: &apitest.Replica{Log: apitest.NewLog(1)}}
+	return openOn(t, apitest.NewLog(1), options, prepare...)
+}
+
+func openOn(t testing.TB, log *apitest.Log, options api.Options, prepare ...func(*api.Server)) *harness {
+	d := &harness{TB: t, replica: &apitest.Replica{Log: log}}
 	d.certs, options.Credentials = apitest.Certificates(t, "test")
 	d.own = options.Credentials
 	if options.Backend == nil {

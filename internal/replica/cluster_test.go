@@ -59,12 +59,16 @@ type machine struct {
 
 // newCluster founds a cluster at slot 0, with machines at the given distances, and runs it for a second.
 func newCluster(t *testing.T, distances [5]time.Duration) *cluster {
+	return newClusterOf(t, nil, distances)
+}
+
+func newClusterOf(t *testing.T, release *statemachine.Release, distances [5]time.Duration) *cluster {
 	c := &cluster{t: t, now: time.Second}
 	for slot, distance := range distances {
 		m := &machine{c: c, slot: vsr.Slot(slot), distance: distance}
 		config := Config{
 			Cluster: "test", Slot: m.slot, Sites: []string{"a", "b", "c", "d", "e"},
-			FS: memfs.New(), Rand: rand.New(rand.NewPCG(1, uint64(slot))),
+			FS: memfs.New(), Rand: rand.New(rand.NewPCG(1, uint64(slot))), Release: release,
 		}
 		var err error
 		if m.replica, err = Open(config, m); err != nil {

@@ -17,7 +17,8 @@ const (
 )
 
 // A stallProbe is a circuit breaker for a primary whose answers all come too late, under a limit on history's size.
-// Operations that commit in such a stall help no client, and push out the records that retries need.
+// It is used only before cluster version 5. There, operations that commit in such a stall help no client, and push out
+// the records that retries need.
 //
 // The breaker opens when a stall outlasts the first operations that were proposed in it. The primary then proposes one
 // entry at a time. Those entries are empty, and so add no history, until a peer confirms one in time. Next comes a
@@ -55,14 +56,14 @@ func (p *stallProbe) onTrial(now time.Duration, bytes int, firstPause time.Durat
 	}
 }
 
-// historyAtRisk reports whether history has a limit on size, and writes have gone unanswered for longer than a gateway waits.
+// historyAtRisk reports whether expiry frees ids, history has a limit on size, and writes have gone unanswered for longer than a gateway waits.
 func (s *sequencer) historyAtRisk() bool {
-	return s.machineState.Settings.RetainBytes != 0 && s.ageClock.unanswered > s.limits.BatchLifetime
+	return s.machineState.Settings.RetainBytes != 0 && s.ageClock.unanswered > s.limits.BatchLifetime && !s.keepsIDs()
 }
 
 // probing reports whether the [stallProbe] decides which operations are proposed.
 func (s *sequencer) probing() bool {
-	return s.stall.firstEntry != 0 && s.applied() >= s.stall.firstEntry
+	return s.stall.firstEntry != 0 && s.applied() >= s.stall.firstEntry && s.historyAtRisk()
 }
 
 // noteOperations tells the [stallProbe] that an entry of clients' operations was proposed.
@@ -121,4 +122,20 @@ func (s *sequencer) keepNewest(bytes int) {
 	}
 	slices.Reverse(kept)
 	s.queue = kept
+}
+
+// checkUnconfirmedHistory reports whether the next batch may be proposed. Under a limit on history's size, new
+// operations push out old ones, whose clients may still be retrying. So operations wait while no peer confirms any answer.
+func (s *sequencer) checkUnconfirmedHistory() bool {
+	return !s.historyAtRisk() || !s.crossCheck.WritesUnconfirmed() || s.skipToOtherKind()
+}
+
+// skipToOtherKind reports whether a batch that holds no operations is queued, and if so refuses the batches ahead of it.
+// Such a batch must not wait in a stall, because a peer may need a checkpoint before it can execute again.
+func (s *sequencer) skipToOtherKind() bool {
+	other := slices.IndexFunc(s.queue, func(p forwardedBatch) bool { return p.Kind != vsr.KindOperations })
+	for range other {
+		s.refuseFirst(gateway.Late)
+	}
+	return other >= 0
 }

@@ -1,14 +1,26 @@
 package gateway
 
 import (
-	"cmp"
 	"sync/atomic"
-	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 )
 
-// A horizon is the bound on deduplication that keeps a late copy of a request from moving money twice.
+// A Horizon is a position from before a write was sent. See [horizon].
+type Horizon struct {
+	// Position may be zero. The gateway then chooses it, which covers delays from this replica on, but not delays on the way here.
+	Position ledger.Position
+	// Renewable lets the replica move Position past history in which it finds none of the write's ids.
+	Renewable bool
+}
+
+type horizonHost interface {
+	// LocalHorizon returns the horizon that this replica's own history recommends now, and whether
+	// the cluster still needs horizons. Once it does not, the horizon never moves again.
+	LocalHorizon() (horizon ledger.Position, needed bool)
+}
+
+// A horizon keeps a late copy of a request from moving money twice before cluster version 5, where expiry frees ids.
 //
 // An id makes a second copy harmless only while that id is retained, and a copy can be arbitrarily
 // late. It may sit in the socket of a frozen replica long after its client has had an answer
@@ -24,6 +36,7 @@ import (
 // retained, and a late copy would then run anew. So a sender that has a copy unanswered must
 // remember that copy's horizon, and must not trust a receipt from before it.
 type horizon struct {
+	needed      bool
 	local       atomic.Uint64   // by this replica's history, as of the last tick or later
 	primary     ledger.Position // by the primary's history, which may be well ahead
 	recommended atomic.Uint64   // the later of the two
@@ -40,54 +53,44 @@ func (g *Gateway) LocalHorizon() ledger.Position { return ledger.Position(g.hori
 // before a request is refused as stale, so that the refusal can name a better horizon.
 func (g *Gateway) RenewHorizon() {
 	h := &g.horizon
-	local := g.host.LocalHorizon()
+	local, needed := g.host.LocalHorizon()
+	h.needed = needed
+	if !needed {
+		h.primary = 0
+	}
 	h.local.Store(uint64(local))
 	h.recommended.Store(uint64(max(local, h.primary)))
 }
 
 func (g *Gateway) observePrimaryHorizon(p ledger.Position) {
-	if g.horizon.primary != p {
+	if g.horizon.needed && g.horizon.primary != p {
 		g.horizon.primary = p
 		g.RenewHorizon()
 	}
 }
 
-// newRequest gives the recommended horizon to a write that names none.
+// guard gives the recommended horizon to a request that has no bound yet, if the cluster needs horizons.
 //
 // The horizon of operations is never raised: they may be a retry, whose ids expire with that horizon.
 // Any other request may get a later horizon if its own expires, up to the first position that this
 // replica had not executed when the request arrived. A copy may have committed there, through another replica.
-func (g *Gateway) newRequest(w PreparedWrite, executed ledger.Position, done func([]ledger.Receipt, error)) request {
-	maxHorizon := cmp.Or(w.Horizon, executed+1)
-	horizon := cmp.Or(w.Horizon, min(g.Horizon(), maxHorizon))
-	if w.Count > 0 {
-		maxHorizon = horizon
+func (h *horizon) guard(req *request, executed ledger.Position) {
+	if !h.needed || req.since != 0 {
+		return
 	}
-	return request{
-		ops:        w.Ops,
-		count:      w.Count,
-		tenant:     w.Tenant,
-		arrivedAt:  w.ArrivedAt,
-		deadline:   w.ArrivedAt + min(cmp.Or(w.Timeout, g.tuning.BatchLifetime), g.tuning.BatchLifetime),
-		horizon:    horizon,
-		maxHorizon: maxHorizon,
-		done:       done,
+	req.since = min(ledger.Position(h.recommended.Load()), executed+1)
+	if req.count == 0 {
+		req.maxHorizon = executed + 1
 	}
 }
 
-// resubmitStale deals with a batch whose horizon has expired, and which has certainly not run.
-// A request with that horizon gets a later one if it may, and is refused otherwise.
-func (g *Gateway) resubmitStale(now time.Duration, b *batch) {
-	for _, req := range b.requests {
-		if req.horizon == b.horizon {
-			req.horizon = min(g.Horizon(), req.maxHorizon)
-			if req.horizon <= b.horizon {
-				g.CountRefused(now, req.count, ErrStale)
-				req.done(nil, ErrStale)
-				continue
-			}
-			g.host.Probe("request goes again, with a later horizon")
-		}
-		g.enqueue(b.kind, req)
+// renew gives a later horizon to a request that was refused as stale, and reports whether it could.
+func (g *Gateway) renew(req *request) bool {
+	later := min(g.Horizon(), req.maxHorizon)
+	if later <= req.since {
+		return false
 	}
+	g.host.Probe("request goes again, with a later horizon")
+	req.since = later
+	return true
 }

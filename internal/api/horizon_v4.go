@@ -10,11 +10,12 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/h2"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/replica"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
-// A write is harmless however late it arrives, if it names a horizon from before it was sent (see
-// package gateway). A stock client names none, so the server takes one from the latest moment that
+// Before cluster version 5, a write that arrives late is harmless only if it names a horizon from before it
+// was sent (see package gateway). A stock client names none, so the server takes one from the latest moment that
 // is certain to precede the sending. No clock is involved. That moment is:
 //
 //   - for a connection's first requests, when the connection was accepted, since the TLS handshake
@@ -24,6 +25,9 @@ import (
 //
 // The server keeps those horizons fresh, so that a prompt request is not refused. It pings HTTP/2
 // connections when the horizon has moved, and closes an idle HTTP/1 connection whose horizon has expired.
+//
+// From version 5 on, the horizon stands still at the first position whose id is kept. Nothing is renewed any more.
+// Clients are still told that horizon, because those of the last release name one in every write.
 
 const (
 	// The pause between two rounds of renewals is minRenewalGap, and renewalGapEach more for each
@@ -34,10 +38,21 @@ const (
 	maxPastHorizons = 16
 )
 
+// A horizonBackend's methods are those of [replica.Horizons]. They never wait for the replica's loop.
+type horizonBackend interface {
+	Horizon() ledger.Position
+	LocalHorizon() ledger.Position
+	HorizonExpired(horizon ledger.Position) bool
+	FinalHorizon() (ledger.Position, time.Duration)
+}
+
 // horizonOf returns the horizon that writes should name now. It is never zero, which would name none.
-func horizonOf(backend Backend) ledger.Position {
-	horizon, _ := backend.HorizonAndPosition()
-	return max(horizon, 1)
+func horizonOf(backend Backend) ledger.Position { return max(backend.Horizon(), 1) }
+
+// keepsIDs reports whether the cluster has reached version 5.
+func (s *Server) keepsIDs() bool {
+	final, _ := s.backend.FinalHorizon()
+	return final != 0
 }
 
 // An origin is the connection that a request came on, and a horizon from before the request was sent.
@@ -45,6 +60,9 @@ type origin struct {
 	socket  *clientConn
 	horizon ledger.Position
 }
+
+// named returns the horizon for a write that names none itself.
+func (o origin) named() replica.Horizon { return replica.Horizon{Position: o.horizon, Renewable: true} }
 
 // originOf must be called at most once for a request, before any of the response is written.
 func (s *Server) originOf(w http.ResponseWriter, r *http.Request) origin {
@@ -55,7 +73,7 @@ func (s *Server) originOf(w http.ResponseWriter, r *http.Request) origin {
 	horizon, next := ledger.Position(socket.horizon.Load()), horizonOf(s.backend)
 	// A replica that lags behind the primary's horizon cannot tell by its own history whether a request is late.
 	lagging := next > max(horizon, s.backend.LocalHorizon())
-	if lagging || s.backend.DueToExpire(horizon) {
+	if lagging || s.backend.HorizonExpired(horizon) {
 		// This request may be very late, and so may one that the client has pipelined behind it.
 		w.Header().Set("Connection", "close")
 	} else {
@@ -81,17 +99,20 @@ func (s *Server) trackIdle(conn net.Conn, state http.ConnState) {
 	}
 }
 
-// keepHorizonsFresh runs until the server closes.
+// keepHorizonsFresh runs until the server closes, or until it has given every connection the final horizon.
 func (s *Server) keepHorizonsFresh() {
-	for count := 0; ; {
+	for count, done := 0, false; !done; {
 		select {
 		case <-time.After(minRenewalGap + time.Duration(count)*renewalGapEach):
 		case <-s.closed.Done():
 			return
 		}
-		if horizon := horizonOf(s.backend); horizon > 1 {
+		horizon := horizonOf(s.backend)
+		if horizon > 1 {
 			count = s.renewHorizons(horizon)
 		}
+		final, _ := s.backend.FinalHorizon()
+		done = horizon == final
 	}
 }
 
@@ -105,11 +126,44 @@ func (s *Server) renewHorizons(horizon ledger.Position) (count int) {
 	}
 	for key := range s.idleHTTP1.Range {
 		count++
-		if socket := key.(*clientConn); s.backend.DueToExpire(ledger.Position(socket.horizon.Load())) {
+		if socket := key.(*clientConn); s.backend.HorizonExpired(ledger.Position(socket.horizon.Load())) {
 			socket.Close()
 		}
 	}
 	return count + len(conns)
+}
+
+// horizonFor returns the horizon of a write on a batch stream.
+func (s *session) horizonFor(request *pb.StreamRequest) replica.Horizon {
+	if named := request.GetHorizon(); named != 0 {
+		return replica.Horizon{Position: ledger.Position(named)}
+	}
+	return origin{horizon: s.horizon}.named()
+}
+
+// refuseOutlivedHorizon refuses a write that relies on the session's horizon, if that has expired. The session must then
+// end: the requests behind that write may be just as old, and nothing on this stream can show otherwise.
+func (s *session) refuseOutlivedHorizon(request *pb.StreamRequest) (refused bool) {
+	if request.GetVerb() != pb.Verb_VERB_SUBMIT || request.GetHorizon() != 0 || !s.server.backend.HorizonExpired(s.horizon) {
+		return false
+	}
+	s.post(reply{tag: request.GetTag(), failure: failf(pb.Reason_REASON_STALE,
+		"this write names no horizon, and history has expired since the stream was opened: name one, or open a new stream")})
+	return true
+}
+
+// tellHorizons completes the response to a request with some verb.
+func (s *Server) tellHorizons(out *pb.StreamResponse, verb pb.Verb) {
+	out.Horizon, out.PastHorizons = uint64(s.backend.Horizon()), nil
+	if verb != pb.Verb_VERB_PING && out.GetFailure().GetReason() != pb.Reason_REASON_STALE {
+		return
+	}
+	s.observeHorizon()
+	out.PastHorizons = s.horizons.list()
+	// This entry holds for calls that began before this process did.
+	if final, age := s.backend.FinalHorizon(); final != 0 {
+		out.PastHorizons = append(out.PastHorizons, &pb.PastHorizon{Horizon: uint64(final), AgeMicros: uint64(age.Microseconds())})
+	}
 }
 
 // A horizonHistory remembers when the horizon moved. From it, a client that was not listening learns
@@ -125,7 +179,7 @@ type horizonMove struct {
 	at time.Time
 }
 
-func (s *Server) observeHorizon() { s.horizons.observe(horizonOf(s.backend), s.backend.DueToExpire) }
+func (s *Server) observeHorizon() { s.horizons.observe(horizonOf(s.backend), s.backend.HorizonExpired) }
 
 func (h *horizonHistory) observe(horizon ledger.Position, expired func(ledger.Position) bool) {
 	h.mu.Lock()

@@ -13,8 +13,8 @@ import (
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
-// Deduplication makes a retry harmless only while the batch's ids are retained, and an attempt
-// may reach the primary at any later time. So each attempt names a horizon, and the cluster runs
+// Before cluster version 5, deduplication makes a retry harmless only while the batch's ids are retained, and an
+// attempt may reach the primary at any later time. So each attempt names a horizon, and the cluster runs
 // the attempt only while all history from that position on is retained.
 //
 // Any call may be the application's retry of an earlier call. So every attempt names a horizon
@@ -26,7 +26,31 @@ import (
 // That leaves one way in which a call could take effect twice: the receipt is of an operation that
 // lies before the horizon of an attempt in doubt. When that operation expires, the attempt could
 // still arrive and run it again. The call then fails with errMayRunAgain instead.
+//
+// From version 5 on, every replica tells the same horizon for ever. It lies before every receipt, so nothing here has an effect.
 var errMayRunAgain = callError(true, errors.New("an id is older than the duplicate window, and an earlier attempt may yet run it again"))
+
+// A batchHorizons is what one batch must remember about horizons.
+type batchHorizons struct {
+	horizon uint64 // that the latest attempt named; at least 1
+	logEnd  uint64 // a position that the log had reached before any attempt in doubt was sent
+	doubts  attemptsInDoubt
+}
+
+// observeHorizon takes in the horizon of a successful response.
+func (q *batcher) observeHorizon(l *balancer.Link, horizon uint64) {
+	if l.KeepsIDs() || horizon > q.horizon {
+		q.horizon = horizon
+	}
+}
+
+// chooseHorizon sets the horizon of a batch's next attempt.
+func (q *batcher) chooseHorizon(b *batch, l *balancer.Link) {
+	if !b.mayHaveCommitted() {
+		b.logEnd = l.Position()
+	}
+	b.horizon = q.horizonOf(b, l)
+}
 
 // horizonOf returns the horizon for a batch's next attempt on a link.
 func (q *batcher) horizonOf(b *batch, l *balancer.Link) uint64 {
@@ -102,6 +126,39 @@ func (d attemptsInDoubt) resolve(w waiter, a answer, timeLeft time.Duration) {
 		w.fail(errMayRunAgain)
 	} else {
 		w.deliver(&a, 0, len(a.receipts))
+	}
+}
+
+// lateResponses keeps a dropped link open for a while, to hear the responses to its writes.
+type lateResponses struct {
+	byTag  map[uint64]*lateResponse
+	hangUp context.CancelFunc // closes the link
+}
+
+// listenLate records the attempts that are in flight on a link that is being dropped, and closes the link once they are answered.
+func (s *stream) listenLate(ctx context.Context) {
+	listening, hangUp := context.WithTimeout(ctx, balancer.StallTimeout)
+	context.AfterFunc(listening, s.link.Close)
+	s.late = lateResponses{map[uint64]*lateResponse{}, hangUp}
+	for tag, b := range s.inFlight {
+		if b.isWrite() && !s.link.KeepsIDs() {
+			s.late.byTag[tag] = newLateResponse(listening, b.count)
+		}
+		b.doubts.add(b.horizon, s.late.byTag[tag])
+	}
+	if len(s.late.byTag) == 0 {
+		hangUp()
+	}
+}
+
+// receive handles a message on the dropped link.
+func (l *lateResponses) receive(response *pb.StreamResponse) {
+	if late := l.byTag[response.GetTag()]; late != nil {
+		late.record(response)
+	}
+	delete(l.byTag, response.GetTag())
+	if len(l.byTag) == 0 {
+		l.hangUp()
 	}
 }
 

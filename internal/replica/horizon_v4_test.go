@@ -6,7 +6,15 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 )
+
+// version4 returns a release that supports no later cluster version.
+func version4() *statemachine.Release {
+	release := statemachine.ThisRelease()
+	release.Rules = release.Rules[:4-release.Oldest+1]
+	return release
+}
 
 // retain commits a limit on history's age, with a segment and a checkpoint for every entry.
 func (c *cluster) retain(age time.Duration) {
@@ -40,11 +48,11 @@ func TestADelayedRetryRunsOnceAfterRetentionIsLengthened(t *testing.T) {
 		"from a replica that lacks entries": func(m *machine) { m.losesEntries = true },
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, evenDistances)
+			c := newClusterOf(t, version4(), evenDistances)
 			primary, follower := c.primary(), c.machines[1]
 			c.retain(40 * time.Second)
 			c.writeEverySecond(43) // the first operation is now in its grace period
-			horizon := follower.replica.Horizon()
+			horizon := follower.replica.Horizons().Recommended()
 			if lag != nil {
 				lag(follower)
 			}
@@ -52,10 +60,10 @@ func TestADelayedRetryRunsOnceAfterRetentionIsLengthened(t *testing.T) {
 			for range 25 {
 				c.writeEverySecond(1)
 				if lag != nil {
-					horizon = max(horizon, follower.replica.Horizon())
+					horizon = max(horizon, follower.replica.Horizons().Recommended())
 				}
 			}
-			if first := primary.replica.Horizon(); first != 1 || horizon == 1 {
+			if first := primary.replica.Horizons().Recommended(); first != 1 || horizon == 1 {
 				t.Fatalf("the window begins at %d, and the old horizon is %d", first, horizon)
 			}
 
@@ -67,7 +75,7 @@ func TestADelayedRetryRunsOnceAfterRetentionIsLengthened(t *testing.T) {
 			var receipts []ledger.Receipt
 			var answer error
 			primary.after(0, func() {
-				write := primary.replica.Prepare(Write{Ops: retry.Append(nil), Count: 1, Horizon: horizon})
+				write := primary.replica.Prepare(Write{Ops: retry.Append(nil), Count: 1, Horizon: Horizon{Position: horizon}})
 				primary.replica.Submit(write, func(r []ledger.Receipt, err error) { receipts, answer = r, err })
 			})
 			c.runFor(time.Second)
@@ -81,7 +89,7 @@ func TestADelayedRetryRunsOnceAfterRetentionIsLengthened(t *testing.T) {
 // A new view does not count the idle time before it, and the expiry hold allows for only one idle period at a time.
 // A handover can be so quick that no tick finds the replica without a primary.
 func TestAHorizonDoesNotAddUpTheIdleTimeOfTwoViews(t *testing.T) {
-	c := newCluster(t, [5]time.Duration{})
+	c := newClusterOf(t, version4(), [5]time.Duration{})
 	c.retain(40 * time.Second)
 	c.writeEverySecond(1)
 	c.runFor(25 * time.Second)
@@ -92,7 +100,7 @@ func TestAHorizonDoesNotAddUpTheIdleTimeOfTwoViews(t *testing.T) {
 		t.Fatal("the primary has not changed")
 	}
 	for _, m := range c.machines {
-		if horizon := m.replica.Horizon(); horizon != 1 {
+		if horizon := m.replica.Horizons().Recommended(); horizon != 1 {
 			t.Errorf("replica %d gives horizon %d, though the first operation is 25 s old by the log's age", m.slot, horizon)
 		}
 	}

@@ -7,19 +7,12 @@ import (
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
-// paid returns a client of the first replica, and a transfer that it has committed.
-func paid(w *world) (*client.Client, client.Transfer) {
-	c, transfer := w.connected(client.Options{InOrder: true}), payment()
-	_, err := c.Transfer(w.Context(), transfer)
-	w.must(err)
-	return c, transfer
-}
+func version4() *apitest.Log { return apitest.NewLog(1).AtVersion4() }
 
 func TestAnAttemptLeftAtAFrozenReplicaDoesNotOutliveItsID(t *testing.T) {
-	inWorld(t, []float64{1, 2}, func(w *world) {
+	inWorldOf(t, version4, []float64{1, 2}, func(w *world) {
 		c, transfer := paid(w)
 		w.machines[0].Set(apitest.Hung)
 		receipt, err := c.Transfer(w.Context(), transfer)
@@ -36,7 +29,7 @@ func TestAnAttemptLeftAtAFrozenReplicaDoesNotOutliveItsID(t *testing.T) {
 }
 
 func TestAReceiptThatALateAttemptCouldContradictIsWithheld(t *testing.T) {
-	inWorld(t, []float64{1, 2}, func(w *world) {
+	inWorldOf(t, version4, []float64{1, 2}, func(w *world) {
 		c, transfer := paid(w)
 		w.log.AdvanceHorizon(1)
 		receipt, err := c.Transfer(w.Context(), transfer)
@@ -51,7 +44,7 @@ func TestAReceiptThatALateAttemptCouldContradictIsWithheld(t *testing.T) {
 }
 
 func TestACallThatOutlivesHistoryDoesNotRunTwice(t *testing.T) {
-	inWorld(t, []float64{1}, func(w *world) {
+	inWorldOf(t, version4, []float64{1}, func(w *world) {
 		c, transfer := w.connected(client.Options{}), payment()
 		w.machines[0].Set(apitest.LosesOutcomes)
 		time.AfterFunc(time.Second, func() {
@@ -69,7 +62,7 @@ func TestACallThatOutlivesHistoryDoesNotRunTwice(t *testing.T) {
 }
 
 func TestAQuietClientLearnsTheHorizonUnnoticed(t *testing.T) {
-	inWorld(t, []float64{1}, func(w *world) {
+	inWorldOf(t, version4, []float64{1}, func(w *world) {
 		c, _ := paid(w)
 		w.log.Expire(1)
 		time.Sleep(time.Second)
@@ -83,7 +76,7 @@ func TestAQuietClientLearnsTheHorizonUnnoticed(t *testing.T) {
 }
 
 func TestAClientThatWaitedForAReplicaKnowsItsHorizon(t *testing.T) {
-	inWorld(t, []float64{1}, func(w *world) {
+	inWorldOf(t, version4, []float64{1}, func(w *world) {
 		w.machines[0].Set(apitest.Recovering)
 		w.log.Commit((&ledger.Op{Kind: ledger.OpenAccount, ID: ledger.ID{1}, Currency: ledger.Currency{'E', 'U', 'R'}}).Append(nil))
 		w.log.Expire(1)
@@ -98,22 +91,8 @@ func TestAClientThatWaitedForAReplicaKnowsItsHorizon(t *testing.T) {
 	})
 }
 
-func TestANewWriteThatWaitsThroughARestartIsNotStale(t *testing.T) {
-	knownbug.Open(t, "client-write-through-a-restart-is-stale")
-	inWorld(t, []float64{1}, func(w *world) {
-		paid(w)
-		w.log.Expire(1)
-		time.Sleep(time.Minute)
-		w.machines[0].kill()
-		time.AfterFunc(500*time.Millisecond, w.machines[0].start)
-		_, err := w.client(client.Options{}).Transfer(w.Context(), payment())
-		w.must(err)
-	})
-}
-
-// To the restarted replica, this is the same as the test before.
 func TestARetryWhoseIDExpiresWhileItsReplicaRestartsIsNotSent(t *testing.T) {
-	inWorld(t, []float64{1}, func(w *world) {
+	inWorldOf(t, version4, []float64{1}, func(w *world) {
 		_, transfer := paid(w)
 		w.machines[0].kill()
 		time.AfterFunc(250*time.Millisecond, func() { w.log.Expire(1) })
@@ -125,7 +104,7 @@ func TestARetryWhoseIDExpiresWhileItsReplicaRestartsIsNotSent(t *testing.T) {
 
 // A busy client leaves a replica that pauses for a few milliseconds.
 func TestAFalseAlarmLeavesNothingInDoubt(t *testing.T) {
-	inWorld(t, []float64{0.2, 0.3}, func(w *world) {
+	inWorldOf(t, version4, []float64{0.2, 0.3}, func(w *world) {
 		c, transfer := paid(w)
 		w.stream(c, 2*time.Second)
 		w.log.AdvanceHorizon(1)
@@ -141,7 +120,7 @@ func TestAFalseAlarmLeavesNothingInDoubt(t *testing.T) {
 }
 
 func TestAReceiptThatALateAttemptDidContradictIsWithheld(t *testing.T) {
-	inWorld(t, []float64{0.2, 0.3}, func(w *world) {
+	inWorldOf(t, version4, []float64{0.2, 0.3}, func(w *world) {
 		c, transfer := paid(w)
 		w.stream(c, 2*time.Second)
 		w.log.AdvanceHorizon(1)
@@ -160,7 +139,7 @@ func TestAReceiptThatALateAttemptDidContradictIsWithheld(t *testing.T) {
 }
 
 func TestALateResponseClearsOnlyItsOwnAttempt(t *testing.T) {
-	inWorld(t, []float64{0.2, 0.3, 0.4}, func(w *world) {
+	inWorldOf(t, version4, []float64{0.2, 0.3, 0.4}, func(w *world) {
 		c, transfer := paid(w)
 		w.stream(c, 2*time.Second)
 		w.log.AdvanceHorizon(1)
@@ -189,7 +168,7 @@ func (w *world) wantPaidOnce(transfer client.Transfer, err error, kind error) {
 }
 
 func TestARetryWhoseIDExpiresOnTheWayIsNotSentAgain(t *testing.T) {
-	inWorld(t, []float64{1}, func(w *world) {
+	inWorldOf(t, version4, []float64{1}, func(w *world) {
 		c, transfer := paid(w)
 		w.machines[0].freeze()
 		time.AfterFunc(time.Second, func() { w.log.Expire(1); w.machines[0].thaw() })
@@ -199,7 +178,7 @@ func TestARetryWhoseIDExpiresOnTheWayIsNotSentAgain(t *testing.T) {
 }
 
 func TestARetryWhoseIDExpiresDuringAFailoverIsNotSentAgain(t *testing.T) {
-	inWorld(t, []float64{1, 2}, func(w *world) {
+	inWorldOf(t, version4, []float64{1, 2}, func(w *world) {
 		c, transfer := paid(w)
 		w.machines[0].freeze()
 		time.AfterFunc(100*time.Millisecond, func() { w.log.Expire(1) })
@@ -209,7 +188,7 @@ func TestARetryWhoseIDExpiresDuringAFailoverIsNotSentAgain(t *testing.T) {
 }
 
 func TestARetryWhoseIDExpiresBeforeANewClientConnectsIsNotSent(t *testing.T) {
-	inWorld(t, []float64{1}, func(w *world) {
+	inWorldOf(t, version4, []float64{1}, func(w *world) {
 		_, transfer := paid(w)
 		w.machines[0].freeze()
 		time.AfterFunc(time.Second, func() { w.log.Expire(1) })
@@ -228,7 +207,7 @@ func TestARetryWhoseIDExpiresBeforeANewClientConnectsIsNotSent(t *testing.T) {
 }
 
 func TestAClientThatWasIdleForLongerThanTheWindowFailsOver(t *testing.T) {
-	inWorld(t, []float64{1, 2}, func(w *world) {
+	inWorldOf(t, version4, []float64{1, 2}, func(w *world) {
 		w.log.LimitHistory()
 		c, _ := paid(w)
 		_, err := w.connected(client.Options{}).Submit(w.Context(), []client.Op{payment().Op(), payment().Op()})
@@ -247,7 +226,7 @@ func TestAClientThatWasIdleForLongerThanTheWindowFailsOver(t *testing.T) {
 func payAcrossSuspension(w *world, quiet time.Duration) {
 	w.log.LimitHistory()
 	earlier, transfer := payment(), payment()
-	later := apitest.NewLog(1)
+	later := version4()
 	for _, id := range []client.ID{earlier.ID, transfer.ID, client.NewID()} {
 		later.Commit((&ledger.Op{Kind: ledger.Transfer, ID: ledger.ID(id), Debit: ledger.ID{'a'}, Credit: ledger.ID{'b'}, Amount: 1}).Append(nil))
 	}
@@ -271,14 +250,14 @@ func payAcrossSuspension(w *world, quiet time.Duration) {
 
 func TestACallDoesNotRunTwiceIfTheClientsClockStandsStill(t *testing.T) {
 	for _, quiet := range []time.Duration{0, 10 * time.Second} {
-		inWorld(t, []float64{1, 2}, func(w *world) { payAcrossSuspension(w, quiet) })
+		inWorldOf(t, version4, []float64{1, 2}, func(w *world) { payAcrossSuspension(w, quiet) })
 	}
 }
 
 // The first replica has wrongly executed two retries anew, so it takes the log to end beyond the call's position.
 func TestAReplicaThatOvercountsMakesNoSuspendedClientPayTwice(t *testing.T) {
 	for _, quiet := range []time.Duration{0, 10 * time.Second} {
-		inWorld(t, []float64{1, 2}, func(w *world) {
+		inWorldOf(t, version4, []float64{1, 2}, func(w *world) {
 			wrong := w.machines[0]
 			wrong.kill()
 			wrong.Replica = &apitest.Replica{Log: w.log, Overcount: 2}
@@ -289,7 +268,7 @@ func TestAReplicaThatOvercountsMakesNoSuspendedClientPayTwice(t *testing.T) {
 }
 
 func TestAQuietClientPingsBeforeAWriteOnlyIfHistoryExpires(t *testing.T) {
-	inWorld(t, []float64{1}, func(w *world) {
+	inWorldOf(t, version4, []float64{1}, func(w *world) {
 		c, _ := paid(w)
 		wantRoundTrips := func(quiet, want time.Duration) {
 			w.Helper()
@@ -322,7 +301,7 @@ func TestAQuietClientLeavesFaultyReplicasAsSoonIfHistoryExpires(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			for keepSpare, limit := range map[bool]time.Duration{false: c.withoutSpare, true: c.spare} {
-				inWorld(t, []float64{1, 1, 2}, func(w *world) {
+				inWorldOf(t, version4, []float64{1, 1, 2}, func(w *world) {
 					w.log.LimitHistory()
 					quiet := w.connected(client.Options{InOrder: true, KeepSpare: keepSpare})
 					time.Sleep(25 * time.Second) // for the spare to open
@@ -341,7 +320,7 @@ func TestAQuietClientLeavesFaultyReplicasAsSoonIfHistoryExpires(t *testing.T) {
 
 // The first call ends while the client still waits for its ping. The spare then answers a ping of its own.
 func TestAQuietClientLeavesAFrozenReplicaAlthoughItsCallHasEnded(t *testing.T) {
-	inWorld(t, []float64{1, 1}, func(w *world) {
+	inWorldOf(t, version4, []float64{1, 1}, func(w *world) {
 		w.log.LimitHistory()
 		quiet := w.connected(client.Options{InOrder: true, KeepSpare: true})
 		time.Sleep(25 * time.Second) // for the spare to open
@@ -350,6 +329,42 @@ func TestAQuietClientLeavesAFrozenReplicaAlthoughItsCallHasEnded(t *testing.T) {
 		w.wantFailure(err, client.ErrRefused)
 		time.Sleep(time.Second)
 		_, err = quiet.Transfer(w.within(5*time.Second), payment())
+		w.must(err)
+	})
+}
+
+// The upgrade makes the horizon final, but the id had expired before.
+func TestARetryWhoseIDExpiresJustBeforeTheUpgradeIsNotSent(t *testing.T) {
+	inWorldOf(t, version4, []float64{1}, func(w *world) {
+		_, transfer := paid(w)
+		w.machines[0].kill()
+		time.AfterFunc(250*time.Millisecond, func() { w.log.Expire(1); w.log.Finalize() })
+		time.AfterFunc(500*time.Millisecond, w.machines[0].start)
+		_, err := w.client(client.Options{}).Transfer(w.Context(), transfer)
+		w.wantPaidOnce(transfer, err, client.ErrRefused)
+	})
+}
+
+func TestAfterTheUpgradeAQuietClientNeitherPingsNorIsStale(t *testing.T) {
+	inWorldOf(t, version4, []float64{1}, func(w *world) {
+		w.log.LimitHistory()
+		c, _ := paid(w)
+		w.log.Expire(1)
+		w.log.Finalize()
+		time.Sleep(time.Minute)
+		for i := range 3 {
+			began := time.Now()
+			_, err := c.Transfer(w.Context(), payment())
+			w.must(err)
+			if took := time.Since(began); took != time.Millisecond {
+				w.Errorf("a write took %v, want one round trip", took)
+			}
+			w.log.Expire(2 + i)
+			time.Sleep(time.Minute)
+		}
+		w.machines[0].kill()
+		time.AfterFunc(500*time.Millisecond, w.machines[0].start)
+		_, err := w.client(client.Options{}).Transfer(w.Context(), payment())
 		w.must(err)
 	})
 }

@@ -1,14 +1,13 @@
 package replica
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// ageClock is a clock that runs with the cluster's running time, but stops while execution or
-// answers are stalled. The log's age, which decides when history expires, is measured by this clock.
+// ageClock measures the log's age, which decides when history expires. From cluster version 5 on, it simply runs with
+// the cluster's running time. Before that version, expiry frees ids, so the clock stops while execution or answers are stalled.
 //
 // A primary that cannot execute, or whose receipts no peer confirms, keeps leading if no other replica
 // can do better. It answers no write, so no client can retry one successfully. If history aged
@@ -24,6 +23,17 @@ type ageClock struct {
 	// Only an answer in time ends a stall of answers. A peer that confirms every entry too late makes progress, but helps no client.
 	owesAnswers bool          // writes wait for an answer from this primary
 	unanswered  time.Duration // how long writes have waited since the last answer that was in time
+}
+
+// advanceAgeClock returns the age clock's reading as of now.
+func (s *shared) advanceAgeClock() time.Duration {
+	if c, running := &s.ageClock, s.clock.Running(); s.keepsIDs() {
+		*c = ageClock{elapsed: c.elapsed + running - c.running, running: running}
+	} else {
+		c.maxWait = s.config.StallAfter
+		c.advance(running, s.applied(), s.state.Head.Index)
+	}
+	return s.ageClock.elapsed
 }
 
 // advance takes in the running time, the last entry executed, and the last entry in the log.
@@ -57,33 +67,12 @@ func (s *ageClock) onAnswered(inTime bool) {
 // answersStalled reports whether no write has been answered in time since writes last waited for too long.
 func (s *ageClock) answersStalled() bool { return s.unanswered >= s.maxWait }
 
-// A logAge extrapolates the log's age between entries. The log goes on ageing while it has a
-// primary, even if nothing is written.
-type logAge struct {
-	head      vsr.Point     // the log's last entry, as of the last update
-	headAge   time.Duration // the age in the log's last entry, as of the last update
-	idleSince time.Duration // the age clock's reading from which the time since headAge is counted
-	latest    atomic.Int64  // the result of the last update, in nanoseconds
-}
-
-// maxCarriedIdle bounds the idle time that a logAge still counts after an entry that did not count it, such as
-// the first of a view. It must be well within the 10 s by which the hold on expiry lets a horizon lead the log.
-const maxCarriedIdle = 5 * time.Second
-
-// update returns the log's age, given its last entry, the age in that entry, and the age clock's reading.
-func (a *logAge) update(head vsr.Point, headAge, reading time.Duration, hasPrimary bool) time.Duration {
-	if headAge != a.headAge || !hasPrimary {
-		a.headAge = headAge
-		a.idleSince = reading
+// noteStall ends each step. It tells the [ageClock] whether this replica is a primary that cannot yet answer
+// some write, and resets the [stallProbe] once a stall is over.
+func (s *sequencer) noteStall(diverged bool) {
+	if !s.state.Leading || !s.historyAtRisk() {
+		s.stall = stallProbe{}
 	}
-	if head != a.head {
-		a.head = head
-		a.idleSince = max(a.idleSince, reading-maxCarriedIdle)
-	}
-	age := headAge + reading - a.idleSince
-	a.latest.Store(int64(age))
-	return age
+	stillStalled := s.ageClock.answersStalled() && (s.applied() < s.state.Head.Index || s.now < s.stall.activeTill)
+	s.ageClock.owesAnswers = s.state.Leading && (diverged || s.crossCheck.WritesUnconfirmed() || stillStalled)
 }
-
-// load returns the result of the last update. It may be called from any goroutine.
-func (a *logAge) load() time.Duration { return time.Duration(a.latest.Load()) }

@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/gateway"
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// Before cluster version 5, expiry frees ids, and each write names a horizon: see package gateway.
+// From that version on, a horizon matters only to a write that was sent before the upgrade, and whose
+// id may have expired by then.
+
+// A Horizon is a position from before a write was sent.
+type Horizon = gateway.Horizon
+
+// Horizons tells the client port which horizons to use. Its methods may be called from any goroutine.
+type Horizons struct{ r *Replica }
+
+// Horizons returns the replica's horizons.
+func (r *Replica) Horizons() Horizons { return Horizons{r} }
+
+// Recommended returns the position that requests should name now.
+func (h Horizons) Recommended() ledger.Position { return h.r.gateway.Horizon() }
+
+// Local returns [Horizons.Recommended] by this replica's history alone.
+func (h Horizons) Local() ledger.Position { return h.r.gateway.LocalHorizon() }
+
+// Expired reports whether a write that names a horizon is sure to be refused as stale.
+func (h Horizons) Expired(horizon ledger.Position) bool {
+	if upgrade, keepsIDs := h.r.machine.Upgrade(); keepsIDs {
+		return horizon <= upgrade.LostThrough
+	}
+	return h.r.machine.DueToExpire(horizon)
+}
+
+// Final returns a horizon that will never expire, and for how long it has been the right one, at least.
+// The horizon is zero before cluster version 5.
+func (h Horizons) Final() (ledger.Position, time.Duration) {
+	upgrade, keepsIDs := h.r.machine.Upgrade()
+	if !keepsIDs {
+		return 0, 0
+	}
+	return upgrade.LostThrough + 1, max(h.r.logAge.load()-upgrade.Age, 0)
+}
+
+// obeyHorizon lowers a write's Since to its horizon, if the horizon still matters.
+func (r *Replica) obeyHorizon(w *Write) {
+	horizon := w.Horizon.Position
+	upgrade, keepsIDs := r.machine.Upgrade()
+	if horizon == 0 || keepsIDs && horizon > upgrade.LostThrough {
+		return
+	}
+	if w.Horizon.Renewable && !keepsIDs && (w.Since == 0 || horizon < w.Since) {
+		horizon = r.machine.RenewHorizon(horizon, w.Ops)
+	}
+	w.Since = min(cmp.Or(w.Since, horizon), horizon)
+}
+
+// judgeHorizon is [sequencer.judgeSince] before cluster version 5.
+func (s *sequencer) judgeHorizon(horizon ledger.Position) (retained, expired bool) {
+	const sealBytes = 16 // any entry may end a segment, which adds this much to history
+	if s.knowsSettings() && s.machine.Retains(horizon, int64(s.pipeline.bytes+sealBytes*len(s.pipeline.entries)), s.protocol.HeadAge()) {
+		return true, false
+	}
+	expired = s.machine.DueToExpire(horizon)
+	if expired {
+		s.gateway.RenewHorizon() // so that the refusal names a better one
+	}
+	return false, expired
+}
+
+// LocalHorizon goes by the settings that this replica has executed. It stops at the age at which a later entry
+// may have lengthened retention, because history is held only for the horizons up to that age.
+func (h gatewayHost) LocalHorizon() (horizon ledger.Position, needed bool) {
+	r := h.r
+	if upgrade, keepsIDs := r.machine.Upgrade(); keepsIDs {
+		return upgrade.LostThrough + 1, false
+	}
+	headAge, applied := r.protocol.HeadAge(), r.applied()
+	age := r.updateLogAge()
+	if r.protocol.LacksCommitted() {
+		age = max(headAge, min(age, r.horizonAge))
+	}
+	if head := r.state.Head.Index; head > applied {
+		if inMemory, _ := r.protocol.After(applied); inMemory < int64(head-applied) {
+			age = 0 // any entry that is only on disk may be such a change
+		} else if changes := r.protocol.EntriesOfKind(vsr.KindSettings, applied); len(changes) > 0 {
+			age = min(age, changes[0].Age)
+		}
+	}
+	r.horizonAge = age
+	return r.machine.Horizon(age), true
+}
