@@ -136,11 +136,6 @@ linters:
             - github.com/ledgerlog/ledgerlog/internal/recording
           deny:
             - { pkg: github.com/ledgerlog/ledgerlog/, desc: the checker has its own model of the ledger }
-        black-box: # a second opinion, so it knows only the public API
-          files: ["**/internal/testing/promise/blackbox/*.go"]
-          list-mode: lax
-          deny:
-            - { pkg: github.com/ledgerlog/ledgerlog/internal, desc: the black-box checker shares no code with the server or the lab }
         storage-without-money: # its tests too
           files: ["**/internal/storage/**"]
           list-mode: lax

@@ -66,7 +66,7 @@ func (c *cluster) lostBranch(r *Record, way string) (played bool) {
 
 // reload starts a new load on the present record.
 func (c *cluster) reload(at []int) {
-	l, err := startLoad(c.Record, c.endpoints, at)
+	l, err := startLoad(c.Record, c.endpoints, at, false) // writes of the load before may still be on their way
 	if err != nil {
 		c.stuck("%v", err)
 	}

@@ -3,15 +3,12 @@ package main
 import (
 	"context"
 	"fmt"
-	"path/filepath"
 	"strings"
 	"sync"
 	"time"
 )
 
 // This file has the episodes in which the cluster is sound, and the difficulty is on the client's side.
-
-var everyVia = []string{viaGRPC, viaJSON, viaStream, viaUpgrade}
 
 // insist makes up to three attempts at a large request, since any one attempt may meet an election or a burst.
 func (c *cluster) insist(e endpoint, r request, via string, at int) (first Call) {
@@ -35,7 +32,7 @@ func (c *cluster) slowClients(s []int) {
 	from := c.highest.Load()
 	var senders sync.WaitGroup
 	for _, via := range everyVia {
-		behind, err := dial([]string{line.Addr().String()}, filepath.Join(c.root, "certs"), "surge")
+		behind, err := dial([]string{line.Addr().String()}, c.certs(), "surge")
 		must(err)
 		senders.Go(func() {
 			op, _ := c.transfer(0)
@@ -68,18 +65,26 @@ func (c *cluster) balancer(s []int) {
 	c.observe("failover", answered, call.Answer, "a transfer through a load balancer: %s", call.Error)
 }
 
+// largeBatch returns new transfers between accounts that are never opened, in groups that are small enough for Porcupine.
+func (l *load) largeBatch(operations int) (r request) {
+	number := l.batches.Add(1)
+	var debit, credit string
+	for i := range operations {
+		if i%4 == 0 {
+			group := fmt.Sprintf("%so%x.", l.run, l.batches.Add(1))
+			debit, credit = group+"0", group+"1"
+		}
+		r.calls = append(r.calls, Call{Kind: write, Op: transferOf(debit, credit, 1), Batch: number, Index: i})
+	}
+	return r
+}
+
 // oldRetries sends the largest batch again, to a replica that has restarted and so must look each id up on its disk.
 // The rules on receipts check the answers.
 func (c *cluster) oldRetries(s []int) {
 	const operations = 8192
-	r, number := request{patience: promptLimit}, c.batches.Add(1)
-	var group string
-	for i := range operations { // between accounts that are never opened, in groups that are small enough for Porcupine
-		if i%4 == 0 {
-			group = fmt.Sprintf("%so%x.", c.run, c.batches.Add(1))
-		}
-		r.calls = append(r.calls, Call{Kind: write, Op: Op{newID(), group + "0", group + "1", 1}, Batch: number, Index: i})
-	}
+	r := c.largeBatch(operations)
+	r.patience = promptLimit
 	began := c.now()
 	first := c.insist(c.endpoints[s[1]], r, viaStream, s[1])
 	c.observe("old-batch", answered, first.Answer, "a batch of %d new transfers: %s", operations, first.Error)

@@ -56,16 +56,19 @@ func (v *verdict) include(other verdict) {
 type checker struct {
 	*Record
 	verdict
-	answers []*Call // by their end
+	answers []*Call  // by their end
+	highest []uint64 // for each n, the highest position in the first n answers
+	longest Log
 	writes  map[string]*sending
 	log     []Entry
 	byID    map[string]Entry
 }
 
 func check(r *Record) verdict {
-	k := checker{Record: r, writes: map[string]*sending{}, byID: map[string]Entry{}}
+	k := checker{Record: r, writes: map[string]*sending{}, byID: map[string]Entry{}, highest: []uint64{0}}
 	k.violations, k.tested = map[string][]string{}, map[string]int{}
 	k.tested["steps of the time of day"] = len(r.Steps)
+	k.findLongestLog()
 	k.collect()
 	k.compareLogs()
 	k.checkRealTime()
@@ -76,6 +79,9 @@ func check(r *Record) verdict {
 	// If no reader got the whole log, that has been reported, and every later write would seem lost.
 	if slices.ContainsFunc(r.Logs, func(l Log) bool { return l.Oldest == 0 && len(l.Faults) == 0 }) {
 		k.checkWrites()
+		k.checkConflicts()
+		k.checkExpiries()
+		k.checkLimits()
 		k.checkBatches()
 		k.checkTimes()
 		k.checkReads()
@@ -99,19 +105,61 @@ func (k *checker) failAt(at time.Duration, check, format string, args ...any) {
 	k.fail(check, "at %.2f s, in %s: %s", at.Seconds(), during, fmt.Sprintf(format, args...))
 }
 
+// findLongestLog chooses the log with which everything else is compared.
+func (k *checker) findLongestLog() {
+	for _, log := range k.Logs {
+		if log.Oldest == 0 && len(log.Entries) > len(k.longest.Entries) {
+			k.longest = log
+		}
+	}
+	k.log = k.longest.Entries
+	for _, e := range k.log {
+		k.tested["id-twice"]++
+		if first, ok := k.byID[e.Op.ID]; ok {
+			k.fail("id-twice", "%+v is also at %d", first, e.Position)
+		} else {
+			k.byID[e.Op.ID] = e
+		}
+	}
+}
+
+// checkRights checks that a caller with no right to write got no receipt, and that its write is not in the log.
+func (k *checker) checkRights(c *Call) {
+	_, logged := k.byID[c.Op.ID]
+	switch c.Kind {
+	case intruder:
+		k.tested["roles"]++
+		if logged || c.Answer == answered {
+			k.failAt(c.End, "roles", "a caller without the role has written: %+v", *c)
+		}
+	case revoked:
+		k.tested["revoked"]++
+		if logged || c.Answer == answered {
+			k.failAt(c.End, "revoked", "a revoked certificate has written: %+v", *c)
+		}
+	}
+}
+
 func (k *checker) collect() {
 	slices.SortStableFunc(k.Calls, func(a, b Call) int { return cmp.Compare(a.End, b.End) })
 	slices.SortStableFunc(k.Notes, func(a, b Note) int { return cmp.Compare(a.At, b.At) })
 	for i := range k.Calls {
 		c := &k.Calls[i]
 		if c.Answer == answered {
-			k.answers = append(k.answers, c)
+			k.answers, k.highest = append(k.answers, c), append(k.highest, max(k.highest[len(k.answers)], c.Position))
 		}
+		if c.Kind == rival {
+			c.Kind = write
+			if e, ok := k.byID[c.Op.ID]; ok && e.Op != c.Op {
+				c.Kind = conflict
+			}
+		}
+		k.checkRights(c)
 		if c.Kind == conflict && c.Answer == answered {
 			k.fail("id-twice", "a used id with another body got a receipt: %+v", *c)
 		}
-		if c.Kind == spoilt && c.Answer == answered {
-			k.failAt(c.End, "spoilt", "a request that is invalid, or names another log, got a receipt: %+v", *c)
+		if _, logged := k.byID[c.Op.ID]; c.Kind == spoilt && (logged || c.Answer == answered) {
+			k.failAt(c.End, "spoilt", "a request that is invalid, or names another log, got a receipt or is in the log: %+v", *c)
 		}
 		if c.Kind != spoilt && c.Error == pb.Reason_REASON_WRONG_LOG.String() {
 			k.failAt(c.End, "gone-back", "the cluster says that it lacks what a client had seen: %+v", *c)
@@ -148,17 +196,12 @@ func (k *checker) collect() {
 
 // compareLogs checks that the tails and the replicas' final logs are one, but for what has expired, and that nothing expired too soon.
 func (k *checker) compareLogs() {
-	var longest Log
-	finals := 0
+	longest, finals := k.longest, 0
 	for _, log := range k.Logs {
 		if log.Final {
 			finals++
 		}
-		if log.Oldest == 0 && len(log.Entries) > len(longest.Entries) {
-			longest = log
-		}
 	}
-	k.log = longest.Entries
 	if finals != k.Replicas {
 		k.fail("logs-differ", "there are %d final logs", finals)
 	}
@@ -166,13 +209,9 @@ func (k *checker) compareLogs() {
 		for _, fault := range log.Faults {
 			k.fail("gap", "%s: %s", log.Name, fault)
 		}
-		expired := sort.Search(len(k.log), func(i int) bool { return k.log[i].Position >= log.Oldest })
-		if expired > 0 {
-			k.tested["retention"]++
-			if age := log.Began - k.writtenAt(k.log[expired-1]); k.Retention == 0 || age < k.Retention {
-				k.fail("retention", "%s lacks %+v, which was %v old", log.Name, k.log[expired-1], age)
-			}
-		}
+		k.tested["gap"] += len(log.Entries)
+		k.tested["logs-differ"] += len(log.Entries)
+		expired := k.checkExpiry(log.Name, log.Oldest, log.Began)
 		if expired+len(log.Entries) != len(k.log) {
 			k.fail("logs-differ", "%s has %d entries, and %s has %d", log.Name, expired+len(log.Entries), longest.Name, len(k.log))
 		}
@@ -181,6 +220,27 @@ func (k *checker) compareLogs() {
 				k.fail("logs-differ", "%s departs from %s at or before %+v", log.Name, longest.Name, e)
 				break
 			}
+		}
+	}
+}
+
+// checkExpiry checks a claim that history begins at some position. It returns how many entries that leaves out.
+func (k *checker) checkExpiry(who string, oldest uint64, at time.Duration) (expired int) {
+	expired = sort.Search(len(k.log), func(i int) bool { return k.log[i].Position >= oldest })
+	if expired > 0 {
+		k.tested["retention"]++
+		if age := at - k.writtenAt(k.log[expired-1]); k.Retention == 0 || age < k.Retention {
+			k.fail("retention", "%s lacks %+v, which was %v old", who, k.log[expired-1], age)
+		}
+	}
+	return expired
+}
+
+// checkExpiries checks what readers were told of the start of history during the run.
+func (k *checker) checkExpiries() {
+	for _, c := range k.Calls {
+		if c.Kind == page || c.Kind == tailed {
+			k.checkExpiry(c.Via, max(c.Oldest, c.Entry.Position), c.End)
 		}
 	}
 }
@@ -195,11 +255,7 @@ func (k *checker) writtenAt(e Entry) time.Duration {
 
 func (k *checker) checkWrites() {
 	for _, e := range k.log {
-		if first, ok := k.byID[e.Op.ID]; ok {
-			k.fail("id-twice", "%+v is also at %d", first, e.Position)
-			continue
-		}
-		k.byID[e.Op.ID] = e
+		k.tested["phantom"]++
 		if w := k.writes[e.Op.ID]; w == nil || w.op != e.Op {
 			k.fail("phantom", "%+v was never sent in a valid request", e)
 		} else if w.doubtful == nil {
@@ -207,15 +263,36 @@ func (k *checker) checkWrites() {
 		}
 	}
 	for i := range k.Calls {
-		if c := &k.Calls[i]; c.Kind == write && k.writes[c.Op.ID].doubtful == nil && c.Via == viaCommands {
+		c := &k.Calls[i]
+		if c.Kind != write || k.writes[c.Op.ID].doubtful != nil {
+			continue
+		}
+		k.tested["refused"]++
+		if c.Via == viaCommands {
 			k.tested["refused for good: exit code 1"]++
-		} else if c.Kind == write && k.writes[c.Op.ID].doubtful == nil {
+		} else {
 			k.tested["refused for good: "+strings.TrimPrefix(c.Error, "REASON_")]++
 		}
 	}
+	k.tested["lost-write"] = k.acknowledged
 	for _, c := range k.answers {
 		if e := k.byID[c.Op.ID]; c.Kind == write && e != c.Entry {
 			k.failAt(c.End, "lost-write", "%s acknowledged %+v at %v, but the log has %+v", c.Via, c.Entry, c.End, e)
+		}
+	}
+}
+
+// checkConflicts checks that an id which was said to be in use is in the log with another body. In a batch, the answer also says where.
+func (k *checker) checkConflicts() {
+	for _, c := range k.Calls {
+		if c.Error != pb.Reason_REASON_ID_CONFLICT.String() {
+			continue
+		}
+		k.tested["conflict"]++
+		e, ok := k.byID[c.Op.ID]
+		misplaced := c.Position != 0 && (c.Position != e.Position || c.Entry.Time != e.Time)
+		if !ok || e.Op == c.Op || misplaced {
+			k.failAt(c.End, "conflict", "%+v was told of a conflict, but the log has %+v", c, e)
 		}
 	}
 }
@@ -237,7 +314,7 @@ func (k *checker) checkBatches() {
 			previous[c.Batch] = c
 		}
 	}
-	k.tested["batches"] = len(previous)
+	k.tested["batch"] = len(previous)
 }
 
 // checkTimes checks that the log's time never goes back, and that no receipt is dated in the future.
@@ -261,7 +338,9 @@ func (k *checker) checkReads() {
 		for ; len(log) > 0 && log[0].Position <= position; log = log[1:] {
 			name := groupOf(log[0].Op.account())
 			g := state[name]
-			if want := g.apply(log[0].Op); want != log[0].Outcome {
+			k.tested["replay"]++
+			k.tested[log[0].Outcome.String()]++
+			if want := g.apply(log[0].Op, log[0].Outcome); want != log[0].Outcome {
 				k.fail("replay", "%+v should be %v", log[0], want)
 			}
 			state[name] = g
@@ -273,39 +352,47 @@ func (k *checker) checkReads() {
 		case balance:
 			k.reads++
 			if g := state[groupOf(c.Op.ID)]; !g.shows(c) {
-				k.fail("replay", "%+v should show one of %+v", *c, g)
+				k.fail("wrong-read", "%+v should show one of %+v", *c, g)
 			}
 		case lookup:
 			k.reads++
 			if e, ok := k.byID[c.Op.ID]; c.Found != (ok && e.Position <= c.Position) || c.Found && c.Entry != e {
-				k.fail("replay", "%+v, but the log has %+v", *c, e)
+				k.fail("wrong-read", "%+v, but the log has %+v", *c, e)
 			}
 		}
 	}
 	replayTo(math.MaxUint64)
+	k.tested["wrong-read"] = k.reads
+}
+
+// known returns the highest position that any client had been told of before a time.
+func (k *checker) known(t time.Duration) uint64 {
+	return k.highest[sort.Search(len(k.answers), func(i int) bool { return k.answers[i].End >= t })]
+}
+
+// knownSince returns when a client was first told of a position, or of a later one.
+func (k *checker) knownSince(position uint64) time.Duration {
+	if n, _ := slices.BinarySearch(k.highest[1:], position); n < len(k.answers) {
+		return k.answers[n].End
+	}
+	return never
 }
 
 // checkRealTime checks that nothing falls before a position that any client had been told of when it began.
 func (k *checker) checkRealTime() {
-	highest := make([]uint64, len(k.answers)+1)
-	for i, c := range k.answers {
-		highest[i+1] = max(highest[i], c.Position)
-	}
-	known := func(t time.Duration) uint64 {
-		return highest[sort.Search(len(k.answers), func(i int) bool { return k.answers[i].End >= t })]
-	}
+	k.tested["real-time"] = len(k.log)
 	for _, c := range k.answers {
-		if (c.Kind == balance || c.Kind == lookup) && c.Position < known(c.Start) {
-			k.failAt(c.Start, "stale-read", "%+v began when position %d was known", *c, known(c.Start))
+		if (c.Kind == balance || c.Kind == lookup) && c.Position < k.known(c.Start) {
+			k.failAt(c.Start, "stale-read", "%+v began when position %d was known", *c, k.known(c.Start))
 		}
 		if c.Kind == page {
-			k.checkPage(c, known(c.Start))
+			k.checkPage(c, k.known(c.Start))
 		}
 	}
 	for _, e := range k.log {
-		if w := k.writes[e.Op.ID]; w != nil && e.Position <= known(w.sent) {
-			k.failAt(w.sent, "real-time", "%+v was first sent when position %d was known", e, known(w.sent))
-		} else if w != nil && w.doubtful != nil && e.Position <= known(w.doubtful.Start) {
+		if w := k.writes[e.Op.ID]; w != nil && e.Position <= k.known(w.sent) {
+			k.failAt(w.sent, "real-time", "%+v was first sent when position %d was known", e, k.known(w.sent))
+		} else if w != nil && w.doubtful != nil && e.Position <= k.known(w.doubtful.Start) {
 			k.failAt(w.sent, "refused", "%+v was committed while every attempt had been refused", e)
 		}
 	}
@@ -333,10 +420,19 @@ func (k *checker) linearize() {
 	}
 	for name, history := range histories {
 		k.groups++
-		switch porcupine.CheckOperationsTimeout(model, history, 2*time.Second) {
-		case porcupine.Illegal:
+		k.tested["porcupine"] += len(history)
+		limit := 2 * time.Second
+		if isBrief(name) {
+			limit = time.Minute
+		} else if k.undecided >= 20 { // hundreds of open-loop calls may wait at a frozen replica, and the check must end
+			limit = 20 * time.Millisecond
+		}
+		switch result := porcupine.CheckOperationsTimeout(model, history, limit); {
+		case result == porcupine.Illegal:
 			k.fail("porcupine", "accounts %s* have no legal order", name)
-		case porcupine.Unknown:
+		case result == porcupine.Unknown && isBrief(name):
+			k.fail("porcupine", "no legal order was found for accounts %s* in %v", name, limit)
+		case result == porcupine.Unknown:
 			k.undecided++
 		}
 	}

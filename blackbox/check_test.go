@@ -1,6 +1,9 @@
 package main
 
 import (
+	"fmt"
+	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -30,9 +33,13 @@ var (
 	swapped = membership(1, []int{0, 1, 2, 3, 6}, []int{4})
 )
 
+func pay(id string, debit, credit int, amount int64) Op {
+	return Op{ID: id, Debit: fmt.Sprint("g.", debit), Credit: fmt.Sprint("g.", credit), Amount: amount}
+}
+
 // sound is a record of five writes, a balance and a look-up, one after another, a second apart. The second and the third
 // write are a batch. Then a retry is answered and a new write is refused for lack of space. A full page and an
-// empty one are read. A swap succeeds at its second attempt.
+// empty one are read. Two callers without rights fail, and a rival body is told of a conflict. A swap succeeds at its second attempt.
 func sound() *Record {
 	r, g := &Record{Began: time.Unix(0, 0), Replicas: 5}, group{}
 	add := func(c Call) {
@@ -44,18 +51,22 @@ func sound() *Record {
 		r.Calls = append(r.Calls, c)
 	}
 	var log []Entry
-	for i, op := range []Op{{ID: "g.0", Amount: 100}, {ID: "g.1"}, {"x", "g.0", "g.1", 60}, {"y", "g.0", "g.1", 60}, {"z", "g.1", "g.0", 10}} {
-		log = append(log, Entry{Position: uint64(i + 1), Op: op, Outcome: g.apply(op), Time: int64(i) * int64(second)})
+	for i, op := range []Op{opening("g.0", 100), opening("g.1", 0), pay("x", 0, 1, 60), pay("y", 0, 1, 60), pay("z", 1, 0, 10)} {
+		log = append(log, Entry{Position: uint64(i + 1), Op: op, Outcome: g.apply(op, 0), Time: int64(i) * int64(second)})
 		add(Call{Kind: write, Op: op, Position: log[i].Position, Entry: log[i]})
 	}
 	r.Calls[2].Batch, r.Calls[3].Batch, r.Calls[3].Index = 1, 1, 1
-	add(Call{Kind: balance, Op: Op{ID: "g.1"}, Position: 5, Found: true, Balance: 50})
+	add(Call{Kind: balance, Op: Op{ID: "g.1"}, Position: 5, Found: true, Balance: 50, Entry: Entry{Op: log[1].Op}})
 	add(Call{Kind: lookup, Op: Op{ID: "z"}, Position: 5, Found: true, Entry: log[4]})
 	add(Call{Kind: write, Op: log[4].Op, Position: 5, Entry: log[4], Duplicate: true})
-	add(Call{Kind: write, Op: Op{"w", "g.0", "g.1", 1}, Answer: refused, Error: pb.Reason_REASON_NO_SPACE.String()})
-	add(Call{Kind: spoilt, Op: Op{"v", "g.0", "g.1", 1}, Answer: refused})
+	add(Call{Kind: write, Op: pay("w", 0, 1, 1), Answer: refused, Error: pb.Reason_REASON_NO_SPACE.String()})
+	add(Call{Kind: spoilt, Op: pay("v", 0, 1, 1), Answer: refused})
 	add(Call{Kind: page, From: 2, Position: 4})
 	add(Call{Kind: page, From: 6})
+	add(Call{Kind: intruder, Op: pay("u", 0, 1, 1), Answer: unknown})
+	add(Call{Kind: revoked, Op: pay("t", 0, 1, 1), Answer: refused})
+	add(Call{Kind: rival, Op: pay("z", 1, 0, 11), Answer: refused, Error: pb.Reason_REASON_ID_CONFLICT.String(), Position: 5, Entry: log[4]})
+	r.Limits = []Limit{{Accounts: 1}, {Accounts: 2, Start: second / 2, End: second / 2}, {Accounts: 1, Start: second * 6 / 10, End: second * 6 / 10, Exit: 1}}
 	for i := range r.Replicas + 1 {
 		r.Logs = append(r.Logs, Log{Final: i < r.Replicas, Entries: slices.Clone(log), Digests: make([]uint64, 6)})
 	}
@@ -68,6 +79,9 @@ func sound() *Record {
 		{At: 4600 * time.Millisecond, Kind: cramped},
 		{At: 9 * second, Kind: light},
 		{At: 10 * second, Kind: dark},
+		{At: 10 * second, Kind: blind},
+		{At: 0, Kind: steady},
+		{At: 14 * second, Kind: unsteady},
 	}
 	r.Statuses = []Status{{Start: second, End: second, Available: true}, {Start: 8 * second, End: 8 * second, NoSpace: true, Exit: 1}}
 	r.Changes = []Change{{Verb: "swap", Slots: []int{4, 6}, Before: founded, Attempts: []Attempt{{Exit: 1, After: founded}, {After: swapped}}}}
@@ -140,12 +154,51 @@ func plants() []plant {
 		{"porcupine", stale},
 		{"porcupine", early},
 		{"real-time", early},
-		{"replay", func(r *Record) { r.Calls[5].Balance++ }},
-		{"replay", func(r *Record) { r.Calls[6].Found = false }},
+		{"replay", func(r *Record) {
+			everyLog(r, func(l []Entry) []Entry { l[3].Outcome = pb.Outcome_OUTCOME_APPLIED; return l })
+		}},
+		{"wrong-read", func(r *Record) { r.Calls[5].Balance++ }},
+		{"wrong-read", func(r *Record) { r.Calls[5].Entry.Op.Currency = "USD" }},
+		{"wrong-read", func(r *Record) { r.Calls[6].Entry.Op.Memo = "another" }},
+		{"wrong-read", func(r *Record) { r.Calls[6].Found = false }},
 		{"no-quorum", func(r *Record) { r.Notes[7].At = 3500 * time.Millisecond }},
 		{"no-quorum", func(r *Record) { r.Notes[7].At = 4700 * time.Millisecond }}, // only a balance
+		{"no-quorum", func(r *Record) { r.Notes[7].At = 5500 * time.Millisecond }}, // only a look-up
+		{"no-quorum", func(r *Record) { // only a tail
+			r.Calls = append(r.Calls[:4], Call{Kind: write, Op: r.Calls[4].Op, Start: 4 * second, End: 4 * second, Answer: unknown},
+				Call{Kind: tailed, End: 4100 * time.Millisecond, Answer: answered, Position: 5})
+			r.Notes[7].At = 3500 * time.Millisecond
+		}},
+		{"forgetful-quorum", func(r *Record) { r.Notes[8].At = 3500 * time.Millisecond }},
+		{"steady", delay(10 * second)},
+		{"steady", func(r *Record) { r.Notes[10].At += time.Minute }},
+		{"roles", func(r *Record) { r.Calls[12].Answer = answered }},
+		{"roles", func(r *Record) { r.Calls[3].Kind, r.Calls[3].Answer = intruder, unknown }},
+		{"revoked", func(r *Record) { r.Calls[13].Answer = answered }},
+		{"revoked", func(r *Record) { r.Calls[3].Kind, r.Calls[3].Answer = revoked, unknown }},
+		{"spoilt", func(r *Record) { r.Calls[3].Kind, r.Calls[3].Answer = spoilt, unknown }},
+		{"conflict", func(r *Record) { r.Calls[14].Op.Amount-- }},
+		{"conflict", func(r *Record) { r.Calls[14].Op.ID = "s" }},
+		{"conflict", func(r *Record) { r.Calls[14].Entry.Time++ }},
+		{"id-twice", func(r *Record) { r.Calls[14].Answer = answered }},
+		{"limit", func(r *Record) { r.Limits[1].Exit = 1 }},
+		{"limit", func(r *Record) { r.Limits[2].Exit = 0 }},
+		{"limit", func(r *Record) { r.Limits[1].Start, r.Limits[1].End = 2*second, 2*second }},
+		{"limit", func(r *Record) {
+			r.Limits = nil
+			everyLog(r, func(l []Entry) []Entry { l[1].Outcome = pb.Outcome_OUTCOME_TOO_MANY_ACCOUNTS; return l })
+		}},
+		{"retention", func(r *Record) { r.Retention, r.Calls[10].Answer, r.Calls[10].Oldest = time.Hour, refused, 2 }},
+		{"real-time", func(r *Record) {
+			r.Calls = append(r.Calls, Call{Kind: tailed, End: second, Answer: answered, Position: 5})
+		}},
+		{"lost-write", func(r *Record) { r.Calls[3].Entry.Time++ }},
+		{"logs-differ", func(r *Record) { r.Logs[0].Entries[0].Op.Amount++ }},
+		{"logs-differ", func(r *Record) { r.Logs = r.Logs[1:] }},
+		{"refused", func(r *Record) { r.Calls[3].Via, r.Calls[3].Answer = viaCommands, refused }},
 		{"liveness", delay(10 * second)},
 		{"liveness", func(r *Record) { r.note(broken, "replica 2 is still recovering") }},
+		{"unseated", func(r *Record) { r.note(unseated, "") }},
 		{"standby-awaited", func(r *Record) { r.Notes[0].Kind = unaided; delay(10 * second)(r) }},
 		{"progress", delay(5 * second)},
 		{"spares", delay(5 * second)},
@@ -192,6 +245,30 @@ func TestAStepOfTheTimeOfDayExplainsTheDatesAfterIt(t *testing.T) {
 	}
 }
 
+func TestTheModelGivesEveryOutcome(t *testing.T) {
+	var g group
+	for _, step := range []struct {
+		op   Op
+		want pb.Outcome
+	}{
+		{pay("a", 0, 0, 1), pb.Outcome_OUTCOME_SAME_ACCOUNT},
+		{pay("b", 0, 1, 1), pb.Outcome_OUTCOME_UNKNOWN_DEBIT_ACCOUNT},
+		{opening("g.0", unlimited), pb.Outcome_OUTCOME_APPLIED},
+		{opening("g.0", unlimited), pb.Outcome_OUTCOME_ACCOUNT_EXISTS},
+		{pay("c", 0, 1, 1), pb.Outcome_OUTCOME_UNKNOWN_CREDIT_ACCOUNT},
+		{opening("g.1", 5), pb.Outcome_OUTCOME_APPLIED},
+		{Op{ID: "g.2", Currency: "USD"}, pb.Outcome_OUTCOME_APPLIED},
+		{pay("d", 0, 2, 1), pb.Outcome_OUTCOME_CURRENCY_MISMATCH},
+		{pay("e", 1, 0, 6), pb.Outcome_OUTCOME_INSUFFICIENT_FUNDS},
+		{pay("f", 0, 1, math.MaxInt64), pb.Outcome_OUTCOME_APPLIED},
+		{pay("g", 0, 1, 1), pb.Outcome_OUTCOME_OVERFLOW},
+	} {
+		if got := g.apply(step.op, 0); got != step.want {
+			t.Errorf("%+v: got %v, want %v", step.op, got, step.want)
+		}
+	}
+}
+
 func TestEachPlantedViolationIsFound(t *testing.T) {
 	for i, plant := range plants() {
 		r := sound()
@@ -207,14 +284,14 @@ func TestEveryRuleIsPlantedAndEveryRuleAndEpisodeIsInTheReadme(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	names := episodeNames()
+	names := slices.AppendSeq(episodeNames(), maps.Keys(drills))
 	files, _ := filepath.Glob("*.go") // the pattern is valid
 	for _, file := range files {
 		source, err := os.ReadFile(file)
 		if err != nil {
 			t.Fatal(err)
 		}
-		for _, match := range regexp.MustCompile(`\.(?:fail|observe|failAt|checkResumption)\((?:[\w.]+, )?"([a-z-]+)"`).FindAllSubmatch(source, -1) {
+		for _, match := range regexp.MustCompile(`\.(?:fail|observe|failAt|checkResumption|checkSilence)\((?:[\w.]+, )?"([a-z-]+)"`).FindAllSubmatch(source, -1) {
 			rule := string(match[1])
 			names = append(names, rule)
 			if !slices.ContainsFunc(plants(), func(p plant) bool { return p.check == rule }) {

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -10,12 +9,11 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"hash/crc32"
-	"io"
+	mathrand "math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -23,56 +21,89 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerlog/ledgerlog/blackbox/pb"
 )
 
-// An endpoint is one replica's client port: by stock gRPC, by JSON over HTTP/1.1, and by the batch stream in both its forms.
+// An endpoint is one replica's client port: by stock gRPC, by gRPC-Web, by JSON over HTTP/1.1, and by the batch stream in both its forms.
 type endpoint struct {
-	grpc    pb.LedgerServiceClient
-	http    jsonConn
-	streams [2]*stream
+	grpc      pb.LedgerServiceClient
+	http, web httpConn
+	streams   [2]*stream
 }
 
 // The ways to reach an endpoint.
 const (
 	viaGRPC     = "grpc"
+	viaWeb      = "web"
 	viaJSON     = "json"
 	viaStream   = "stream"
 	viaUpgrade  = "upgrade"
 	viaCommands = "cli"
 )
 
-func dial(addresses []string, certs, name string) ([]endpoint, error) {
+var everyVia = []string{viaGRPC, viaWeb, viaJSON, viaStream, viaUpgrade}
+
+// credentialsOf loads a certificate that `ledgerlog certs` made.
+func credentialsOf(certs, name string) (*tls.Config, error) {
 	pair, err := tls.LoadX509KeyPair(filepath.Join(certs, name+".crt"), filepath.Join(certs, name+".key"))
 	authority, readErr := os.ReadFile(filepath.Join(certs, "ca.crt"))
-	if err := errors.Join(err, readErr); err != nil {
-		return nil, err
-	}
 	config := &tls.Config{Certificates: []tls.Certificate{pair}, RootCAs: x509.NewCertPool()}
 	config.RootCAs.AppendCertsFromPEM(authority)
+	return config, errors.Join(err, readErr)
+}
 
+// lazyEndpoints connect only when they are called, so their gRPC is net/http's and has no batch stream. With a nil config they use no TLS.
+func lazyEndpoints(addresses []string, config *tls.Config) (endpoints []endpoint) {
+	scheme := "https://"
+	if config == nil {
+		scheme = "http://"
+	}
+	for _, address := range addresses {
+		conn := func(contentType string) httpConn {
+			transport := &http.Transport{TLSClientConfig: config.Clone(), ForceAttemptHTTP2: contentType != typeJSON, MaxIdleConnsPerHost: 64}
+			return httpConn{url: scheme + address, contentType: contentType, transport: transport}
+		}
+		e := endpoint{grpc: conn(typeGRPC).client(0), http: conn(typeJSON), web: conn(typeWeb)}
+		e.streams[1] = &stream{open: func(ctx context.Context) (wire, error) { return upgrade(ctx, address, config) }}
+		endpoints = append(endpoints, e)
+	}
+	return endpoints
+}
+
+func dial(addresses []string, certs, name string) ([]endpoint, error) {
+	config, err := credentialsOf(certs, name)
+	if err != nil {
+		return nil, err
+	}
 	// gRPC's default back-off, of up to two minutes, would be measured as the cluster's outage.
 	redial := grpc.ConnectParams{
 		Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1, MaxDelay: 50 * time.Millisecond},
 		MinConnectTimeout: time.Second,
 	}
-	var endpoints []endpoint
-	for _, address := range addresses {
+	endpoints := lazyEndpoints(addresses, config)
+	for i, address := range addresses {
 		conn, err := grpc.NewClient("passthrough:///"+address,
 			grpc.WithTransportCredentials(credentials.NewTLS(config)), grpc.WithConnectParams(redial))
 		if err != nil {
 			return nil, err
 		}
-		e := endpoint{grpc: pb.NewLedgerServiceClient(conn)}
-		e.http = jsonConn{url: "https://" + address, transport: &http.Transport{TLSClientConfig: config.Clone(), MaxIdleConnsPerHost: 64}}
+		e := &endpoints[i]
+		e.grpc = pb.NewLedgerServiceClient(conn)
 		e.streams[0] = &stream{open: func(ctx context.Context) (wire, error) { return e.grpc.Stream(ctx) }}
-		e.streams[1] = &stream{open: func(ctx context.Context) (wire, error) { return upgrade(ctx, address, config) }}
-		endpoints = append(endpoints, e)
 	}
 	return endpoints, nil
+}
+
+// stock returns one of the clients that make single calls and tails.
+func (e endpoint) stock(via string, deadline time.Duration) pb.LedgerServiceClient {
+	switch via {
+	case viaJSON:
+		return e.http.client(deadline)
+	case viaWeb:
+		return e.web.client(deadline)
+	}
+	return e.grpc
 }
 
 // A request is what one attempt sends: writes, or reads of one kind.
@@ -88,18 +119,21 @@ type request struct {
 	patience time.Duration // how long the client waits, if not as long as usual
 }
 
-// operations returns the writes. The padding and the malformed transfer come before the last call.
+// operations returns the writes. The padding comes before the last call, and the malformed transfer anywhere.
 func (r *request) operations() (ops []Op) {
 	for _, c := range r.calls[:len(r.calls)-1] {
 		ops = append(ops, c.Op)
 	}
 	for range r.padding {
-		ops = append(ops, Op{newID(), padding, "nobody", 1})
+		op := transferOf(padding, "nobody", 1)
+		op.Memo = noise[mathrand.N(len(noise)-1000):][:1000]
+		ops = append(ops, op)
 	}
+	ops = append(ops, r.calls[len(r.calls)-1].Op)
 	if r.invalid {
-		ops = append(ops, Op{newID(), "nobody", "nowhere", 0})
+		ops = slices.Insert(ops, mathrand.N(len(ops)+1), transferOf("nobody", "nowhere", pick[int64](0, -1)))
 	}
-	return append(ops, r.calls[len(r.calls)-1].Op)
+	return ops
 }
 
 // padding is the account that is debited by transfers whose only purpose is their size.
@@ -112,20 +146,13 @@ var noise = func() string {
 	return base64.RawStdEncoding.EncodeToString(raw)
 }()
 
-func (op Op) memo() string {
-	if op.Debit == padding {
-		return noise[crc32.ChecksumIEEE([]byte(op.ID))%(3<<20):][:1000]
-	}
-	return ""
-}
-
 func (op Op) message() *pb.Operation {
 	if op.Debit == "" {
-		return &pb.Operation{Kind: &pb.Operation_OpenAccount{OpenAccount: &pb.OpenAccountRequest{Id: op.ID, Currency: "EUR", Overdraft: op.Amount}}}
+		return &pb.Operation{Kind: &pb.Operation_OpenAccount{OpenAccount: &pb.OpenAccountRequest{Id: op.ID, Currency: op.Currency, Overdraft: op.Amount}}}
 	}
 	t := &pb.TransferRequest{Id: op.ID, Debit: op.Debit, Credit: op.Credit, Amount: op.Amount}
-	if memo := op.memo(); memo != "" {
-		t.Note = &pb.TransferRequest_Memo{Memo: memo}
+	if op.Memo != "" {
+		t.Note = &pb.TransferRequest_Memo{Memo: op.Memo}
 	}
 	return &pb.Operation{Kind: &pb.Operation_Transfer{Transfer: t}}
 }
@@ -164,9 +191,8 @@ func (e endpoint) send(ctx context.Context, via string, r *request) {
 		err = e.streams[0].send(ctx, r)
 	case viaUpgrade:
 		err = e.streams[1].send(ctx, r)
-	case viaJSON:
-		e.http.deadline = r.deadline
-		err = unary(ctx, pb.NewLedgerServiceClient(e.http), r)
+	case viaJSON, viaWeb:
+		err = unary(ctx, e.stock(via, r.deadline), r)
 	default:
 		ctx, cancel := context.WithTimeout(ctx, cmp.Or(r.deadline, time.Hour))
 		defer cancel()
@@ -186,7 +212,7 @@ func (e endpoint) send(ctx context.Context, via string, r *request) {
 	}
 	for i := range r.calls {
 		c := &r.calls[i]
-		c.Answer, c.Error = answer, text
+		c.Answer, c.Error, c.Oldest = answer, text, failureOf(err).GetOldest()
 		if answer == answered && c.Kind != lookup && c.Entry.Outcome == pb.Outcome_OUTCOME_ID_CONFLICT {
 			c.Answer, c.Error = refused, pb.Reason_REASON_ID_CONFLICT.String()
 		}
@@ -199,6 +225,7 @@ func unary(ctx context.Context, client pb.LedgerServiceClient, r *request) error
 	case balance:
 		resp, err := client.GetBalance(ctx, &pb.GetBalanceRequest{Id: c.Op.ID})
 		c.Position, c.Found, c.Balance = resp.GetPosition(), resp.GetAccount() != nil, resp.GetAccount().GetBalance()
+		c.Entry.Op = Op{ID: resp.GetAccount().GetId(), Amount: resp.GetAccount().GetOverdraft(), Currency: resp.GetAccount().GetCurrency()}
 		return err
 	case page:
 		return readPage(ctx, client, c, r.limit)
@@ -255,58 +282,11 @@ func failed(failure *pb.Failure) error {
 
 func entryOf(r *pb.Record) Entry {
 	t := r.Operation.GetTransfer()
-	op := Op{t.GetId(), t.GetDebit(), t.GetCredit(), t.GetAmount()}
+	op := Op{ID: t.GetId(), Debit: t.GetDebit(), Credit: t.GetCredit(), Amount: t.GetAmount(), Memo: t.GetMemo() + string(t.GetMemoBytes())}
 	if open := r.Operation.GetOpenAccount(); open != nil {
-		op = Op{ID: open.Id, Amount: open.Overdraft}
+		op = Op{ID: open.Id, Amount: open.Overdraft, Currency: open.Currency}
 	}
 	return Entry{r.Position, op, r.Outcome, r.Time.AsTime().UnixNano()}
-}
-
-// jsonConn lets the generated stubs make single calls as curl would. It has no streams.
-type jsonConn struct {
-	grpc.ClientConnInterface
-	url       string
-	transport *http.Transport
-	deadline  time.Duration
-}
-
-func (c jsonConn) Invoke(ctx context.Context, method string, args, reply any, _ ...grpc.CallOption) error {
-	body, err := protojson.Marshal(args.(proto.Message))
-	if err == nil {
-		body, err = c.post(ctx, method, body)
-	}
-	if err != nil {
-		return err
-	}
-	return protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(body, reply.(proto.Message))
-}
-
-func (c jsonConn) post(ctx context.Context, method string, body []byte) ([]byte, error) {
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, c.url+method, bytes.NewReader(body))
-	if err != nil {
-		return nil, err
-	}
-	req.Header.Set("Content-Type", "application/json")
-	if c.deadline > 0 {
-		req.Header.Set("Connect-Timeout-Ms", fmt.Sprint(max(c.deadline.Milliseconds(), 1)))
-	}
-	resp, err := c.transport.RoundTrip(req)
-	if err != nil {
-		return nil, err
-	}
-	defer resp.Body.Close()
-	if body, err = io.ReadAll(resp.Body); err != nil || resp.StatusCode == http.StatusOK {
-		return body, err
-	}
-	err = fmt.Errorf("%s: %s", resp.Status, body)
-	var problem struct{ Details []struct{ Value string } }
-	if json.Unmarshal(body, &problem) == nil && len(problem.Details) > 0 {
-		var failure pb.Failure
-		if raw, bad := base64.RawStdEncoding.DecodeString(problem.Details[0].Value); bad == nil && proto.Unmarshal(raw, &failure) == nil {
-			return nil, failed(&failure)
-		}
-	}
-	return nil, err
 }
 
 // A standing is a replica's own word. It aims and paces faults, and no safety check rests on it.
@@ -318,6 +298,7 @@ type standing struct {
 	Roster            []string
 	Ready             bool
 	Epoch             float64
+	Accounts          number
 	ClusterVersion    float64 `json:"cluster_version"`
 	Build             struct {
 		Newest float64 `json:"newest_version"`
@@ -329,6 +310,17 @@ type standing struct {
 		Free     float64 `json:"free_bytes"`
 		Headroom float64 `json:"headroom_bytes"`
 	}
+}
+
+// A number is a 64-bit integer in JSON, where it may be quoted.
+type number uint64
+
+func (n *number) UnmarshalJSON(text []byte) error {
+	var digits json.Number
+	if err := json.Unmarshal(text, &digits); err != nil {
+		return err
+	}
+	return json.Unmarshal([]byte(digits), (*uint64)(n))
 }
 
 func (s standing) seated() bool {

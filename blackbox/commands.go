@@ -58,6 +58,7 @@ func (c *cluster) pollStatus() {
 func (c *cluster) commandLineClient() {
 	for ; c.ctx.Err() == nil; time.Sleep(300 * time.Millisecond) {
 		op, _ := c.transfer(rand.N(lanes))
+		op.Memo = pick("", "", "a memo")
 		c.transferByCommand(op, 4*time.Millisecond<<rand.N(9))
 	}
 }
@@ -65,11 +66,11 @@ func (c *cluster) commandLineClient() {
 func (c *cluster) transferByCommand(op Op, timeout time.Duration, flags ...string) Call {
 	call := Call{Kind: write, Via: viaCommands, Op: op, Start: c.now(), Answer: unknown, Deadline: timeout}
 	code, text := c.command(context.Background(), append([]string{
-		"transfer", op.Debit, op.Credit, strconv.FormatInt(op.Amount, 10), "--id", op.ID, "--json", "--timeout", timeout.String(),
+		"transfer", op.Debit, op.Credit, strconv.FormatInt(op.Amount, 10), "--id", op.ID, "--memo", op.Memo, "--json", "--timeout", timeout.String(),
 	}, flags...)...)
 	call.End = c.now()
 	var printed struct {
-		Position  uint64 `json:",string"`
+		Position  number
 		Time      time.Time
 		Outcome   string
 		Duplicate bool
@@ -80,8 +81,8 @@ func (c *cluster) transferByCommand(op Op, timeout time.Duration, flags ...strin
 	case code == 3:
 	case firstJSON(text, &printed):
 		outcome := pb.Outcome(pb.Outcome_value["OUTCOME_"+strings.ToUpper(strings.ReplaceAll(printed.Outcome, "-", "_"))])
-		call.Answer, call.Position, call.Duplicate = answered, printed.Position, printed.Duplicate
-		call.Entry = Entry{printed.Position, op, outcome, printed.Time.UnixNano()}
+		call.Answer, call.Position, call.Duplicate = answered, uint64(printed.Position), printed.Duplicate
+		call.Entry = Entry{call.Position, op, outcome, printed.Time.UnixNano()}
 		c.observe("exit-code", map[bool]int{true: 0, false: 2}[outcome == pb.Outcome_OUTCOME_APPLIED], code, "a transfer that printed %s", printed.Outcome)
 	default:
 		c.observe("exit-code", "1 or 3", code, "a transfer that printed %q", text)

@@ -23,8 +23,7 @@ func copyDir(from, to string) {
 
 // takeImage copies a replica's data and its watermark, as a snapshot of its machine would.
 func (c *cluster) takeImage(slot int) {
-	c.signal(syscall.SIGSTOP, slot)
-	time.Sleep(20 * time.Millisecond)
+	c.suspend(slot)
 	copyDir(c.data(slot), c.file("image", slot))
 	copyDir(c.file("watermark", slot), c.file("image-watermark", slot))
 	c.imageDamaged[slot] = c.damaged[slot]
@@ -45,13 +44,13 @@ func (c *cluster) spend(slot int) {
 	c.end(slot)
 }
 
-// mayForget keeps the run within its budget of two forgetful disks.
+// mayForget keeps the run within its budget of forgetful disks: two, or three in a drill on seven members.
 func (c *cluster) mayForget(slot int) {
 	if !slices.Contains(c.forgetful, slot) {
 		c.forgetful = append(c.forgetful, slot)
 	}
-	if len(c.forgetful) > 2 {
-		must(fmt.Errorf("an episode has made three disks forget: %v", c.forgetful))
+	if len(c.forgetful) > max(2, *members/2) {
+		must(fmt.Errorf("too many disks have forgotten: %v", c.forgetful))
 	}
 	c.swappable = true
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"net"
-	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -77,7 +76,7 @@ func (c *cluster) lateCopies([]int) {
 			at := pick(c.all()...)
 			line := newDelayLine(clientAddress(at))
 			defer line.Close()
-			behind, err := dial([]string{line.Addr().String()}, filepath.Join(c.root, "certs"), "write")
+			behind, err := dial([]string{line.Addr().String()}, c.certs(), "write")
 			must(err)
 			copies.Go(func() { c.lateCopy(line, behind[0], via, at, age) })
 		}
@@ -91,14 +90,15 @@ func (c *cluster) lateCopies([]int) {
 // lateRetryByCommand delays a retry that the Go client sends near the end of the window. That client may send further copies by itself.
 func (c *cluster) lateRetryByCommand(line *delayLine) {
 	op, _ := c.transfer(0)
-	memo, next := "--memo="+strings.Repeat("m", largeMemo), time.Now().Add(c.retainAge*8/10)
-	if c.transferByCommand(op, c.retainAge/10, memo).Answer != answered {
+	op.Memo = strings.Repeat("m", largeMemo)
+	next := time.Now().Add(c.retainAge * 8 / 10)
+	if c.transferByCommand(op, c.retainAge/10).Answer != answered {
 		return
 	}
 	time.Sleep(time.Until(next))
 	line.trap.Store(true)
 	answer := make(chan Call)
-	go func() { answer <- c.transferByCommand(op, 2*c.retainAge, memo, "--address", line.Addr().String()) }()
+	go func() { answer <- c.transferByCommand(op, 2*c.retainAge, "--address", line.Addr().String()) }()
 	expired := c.awaitExpiry(op.ID, 3*c.retainAge)
 	held := !line.trap.Swap(false)
 	if held {

@@ -24,16 +24,22 @@ func (k *checker) isNew(c *Call, since time.Duration) bool {
 	return c.Kind == write && k.writes[c.Op.ID].sent > since
 }
 
+// next returns the time of the first note of a kind, from the given note on.
+func (k *checker) next(from int, kind string) time.Duration {
+	if i := slices.IndexFunc(k.Notes[from:], func(n Note) bool { return n.Kind == kind }); i >= 0 {
+		return k.Notes[from+i].At
+	}
+	return never
+}
+
 func (k *checker) checkNotes() {
 	for i, note := range k.Notes {
-		end := never
-		if j := slices.IndexFunc(k.Notes[i:], func(n Note) bool { return n.Kind == light }); j >= 0 {
-			end = k.Notes[i+j].At
-		}
+		end := k.next(i, light)
 		verb, _, _ := strings.Cut(note.Text, " ")
 		switch note.Kind {
 		case episode:
 			k.tested["episodes"]++
+			k.tested["unseated"]++
 			k.tested["episode "+verb]++
 		case fault:
 			if verb != "member" {
@@ -42,6 +48,8 @@ func (k *checker) checkNotes() {
 			} else if _, code, ended := strings.Cut(note.Text, " exits with "); ended {
 				k.tested["member commands in churn that exited with "+code]++
 			}
+		case unseated:
+			k.failAt(note.At, "unseated", "not every replica had its seat in time; see `liveness`")
 		case broken:
 			k.failAt(note.At, "liveness", "%s", note.Text)
 		case able:
@@ -53,7 +61,11 @@ func (k *checker) checkNotes() {
 		case spared:
 			k.checkResumption(note.At, "spares", promptLimit)
 		case dark:
-			k.checkDark(note.At, end)
+			k.checkSilence(note.At, "no-quorum", end)
+		case blind:
+			k.checkSilence(note.At, "forgetful-quorum", end)
+		case steady:
+			k.checkSteady(note.At, k.next(i, unsteady))
 		case cramped:
 			k.checkCramped(note.At, end)
 		case calm:
@@ -74,12 +86,39 @@ func (k *checker) checkResumption(at time.Duration, check string, limit time.Dur
 	}
 }
 
-// checkDark checks that nothing new is answered without a quorum.
-func (k *checker) checkDark(begin, end time.Duration) {
-	k.tested["no-quorum"]++
+// checkSteady checks that new writes never stop for long in a spell. A spell that never ended is that of a run that got stuck.
+func (k *checker) checkSteady(begin, end time.Duration) {
+	if end == never {
+		return
+	}
+	k.tested["steady"]++
+	var commits []time.Duration
 	for _, c := range k.answersAfter(begin) {
-		if c.End < end && (k.isNew(c, begin) || c.Kind == balance && c.Start > begin) {
-			k.failAt(c.End, "no-quorum", "%+v was answered in the dark from %v to %v", *c, begin, end)
+		if c.Kind == write && !c.Duplicate && c.End < end {
+			commits = append(commits, c.End)
+		}
+	}
+	for _, at := range append(commits, end) {
+		if at-begin > resumeLimit {
+			k.failAt(begin, "steady", "no new write was taken for %v, although a quorum was healthy", at-begin)
+		}
+		begin = at
+	}
+}
+
+// checkSilence checks that without a quorum no read is answered, and no new write is answered or seen in the log.
+func (k *checker) checkSilence(begin time.Duration, rule string, end time.Duration) {
+	k.tested[rule]++
+	for _, c := range k.answersAfter(begin) {
+		reads := c.Kind == balance || c.Kind == lookup
+		if c.End < end && (k.isNew(c, begin) || reads && c.Start > begin) {
+			k.failAt(c.End, rule, "%+v was answered in the dark from %v to %v", *c, begin, end)
+		}
+	}
+	seen := k.known(end)
+	for _, e := range k.log {
+		if w := k.writes[e.Op.ID]; e.Position <= seen && w != nil && w.sent > begin {
+			k.failAt(w.sent, rule, "%+v was sent and committed in the dark from %v to %v", e, begin, end)
 		}
 	}
 }

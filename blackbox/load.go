@@ -7,7 +7,6 @@ import (
 	"hash/maphash"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,6 +32,7 @@ type load struct {
 	run       string                // begins the name of each of this run's accounts
 	seed      maphash.Seed
 	first     uint64
+	alone     bool // the cluster has no other clients
 	lanes     [lanes]atomic.Int64
 	batches   atomic.Uint64
 	recent    atomic.Pointer[Op]
@@ -43,11 +43,11 @@ type load struct {
 	ctx       context.Context
 	stop      context.CancelFunc
 	running   sync.WaitGroup
-	tails     [2]reader
+	tails     [3]reader // two by Tail, and one by ReadLog
 }
 
-func startLoad(r *Record, endpoints []endpoint, inUse []int) (*load, error) {
-	l := &load{Record: r, endpoints: endpoints, run: fmt.Sprintf("%05x.", rand.N(1<<20)), seed: maphash.MakeSeed()}
+func startLoad(r *Record, endpoints []endpoint, inUse []int, alone bool) (*load, error) {
+	l := &load{Record: r, endpoints: endpoints, alone: alone, run: fmt.Sprintf("%05x.", rand.N(1<<20)), seed: maphash.MakeSeed()}
 	l.use(inUse...)
 	first := l.mark("first")
 	if first.Answer != answered {
@@ -58,12 +58,13 @@ func startLoad(r *Record, endpoints []endpoint, inUse []int) (*load, error) {
 
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	for i := range roamers + 2*len(endpoints) {
-		l.running.Go(func() { l.client(i%len(endpoints), i < roamers) })
+		l.running.Go((&caller{load: l, at: i % len(endpoints), roams: i < roamers}).callAgainAndAgain)
 	}
 	l.running.Go(l.reconcile)
+	l.running.Go(l.vary)
 	l.running.Go(func() { r.watchClock(l.ctx) })
 	for i := range l.tails {
-		l.tails[i] = reader{Log: Log{Name: fmt.Sprint("tail ", i)}, next: l.first, from: l.anywhere}
+		l.tails[i] = reader{Log: Log{Name: fmt.Sprint("tail ", i)}, next: l.first, from: l.anywhere, polls: i == 2}
 		l.running.Go(func() { _ = l.read(l.ctx, &l.tails[i], ^uint64(0)) }) // finish reads on, and reports what is missing
 	}
 	for at, e := range endpoints {
@@ -141,7 +142,7 @@ func (l *load) finish(limit time.Duration) {
 func (l *load) mark(name string) Call {
 	ctx, cancel := context.WithTimeout(context.Background(), resumeLimit)
 	defer cancel()
-	return l.persist(ctx, single(write, Op{ID: l.run + name}), new(l.anywhere()))[0]
+	return l.persist(ctx, single(write, opening(l.run+name, 0)), new(l.anywhere()))[0]
 }
 
 func single(kind string, op Op) request { return request{calls: []Call{{Kind: kind, Op: op}}} }
@@ -162,107 +163,9 @@ func (l *load) transfer(lane int) (op Op, group int64) {
 	n := l.lanes[lane].Add(1) - 1
 	group, step, member := n/groupOps, int(n%groupOps), rand.N(groupSize)
 	if step < groupSize {
-		l.persist(l.ctx, single(write, Op{ID: l.account(lane, group, step), Amount: overdraft}), new(l.anywhere()))
+		l.persist(l.ctx, single(write, opening(l.account(lane, group, step), overdraft)), new(l.anywhere()))
 	}
-	return Op{newID(), l.account(lane, group, member), l.account(lane, group, (member+1+rand.N(groupSize-1))%groupSize), 1 + rand.N[int64](overdraft)}, group
-}
-
-// client makes calls at one replica. If it roams, it sends most writes until it has a receipt; if not, it gives up.
-func (l *load) client(at int, roams bool) {
-	var acknowledged []Op
-	var sentAt []time.Duration
-	for ; l.ctx.Err() == nil; time.Sleep(rand.N(2 * pause)) {
-		began := l.now()
-		for l.Retention > 0 && len(sentAt) > 0 && sentAt[0] < began-l.Retention/3 { // a frozen replica may delay a retry further
-			acknowledged, sentAt = acknowledged[1:], sentAt[1:]
-		}
-		if l.lull.Load() {
-			continue
-		}
-		inUse := slices.Contains(*l.inUse.Load(), at)
-		if roams && (!inUse || rand.N(200) == 0) {
-			at = l.anywhere()
-		} else if !inUse {
-			continue
-		}
-		lane := rand.N(lanes)
-		op, group := l.transfer(lane)
-		old := *l.recent.Load()
-		if len(acknowledged) > 0 {
-			old = pick(acknowledged...)
-		}
-
-		var calls []Call
-		switch draw := rand.N(100); {
-		case draw < 22:
-			calls = l.attempt(single(balance, Op{ID: op.Debit}), "", at)
-		case draw < 24:
-			calls = l.attempt(request{calls: l.balances(lane, group)}, pick(viaStream, viaUpgrade), at)
-		case draw < 32:
-			calls = l.attempt(single(lookup, Op{ID: pick(l.recent.Load().ID, old.ID)}), "", at)
-		case draw < 34:
-			both := []Call{{Kind: lookup, Op: Op{ID: l.recent.Load().ID}}, {Kind: lookup, Op: Op{ID: old.ID}}}
-			calls = l.attempt(request{calls: both}, pick(viaStream, viaUpgrade), at)
-		case draw < 40 && len(acknowledged) > 0:
-			calls = l.attempt(single(write, old), "", at)
-		case draw < 41 && len(acknowledged) > 0:
-			old.Amount++
-			l.attempt(single(conflict, old), "", at)
-			continue
-		case draw == 41 || draw == 42:
-			other, _ := l.transfer(lane)
-			r := request{calls: []Call{{Kind: spoilt, Op: op}, {Kind: spoilt, Op: other}}, invalid: draw == 41, foreign: draw == 42}
-			l.attempt(r, "", at)
-			continue
-		default:
-			l.recent.Store(&op)
-			r := single(write, op)
-			if rand.N(6) == 0 {
-				r = l.batch(op, lane, acknowledged)
-			} else if rand.N(3) == 0 {
-				r.after = new(l.highest.Load())
-			}
-			if rand.N(15) == 0 { // the same request, at two replicas at once
-				l.running.Go(func() { l.attempt(r, "", l.anywhere()) })
-			}
-			if hurried := r; rand.N(4) == 0 { // sent once, so that a refusal is the last word
-				hurried.deadline = time.Millisecond << rand.N(10)
-				calls = l.attempt(hurried, "", at)
-			} else if roams {
-				calls = l.persist(l.ctx, r, &at)
-			} else {
-				calls = l.attempt(r, "", at)
-			}
-			if calls[0].Answer == answered {
-				acknowledged, sentAt = append(acknowledged, op), append(sentAt, began)
-			}
-		}
-		if roams && calls[0].Answer != answered {
-			at = l.anywhere()
-		}
-	}
-}
-
-// batch begins with a new transfer. Among further new ones it has repeats, old retries and conflicts.
-func (l *load) batch(first Op, lane int, acknowledged []Op) request {
-	number := l.batches.Add(1)
-	calls := []Call{{Kind: write, Op: first, Batch: number}}
-	for i := range 1 + rand.N(6) {
-		switch draw := rand.N(10); {
-		case draw == 0:
-			calls = append(calls, Call{Kind: write, Op: first})
-		case draw == 1 && len(acknowledged) > 0:
-			calls = append(calls, Call{Kind: write, Op: pick(acknowledged...)})
-		case draw == 2 && len(acknowledged) > 0:
-			changed := pick(acknowledged...)
-			changed.Amount++
-			calls = append(calls, Call{Kind: conflict, Op: changed})
-		default:
-			op, _ := l.transfer(pick(lane, rand.N(lanes)))
-			calls = append(calls, Call{Kind: write, Op: op, Batch: number, Index: i + 1})
-		}
-	}
-	return request{calls: calls}
+	return transferOf(l.account(lane, group, member), l.account(lane, group, (member+1+rand.N(groupSize-1))%groupSize), 1+rand.N[int64](overdraft)), group
 }
 
 // surge adds clients with another certificate, until stop is called. Each sends a padded batch in every period, once,
@@ -279,7 +182,7 @@ func (l *load) surge(from []endpoint, clients, kilobytes int, period time.Durati
 				next, number := time.Now().Add(period), l.batches.Add(1)
 				r := request{padding: kilobytes}
 				for i := range 2 { // between accounts that are never opened
-					op := Op{newID(), fmt.Sprintf("%ss%x.0", l.run, number/64), fmt.Sprintf("%ss%x.1", l.run, number/64), 1}
+					op := transferOf(fmt.Sprintf("%ss%x.0", l.run, number/64), fmt.Sprintf("%ss%x.1", l.run, number/64), 1)
 					r.calls = append(r.calls, Call{Kind: write, Op: op, Batch: number, Index: i})
 				}
 				if hurried {
@@ -332,7 +235,7 @@ func (l *load) exchange(e endpoint, r request, via string, at int) []Call {
 	if r.foreign {
 		via = pick(viaStream, viaUpgrade)
 	} else if via == "" {
-		via = pick(viaGRPC, viaGRPC, viaJSON, viaStream, viaUpgrade)
+		via = pick(viaGRPC, pick(viaGRPC, viaWeb), viaJSON, viaStream, viaUpgrade)
 	}
 	r.calls = slices.Clone(r.calls)
 	start := l.now()
@@ -349,45 +252,4 @@ func (l *load) exchange(e endpoint, r request, via string, at int) []Call {
 		l.highest.Store(c.Position)
 	}
 	return r.calls
-}
-
-// A reader tails the log, and resumes at the endpoint that from gives every few seconds.
-type reader struct {
-	Log
-	from         func() int
-	next, digest uint64
-	logID        string
-}
-
-// read goes on up to last. A replica's final log begins again where the replica says that its history does.
-func (l *load) read(ctx context.Context, r *reader, last uint64) (err error) {
-	for ; r.next <= last && ctx.Err() == nil; time.Sleep(pause) {
-		turn, cancel := context.WithTimeout(ctx, 3*time.Second)
-		var stream pb.LedgerService_TailClient
-		stream, err = l.endpoints[r.from()].grpc.Tail(turn, &pb.TailRequest{From: r.next, LogId: r.logID})
-		for err == nil && r.next <= last {
-			var page *pb.TailResponse
-			page, err = stream.Recv()
-			for _, record := range page.GetRecords() {
-				r.logID = page.LogId
-				if r.next > last {
-					break
-				}
-				if record.Position != r.next {
-					r.Faults = append(r.Faults, fmt.Sprintf("position %d came in place of %d", record.Position, r.next))
-				}
-				entry := entryOf(record)
-				r.next, r.digest = entry.Position+1, r.digest*31+maphash.Comparable(l.seed, entry)
-				if strings.HasPrefix(entry.Op.account(), l.run) {
-					r.Entries, r.Digests, r.digest = append(r.Entries, entry), append(r.Digests, r.digest), 0
-				}
-			}
-		}
-		cancel()
-		if r.Final && failureOf(err).GetReason() == pb.Reason_REASON_EXPIRED {
-			r.Oldest, r.Began, r.Entries, r.Digests = failureOf(err).Oldest, l.now(), nil, nil
-			r.next = r.Oldest
-		}
-	}
-	return err
 }

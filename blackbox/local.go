@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -16,6 +17,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -74,6 +77,9 @@ type shape struct {
 }
 
 func shapeOf(seed uint64) shape {
+	if *drillList != "" {
+		return shape{retainAge: *retain}
+	}
 	draw := rand.New(rand.NewPCG(seed, 1<<32))
 	s := shape{
 		vacate: []time.Duration{time.Minute, shortVacate}[seed%2], watermarks: seed%3 > 0, coldWait: seed%3 == 2,
@@ -92,12 +98,12 @@ type cluster struct {
 	*load
 	*network
 	shape
-	root      string
-	draw      *rand.Rand
-	surgers   []endpoint // the same endpoints, with another certificate
-	processes [machines]*process
-	excuses   [machines]atomic.Pointer[[]string] // why each may exit by itself in this episode
-	exits     sync.WaitGroup
+	root          string
+	draw          *rand.Rand
+	surgers       []endpoint // the same endpoints, with another certificate
+	processes     [machines]*process
+	excuses       [machines]atomic.Pointer[[]string] // why each may exit by itself in this episode
+	exits, bursts sync.WaitGroup
 
 	known             Membership // as last read
 	members, standbys []int      // likewise
@@ -147,8 +153,14 @@ func local(ctx context.Context) (r *Record, v verdict, err error) {
 			}
 		}
 	}()
+	names := drillNames()
 	c.found()
-	played := c.nemesis(ctx)
+	var played bool
+	if len(names) > 0 {
+		played = c.drill(ctx, names)
+	} else {
+		played = c.nemesis(ctx)
+	}
 	c.finish(3 * resumeLimit)
 	if played && ctx.Err() == nil && wanted(salvageEpisode) {
 		c.salvage()
@@ -159,8 +171,11 @@ func local(ctx context.Context) (r *Record, v verdict, err error) {
 	}
 	c.end(upTo(machines)...)
 	c.exits.Wait()
+	for _, slot := range c.all() {
+		c.verify(slot)
+	}
 	for p := range c.processes {
-		log, _ := os.ReadFile(c.file("log", p)) // it may never have run
+		log, _ := os.ReadFile(c.log(p)) // it may never have run
 		line := regexp.MustCompile(`(?m)^(panic|fatal error): .*|^.*msg=diverged.*`).Find(log)
 		c.observe("crash", "", string(line), "a panic or a divergence in the log of process %d", p)
 		if c.tmpfs {
@@ -174,17 +189,24 @@ func local(ctx context.Context) (r *Record, v verdict, err error) {
 	if len(v.violations) == 0 {
 		return c.Record, v, os.RemoveAll(c.root)
 	}
-	fmt.Println("The record and the logs are kept in", c.root)
+	fmt.Println("The record and the logs are kept in", c.evidence())
 	for i, sequel := range sequels {
-		must(sequel.save(filepath.Join(c.root, fmt.Sprintf("%s-%d.json.gz", lostBranchEpisode, i+1))))
+		must(sequel.save(filepath.Join(c.evidence(), fmt.Sprintf("%s-%d.json.gz", lostBranchEpisode, i+1))))
 	}
-	return c.Record, v, c.save(filepath.Join(c.root, "record.json.gz"))
+	return c.Record, v, c.save(filepath.Join(c.evidence(), "record.json.gz"))
 }
 
 func (c *cluster) file(kind string, process int) string {
 	return filepath.Join(c.root, fmt.Sprint(kind, process))
 }
 
+// evidence returns the directory for the replicas' logs and the record.
+func (c *cluster) evidence() string { return cmp.Or(*outDir, c.root) }
+
+func (c *cluster) log(process int) string {
+	return filepath.Join(c.evidence(), fmt.Sprint("log", process))
+}
+func (c *cluster) certs() string           { return filepath.Join(c.root, "certs") }
 func (c *cluster) data(process int) string { return filepath.Join(c.file("disk", process), "data") }
 func (c *cluster) config() string          { return filepath.Join(c.root, "cluster.toml") }
 func (c *cluster) all() []int              { return slices.Concat(c.members, c.standbys) }
@@ -195,8 +217,14 @@ func (c *cluster) found() {
 	must(err)
 	c.network, err = newNetwork(c.delay)
 	must(err)
-	fmt.Printf("Seed %d: vacate %v, %d standbys, watermarks %v, cold_start_wait %v, tmpfs %v, %v between sites, retain_age %v, checkpoints every %d KiB.\n",
-		*seed, c.vacate, c.shape.standbys, c.watermarks, c.coldWait, c.tmpfs, c.delay, c.retainAge, c.checkpoint>>10)
+	c.members, c.standbys = upTo(5), []int{5, 6}[2-c.shape.standbys:]
+	if *drillList != "" {
+		c.members = drillMembers[*members]
+		fmt.Printf("Seed %d: drills on %d members, retain_age %v.\n", *seed, *members, c.retainAge)
+	} else {
+		fmt.Printf("Seed %d: vacate %v, %d standbys, watermarks %v, cold_start_wait %v, tmpfs %v, %v between sites, retain_age %v, checkpoints every %d KiB.\n",
+			*seed, c.vacate, c.shape.standbys, c.watermarks, c.coldWait, c.tmpfs, c.delay, c.retainAge, c.checkpoint>>10)
+	}
 
 	var addresses []string
 	for p := range c.processes {
@@ -206,27 +234,36 @@ func (c *cluster) found() {
 			must(syscall.Mount("disk", c.file("disk", p), "tmpfs", 0, fmt.Sprint("size=", diskBytes)))
 		}
 	}
-	c.members, c.standbys = []int{0, 1, 2, 3, 4}, []int{5, 6}[2-c.shape.standbys:]
 	for _, slot := range c.all() {
 		c.earlier[slot] = *earlierPath != ""
 	}
 	c.writeConfig()
 	run(c.binary(0), "certs", "--config", c.config())
 	run(*binaryPath, "certs", "--config", c.config(), "client", "surge", "--role", "write")
-	endpoints, err := dial(addresses, filepath.Join(c.root, "certs"), "write")
+	endpoints, err := dial(addresses, c.certs(), "write")
 	must(err)
-	c.surgers, err = dial(addresses, filepath.Join(c.root, "certs"), "surge")
+	c.surgers, err = dial(addresses, c.certs(), "surge")
 	must(err)
 	record := &Record{Began: time.Now(), Retention: c.retainAge}
 	c.load = &load{Record: record}
 	c.start(c.all()...)
 	run(c.binary(0), "init", "--config", c.config())
-	l, err := startLoad(record, endpoints, c.all())
+	l, err := startLoad(record, endpoints, c.all(), true)
 	must(err)
 	c.load = l
 	c.surge(c.surgers, 2, 8, 200*time.Millisecond, false) // so that there are checkpoints to make, and segments to copy
 	c.running.Go(c.pollStatus)
 	c.running.Go(c.commandLineClient)
+	intruders, leaked := c.intruders(addresses), c.leak(addresses)
+	l.running.Go(func() { l.intrude(intruder, 0, intruders...) })
+	l.running.Go(func() { l.intrude(revoked, revocationDelay, leaked) })
+	if *drillList != "" {
+		l.running.Go(func() { l.callAtRate(*rate) })
+	}
+	if *movingLimit {
+		record.Limits = []Limit{{Accounts: firstLimit}}
+		l.running.Go(c.moveLimit)
+	}
 }
 
 // writeConfig brings the one cluster file up to date, with any standby that is about to be added.
@@ -242,14 +279,20 @@ func (c *cluster) describe(replicas []int) []byte {
 		text = fmt.Appendf(text, "[[replica]]\nslot = %d\nsite = %q\nclient = %q\npeer = %q\nstandby = %v\n",
 			slot, c.siteOf(slot), clientAddress(slot), peerAddress(slot, c.moved[slot]), !slices.Contains(c.members, slot))
 	}
-	wait, retention := "forever", ""
+	wait, log := "forever", ""
 	if c.retainAge > 0 {
-		retention = fmt.Sprintf("retain_age = %q", c.retainAge)
+		log = fmt.Sprintf("retain_age = %q\n", c.retainAge)
+	}
+	if *movingLimit {
+		log += fmt.Sprintln("max_accounts =", firstLimit)
+	}
+	if *drillList != "" {
+		return append(text, drillSettings+log...)
 	}
 	if c.coldWait {
 		wait = coldWait.String()
 	}
-	return fmt.Appendf(text, settings, c.checkpoint, retention, c.vacate, wait)
+	return fmt.Appendf(text, settings, c.checkpoint, log, c.vacate, wait)
 }
 
 func (c *cluster) siteOf(slot int) string {
@@ -279,12 +322,15 @@ func (c *cluster) launch(p, slot int, config string) {
 	if old := c.processes[p]; old != nil && old.Signal(syscall.SIGCONT) == nil {
 		return
 	}
-	log, err := os.OpenFile(c.file("log", p), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	log, err := os.OpenFile(c.log(p), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	must(err)
 	defer log.Close()
 	cmd := exec.Command(c.binary(p), c.startArgs(p, slot, config)...)
-	if c.coldWait && !c.earlier[p] { // the first release lacks the flag
+	if c.coldWait {
 		cmd.Args = append(cmd.Args, "--allow-old-disks")
+	}
+	if *processors > 0 {
+		cmd.Env = append(cmd.Environ(), fmt.Sprint("GOMAXPROCS=", *processors))
 	}
 	cmd.Stderr, cmd.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	c.change(func() { // the proxy must know the process before it dials
@@ -301,7 +347,7 @@ func (c *cluster) launch(p, slot int, config string) {
 		signal := cmd.ProcessState.Sys().(syscall.WaitStatus).Signal() // a second SIGTERM kills too
 		started.code = cmd.ProcessState.ExitCode()
 		if signal != syscall.SIGKILL && signal != syscall.SIGTERM {
-			text, _ := os.ReadFile(c.file("log", p)) // it was opened above
+			text, _ := os.ReadFile(c.log(p)) // it was opened above
 			text = bytes.TrimSpace(text)
 			add(record, &record.Exits, Exit{record.now(), p, started.code, c.excusesOf(p), string(text[bytes.LastIndexByte(text, '\n')+1:])})
 		}
@@ -354,8 +400,18 @@ func (c *cluster) end(processes ...int) {
 
 func (c *cluster) freeze(processes ...int) {
 	c.note(fault, "freeze %v", processes)
+	c.suspend(processes...)
+}
+
+// suspend returns when every thread of the processes has stopped.
+func (c *cluster) suspend(processes ...int) {
 	c.signal(syscall.SIGSTOP, processes...)
-	time.Sleep(100 * time.Millisecond) // the signal takes effect a little later
+	for _, p := range processes {
+		if process := c.processes[p]; process != nil && process.Signal(syscall.Signal(0)) == nil {
+			for errors.Is(unix.Waitid(unix.P_PID, process.Pid, new(unix.Siginfo), unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil), unix.EINTR) {
+			}
+		}
+	}
 }
 
 // cut stops what the first slots send to the second.
@@ -426,6 +482,7 @@ func (c *cluster) settle() {
 			return
 		}
 	}
+	c.note(unseated, "")
 	c.stuck("%v after everything was mended, the replicas are %+v", limit, all)
 }
 

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,10 +24,9 @@ var (
 	binaryPath = flag.String("binary", "", "local: the server")
 	// -earlier adds the episode `upgrade`.
 	// Gain: the check covers an upgrade from a real earlier build. The gain was not measured.
-	// Off because it needs that build, and the rule `short-page` does not judge a replica that runs it.
+	// Off because it needs that build.
 	// Turn it on before a release, as a part of the whole check in blackbox/README.md.
-	// Journal: journal/checks/verdicts-on-the-promises.md has such runs, and
-	// journal/checks/review-of-the-last-fixes.md the looser rule.
+	// Journal: journal/checks/verdicts-on-the-promises.md has such runs.
 	earlierPath = flag.String("earlier", "", "local: an earlier build of the server, which founds the cluster and is then upgraded")
 	port        = flag.Int("port", 11000, "local: the first of 60 loopback ports")
 	only        = flag.String("only", "", "local: draw only these episodes, with commas between")
@@ -46,6 +46,21 @@ var (
 	path     = flag.String("record", "record.json.gz", "watch, check: the record")
 	notes    = flag.String("notes", "", "check: a file of further notes, each a line of Unix time, kind and text")
 	step     = flag.Duration("timeline", 0, "print the notes, the gaps, and the latency for each step of this length")
+	outDir   = flag.String("out", "", "local: a directory for report.json, the replicas' logs, and the record of a run that fails")
+
+	drillList  = flag.String("drills", "", "local: play these drills, with commas between, in place of the episodes")
+	members    = flag.Int("members", 5, "drills: 3, 5 or 7")
+	rounds     = flag.Int("rounds", 1, "drills: how often each is played")
+	longest    = flag.Duration("longest", 3*time.Second, "drills: each fault lasts from a tenth of this to all of it")
+	rate       = flag.Int("rate", 500, "drills: the calls a second that are added to the usual load, and wait for no earlier call")
+	retain     = flag.Duration("retain", 0, "drills: retain_age; by default nothing expires")
+	processors = flag.Int("processors", 0, "drills: GOMAXPROCS for each replica")
+	// -move-limit changes max_accounts every second.
+	// Gain: the rule `limit` is tested, and catches a checkpoint that forgets the limit.
+	// Off because many openings are then declined, and transfers between their accounts test little.
+	// Turn it on in a drill about that limit.
+	// Journal: journal/one-outside-checker.md.
+	movingLimit = flag.Bool("move-limit", false, "drills: change max_accounts every second")
 )
 
 func main() {
@@ -59,6 +74,9 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	r, v, err := modes[os.Args[1]](ctx)
 	stop()
+	if err == nil && *outDir != "" {
+		err = v.writeReport(filepath.Join(*outDir, "report.json"))
+	}
 	if err != nil {
 		fmt.Println("blackbox: ERROR:", err)
 		os.Exit(2)
@@ -71,13 +89,13 @@ func main() {
 		tested = append(tested, fmt.Sprint(name, " ", v.tested[name]))
 	}
 	fmt.Println("Tested:", strings.Join(tested, "; "))
-	if unplayed := slices.DeleteFunc(episodeNames(), func(name string) bool { return v.tested["episode "+name] > 0 }); v.tested["episodes"] > 0 && *only == "" {
+	if unplayed := slices.DeleteFunc(episodeNames(), func(name string) bool { return v.tested["episode "+name] > 0 }); v.tested["episodes"] > 0 && *only+*drillList == "" {
 		fmt.Println("Not played:", cmp.Or(strings.Join(unplayed, ","), "none"))
 	}
 	result, checks := "PASS", slices.Sorted(maps.Keys(v.violations))
 	for _, name := range checks {
 		result = "FAIL (" + strings.Join(checks, ", ") + ")"
-		for i, text := range v.violations[name][:min(len(v.violations[name]), 4)] {
+		for i, text := range v.violations[name][:min(len(v.violations[name]), examples)] {
 			fmt.Printf("%s (%d of %d): %s\n", name, i+1, len(v.violations[name]), text)
 		}
 	}
@@ -99,7 +117,7 @@ func watch(ctx context.Context) (*Record, verdict, error) {
 		return nil, verdict{}, err
 	}
 	r := &Record{Began: time.Now()}
-	l, err := startLoad(r, endpoints, rand.Perm(len(endpoints)))
+	l, err := startLoad(r, endpoints, rand.Perm(len(endpoints)), false)
 	if err != nil {
 		return nil, verdict{}, err
 	}

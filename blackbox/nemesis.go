@@ -595,6 +595,9 @@ func splitList(list string) []string {
 
 // wanted reports whether the flags allow an episode.
 func wanted(name string) bool {
+	if *drillList != "" {
+		return false
+	}
 	return (*only == "" && name != playedApart || slices.Contains(splitList(*only), name)) && !slices.Contains(splitList(*skip), name)
 }
 
@@ -656,10 +659,7 @@ func (c *cluster) nemesis(ctx context.Context) bool {
 		}
 		c.wait(700)
 		c.settle()
-		name, s := names[i%len(names)], c.shuffled(c.members)
-		if at := slices.Index(s, c.primary); c.draw.IntN(2) == 0 {
-			s[0], s[at] = s[at], s[0]
-		}
+		name, s := names[i%len(names)], c.drawMembers()
 		c.note(episode, "%s %v, with %d as primary and standbys %v, and load %s", name, s, c.primary, c.standbys, loadAverage())
 		epoch, changes := c.known.Epoch, len(c.Changes)
 		c.swappable = c.vacate == shortVacate
@@ -671,6 +671,15 @@ func (c *cluster) nemesis(ctx context.Context) bool {
 		c.endExcuses()
 	}
 	return true
+}
+
+// drawMembers returns the members in random order, with the primary more often than not first.
+func (c *cluster) drawMembers() []int {
+	s := c.shuffled(c.members)
+	if at := slices.Index(s, c.primary); c.draw.IntN(2) == 0 {
+		s[0], s[at] = s[at], s[0]
+	}
+	return s
 }
 
 func (c *cluster) endExcuses() {
@@ -857,6 +866,7 @@ func (c *cluster) expectCalm(slow ...int) {
 	c.note(calm, "")
 	time.Sleep(2 * time.Second)
 	c.note(light, "")
+	time.Sleep(patience) // healing may reset connections, and must not be what fails the spell's last writes
 }
 
 // expectCramped waits for writes to be refused for lack of space, and then leaves the disks so for a while.

@@ -107,7 +107,7 @@ func (c *cluster) salvage() {
 	c.awaitRecords(survivor, kept)
 
 	c.split([]int{survivor}, c.others(survivor))
-	c.attempt(single(write, Op{ID: c.run + "never"}), viaGRPC, survivor)
+	c.attempt(single(write, opening(c.run+"never", 0)), viaGRPC, survivor)
 	c.kill(survivor)
 	c.use(c.others(survivor)...)
 	c.mark("lost")

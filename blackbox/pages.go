@@ -24,6 +24,9 @@ func readPage(ctx context.Context, client pb.LedgerServiceClient, c *Call, limit
 	resp, err := client.ReadLog(ctx, &pb.ReadLogRequest{From: c.From, Limit: limit})
 	if records := resp.GetRecords(); len(records) > 0 {
 		c.Position = records[len(records)-1].Position
+		if c.From == 0 {
+			c.Entry = entryOf(records[0])
+		}
 	}
 	return err
 }
@@ -53,7 +56,7 @@ func (s *stream) readPage(ctx context.Context, c *Call) error {
 // again a little later, and records whether the page had room for more.
 func (l *load) reconcile() {
 	for ; l.ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
-		known, at, via := l.highest.Load(), l.anywhere(), pick(viaGRPC, viaJSON, viaStream, viaUpgrade)
+		known, at, via := l.highest.Load(), l.anywhere(), pick(everyVia...)
 		r := pageFrom(known - rand.N(min(known, 64)))
 		c := l.exchange(l.endpoints[at], r, via, at)[0]
 		if c.Answer == answered && c.Position > 0 && c.Position < known {
@@ -79,7 +82,7 @@ func (c *cluster) crowd(s []int) {
 
 // checkPage checks a page that was asked for when a client had been told of a position.
 func (k *checker) checkPage(c *Call, known uint64) {
-	k.tested["pages"]++
+	k.tested["short-page"]++
 	switch {
 	case c.Position == 0 && max(c.From, 1) <= known:
 		k.failAt(c.Start, "empty-page", "%s gave an empty page from position %d, although position %d was known", c.Via, c.From, known)

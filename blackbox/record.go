@@ -24,6 +24,7 @@ type Record struct {
 	Statuses     []Status
 	Changes      []Change
 	Memberships  []Membership
+	Limits       []Limit
 	Exits        []Exit
 	Observations []Observation
 	Steps        []Step
@@ -35,16 +36,28 @@ type Record struct {
 type Op struct {
 	ID, Debit, Credit string
 	Amount            int64
+	Memo, Currency    string `json:",omitempty"`
+}
+
+func opening(id string, overdraft int64) Op { return Op{ID: id, Amount: overdraft, Currency: "EUR"} }
+
+// transferOf returns a transfer with a new id.
+func transferOf(debit, credit string, amount int64) Op {
+	return Op{ID: newID(), Debit: debit, Credit: credit, Amount: amount}
 }
 
 // The kinds of call.
 const (
 	write    = "write"
 	conflict = "conflict" // an acknowledged id with another body
+	rival    = "rival"    // one of two bodies that race for a new id
 	spoilt   = "spoilt"   // a new write in a request that is invalid, or that names another log
+	intruder = "intruder" // a new write by a caller without the role
+	revoked  = "revoked"  // a new write with a certificate that has been revoked
 	balance  = "balance"
 	lookup   = "lookup"
-	page     = "page" // of the log
+	page     = "page"   // of the log
+	tailed   = "tailed" // a page of a tail, which need not reach the end of the log
 )
 
 // What a call may be told.
@@ -65,12 +78,13 @@ type Call struct {
 	Answer     string
 	Error      string `json:",omitempty"`
 	Position   uint64 // of the receipt, or at which it was read
-	Entry      Entry  `json:",omitzero"` // the receipt, or what a look-up found
+	Entry      Entry  `json:",omitzero"` // the receipt, what a look-up found, or in Op the opening that an account shows
 	Duplicate  bool   `json:",omitempty"`
 	Found      bool   `json:",omitempty"`
 	Balance    int64  `json:",omitempty"`
 	From       uint64 `json:",omitempty"` // where a page was to begin
-	HadRoom    bool   `json:",omitempty"` // the same page was longer when it was read again
+	HadRoom    bool   `json:",omitempty"` // the page was far from full, or was longer when it was read again
+	Oldest     uint64 `json:",omitempty"` // the first position that the replica had, if From had expired
 }
 
 // An Entry is an operation as history has it.
@@ -94,18 +108,22 @@ type Log struct {
 
 // The kinds of note.
 const (
-	dark    = "dark"    // from now until the next light, no quorum may form
-	cramped = "cramped" // from now until the next light, the disks are nearly full
-	calm    = "calm"    // from now until the next light, a quorum can carry all that is offered
-	light   = "light"   // the dark, cramped or calm spell may end
-	able    = "able"    // enough replicas are back, so writes must resume
-	unaided = "unaided" // as able, but the silent members and standbys together could be a quorum of members
-	prompt  = "prompt"  // a quorum of voters has survived a fault, so writes must resume promptly
-	spared  = "spared"  // as many have been stopped as status allowed, so writes must resume promptly
-	broken  = "broken"  // replicas have not come back
-	episode = "episode"
-	fault   = "fault"
-	role    = "role"
+	dark     = "dark"   // from now until the next light, no quorum may form
+	blind    = "blind"  // as dark, but a quorum would form if a disk that has forgotten were counted
+	steady   = "steady" // from now until the next unsteady, a quorum is healthy
+	unsteady = "unsteady"
+	cramped  = "cramped"  // from now until the next light, the disks are nearly full
+	calm     = "calm"     // from now until the next light, a quorum can carry all that is offered
+	light    = "light"    // the dark, cramped or calm spell may end
+	able     = "able"     // enough replicas are back, so writes must resume
+	unaided  = "unaided"  // as able, but the silent members and standbys together could be a quorum of members
+	prompt   = "prompt"   // a quorum of voters has survived a fault, so writes must resume promptly
+	spared   = "spared"   // as many have been stopped as status allowed, so writes must resume promptly
+	unseated = "unseated" // some replica has not regained its seat
+	broken   = "broken"   // replicas have not come back
+	episode  = "episode"
+	fault    = "fault"
+	role     = "role"
 )
 
 // A Note is something that was done to the cluster, or noticed about it.
@@ -158,6 +176,12 @@ type Attempt struct {
 	Exit   int // -1 if it was interrupted
 	Output string
 	After  Membership
+}
+
+// A Limit is one run of `ledgerlog set max-accounts`. The first stands for the setting in the cluster file.
+type Limit struct {
+	Start, End     time.Duration
+	Accounts, Exit int
 }
 
 // An Exit is the end of a replica's process that was not killed.

@@ -157,10 +157,10 @@ func packID(to []byte, id string) []byte {
 
 func packOp(to []byte, op Op) []byte {
 	if op.Debit == "" {
-		return binary.AppendUvarint(append(packID(append(to, 1), op.ID), "EUR"...), uint64(op.Amount+1))
+		return binary.AppendUvarint(append(packID(append(to, 1), op.ID), op.Currency...), uint64(op.Amount+1))
 	}
 	to = packID(packID(packID(append(to, 2), op.ID), op.Debit), op.Credit)
-	return append(binary.AppendUvarint(binary.AppendUvarint(to, uint64(op.Amount)), uint64(len(op.memo()))), op.memo()...)
+	return append(binary.AppendUvarint(binary.AppendUvarint(to, uint64(op.Amount)), uint64(len(op.Memo))), op.Memo...)
 }
 
 // An unpacker reads a packed list. After an error it sets bad, and gives zeros.
@@ -218,18 +218,17 @@ func (u *unpacker) read(c *Call) {
 		return
 	}
 	if c.Kind == balance {
-		id, _, _ := u.id(), u.take(3), u.signed()
-		c.Balance, u.bad = u.signed(), u.bad || id != c.Op.ID
+		c.Entry.Op = Op{ID: u.id(), Currency: string(u.take(3)), Amount: u.signed()}
+		c.Balance = u.signed()
 		return
 	}
 	c.Entry = u.receipt(first).Entry
 	if u.take(1)[0] == 1 {
-		id, _ := u.id(), u.take(3)
-		c.Entry.Op = Op{ID: id, Amount: int64(u.unsigned()) - 1}
+		c.Entry.Op = Op{ID: u.id(), Currency: string(u.take(3)), Amount: int64(u.unsigned()) - 1}
 		return
 	}
-	c.Entry.Op = Op{u.id(), u.id(), u.id(), int64(u.unsigned())}
-	u.take(int(u.unsigned()))
+	c.Entry.Op = Op{ID: u.id(), Debit: u.id(), Credit: u.id(), Amount: int64(u.unsigned())}
+	c.Entry.Op.Memo = string(u.take(int(u.unsigned())))
 }
 
 // An upgraded is the stream without HTTP/2.
@@ -239,7 +238,12 @@ type upgraded struct {
 }
 
 func upgrade(ctx context.Context, address string, config *tls.Config) (wire, error) {
-	conn, err := (&tls.Dialer{NetDialer: &net.Dialer{Timeout: time.Second}, Config: config}).DialContext(ctx, "tcp", address)
+	plain := &net.Dialer{Timeout: time.Second}
+	connect := plain.DialContext
+	if config != nil {
+		connect = (&tls.Dialer{NetDialer: plain, Config: config}).DialContext
+	}
+	conn, err := connect(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
@@ -254,21 +258,16 @@ func upgrade(ctx context.Context, address string, config *tls.Config) (wire, err
 }
 
 func (u upgraded) Send(req *pb.StreamRequest) error {
-	frame, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, 5), req)
+	body, err := proto.Marshal(req)
 	if err == nil {
-		binary.BigEndian.PutUint32(frame[1:], uint32(len(frame)-5))
-		_, err = u.Write(frame)
+		_, err = u.Write(framed(body))
 	}
 	return err
 }
 
 func (u upgraded) Recv() (*pb.StreamResponse, error) {
-	var head [5]byte
-	if _, err := io.ReadFull(u.in, head[:]); err != nil {
-		return nil, err
-	}
-	body := make([]byte, binary.BigEndian.Uint32(head[1:]))
-	if _, err := io.ReadFull(u.in, body); err != nil {
+	_, body, err := readFrame(u.in)
+	if err != nil {
 		return nil, err
 	}
 	resp := new(pb.StreamResponse)

@@ -5,9 +5,6 @@ import (
 	"fmt"
 	"os/exec"
 	"slices"
-	"strings"
-	"syscall"
-	"time"
 )
 
 // This file has the upgrade from an earlier build, which -earlier names. That build founds the cluster, so the
@@ -27,13 +24,9 @@ func (c *cluster) binary(p int) string {
 func (c *cluster) upgrade() {
 	c.note(episode, "%s of %v, with load %s", upgradeEpisode, c.all(), loadAverage())
 	c.swappable = true
-	upgraded, rolledBack, upgradedAgain := c.roll(false), c.roll(true), c.roll(false)
-	defer func() {
-		for _, slot := range c.all() {
-			c.excuseShortPages(slot, 0, upgraded[slot])
-			c.excuseShortPages(slot, rolledBack[slot], upgradedAgain[slot])
-		}
-	}()
+	c.roll(false)
+	c.roll(true)
+	c.roll(false)
 	for s := c.endpoints[c.primary].standing(); s.ClusterVersion < s.Build.Newest; s = c.endpoints[c.primary].standing() {
 		c.finalize(s.ClusterVersion + 1)
 	}
@@ -41,8 +34,7 @@ func (c *cluster) upgrade() {
 }
 
 // roll restarts every replica on one build: standbys first, and the primary last. Faults strike while the builds are mixed.
-// It returns when each replica changed its build.
-func (c *cluster) roll(earlier bool) (changedAt [slots]time.Duration) {
+func (c *cluster) roll(earlier bool) {
 	for i, slot := range slices.Concat(c.standbys, c.followers(c.shuffled(c.members)), []int{c.primary}) {
 		if i > 0 {
 			c.expectNoFinalize()
@@ -51,22 +43,10 @@ func (c *cluster) roll(earlier bool) (changedAt [slots]time.Duration) {
 		}
 		c.stopWhenSafe(slot)
 		c.note(fault, "start %d, on the earlier build: %v", slot, earlier)
-		c.earlier[slot], changedAt[slot] = earlier, c.now()
+		c.earlier[slot] = earlier
 		c.start(slot)
 		c.expect(prompt)
 		c.settle()
-	}
-	return changedAt
-}
-
-// excuseShortPages is for the time in which a replica ran the earlier build. The first release gave short pages even with no fault.
-func (c *cluster) excuseShortPages(slot int, from, to time.Duration) {
-	c.Record.mu.Lock()
-	defer c.Record.mu.Unlock()
-	for i, call := range c.Calls {
-		if call.Kind == page && strings.HasSuffix(call.Via, fmt.Sprint(slot)) && from <= call.Start && call.End <= to {
-			c.Calls[i].HadRoom = false
-		}
 	}
 }
 
@@ -79,10 +59,7 @@ func (c *cluster) stopWhenSafe(slot int) {
 			c.stuck("replica %d never became safe to stop", slot)
 		}
 	}
-	c.note(fault, "terminate %d", slot)
-	c.excuse(terminated, slot)
-	c.signal(syscall.SIGTERM, slot)
-	c.observe("sigterm", 0, c.exitCode(slot, 25*time.Second), "the exit code of replica %d", slot)
+	c.terminate(slot)
 }
 
 // harmAny harms the primary or another replica, or cuts the power.

@@ -1,6 +1,6 @@
 # The promise check is a program in the repository, and its cases are data
 
-**Status: current.**
+**Status: partly superseded.** The black box that this page describes was [merged into the outside checker](one-outside-checker.md).
 
 **Older words on this page,** and what they mean:
 

@@ -4,8 +4,8 @@
 // table. Run it as scripts/promise-check. docs/promise-check.md describes it.
 //
 // promises.toml lists the promises, and the checkers' rules that test each one.
-// cases.toml lists what to run: scenarios of the fault lab, and runs of the
-// black-box checker. Every run is a process of its own, which leaves a report.
+// cases.toml lists what to run: scenarios of the fault lab, and drills of the
+// outside checker in blackbox/. Every run is a process of its own, which leaves a report.
 package main
 
 import (
@@ -43,8 +43,6 @@ type commandLine struct {
 	Cores   int    `placeholder:"N" help:"How many cores the runs may use together. The default is all."`
 	Out     string `type:"path" placeholder:"DIR" help:"Where the table and each run's evidence go. The default is a new directory in lab-runs/."`
 	WorkDir string `type:"path" placeholder:"DIR" env:"LEDGERLAB_WORK_DIR" help:"Where replicas keep their data. The default is the temporary directory."`
-
-	BlackBox string `hidden:"" help:"Be the process of one black-box run, which this file describes."`
 }
 
 func main() {
@@ -62,9 +60,6 @@ func main() {
 }
 
 func (flags commandLine) run(ctx context.Context) (status int, err error) {
-	if flags.BlackBox != "" {
-		return exitKept, runBlackBox(ctx, flags.BlackBox)
-	}
 	plan, err := readPlan()
 	if err != nil {
 		return 0, err

@@ -11,8 +11,6 @@ import (
 	"slices"
 
 	"github.com/pelletier/go-toml/v2"
-
-	"github.com/ledgerlog/ledgerlog/internal/testing/promise/blackbox"
 )
 
 var (
@@ -41,8 +39,8 @@ type testCase struct {
 	Scenario string   `toml:"scenario"`
 	Set      []string `toml:"set"`
 	// Small is off by default: see runVerb in cmd/ledgerlab.
-	Small    bool               `toml:"small"`
-	BlackBox *blackbox.Settings `toml:"black_box"`
+	Small    bool   `toml:"small"`
+	BlackBox string `toml:"black_box"` // flags
 
 	Replicas []int    `toml:"replicas"`
 	Seeds    []uint64 `toml:"seeds"`
@@ -95,7 +93,7 @@ func (p *plan) validate(c testCase) error {
 		}
 	}
 	switch {
-	case (c.Scenario == "") == (c.BlackBox == nil) || c.name() == "":
+	case (c.Scenario == "") == (c.BlackBox == "") || c.name() == "":
 		return errors.New("give either a scenario, or a name and black_box")
 	case len(c.Replicas) == 0 || slices.ContainsFunc(c.Replicas, func(n int) bool { return layouts[n] == "" }):
 		return errors.New("replicas must list some of 3, 5 and 7")
@@ -103,8 +101,6 @@ func (p *plan) validate(c testCase) error {
 		return errors.New("quick must list only sizes that replicas lists")
 	case c.Mutant != "" && c.Breaks == "":
 		return errors.New("say which promise the mutant breaks")
-	case c.BlackBox != nil:
-		return c.BlackBox.Validate()
 	}
 	return nil
 }

@@ -4,7 +4,6 @@ package main
 
 import (
 	"cmp"
-	"compress/gzip"
 	"context"
 	"encoding/json"
 	"errors"
@@ -19,8 +18,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-
-	"github.com/ledgerlog/ledgerlog/internal/testing/promise/blackbox"
 )
 
 // runTimeout ends a run that hangs. The longest takes about five minutes.
@@ -93,6 +90,9 @@ func (t *runner) build(ctx context.Context, mutant string) error {
 			return err
 		}
 	}
+	if err := goTool("build", "-C", "blackbox", "-o", dir, "."); err != nil {
+		return err
+	}
 	return goTool("build", "-overlay="+overlay, "-o", dir, "./cmd/ledgerlog", "./cmd/ledgerlab")
 }
 
@@ -103,10 +103,7 @@ func (t *runner) take(ctx context.Context, r *run) (*report, error) {
 	if err := errors.Join(os.RemoveAll(r.evidence), os.MkdirAll(r.evidence, 0o755)); err != nil {
 		return nil, err
 	}
-	arguments, err := t.command(r)
-	if err != nil {
-		return nil, err
-	}
+	arguments := t.command(r)
 	output, err := os.Create(filepath.Join(r.evidence, "output.txt"))
 	if err != nil {
 		return nil, err
@@ -116,6 +113,7 @@ func (t *runner) take(ctx context.Context, r *run) (*report, error) {
 	defer cancel()
 	process := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	process.Stdout, process.Stderr, process.SysProcAttr = output, output, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	process.Env = append(process.Environ(), "TMPDIR="+t.buildDir(r.Mutant)) // where the outside checker keeps its replicas
 	process.Cancel, process.WaitDelay = func() error { return process.Process.Signal(os.Interrupt) }, time.Minute
 	failure := errors.Join(process.Run(), ctx.Err())
 
@@ -138,15 +136,14 @@ func noReport(printed []byte, cause error) error {
 }
 
 // command returns the command line of a run's process.
-func (t *runner) command(r *run) ([]string, error) {
+func (t *runner) command(r *run) []string {
 	dir := t.buildDir(r.Mutant)
 	ledgerlog := filepath.Join(dir, "ledgerlog")
-	if r.BlackBox != nil {
-		job := blackBoxJob{*r.BlackBox, blackbox.Options{Binary: ledgerlog, WorkDir: filepath.Join(dir, r.name), OutDir: r.evidence}}
-		job.Settings.Replicas, job.Settings.Seed = r.replicas, r.seed
-		path := filepath.Join(r.evidence, "job.json")
-		self, err := os.Executable()
-		return []string{self, "--black-box", path}, errors.Join(err, writeJSON(path, job))
+	if r.BlackBox != "" {
+		return append([]string{
+			"blackbox/isolate", filepath.Join(dir, "blackbox"), "local", "-binary", ledgerlog, "-out", r.evidence,
+			"-members", fmt.Sprint(r.replicas), "-seed", fmt.Sprint(r.seed),
+		}, strings.Fields(r.BlackBox)...)
 	}
 	arguments := []string{
 		filepath.Join(dir, "ledgerlab"), "run", filepath.Join("scenarios", r.Scenario+".toml"),
@@ -158,43 +155,11 @@ func (t *runner) command(r *run) ([]string, error) {
 	if r.Small {
 		arguments = append(arguments, "--small")
 	}
-	return arguments, nil
+	return arguments
 }
 
-type blackBoxJob struct {
-	Settings blackbox.Settings
-	Options  blackbox.Options
-}
-
-// recordFile holds the record of a black-box run that did not pass.
+// recordFile holds the record of a run of the outside checker that did not pass.
 const recordFile = "record.json.gz"
-
-// runBlackBox is the main function of a black-box run's process.
-func runBlackBox(ctx context.Context, jobFile string) error {
-	var job blackBoxJob
-	if err := readJSON(jobFile, &job); err != nil {
-		return err
-	}
-	record, mishap := blackbox.Run(ctx, job.Settings, job.Options)
-	err := os.RemoveAll(job.Options.WorkDir)
-	verdict := blackbox.Check(record)
-	if mishap != nil {
-		verdict.Passed, verdict.Failures = false, append([]string{mishap.Error()}, verdict.Failures...)
-	}
-	if !verdict.Passed {
-		err = errors.Join(err, saveRecord(filepath.Join(job.Options.OutDir, recordFile), record))
-	}
-	return errors.Join(err, writeJSON(filepath.Join(job.Options.OutDir, "report.json"), verdict))
-}
-
-func saveRecord(path string, record *blackbox.Record) error {
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	compressed := gzip.NewWriter(file)
-	return errors.Join(json.NewEncoder(compressed).Encode(record), compressed.Close(), file.Close())
-}
 
 func readJSON(path string, value any) error {
 	encoded, err := os.ReadFile(path)
@@ -202,9 +167,4 @@ func readJSON(path string, value any) error {
 		return err
 	}
 	return json.Unmarshal(encoded, value)
-}
-
-func writeJSON(path string, value any) error {
-	encoded, err := json.MarshalIndent(value, "", "  ")
-	return errors.Join(err, os.WriteFile(path, append(encoded, '\n'), 0o644))
 }

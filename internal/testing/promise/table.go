@@ -12,7 +12,6 @@ import (
 	"text/tabwriter"
 
 	"github.com/ledgerlog/ledgerlog/internal/testing/lab"
-	"github.com/ledgerlog/ledgerlog/internal/testing/promise/blackbox"
 )
 
 // staysUp is the id of the promise that no replica exits unexpectedly. Every run tests it.
@@ -20,10 +19,10 @@ const staysUp = "stays-up"
 
 // reportsExit reports whether a reason for a run's failure is that a replica exited unexpectedly.
 func reportsExit(reason string) bool {
-	return strings.Contains(reason, lab.UnexpectedExit) || strings.Contains(reason, blackbox.UnexpectedExit)
+	return strings.Contains(reason, lab.UnexpectedExit)
 }
 
-// A report is what the lab's report.json and the black-box checker's have in common.
+// A report is what the lab's report.json and the outside checker's have in common.
 type report struct {
 	Passed       bool
 	Acknowledged int64

@@ -12,7 +12,6 @@ import (
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/testing/lab"
-	"github.com/ledgerlog/ledgerlog/internal/testing/promise/blackbox"
 )
 
 const root = "../../.."
@@ -23,6 +22,15 @@ func mustReadPlan(t *testing.T) *plan {
 		t.Fatal(err)
 	}
 	return p
+}
+
+// outsideManual returns the outside checker's README, in which that checker's own tests demand every rule and drill.
+func outsideManual(t *testing.T) string {
+	text, err := os.ReadFile(filepath.Join(root, "blackbox/README.md"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(text)
 }
 
 var fixedSize = regexp.MustCompile(`(voters|ready) == \d`)
@@ -42,6 +50,9 @@ func TestEveryCaseCanBeRun(t *testing.T) {
 				}
 			}
 		}
+		if r.BlackBox != "" {
+			checkDrills(t, r)
+		}
 		definesMutant := func(path string) bool {
 			source, _ := os.ReadFile(path)
 			return strings.Contains(string(source), `name: "`+r.Mutant+`"`)
@@ -52,14 +63,27 @@ func TestEveryCaseCanBeRun(t *testing.T) {
 	}
 }
 
-func TestEveryRuleHasAPromiseAndEveryPromiseAQuickTest(t *testing.T) {
-	p := mustReadPlan(t)
-	for _, rule := range blackbox.Rules {
-		if p.promiseOf(string(rule), "") == "" {
-			t.Errorf("promises.toml does not list the rule %q", rule)
+func checkDrills(t *testing.T, r *run) {
+	flags, manual := strings.Fields(r.BlackBox), outsideManual(t)
+	if len(flags) < 2 || flags[0] != "-drills" {
+		t.Fatalf("%s: black_box must begin with -drills", r.name)
+	}
+	for _, word := range append(strings.Split(flags[1], ","), flags[2:]...) {
+		if isValue := word[0] >= '0' && word[0] <= '9'; !isValue && !strings.Contains(manual, "`"+word+"`") {
+			t.Errorf("%s: the outside checker has no drill or flag %q", r.name, word)
 		}
 	}
+}
+
+func TestEveryRuleExistsAndEveryPromiseHasAQuickTest(t *testing.T) {
+	p := mustReadPlan(t)
+	manual := outsideManual(t)
 	for _, promise := range p.Promises {
+		for _, rule := range promise.Rules {
+			if !strings.Contains(rule, " ") && !strings.Contains(manual, "`"+rule+"`") {
+				t.Errorf("the outside checker has no rule %q", rule)
+			}
+		}
 		shown := slices.ContainsFunc(p.runs(), func(r *run) bool { return r.quick && slices.Contains(r.Shows, promise.ID) })
 		if len(promise.Rules) == 0 && promise.Elsewhere == "" && !shown && promise.ID != staysUp {
 			t.Errorf("no quick case shows the promise %s", promise.ID)
@@ -129,7 +153,7 @@ func TestAPlantedFaultMustBreakItsOwnPromise(t *testing.T) {
 }
 
 func TestAnUnexpectedExitBreaksAPromise(t *testing.T) {
-	p := &plan{Promises: []promise{{ID: staysUp}}}
+	p := &plan{Promises: []promise{{ID: staysUp, Rules: []string{"crash"}}}}
 	exit := func(words string) string { return "replica 2 " + words + " (exit status 2)" }
 	for name, test := range map[string]struct {
 		left    *report
@@ -138,7 +162,7 @@ func TestAnUnexpectedExitBreaksAPromise(t *testing.T) {
 	}{
 		"no exit":           {left: &report{Passed: true, Acknowledged: 7}, status: exitKept},
 		"in the lab":        {left: &report{Acknowledged: 7, Failures: []string{exit(lab.UnexpectedExit)}}, status: exitBroken},
-		"in the black box":  {left: &report{Acknowledged: 7, Failures: []string{exit(blackbox.UnexpectedExit)}}, status: exitBroken},
+		"in the black box":  {left: &report{Acknowledged: 7, Violations: []violation{{Rule: "crash"}}}, status: exitBroken},
 		"before any report": {failure: noReport([]byte("founding\n"+exit(lab.UnexpectedExit)+"\n"), errors.New("exit status 1")), status: exitBroken},
 	} {
 		r := &run{testCase: &testCase{}}

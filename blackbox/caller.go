@@ -1,0 +1,120 @@
+package main
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// A caller makes calls of every kind at one replica. If it roams, it sends most writes until it has a receipt; if not, it gives up.
+type caller struct {
+	*load
+	at       int
+	roams    bool
+	patience time.Duration // if not the usual
+
+	acknowledged []Op            // those that it may send again
+	sentAt       []time.Duration // of each
+}
+
+func (c *caller) callAgainAndAgain() {
+	for ; c.ctx.Err() == nil; time.Sleep(rand.N(2 * pause)) {
+		inUse := slices.Contains(*c.inUse.Load(), c.at)
+		if c.roams && (!inUse || rand.N(200) == 0) {
+			c.at, inUse = c.anywhere(), true
+		}
+		if inUse && !c.lull.Load() {
+			c.callOnce()
+		}
+	}
+}
+
+func (c *caller) send(r request, via string) []Call {
+	r.patience = c.patience
+	return c.attempt(r, via, c.at)
+}
+
+func (c *caller) callOnce() {
+	for c.Retention > 0 && len(c.sentAt) > 0 && c.sentAt[0] < c.now()-c.Retention/3 { // a frozen replica may delay a retry further
+		c.acknowledged, c.sentAt = c.acknowledged[1:], c.sentAt[1:]
+	}
+	lane := rand.N(lanes)
+	op, group := c.transfer(lane)
+	old := *c.recent.Load()
+	if len(c.acknowledged) > 0 {
+		old = pick(c.acknowledged...)
+	}
+
+	var calls []Call
+	switch draw := rand.N(100); {
+	case draw < 22:
+		calls = c.send(single(balance, Op{ID: op.Debit}), "")
+	case draw < 24:
+		calls = c.send(request{calls: c.balances(lane, group)}, pick(viaStream, viaUpgrade))
+	case draw < 32:
+		calls = c.send(single(lookup, Op{ID: pick(c.recent.Load().ID, old.ID)}), "")
+	case draw < 34:
+		both := []Call{{Kind: lookup, Op: Op{ID: c.recent.Load().ID}}, {Kind: lookup, Op: Op{ID: old.ID}}}
+		calls = c.send(request{calls: both}, pick(viaStream, viaUpgrade))
+	case draw < 40 && len(c.acknowledged) > 0:
+		calls = c.send(single(write, old), "")
+	case draw < 41 && len(c.acknowledged) > 0:
+		c.send(single(conflict, changed(old)), "")
+		return
+	case draw == 41 || draw == 42:
+		other, _ := c.transfer(lane)
+		c.send(request{calls: []Call{{Kind: spoilt, Op: op}, {Kind: spoilt, Op: other}}, invalid: draw == 41, foreign: draw == 42}, "")
+		return
+	default:
+		calls = c.writeNew(op, lane)
+	}
+	if c.roams && calls[0].Answer != answered {
+		c.at = c.anywhere()
+	}
+}
+
+// writeNew sends a new transfer, alone or at the head of a batch.
+func (c *caller) writeNew(op Op, lane int) (calls []Call) {
+	c.recent.Store(&op)
+	r, began := single(write, op), c.now()
+	if rand.N(6) == 0 {
+		r = c.batch(op, lane, c.acknowledged)
+	} else if rand.N(3) == 0 {
+		r.after = new(c.highest.Load())
+	}
+	if rand.N(15) == 0 { // the same request, at two replicas at once
+		c.running.Go(func() { c.attempt(r, "", c.anywhere()) })
+	}
+	if hurried := r; rand.N(4) == 0 { // sent once, so that a refusal is the last word
+		hurried.deadline = time.Millisecond << rand.N(10)
+		calls = c.send(hurried, "")
+	} else if c.roams {
+		calls = c.persist(c.ctx, r, &c.at)
+	} else {
+		calls = c.send(r, "")
+	}
+	if calls[0].Answer == answered {
+		c.acknowledged, c.sentAt = append(c.acknowledged, op), append(c.sentAt, began)
+	}
+	return calls
+}
+
+// batch begins with a new transfer. Among further new ones it has repeats, old retries and conflicts.
+func (l *load) batch(first Op, lane int, acknowledged []Op) request {
+	number := l.batches.Add(1)
+	calls := []Call{{Kind: write, Op: first, Batch: number}}
+	for i := range 1 + rand.N(pick(6, 6, 12)) {
+		switch draw := rand.N(10); {
+		case draw == 0:
+			calls = append(calls, Call{Kind: write, Op: first})
+		case draw == 1 && len(acknowledged) > 0:
+			calls = append(calls, Call{Kind: write, Op: pick(acknowledged...)})
+		case draw == 2 && len(acknowledged) > 0:
+			calls = append(calls, Call{Kind: conflict, Op: changed(pick(acknowledged...))})
+		default:
+			op, _ := l.transfer(pick(lane, rand.N(lanes)))
+			calls = append(calls, Call{Kind: write, Op: op, Batch: number, Index: i + 1})
+		}
+	}
+	return request{calls: calls}
+}
