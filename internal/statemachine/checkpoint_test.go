@@ -17,10 +17,10 @@ func TestUnchangedPartsAreNotWrittenAgain(t *testing.T) {
 		op := ledger.Op{Kind: ledger.OpenAccount, ID: ledger.ID{1, byte(n)}, Currency: ledger.Currency{'E', 'U', 'R'}, Overdraft: 9}
 		accounts.Execute(&op, new(ledger.Resolved), ledger.NoAccountLimit)
 	}
-	write := func(earlier []checkpoint.Part) *checkpoint.Manifest {
-		w := checkpoint.Writer{Manifest: checkpoint.Manifest{Oldest: 1}, State: accountsSnapshot{accounts.Snapshot()}, PartRows: defaults.PartRows, ChunkBytes: 64}
+	write := func(earlier *checkpoint.Manifest) *checkpoint.Manifest {
+		w := checkpoint.Writer{Manifest: checkpoint.Manifest{Oldest: 1}, State: tablesOf(accounts), PartRows: defaults.PartRows, ChunkBytes: 64}
 		for w.More() {
-			if err := w.WritePart(blobs, earlier); err != nil {
+			if _, err := w.WritePart(blobs, earlier, func(err error) { check(t, err) }); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -28,20 +28,20 @@ func TestUnchangedPartsAreNotWrittenAgain(t *testing.T) {
 	}
 	before := write(nil)
 	accounts.Execute(&ledger.Op{Kind: ledger.Transfer, Debit: ledger.ID{1, 70}, Credit: ledger.ID{1, 71}, Amount: 5}, new(ledger.Resolved), ledger.NoAccountLimit)
-	after := write(before.Parts)
+	after := write(before)
 	fresh := slices.DeleteFunc(after.State(), func(ref blob.Ref) bool { return slices.Contains(before.State(), ref) })
-	if len(after.Parts) != 4 || !slices.Equal(fresh, []blob.Ref{after.Parts[1].Mutable}) {
-		t.Errorf("%d parts, of which %v are new", len(after.Parts), fresh)
+	if len(after.Tables[0].Parts) != 4 || !slices.Equal(fresh, []blob.Ref{after.Table(checkpoint.BalancesTable).Parts[1].Ref}) {
+		t.Errorf("%d parts, of which %v are new", len(after.Tables[0].Parts), fresh)
 	}
 
 	calls := fs.Calls()
-	write(after.Parts)
+	write(after)
 	if used := fs.Calls() - calls; used > 2 {
 		t.Errorf("an unchanged checkpoint took %d calls, which is more than reading its manifest", used)
 	}
 
-	blobs.MarkDamaged(after.Parts[0].Immutable)
-	if restored := must(readAccounts(blobs, write(after.Parts), Options{})); !blobs.Has(after.Parts[0].Immutable) || restored.Get(ledger.ID{1, 71}).Balance != 5 {
+	blobs.MarkDamaged(after.Table(checkpoint.AttributesTable).Parts[0].Ref)
+	if restored := must(readAccounts(blobs, write(after), Options{})); !blobs.Has(after.Table(checkpoint.AttributesTable).Parts[0].Ref) || restored.Get(ledger.ID{1, 71}).Balance != 5 {
 		t.Error("a damaged part was not written again")
 	}
 }
@@ -55,9 +55,9 @@ func TestALoaderReadsAttributesOnceAcrossCheckpoints(t *testing.T) {
 			accounts.Execute(&op, new(ledger.Resolved), ledger.NoAccountLimit)
 		}
 		accounts.Execute(&ledger.Op{Kind: ledger.Transfer, Debit: ledger.ID{1, 1}, Credit: ledger.ID{1, 2}, Amount: 1}, new(ledger.Resolved), ledger.NoAccountLimit)
-		w := checkpoint.Writer{Manifest: checkpoint.Manifest{Oldest: 1}, State: accountsSnapshot{accounts.Snapshot()}, PartRows: defaults.PartRows, ChunkBytes: chunkBytes}
+		w := checkpoint.Writer{Manifest: checkpoint.Manifest{Oldest: 1}, State: tablesOf(accounts), PartRows: defaults.PartRows, ChunkBytes: chunkBytes}
 		for w.More() {
-			if err := w.WritePart(blobs, nil); err != nil {
+			if _, err := w.WritePart(blobs, nil, func(err error) { check(t, err) }); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -71,7 +71,7 @@ func TestALoaderReadsAttributesOnceAcrossCheckpoints(t *testing.T) {
 		}
 		late := write(150, laterChunkBytes)
 		if laterChunkBytes == 64 {
-			err := blobs.Collect(func(hash blob.Hash) bool { return hash != early.Parts[0].Immutable.Hash })
+			err := blobs.Collect(func(hash blob.Hash) bool { return hash != early.Table(checkpoint.AttributesTable).Parts[0].Ref.Hash })
 			if err != nil || loaded != len(early.Shared()) {
 				t.Fatalf("%d parts were loaded early (%v)", loaded, err)
 			}

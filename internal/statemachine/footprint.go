@@ -1,6 +1,9 @@
 package statemachine
 
-import "github.com/ledgerlog/ledgerlog/internal/ledger"
+import (
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
+)
 
 // manifestItemBytes bounds what a manifest takes for each segment that it lists.
 const manifestItemBytes = 128
@@ -26,11 +29,8 @@ func (m *Machine) Footprint() Footprint {
 	accounts := int64(snap.accounts.Len())
 	sharedAccounts := int64(0) // whose attributes the next checkpoint shares with the newest
 	if newest != nil {
-		manifest := newest.Contents
-		accounts = max(accounts, int64(manifest.Rows()))
-		for _, part := range manifest.Parts[:len(manifest.Shared())] {
-			sharedAccounts += int64(part.Rows)
-		}
+		attributes := newest.Contents.Table(checkpoint.AttributesTable)
+		accounts, sharedAccounts = max(accounts, int64(attributes.Rows())), int64(attributes.SharedRows())
 	}
 	stateBytes := accounts*ledger.MaxBalanceBytes + (accounts-sharedAccounts)*ledger.MaxAttributesBytes
 	f := Footprint{

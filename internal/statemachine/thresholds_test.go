@@ -29,7 +29,7 @@ func TestLowThresholdsChangeNoAnswer(t *testing.T) {
 			t.Fatalf("entry %d: got %+v, want %+v", e.Index, got, want)
 		}
 	}
-	if parts := len(s.store.Newest().Contents.Parts); parts <= 4 || s.State().Hash != plain.State().Hash {
+	if parts := len(s.store.Newest().Contents.Tables[0].Parts); parts <= 4 || s.State().Hash != plain.State().Hash {
 		t.Errorf("with %d parts, the state is %+v, want %+v", parts, s.State(), plain.State())
 	}
 }

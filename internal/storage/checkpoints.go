@@ -207,8 +207,8 @@ func (s *Store) collect() error {
 	}
 	for _, t := range tasks {
 		if t.checkpoint != nil {
-			for _, part := range t.checkpoint.Manifest.Parts {
-				needed[part.Immutable.Hash], needed[part.Mutable.Hash] = true, true
+			for _, ref := range t.checkpoint.Manifest.State() {
+				needed[ref.Hash] = true
 			}
 		}
 	}

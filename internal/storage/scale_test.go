@@ -73,7 +73,7 @@ func (l *longHistory) grow(segments int, keep Retention) {
 	a.Expire(keep, 0)
 	l.entry++
 	base := vsr.Base{Point: vsr.Point{Index: l.entry}, Roster: vsr.Roster{Log: vsr.LogID{1}}}
-	a.StageCheckpoint(checkpoint.Manifest{Base: base}, &byteTable{}, 64)
+	a.StageCheckpoint(checkpoint.Manifest{Base: base}, new(byteTable).snapshot(), 64)
 	l.Publish(new(a.Snapshot()))
 	a.Submit()
 	for l.Status().FlushDue {

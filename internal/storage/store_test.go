@@ -17,26 +17,22 @@ import (
 // A byteTable is a state whose rows have one byte in each column.
 type byteTable struct{ immutable, mutable []byte }
 
-func (t *byteTable) Len() int         { return len(t.mutable) }
-func (t *byteTable) Verify(int) error { return nil }
-func (t *byteTable) Release()         {}
-func (t *byteTable) Index() error     { return nil }
+func (t *byteTable) Index() error { return nil }
 
-func (t *byteTable) AppendImmutable(b []byte, skip, count int) []byte {
-	return append(b, t.immutable[skip:][:count]...)
+func (t *byteTable) snapshot() checkpoint.StateSnapshot {
+	table := func(name string, rows []byte) checkpoint.TableSnapshot {
+		return checkpoint.TableSnapshot{
+			Name: name, AppendOnly: name == checkpoint.AttributesTable, Rows: len(rows),
+			Append: func(b []byte, skip, count int) []byte { return append(b, rows[skip:][:count]...) },
+		}
+	}
+	tables := []checkpoint.TableSnapshot{table(checkpoint.AttributesTable, t.immutable), table("empty", nil), table(checkpoint.BalancesTable, t.mutable)}
+	return checkpoint.StateSnapshot{Tables: tables, Release: func() {}}
 }
 
-func (t *byteTable) AppendMutable(b []byte, skip, count int) []byte {
-	return append(b, t.mutable[skip:][:count]...)
-}
-
-func (t *byteTable) AddImmutable(encoded []byte, _ int) error {
-	t.immutable = append(t.immutable, encoded...)
-	return nil
-}
-
-func (t *byteTable) AddMutable(encoded []byte, _ int) error {
-	t.mutable = append(t.mutable, encoded...)
+func (t *byteTable) Add(table string, encoded []byte, _ int) error {
+	rows := map[string]*[]byte{checkpoint.AttributesTable: &t.immutable, checkpoint.BalancesTable: &t.mutable}[table]
+	*rows = append(*rows, encoded...)
 	return nil
 }
 
@@ -51,7 +47,7 @@ var fixedFormat = Format{
 		}
 		return data, true
 	},
-	NewState: func(int) checkpoint.StateBuilder { return new(byteTable) },
+	NewState: func(*checkpoint.Manifest) checkpoint.StateBuilder { return new(byteTable) },
 }
 
 func check(t *testing.T, err error) {
@@ -89,7 +85,7 @@ func TestRecordsAndStateOfAnyFormatSurviveARestart(t *testing.T) {
 		a.IndexNewest([][16]byte{{n}})
 	}
 	a.Seal(chunkBytes)
-	a.StageCheckpoint(checkpoint.Manifest{Base: base}, &byteTable{[]byte("abcde"), []byte("12345")}, chunkBytes)
+	a.StageCheckpoint(checkpoint.Manifest{Base: base}, (&byteTable{[]byte("abcde"), []byte("12345")}).snapshot(), chunkBytes)
 	s.Publish(new(a.Snapshot()))
 	a.Submit()
 	for s.Status().FlushDue {

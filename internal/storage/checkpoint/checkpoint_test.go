@@ -1,11 +1,13 @@
 package checkpoint
 
 import (
+	"bytes"
 	"reflect"
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 func must[T any](value T, err error) T {
@@ -17,14 +19,20 @@ func must[T any](value T, err error) T {
 
 func FuzzDecode(f *testing.F) {
 	ref := blob.Sum(make([]byte, 100), 64)
-	m := Manifest{
-		Oldest: 5, Settings: []byte{1}, Parts: []Part{{Rows: 3, Immutable: ref, Mutable: ref}},
-		Segments: []Segment{{Span: segment.Span{First: 5, Count: 2, Size: 100}, Ref: ref}},
+	for _, version := range []vsr.Version{0, namedTablesVersion} {
+		m := Manifest{
+			Base: vsr.Base{Roster: vsr.Roster{Version: version}}, Oldest: 5, Settings: []byte{1},
+			Tables:   []Table{{AttributesTable, true, []Part{{3, ref}}}, {BalancesTable, false, []Part{{3, ref}}}},
+			Segments: []Segment{{Span: segment.Span{First: 5, Count: 2, Size: 100}, Ref: ref}},
+		}
+		if version == namedTablesVersion {
+			m.Tables = append(m.Tables, Table{"third", false, []Part{{1, ref}, {2, ref}}})
+		}
+		if !reflect.DeepEqual(must(Decode(m.Encode())).Tables, m.Tables) || !bytes.Equal(must(Decode(m.Encode())).Encode(), m.Encode()) {
+			f.Fatal("a manifest did not survive encoding")
+		}
+		f.Add(m.Encode())
 	}
-	if !reflect.DeepEqual(must(Decode(m.Encode())), &m) {
-		f.Fatal("a manifest did not survive encoding")
-	}
-	f.Add(m.Encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if m, err := Decode(b); err == nil && (m.End() < m.Oldest || !reflect.DeepEqual(must(Decode(m.Encode())), m)) {
 			t.Fatalf("accepted %+v", m)

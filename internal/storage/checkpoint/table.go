@@ -1,0 +1,121 @@
+package checkpoint
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/wire"
+)
+
+// A Table is a named list of rows, stored in parts. A manifest lists only tables that have rows.
+type Table struct {
+	Name string
+	// AppendOnly says that a row never changes or goes away, so later checkpoints share the table's full parts.
+	AppendOnly bool
+	Parts      []Part // in the order of their rows
+}
+
+// A Part is a range of a table's rows, in one blob. Each row takes at least one byte.
+type Part struct {
+	Rows int
+	Ref  blob.Ref
+}
+
+// The two tables that a manifest from before [namedTablesVersion] has. Their parts have equal numbers of rows.
+const (
+	AttributesTable = "attributes"
+	BalancesTable   = "balances"
+)
+
+// namedTablesVersion is the first cluster version whose manifests name their tables.
+const namedTablesVersion = 5
+
+// Table returns the table with a name, which is empty if the manifest does not list it.
+func (m *Manifest) Table(name string) Table {
+	if i := slices.IndexFunc(m.Tables, func(t Table) bool { return t.Name == name }); i >= 0 {
+		return m.Tables[i]
+	}
+	return Table{Name: name}
+}
+
+// Rows returns the number of rows in the table.
+func (t Table) Rows() int { return countRows(t.Parts) }
+
+// SharedRows returns the number of rows that later checkpoints need not write again.
+func (t Table) SharedRows() int { return countRows(t.shared()) }
+
+// shared returns the parts that later checkpoints will also have. The last part may still gain rows.
+func (t Table) shared() []Part {
+	if !t.AppendOnly || len(t.Parts) == 0 {
+		return nil
+	}
+	return t.Parts[:len(t.Parts)-1]
+}
+
+func countRows(parts []Part) (count int) {
+	for _, part := range parts {
+		count += part.Rows
+	}
+	return count
+}
+
+func (m *Manifest) appendTables(b []byte) []byte {
+	if m.Base.Roster.Version < namedTablesVersion {
+		return m.appendPairedTables(b)
+	}
+	b = binary.AppendUvarint(b, uint64(len(m.Tables)))
+	for _, t := range m.Tables {
+		b = wire.AppendBool(wire.AppendBytes(b, []byte(t.Name)), t.AppendOnly)
+		b = binary.AppendUvarint(b, uint64(len(t.Parts)))
+		for _, part := range t.Parts {
+			b = binary.AppendUvarint(part.Ref.Append(b), uint64(part.Rows))
+		}
+	}
+	return b
+}
+
+func (m *Manifest) readTables(r *wire.Reader) {
+	if m.Base.Roster.Version < namedTablesVersion {
+		m.readPairedTables(r)
+		return
+	}
+	for range r.Count(len(blob.Hash{})) {
+		t := Table{Name: string(r.Bytes()), AppendOnly: r.Bool()}
+		for range r.Count(len(blob.Hash{})) {
+			t.Parts = append(t.Parts, readPart(r, blob.ReadRef(r)))
+		}
+		r.Require(len(t.Parts) > 0 && len(m.Table(t.Name).Parts) == 0)
+		m.Tables = append(m.Tables, t)
+	}
+}
+
+// readPart reads the number of rows in a blob.
+func readPart(r *wire.Reader, ref blob.Ref) Part {
+	part := Part{Ref: ref, Rows: int(r.Uvarint())}
+	r.Require(part.Rows > 0 && int64(part.Rows) <= ref.Size)
+	return part
+}
+
+// appendPairedTables encodes the tables as manifests did before [namedTablesVersion].
+func (m *Manifest) appendPairedTables(b []byte) []byte {
+	attributes, balances := m.Table(AttributesTable).Parts, m.Table(BalancesTable).Parts
+	b = binary.AppendUvarint(b, uint64(len(balances)))
+	for i, part := range balances {
+		b = binary.AppendUvarint(part.Ref.Append(attributes[i].Ref.Append(b)), uint64(part.Rows))
+	}
+	return b
+}
+
+func (m *Manifest) readPairedTables(r *wire.Reader) {
+	attributes, balances := Table{Name: AttributesTable, AppendOnly: true}, Table{Name: BalancesTable}
+	for range r.Count(2 * len(blob.Hash{})) {
+		first := blob.ReadRef(r)
+		second := readPart(r, blob.ReadRef(r))
+		attributes.Parts = append(attributes.Parts, Part{Rows: second.Rows, Ref: first})
+		balances.Parts = append(balances.Parts, second)
+	}
+	if len(balances.Parts) > 0 {
+		m.Tables = []Table{attributes, balances}
+	}
+}
