@@ -65,6 +65,8 @@ func (m mutant) suspects(output string) (suspects []killer) {
 	return suspects
 }
 
+var errSurvived = errors.New("it SURVIVED")
+
 // A trial is the hunt for one mutant.
 type trial struct {
 	mutant
@@ -104,22 +106,30 @@ func (b *bench) try(ctx context.Context, m mutant, recorded killer) (killer, err
 	}
 }
 
-// searchSeeds gives up the trial's core meanwhile, so that a queue of searches holds up no build.
-func (t *trial) searchSeeds(ctx context.Context) (killer, error) {
+// searchSeeds tries the seeds in rounds, and queues again for each round. It also gives up the
+// trial's core. So a mutant that survives every seed holds up no other mutant.
+func (t *trial) searchSeeds(ctx context.Context) (found killer, err error) {
+	const round = 500 // seeds
 	<-t.bench.cores
-	t.bench.searches <- struct{}{}
-	defer func() {
+	defer func() { t.bench.cores <- struct{}{} }()
+	err = errSurvived
+	for tried := 0; tried < *seeds && errors.Is(err, errSurvived) && ctx.Err() == nil; tried += round {
+		if tried > 0 && tried%(10*round) == 0 {
+			fmt.Printf("%s has survived %d seeds so far\n", t.name, tried)
+		}
+		t.bench.searches <- struct{}{}
+		found, err = t.attempt(ctx, "-test.run=^TestSeeds$", "-test.cpu="+strconv.Itoa(cap(t.bench.cores)), "-hunt="+t.promises(),
+			"-first-seed="+strconv.Itoa(tried+1), "-seeds="+strconv.Itoa(min(round, *seeds-tried)))
 		<-t.bench.searches
-		t.bench.cores <- struct{}{}
-	}()
-	return t.attempt(ctx, "-test.run=^TestSeeds$", "-test.cpu="+strconv.Itoa(cap(t.bench.cores)), "-seeds="+strconv.Itoa(*seeds), "-hunt="+t.promises())
+	}
+	return found, err
 }
 
 // attempt runs tests, and returns one that fails with the mutant and passes without it.
 // What fails without a mutant would seem to catch them all.
 func (t *trial) attempt(ctx context.Context, flags ...string) (killer, error) {
 	output, _ := t.test(ctx, t.binary, flags) // failure is the hope, and the output tells which kind
-	err := errors.New("it SURVIVED")
+	err := errSurvived
 	if t.tests != nil {
 		err = fmt.Errorf("it SURVIVED its tests:\n%s", output)
 	}
