@@ -59,19 +59,6 @@ func (r *Replica) obeyHorizon(w *Write) {
 	w.Since = min(cmp.Or(w.Since, horizon), horizon)
 }
 
-// judgeHorizon is [sequencer.judgeSince] before cluster version 5.
-func (s *sequencer) judgeHorizon(horizon ledger.Position) (retained, expired bool) {
-	const sealBytes = 16 // any entry may end a segment, which adds this much to history
-	if s.knowsSettings() && s.machine.Retains(horizon, int64(s.pipeline.bytes+sealBytes*len(s.pipeline.entries)), s.protocol.HeadAge()) {
-		return true, false
-	}
-	expired = s.machine.DueToExpire(horizon)
-	if expired {
-		s.gateway.RenewHorizon() // so that the refusal names a better one
-	}
-	return false, expired
-}
-
 // LocalHorizon goes by the settings that this replica has executed. It stops at the age at which a later entry
 // may have lengthened retention, because history is held only for the horizons up to that age.
 func (h gatewayHost) LocalHorizon() (horizon ledger.Position, needed bool) {
@@ -93,4 +80,13 @@ func (h gatewayHost) LocalHorizon() (horizon ledger.Position, needed bool) {
 	}
 	r.horizonAge = age
 	return r.machine.Horizon(age), true
+}
+
+// advanceAgeClock returns the age clock's reading as of now.
+func (s *shared) advanceAgeClock() time.Duration {
+	maxWait := s.config.StallAfter
+	if s.keepsIDs() {
+		maxWait = 0
+	}
+	return s.ageClock.Advance(s.clock.Running(), s.applied(), s.state.Head.Index, maxWait)
 }

@@ -40,5 +40,5 @@ func (a *logAge) load() time.Duration { return time.Duration(a.latest.Load()) }
 
 // updateLogAge returns the log's age as of now.
 func (r *Replica) updateLogAge() time.Duration {
-	return r.logAge.update(r.state.Head, r.protocol.HeadAge(), r.ageClock.elapsed, r.state.InTouch)
+	return r.logAge.update(r.state.Head, r.protocol.HeadAge(), r.ageClock.Reading(), r.state.InTouch)
 }

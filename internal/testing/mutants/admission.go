@@ -3,7 +3,7 @@ package main
 func init() {
 	mutants = append(mutants, []mutant{
 		{name: "late-batch-is-refused-yet-proposed", patches: []patch{
-			{"replica/deadline.go", `s.refuseFirst(gateway.Late)`, `if p := s.queue[0]; s.protocol.Accepting() { s.protocol.Propose(p.Kind, p.Body) }; s.refuseFirst(gateway.Late)`},
+			{"replica/sequencer/deadline.go", `s.refuseFirst(gateway.Late)`, `if p := s.queue[0]; s.protocol.Accepting() { s.protocol.Propose(p.Kind, p.Body) }; s.refuseFirst(gateway.Late)`},
 		}},
 		{name: "expired-batch-in-flight-is-refused", tests: []string{"./internal/gateway", "-run=AnExpiredBatch"}, patches: []patch{
 			{"gateway/forward.go", `return b.view != state.View && now >= b.deadline`, `b.inFlight = b.inFlight && now < b.deadline; return b.view != state.View && now >= b.deadline`},

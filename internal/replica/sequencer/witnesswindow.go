@@ -1,4 +1,4 @@
-package replica
+package sequencer
 
 import (
 	"math"
@@ -80,7 +80,7 @@ func earnedBytes(bytes int, took time.Duration) int {
 // onDropped notes that an answer was given up. The follower has yet to execute that entry, which delays the next confirmations.
 func (w *witnessWindow) onDropped() { w.slowSince = 0 }
 
-// tick lets the credit decay. limiting says that batches are waiting for this window.
+// Tick lets the credit decay. limiting says that batches are waiting for this window.
 func (w *witnessWindow) tick(now time.Duration, awaitsExecution, limiting bool) {
 	elapsed := min(now-w.tickedAt, witnessWindowSpan)
 	w.tickedAt = now

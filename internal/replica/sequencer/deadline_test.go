@@ -1,4 +1,4 @@
-package replica
+package sequencer
 
 import (
 	"testing"
@@ -11,7 +11,7 @@ import (
 // just after its deadline, and no client had an answer.
 func TestABatchIsRefusedIfEntriesTakeLongerThanItHasLeft(t *testing.T) {
 	const now, took = 10 * time.Second, 900 * time.Millisecond
-	s := sequencer{shared: &shared{now: now}, limits: flow.Tuning{}.WithDefaults(), lastTook: took}
+	s := Sequencer{host: stoppedHost{now: now}, config: Config{Limits: flow.Tuning{}.WithDefaults()}, lastTook: took}
 	s.pipeline.push(proposedEntry{proposedAt: now - took})
 	for timeLeft, want := range map[time.Duration]bool{took - time.Millisecond: true, took + time.Millisecond: false} {
 		batch := forwardedBatch{arrivedAt: now}
@@ -21,3 +21,10 @@ func TestABatchIsRefusedIfEntriesTakeLongerThanItHasLeft(t *testing.T) {
 		}
 	}
 }
+
+type stoppedHost struct {
+	Host
+	now time.Duration
+}
+
+func (h stoppedHost) Now() time.Duration { return h.now }

@@ -1,4 +1,4 @@
-package replica
+package sequencer
 
 import (
 	"math"
@@ -57,32 +57,32 @@ func (p *stallProbe) onTrial(now time.Duration, bytes int, firstPause time.Durat
 }
 
 // historyAtRisk reports whether expiry frees ids, history has a limit on size, and writes have gone unanswered for longer than a gateway waits.
-func (s *sequencer) historyAtRisk() bool {
-	return s.machineState.Settings.RetainBytes != 0 && s.ageClock.unanswered > s.limits.BatchLifetime && !s.keepsIDs()
+func (s *Sequencer) historyAtRisk() bool {
+	return s.host.Stored().Settings.RetainBytes != 0 && s.ageClock.unanswered > s.config.Limits.BatchLifetime && !s.keepsIDs()
 }
 
 // probing reports whether the [stallProbe] decides which operations are proposed.
-func (s *sequencer) probing() bool {
-	return s.stall.firstEntry != 0 && s.applied() >= s.stall.firstEntry && s.historyAtRisk()
+func (s *Sequencer) probing() bool {
+	return s.stall.firstEntry != 0 && s.host.Applied() >= s.stall.firstEntry && s.historyAtRisk()
 }
 
 // noteOperations tells the [stallProbe] that an entry of clients' operations was proposed.
-func (s *sequencer) noteOperations(index vsr.Index, bytes int) {
+func (s *Sequencer) noteOperations(index vsr.Index, bytes int) {
 	switch {
 	case s.probing():
-		s.stall.onTrial(s.now, bytes, s.limits.BatchLifetime)
+		s.stall.onTrial(s.host.Now(), bytes, s.config.Limits.BatchLifetime)
 	case s.historyAtRisk() && s.stall.firstEntry == 0:
 		s.stall.firstEntry = index
 	}
 }
 
 // checkStall reports whether the next batch may be proposed, as far as the [stallProbe] is concerned.
-func (s *sequencer) checkStall() bool {
+func (s *Sequencer) checkStall() bool {
 	if !s.probing() || s.skipToOtherKind() {
 		return true
 	}
-	s.stall.activeTill = s.now + s.limits.BatchLifetime
-	if s.applied() < s.protocol.State().Head.Index {
+	s.stall.activeTill = s.host.Now() + s.config.Limits.BatchLifetime
+	if s.host.Applied() < s.protocol.State().Head.Index {
 		return false
 	}
 	if !s.stall.peerIsWell {
@@ -101,7 +101,7 @@ func (s *sequencer) checkStall() bool {
 	for _, p := range s.queue {
 		smallest = min(smallest, len(p.Body))
 	}
-	if !s.stall.mayTry(s.now, smallest, s.machineState.Settings.RetainBytes) {
+	if !s.stall.mayTry(s.host.Now(), smallest, s.host.Stored().Settings.RetainBytes) {
 		return false
 	}
 	s.keepNewest(max(smallest, trialBytes))
@@ -109,7 +109,7 @@ func (s *sequencer) checkStall() bool {
 }
 
 // keepNewest refuses all queued batches but the newest that fit in some bytes. Those have the most time left for an answer.
-func (s *sequencer) keepNewest(bytes int) {
+func (s *Sequencer) keepNewest(bytes int) {
 	var kept []forwardedBatch
 	for _, p := range slices.Backward(s.queue) {
 		if len(p.Body) <= bytes {
@@ -126,13 +126,13 @@ func (s *sequencer) keepNewest(bytes int) {
 
 // checkUnconfirmedHistory reports whether the next batch may be proposed. Under a limit on history's size, new
 // operations push out old ones, whose clients may still be retrying. So operations wait while no peer confirms any answer.
-func (s *sequencer) checkUnconfirmedHistory() bool {
+func (s *Sequencer) checkUnconfirmedHistory() bool {
 	return !s.historyAtRisk() || !s.crossCheck.WritesUnconfirmed() || s.skipToOtherKind()
 }
 
 // skipToOtherKind reports whether a batch that holds no operations is queued, and if so refuses the batches ahead of it.
 // Such a batch must not wait in a stall, because a peer may need a checkpoint before it can execute again.
-func (s *sequencer) skipToOtherKind() bool {
+func (s *Sequencer) skipToOtherKind() bool {
 	other := slices.IndexFunc(s.queue, func(p forwardedBatch) bool { return p.Kind != vsr.KindOperations })
 	for range other {
 		s.refuseFirst(gateway.Late)

@@ -1,4 +1,4 @@
-package replica
+package sequencer
 
 import (
 	"time"
@@ -6,13 +6,13 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// ageClock measures the log's age, which decides when history expires. From cluster version 5 on, it simply runs with
+// AgeClock measures the log's age, which decides when history expires. From cluster version 5 on, it simply runs with
 // the cluster's running time. Before that version, expiry frees ids, so the clock stops while execution or answers are stalled.
 //
 // A primary that cannot execute, or whose receipts no peer confirms, keeps leading if no other replica
 // can do better. It answers no write, so no client can retry one successfully. If history aged
 // meanwhile, a write could expire before anybody had been told of it, and its retry would run again.
-type ageClock struct {
+type AgeClock struct {
 	maxWait time.Duration // a longer wait for execution, or for an answer, is a stall
 	elapsed time.Duration // never goes back, and only its differences have meaning
 
@@ -25,19 +25,23 @@ type ageClock struct {
 	unanswered  time.Duration // how long writes have waited since the last answer that was in time
 }
 
-// advanceAgeClock returns the age clock's reading as of now.
-func (s *shared) advanceAgeClock() time.Duration {
-	if c, running := &s.ageClock, s.clock.Running(); s.keepsIDs() {
-		*c = ageClock{elapsed: c.elapsed + running - c.running, running: running}
+// Advance brings the clock up to the cluster's running time, and returns its reading. It is given the last entry
+// executed and the last entry in the log. A wait for longer than maxWait is a stall, and zero means that nothing is.
+func (s *AgeClock) Advance(running time.Duration, applied, head vsr.Index, maxWait time.Duration) time.Duration {
+	if maxWait == 0 {
+		*s = AgeClock{elapsed: s.elapsed + running - s.running, running: running}
 	} else {
-		c.maxWait = s.config.StallAfter
-		c.advance(running, s.applied(), s.state.Head.Index)
+		s.maxWait = maxWait
+		s.advance(running, applied, head)
 	}
-	return s.ageClock.elapsed
+	return s.elapsed
 }
 
+// Reading returns the result of the last Advance.
+func (s *AgeClock) Reading() time.Duration { return s.elapsed }
+
 // advance takes in the running time, the last entry executed, and the last entry in the log.
-func (s *ageClock) advance(running time.Duration, applied, head vsr.Index) {
+func (s *AgeClock) advance(running time.Duration, applied, head vsr.Index) {
 	step := running - s.running
 	if s.owesAnswers {
 		allowed := max(s.maxWait-s.unanswered, 0)
@@ -56,7 +60,7 @@ func (s *ageClock) advance(running time.Duration, applied, head vsr.Index) {
 }
 
 // onAnswered notes that the primary has answered a write, and whether its gateway could still be waiting.
-func (s *ageClock) onAnswered(inTime bool) {
+func (s *AgeClock) onAnswered(inTime bool) {
 	if inTime {
 		s.unanswered = 0
 	} else {
@@ -65,14 +69,14 @@ func (s *ageClock) onAnswered(inTime bool) {
 }
 
 // answersStalled reports whether no write has been answered in time since writes last waited for too long.
-func (s *ageClock) answersStalled() bool { return s.unanswered >= s.maxWait }
+func (s *AgeClock) answersStalled() bool { return s.unanswered >= s.maxWait }
 
-// noteStall ends each step. It tells the [ageClock] whether this replica is a primary that cannot yet answer
+// NoteStall ends each step. It tells the [AgeClock] whether this replica is a primary that cannot yet answer
 // some write, and resets the [stallProbe] once a stall is over.
-func (s *sequencer) noteStall(diverged bool) {
-	if !s.state.Leading || !s.historyAtRisk() {
+func (s *Sequencer) NoteStall(diverged bool) {
+	if !s.host.State().Leading || !s.historyAtRisk() {
 		s.stall = stallProbe{}
 	}
-	stillStalled := s.ageClock.answersStalled() && (s.applied() < s.state.Head.Index || s.now < s.stall.activeTill)
-	s.ageClock.owesAnswers = s.state.Leading && (diverged || s.crossCheck.WritesUnconfirmed() || stillStalled)
+	stillStalled := s.ageClock.answersStalled() && (s.host.Applied() < s.host.State().Head.Index || s.host.Now() < s.stall.activeTill)
+	s.ageClock.owesAnswers = s.host.State().Leading && (diverged || s.crossCheck.WritesUnconfirmed() || stillStalled)
 }
