@@ -164,10 +164,10 @@ linters:
             - github.com/ledgerlog/ledgerlog/internal/vsr
             - github.com/ledgerlog/ledgerlog/internal/wire
             - github.com/ledgerlog/ledgerlog/internal/work
-        foundations: # anything may import them, so they import only the standard library
+        foundations: # anything may import them, so they import nothing of ours
           files: ["**/internal/{lineage,order,wire,work,storage/vfs}/*.go", "!$test"]
           list-mode: strict
-          allow: [$gostd]
+          allow: [$gostd, golang.org/x/sys/unix]
         clock:
           files: ["**/internal/clock/*.go", "!$test"]
           list-mode: strict

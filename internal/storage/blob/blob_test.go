@@ -87,6 +87,27 @@ func TestAPowerCutAtAnyCallLeavesTheBlobWholeOrAbsent(t *testing.T) {
 	}
 }
 
+func TestAFailedSyncLeavesNoBlobOnlyInMemory(t *testing.T) {
+	for _, chunkBytes := range []int{100, vfs.BlockSize} { // cached and direct
+		from := must(Open(memfs.New()))
+		ref := must(from.Put(noise(5*chunkBytes), chunkBytes))
+		for calls, done := 0, false; !done; calls++ {
+			fs := memfs.New()
+			s := must(Open(fs))
+			fs.FailAfter(calls, errors.New("failed"))
+			_, err := download(from, s, ref)
+			done, fs = err == nil, fs.CloneAfterFailedSync()
+			s = must(Open(fs))
+			if !s.Has(ref) {
+				must(download(from, s, ref))
+			}
+			if _, err := must(Open(fs.Crash(rand.New(rand.NewPCG(1, 0))))).ReadAll(ref); err != nil {
+				t.Fatalf("chunks of %d bytes, failure after %d calls: %v", chunkBytes, calls, err)
+			}
+		}
+	}
+}
+
 func TestADownloadRejectsWrongDataAndResumes(t *testing.T) {
 	fs, from := memfs.New(), must(Open(memfs.New()))
 	ref := must(from.Put(noise(1000), 100))

@@ -38,7 +38,7 @@ func (s *Store) Download(ref Ref, table Table) (*Download, error) {
 	var err error
 	resumed := true
 	d.file, err = s.create(d.path(), func() (vfs.File, error) {
-		file, err := s.fs.Open(d.path(), mode)
+		file, err := s.fs.Open(d.path(), mode|vfs.Recovering)
 		if errors.Is(err, iofs.ErrNotExist) {
 			resumed = false
 			return s.fs.Create(d.path(), mode)

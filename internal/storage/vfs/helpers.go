@@ -35,9 +35,9 @@ func IsAligned(b []byte) bool { return len(b) == 0 || address(b)%BlockSize == 0 
 
 func address(b []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(b))) }
 
-// ReadFile returns the whole of a file.
+// ReadFile returns the whole of a file, without what a failed sync has left in the page cache.
 func ReadFile(fs FS, name string) ([]byte, error) {
-	file, err := fs.Open(name, Cached)
+	file, err := fs.Open(name, Cached|Recovering)
 	if err != nil {
 		return nil, err
 	}

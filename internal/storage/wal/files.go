@@ -68,7 +68,7 @@ func parseName(base, suffix string) (number uint64, ok bool) {
 }
 
 func openFile(fs vfs.FS, name string, number uint64) (*logFile, error) {
-	file, err := fs.Open(name, vfs.Direct)
+	file, err := fs.Open(name, vfs.Direct|vfs.Recovering)
 	if err != nil {
 		return nil, err
 	}

@@ -77,7 +77,7 @@ func Unread(disk vfs.FS, name string, owner Owner) *File {
 // readLatest returns the intact record with the highest version. It returns the zero record if
 // any block is unreadable, since that block may hold a higher version than the others.
 func readLatest(disk vfs.FS, name string) (latest record) {
-	file, err := disk.Open(name, vfs.Direct)
+	file, err := disk.Open(name, vfs.Direct|vfs.Recovering)
 	if err != nil {
 		return record{}
 	}

@@ -53,6 +53,17 @@ func TestPowerCutLeavesTheOldMarkOrTheNew(t *testing.T) {
 	}
 }
 
+func TestAMarkWhoseSyncFailedIsNotFound(t *testing.T) {
+	disk, file := written(t, 2)
+	disk.FailAfter(3, syscall.EIO) // after the opening and both writes
+	if err := file.Store(mark(3)); err == nil {
+		t.Fatal("the sync did not fail")
+	}
+	if got := read(t, disk.CloneAfterFailedSync()); got != mark(2) {
+		t.Errorf("got %v, which a power cut would take back", got)
+	}
+}
+
 func TestOneCorruptSectorLosesNothing(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 200 {

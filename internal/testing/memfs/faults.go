@@ -20,6 +20,9 @@ func (m *FS) Clone() *FS {
 	copyOf := func(n *inode) *inode {
 		if copies[n] == nil {
 			copies[n] = &inode{data: n.data.clone(), removed: n.removed, unsynced: slices.Clone(n.unsynced), bad: n.bad}
+			if n.cache != nil {
+				copies[n].cache = new(n.cache.clone())
+			}
 		}
 		return copies[n]
 	}

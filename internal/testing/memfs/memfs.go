@@ -35,6 +35,8 @@ type FS struct {
 	calls   int   // calls so far; see FailAfter
 	failure error // the error to inject, or nil
 	failAt  int   // the number of the last call that succeeds
+
+	failedSync *inode // the file whose sync was the first call to fail, if any
 }
 
 // A nameChange is the creation, removal or renaming of a file. For a creation, from is empty. For a
@@ -148,6 +150,9 @@ func (m *FS) Open(name string, mode vfs.Mode) (vfs.File, error) {
 	node := m.names[path.Clean(name)]
 	if node == nil {
 		return nil, missing("open", name)
+	}
+	if mode&vfs.Recovering != 0 {
+		node.cache = nil
 	}
 	return &file{fs: m, node: node, name: name, mode: mode}, nil
 }

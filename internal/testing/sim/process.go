@@ -351,6 +351,9 @@ func (w *world) afterCrash(device *memfs.FS, how crashKind) *memfs.FS {
 	case how == powerLost:
 		return device.Crash(w.rand)
 	}
+	if device.Calls()%2 == 0 { // half of the processes that are killed in a sync exit because it has failed
+		return device.CloneAfterFailedSync()
+	}
 	return device.Clone()
 }
 
