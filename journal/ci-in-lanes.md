@@ -22,7 +22,7 @@ At 21020fdc, `.ci/run` took 40 minutes on 32 cores, and every change waited for 
 | `TestSeeds -seeds 1800` | `sim`: `coverage` | |
 | Grey sweep | `sim`: `grey` | A point for each core at once, where it was six |
 | Credit sweep | `sim`: `credit` | A point for every two cores at once, where it was four |
-| Race detector | `clocks`: `race` | |
+| Race detector | `clocks`: `race`; `checks`: `race-core` | `replica`, `statemachine` and `storage` have no real timeouts, and are in `race-core`. |
 | Race detector on the simulator | `checks`: `race-sim` | |
 | Seeds 1,001 to 10,600 | `sim`: `seeds` | Seeds 1,801 to 10,600, because `coverage` runs those before |
 | Mutants | `sim`: `mutants`; `clocks`: `unit-mutants` | Split by whether the simulator judges the mutant |
