@@ -30,6 +30,10 @@ func (d *Decision) reset() {
 	d.Outcome, d.opened, d.postings = 0, d.opened[:0], d.postings[:0]
 }
 
+func (d *Decision) post(account Ordinal, change, overdraft int64) {
+	d.postings = append(d.postings, posting{account, change, overdraft})
+}
+
 // checkFunds returns Applied if the balances allow all the postings, or else the reason why they don't.
 func (a *Accounts) checkFunds(postings []posting) Outcome {
 	outcome := Applied

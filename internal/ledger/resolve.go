@@ -93,7 +93,12 @@ func (d *Directory) guess(ops []Op, guesses []Parties) {
 func (a *Accounts) Warm(ops []Op, resolved []Resolved) {
 	touched := int64(0)
 	for i := range ops {
-		touched += a.warm(&ops[i], resolved[i].Parties)
+		// The shorter this loop is, the more of its loads overlap.
+		if accounts := &resolved[i]; accounts.Known() {
+			touched += a.touch(accounts.Debit) + a.touch(accounts.Credit)
+		} else {
+			touched += a.warm(&ops[i], Parties{})
+		}
 	}
 	runtime.KeepAlive(touched)
 }

@@ -115,9 +115,8 @@ func (a *Accounts) recallTransfer(d *Decision, r *StoredRecord) Outcome {
 }
 
 func (d *Decision) postTransfer(accounts *Resolved, amount int64) {
-	d.postings = append(d.postings,
-		posting{account: accounts.Debit, change: -amount, overdraft: accounts.overdraft},
-		posting{account: accounts.Credit, change: amount, overdraft: Unlimited})
+	d.post(accounts.Debit, -amount, accounts.overdraft)
+	d.post(accounts.Credit, amount, Unlimited)
 }
 
 func (a *Accounts) warmTransfer(p Parties) int64 {
