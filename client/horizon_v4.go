@@ -28,7 +28,7 @@ import (
 // still arrive and run it again. The call then fails with errMayRunAgain instead.
 //
 // From version 5 on, every replica tells the same horizon for ever. It lies before every receipt, so nothing here has an effect.
-var errMayRunAgain = callError(true, errors.New("an id is older than the duplicate window, and an earlier attempt may yet run it again"))
+var errMayRunAgain = callError(true, errors.New("an id is about to expire, and an earlier attempt may yet run it again"))
 
 // A batchHorizons is what one batch must remember about horizons.
 type batchHorizons struct {
@@ -49,7 +49,7 @@ func (q *batcher) chooseHorizon(b *batch, l *balancer.Link) {
 	if !b.mayHaveCommitted() {
 		b.logEnd = l.Position()
 	}
-	b.horizon = q.horizonOf(b, l)
+	b.horizon = min(q.horizonOf(b, l), b.after.since()) // a replica of the last release knows no After on a stream
 }
 
 // horizonOf returns the horizon for a batch's next attempt on a link.
@@ -109,7 +109,8 @@ func (d *attemptsInDoubt) add(horizon uint64, response *lateResponse) {
 // gave the same position.
 func (d *attemptsInDoubt) mayRunAgain(receipts []Receipt) bool {
 	return slices.ContainsFunc(receipts, func(r Receipt) bool {
-		return r.Position < d.earlierHorizon || r.Position < d.horizon && !d.latest.contains(r.Position)
+		early := r.Position < d.earlierHorizon || r.Position < d.horizon && !d.latest.contains(r.Position)
+		return early && r.Outcome != IDExpired
 	})
 }
 

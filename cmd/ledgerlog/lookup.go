@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 
@@ -29,6 +30,9 @@ func (v *lookupVerb) Run(ctx context.Context) error {
 	}
 	defer c.Close()
 	record, position, err := c.Lookup(ctx, v.ID)
+	if errors.Is(err, client.ErrIDExpired) {
+		return v.reportExpired(v.ID, err)
+	}
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 const (
 	absent       = 0x00 // no such account or record, or a refused operation
 	present      = 0x01 // an account follows
+	expired      = 0x00 // in place of an operation: only its id follows
 	duplicateBit = 0x80 // is added to a receipt's outcome
 )
 
@@ -44,7 +45,11 @@ func (p *Packer) Record(r *ledger.Record) {
 		return
 	}
 	p.Receipt(ledger.Receipt{Position: r.Position, Time: r.Time, Outcome: r.Outcome})
-	p.Bytes = r.Op.Append(p.Bytes)
+	if r.Expired() {
+		p.Bytes = append(append(p.Bytes, expired), r.Op.ID[:]...)
+	} else {
+		p.Bytes = r.Op.Append(p.Bytes)
+	}
 }
 
 // Account appends an account, which is nil if absent.
@@ -98,6 +103,11 @@ func (u *Unpacker) Record(r *ledger.Record) (found bool) {
 	}
 	receipt := u.receipt(head)
 	r.Position, r.Time, r.Outcome = receipt.Position, receipt.Time, receipt.Outcome
+	if peek := u.in; peek.Byte() == expired {
+		u.in, r.Op = peek, ledger.Op{}
+		u.in.Fill(r.Op.ID[:])
+		return true
+	}
 	ahead := u.in
 	rest, err := ledger.DecodeOp(ahead.Take(ahead.Len()), &r.Op)
 	u.in.Take(u.in.Len() - len(rest))

@@ -86,8 +86,9 @@ type LedgerServiceClient interface {
 	// Reads an account. The result reflects every write that was acknowledged before the call
 	// began.
 	GetBalance(context.Context, *connect.Request[v1.GetBalanceRequest]) (*connect.Response[v1.GetBalanceResponse], error)
-	// Finds a retained operation by its id. The result reflects every write that was acknowledged
-	// before the call began.
+	// Finds an operation by its id. The result reflects every write that was acknowledged before the
+	// call began. If the cluster no longer knows whether the id ran, the call fails with OUT_OF_RANGE,
+	// REASON_EXPIRED and Failure.id_expired.
 	Lookup(context.Context, *connect.Request[v1.LookupRequest]) (*connect.Response[v1.LookupResponse], error)
 	// Returns one page of committed history. The page is full, or has every write that was
 	// acknowledged before the call began. Only an empty page means the end of the log: there the call
@@ -231,8 +232,9 @@ type LedgerServiceHandler interface {
 	// Reads an account. The result reflects every write that was acknowledged before the call
 	// began.
 	GetBalance(context.Context, *connect.Request[v1.GetBalanceRequest]) (*connect.Response[v1.GetBalanceResponse], error)
-	// Finds a retained operation by its id. The result reflects every write that was acknowledged
-	// before the call began.
+	// Finds an operation by its id. The result reflects every write that was acknowledged before the
+	// call began. If the cluster no longer knows whether the id ran, the call fails with OUT_OF_RANGE,
+	// REASON_EXPIRED and Failure.id_expired.
 	Lookup(context.Context, *connect.Request[v1.LookupRequest]) (*connect.Response[v1.LookupResponse], error)
 	// Returns one page of committed history. The page is full, or has every write that was
 	// acknowledged before the call began. Only an empty page means the end of the log: there the call
