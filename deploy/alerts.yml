@@ -225,7 +225,9 @@ groups:
           summary: "The 99th percentile of commit latency on {{ $labels.cluster }} is above 100 ms."
 
       - alert: LedgerlogDiskWentBack
-        expr: max_over_time(ledgerlog_disk_trust{state="gone back"}[15m]) == 1
+        expr: >-
+          max_over_time(ledgerlog_disk_trust{state="gone back"}[15m]) == 1
+          or ignoring (state) ledgerlog_disk_went_back_timestamp_seconds > 0 and time() - ledgerlog_disk_went_back_timestamp_seconds < 900
         labels: { severity: page }
         annotations:
           summary: "Replica {{ $labels.slot }} of {{ $labels.cluster }} started on data that is older than its watermark. Find out who restored it, before more disks follow."

@@ -60,6 +60,18 @@ tests:
           - { labels: '{alertname="LedgerlogDiskWentBack"}', value: 1 }
           - { labels: '{alertname="LedgerlogShortColdStart"}', value: 1 }
 
+  - name: a disk that had gone back caught up between two scrapes
+    interval: 1m
+    input_series:
+      - *up
+      - *ready
+      - { series: 'ledgerlog_disk_went_back_timestamp_seconds{cluster="c",slot="0"}', values: 0x20 }
+      - { series: 'ledgerlog_disk_went_back_timestamp_seconds{cluster="c",slot="1"}', values: 0x9 590x10 }
+    promql_expr_test:
+      - <<: *firing
+        exp_samples:
+          - { labels: '{alertname="LedgerlogDiskWentBack"}', value: 1 }
+
   - name: a primary that commits nothing, and a slow replica
     interval: 1m
     input_series:

@@ -16,6 +16,7 @@ import (
 // unmarshalJSON is protojson's decoder, except that an integer must be written in digits alone.
 // protojson takes "25.00" and 2.5e1 for 25, so a caller who sent euros would move cents.
 func unmarshalJSON(text []byte, message proto.Message) error {
+	text = bytes.TrimPrefix(text, []byte("\ufeff")) // the byte-order mark that Windows editors add
 	if err := checkIntegers(text); err != nil {
 		return err
 	}

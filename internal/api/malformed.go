@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"net/url"
 
+	"connectrpc.com/connect"
+
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
@@ -56,4 +58,13 @@ func libraryError(header http.Header, body []byte) string {
 	var connectError struct{ Message string }
 	_ = json.Unmarshal(body, &connectError) // any other body leaves the message empty
 	return connectError.Message
+}
+
+// refuseCompression returns the error for a compressed request, with the code that gRPC and Connect prescribe.
+func refuseCompression(header http.Header) error {
+	encoding := cmp.Or(header.Get("Grpc-Encoding"), header.Get("Connect-Content-Encoding"), header.Get("Content-Encoding"), "identity")
+	if encoding == "identity" {
+		return nil
+	}
+	return errorWithCode(connect.CodeUnimplemented, failf(pb.Reason_REASON_INVALID, "the request is compressed with %.32q: send it uncompressed", encoding))
 }

@@ -17,8 +17,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/ledgerlog/ledgerlog/internal/pki"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -199,18 +202,22 @@ func Load(path string) (*Cluster, error) {
 	return c, nil
 }
 
-// Parse decodes and checks a file's text.
-func Parse(text []byte) (*Cluster, error) {
+// Parse decodes and checks a file's text, which is UTF-8 unless a byte-order mark says otherwise.
+func Parse(file []byte) (*Cluster, error) {
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), file)
+	if err != nil {
+		return nil, err
+	}
 	var raw map[string]any
 	if err := toml.Unmarshal(text, &raw); err != nil {
-		return nil, explain(err)
+		return nil, explain(err, text)
 	}
 	if err := errors.Join(checkCase("", raw), checkNumbers(raw)); err != nil {
 		return nil, err
 	}
 	c := new(Cluster)
 	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(c); err != nil {
-		return nil, explain(err)
+		return nil, explain(err, text)
 	}
 	if err := c.placeReplicas(); err != nil {
 		return nil, err
@@ -222,7 +229,7 @@ func Parse(text []byte) (*Cluster, error) {
 }
 
 // explain adds the line, the key and the remedy to a decoder's error.
-func explain(err error) error {
+func explain(err error, text []byte) error {
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		var all []error
 		for _, e := range unknown.Errors {
@@ -233,6 +240,14 @@ func explain(err error) error {
 		return errors.Join(all...)
 	}
 	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
+		// The decoder would name only the first byte of a character that is not ASCII.
+		line, column := bad.Position()
+		row := bytes.Split(text, []byte("\n"))[line-1]
+		if found, size := utf8.DecodeRune(row[min(column-1, len(row)):]); found == utf8.RuneError && size == 1 || found == 0 {
+			return fmt.Errorf("line %d is not UTF-8: save the file as UTF-8", line)
+		} else if size > 1 {
+			return fmt.Errorf("line %d has the character %#U: retype the line with plain spaces, hyphens and straight quotes", line, found)
+		}
 		return fmt.Errorf("cannot read this:\n%s", bad.String())
 	}
 	return err

@@ -274,6 +274,8 @@ func TestBadRequestsSpoilOnlyTheirOwnStreams(t *testing.T) {
 		p.send(5, true, "late")
 		p.post(9, "/")
 		p.expect("9 reset INTERNAL_ERROR")
+		p.post(11, "/", "authorization", strings.Repeat("x", 15<<10))
+		p.expect("11 :status=431 end", "11 reset NO_ERROR")
 		_ = p.WritePing(false, [8]byte{})
 		p.expect("pong")
 	})

@@ -2,7 +2,6 @@ package h2
 
 import (
 	"context"
-	"encoding/binary"
 )
 
 // Stamps carry the horizons that a cluster needs before version 5.
@@ -17,10 +16,7 @@ func (c *Conn) SendStamp(stamp uint64) {
 		return
 	}
 	c.sentStamp = stamp
-	var data [8]byte
-	binary.BigEndian.PutUint64(data[:], stamp)
-	must(c.framer.WritePing(false, data))
-	c.flushLater()
+	c.ping()
 }
 
 // Stamp returns the latest stamp that the client had echoed before it sent this request. See [Conn.SendStamp].

@@ -78,6 +78,7 @@ func (s scrape) coldStart() {
 	for _, trust := range []status.Trust{status.Vouched, status.Unvouched, status.GoneBack, status.NoHistory} {
 		s.gauge("disk_trust", "Whether a cold start would find the disk in the state.", boolValue(s.ColdStart.Trust == trust), "state", string(trust))
 	}
+	s.gauge("disk_went_back_timestamp_seconds", "When this process started on a disk that was older than its watermark; 0 if it did not.", float64(max(s.ColdStart.WentBackAt.Unix(), 0)))
 	left := *cmp.Or(s.ColdStart.WaitLeft, new(time.Duration))
 	s.gauge("cold_start_wait_remaining_seconds", "How long until the cluster resumes without its silent replicas; 0 unless that wait is running.", left.Seconds())
 	s.gauge("short_cold_start_timestamp_seconds", "When a cold start last went without a replica; 0 if this process has seen none.", float64(max(s.ColdStart.WentWithoutAt.Unix(), 0)))

@@ -1,10 +1,13 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 )
 
 // maxChainLength allows a holder's certificate, two intermediate authorities and the root.
@@ -19,16 +22,30 @@ var cheapKeyExchanges = []tls.CurveID{tls.X25519MLKEM768, tls.X25519, tls.CurveP
 // The standard library searches from the leaf upward, and checks up to 100 signatures with
 // keys that the caller chose. This function goes from the root downward, so that it only ever
 // checks a signature with the key of an authority that it already trusts.
-func verifyChain(chain []*x509.Certificate, roots *x509.CertPool, usage x509.ExtKeyUsage) error {
+//
+// It returns when the chain stops being valid, which is when the first of its certificates expires, the root included.
+func verifyChain(chain []*x509.Certificate, roots *x509.CertPool, usage x509.ExtKeyUsage) (expires time.Time, _ error) {
 	if len(chain) > maxChainLength {
-		return fmt.Errorf("its chain has %d certificates, and at most %d are allowed", len(chain), maxChainLength)
+		return expires, fmt.Errorf("its chain has %d certificates, and at most %d are allowed", len(chain), maxChainLength)
 	}
 	options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
+	var badIssuer error // why the issuer nearest to the root is not trusted
 	for _, issuer := range slices.Backward(chain[1:]) {
 		if _, err := issuer.Verify(options); err == nil {
 			options.Intermediates.AddCert(issuer)
+		} else if badIssuer == nil {
+			badIssuer = fmt.Errorf("its authority %q: %w", issuer.Subject.CommonName, err)
 		}
 	}
-	_, err := chain[0].Verify(options)
-	return err
+	paths, err := chain[0].Verify(options)
+	if errors.As(err, new(x509.UnknownAuthorityError)) {
+		err = cmp.Or(badIssuer, err)
+	}
+	for _, path := range paths {
+		first := slices.MinFunc(path, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+		if first.NotAfter.After(expires) {
+			expires = first.NotAfter
+		}
+	}
+	return expires, err
 }

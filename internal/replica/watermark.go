@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/ledgerlog/ledgerlog/internal/storage/watermark"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/work"
@@ -12,6 +14,8 @@ type watermarkWriter struct {
 	*shared
 	file    *watermark.File // nil if the replica keeps no watermark
 	failing bool            // the last write failed, and that has been logged
+
+	wentBackAt time.Time // see [status.ColdStart.WentBackAt]
 }
 
 // open returns the watermark that the process starts with, or nil.
@@ -39,6 +43,7 @@ func (w *watermarkWriter) open() (*vsr.Watermark, error) {
 // logStart warns if the comparison with the watermark has exposed the disk.
 func (w *watermarkWriter) logStart() {
 	if w.protocol.DiskState() == vsr.GoneBack {
+		w.wentBackAt = w.env.Wall()
 		w.logger.Warn("the data directory holds less than its watermark records: it was put back from an old image, or its log is damaged; " +
 			"it counts as blank until it has caught up")
 	}

@@ -27,10 +27,10 @@ func IsNoSpace(err error) bool {
 
 func (fs osFS) Space() (Space, error) {
 	var stat syscall.Statfs_t
-	if err := syscall.Statfs(fs.root, &stat); err != nil {
+	if err := uninterrupted(func() error { return syscall.Statfs(fs.root, &stat) }); err != nil {
 		return Space{}, &os.PathError{Op: "statfs", Path: fs.root, Err: err}
 	}
-	block := uint64(stat.Bsize)
+	block := spaceUnit(&stat)
 	space := Space{TotalBytes: int64(stat.Blocks * block), FreeBytes: int64(stat.Bavail * block)}
 
 	info, err := os.Stat(fs.path(BallastName))
@@ -39,10 +39,26 @@ func (fs osFS) Space() (Space, error) {
 	} else if err != nil {
 		return Space{}, err
 	}
-	// Count allocated blocks, because a copy of the file may be sparse.
-	const statBlockBytes = 512
-	space.BallastBytes = min(info.Size(), info.Sys().(*syscall.Stat_t).Blocks*statBlockBytes)
+	space.BallastBytes = reservedBytes(info)
 	return space, nil
+}
+
+// reservedBytes counts a file's allocated blocks, because the file may be sparse.
+func reservedBytes(info os.FileInfo) int64 {
+	const statBlockBytes = 512
+	return min(info.Size(), info.Sys().(*syscall.Stat_t).Blocks*statBlockBytes)
+}
+
+// reserve allocates a file's space, and checks the result: ZFS reports success, and only makes a sparse file.
+func reserve(file *os.File, bytes int64) error {
+	if err := allocate(file, bytes); err != nil {
+		return err
+	}
+	info, err := file.Stat()
+	if err == nil && reservedBytes(info) < bytes {
+		err = errors.New("this file system does not reserve space for a file")
+	}
+	return err
 }
 
 func (fs osFS) SetBallast(bytes int64) error {
@@ -61,7 +77,7 @@ func (fs osFS) SetBallast(bytes int64) error {
 	if err == nil && bytes < info.Size() {
 		err = file.Truncate(bytes)
 	} else if err == nil {
-		err = allocate(file, bytes)
+		err = reserve(file, bytes)
 	}
 	return errors.Join(err, file.Close())
 }
