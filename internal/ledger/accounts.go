@@ -88,6 +88,9 @@ func (a *Accounts) Get(id ID) *Account {
 	return &Account{ID: id, Currency: t.currency, Overdraft: t.overdraft, Balance: a.Balance(o)}
 }
 
+// Ordinal returns the ordinal of an account, or zero if there is none.
+func (a *Accounts) Ordinal(id ID) Ordinal { return a.find(&id) }
+
 // Balance returns the balance of an account that exists.
 func (a *Accounts) Balance(o Ordinal) int64 {
 	page, row := o.locate()

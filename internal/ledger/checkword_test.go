@@ -4,8 +4,6 @@ import (
 	"errors"
 	"testing"
 	"unsafe"
-
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // memoryOf returns every part of memory that belongs to one account.
@@ -218,18 +216,6 @@ func TestASearchThatMissesAnAccountInASoundTableIsFound(t *testing.T) {
 	a.directory.checkAbsence(&id)
 	if a.directory.Corruption() == nil {
 		t.Error("the account passes for absent")
-	}
-}
-
-func TestTheSameWrongHashComputedTwiceHidesNoAccount(t *testing.T) {
-	knownbug.Open(t, "protocol-flipped-bit-gives-wrong-receipt")
-	a, id := openedAccounts(10), ID{0xff}
-	table := a.directory.table
-	a.add(attributes{id: id})
-	table.insert(table.hash(&id)^1, 11, func(Ordinal) bool { return false })
-	table.expectedSums = table.sums // as if the second computation had made the same error
-	if hiddenSilently(a, id) {
-		t.Error("the account is gone, and no check has failed")
 	}
 }
 

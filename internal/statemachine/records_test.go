@@ -12,7 +12,6 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -185,12 +184,11 @@ func TestASegmentThatWasCorruptBeforeItWasStoredCountsAsCorruptMemory(t *testing
 	}
 }
 
-// Both encodings of a record are made from one operation, and the state hash does not cover its memo.
+// Both encodings of a record are made from one operation, so only a peer can notice.
 func TestABitThatFlipsInAnOperationBeforeItIsRecordedReachesNoReader(t *testing.T) {
-	knownbug.Open(t, "protocol-flipped-bit-gives-wrong-receipt")
 	var hashes [2]uint64
 	for flip := range byte(2) {
-		m, log, op := open(t, memfs.New(), tiny), new(chain), transfer(2, 0, 1)
+		m, log, op := open(t, memfs.New(), tiny), &chain{version: 5}, transfer(2, 0, 1)
 		op.Memo = []byte("rent")
 		applyAll(t, m, log.next(vsr.KindFounding, DefaultSettings().Encode()), log.operations(opening(0), opening(1)))
 		entry := log.operations(op)

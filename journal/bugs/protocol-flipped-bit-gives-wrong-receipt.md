@@ -167,19 +167,47 @@ A replica trusts its own index when it [renews a request's horizon](client-new-w
 
 The third was undone, and its tests were put back. It failed sound machines every day, to narrow a case that needs the same wrong computation twice and a late retry.
 
+Cluster version 5 closes the case, because expiry frees no id and so no horizon is renewed. `TestAPaymentThatOneIndexHidesDoesNotRunTwiceAsItExpires` now passes.
+
+## A peer confirms absence
+
+Computing twice on one machine only moved the gap: the same error twice, or an erased word of a filter, still denied that a payment or an account existed.
+
+**The fix** is the rule that other answers already followed. From cluster version 5, "there is no such id" leaves only after a second member has searched for that id too
+(`internal/replica/integrity/absence.go`). The peer's result is only a hint: it names a position or an ordinal, and the replica looks there in its own history or accounts.
+It then answers with the missed record and rebuilds that run of its index, or refuses the read and repairs its table of accounts.
+
+| Option not taken | Why |
+|---|---|
+| More local checks | Each covers the errors that we have thought of. This page added five rounds of them. |
+| The scrubber searches for every id | It costs a read of the disk for each id, and the answer is wrong until the scrubber comes. |
+| The index is part of the state | It would need one public seed and the same compactions everywhere, and a search could still go wrong. |
+| A peer repeats every read | A record that is found carries its own id and checksum, and a balance has its hash tree. Only absence has no evidence. |
+
+**The tests** are `TestTheSameWrongHashComputedTwiceHidesNoPayment`, as it stood, and those in the simulator's `absence_test.go`. Two of the latter replace tests of a lone table and a lone index,
+which no peer could help. On five real processes, 32 callers opened 98,276 accounts, and after each read that id and an unused one, through two kills, a pause and a wipe. No answer was wrong or refused.
+
+**The cost** falls only on reads that find nothing: a round trip to the quickest member, and a search there. Such a read is refused if no other member can search within two seconds.
+These are three alternating runs of look-ups of unused ids, with five replicas and the client on three cores of a busy machine, and almost no history:
+
+| Callers and ids a call | Before | After |
+|---|---|---|
+| 1 and 1, median latency | 0.66, 0.57 and 0.54 ms | 0.49, 0.71 and 0.71 ms |
+| 64 and 1, thousands of ids a second | 58, 51 and 42 | 53, 33 and 31 |
+| 4 and 1,000, millions of ids a second | 2.3, 2.2 and 1.8 | 1.3, 1.1 and 1.3 |
+
+The local checks of absence stay while version 4 is supported. After that, the second search of a look-up and the second hash of an account can go.
+
+## An operation before it is recorded
+
+An operation could be corrupted before either encoding of its record. If the outcome stayed the same, as with a wrong memo or id, a peer confirmed that record.
+From version 5 the running hash takes in the bytes of each record, and each receipt's time and its mark as a duplicate. `TestABitThatFlipsInAnOperationBeforeItIsRecordedReachesNoReader` now passes.
+By the median of eight runs on a busy machine, `BenchmarkAppendRecord` went from 103 to 109 ns. `BenchmarkApply` varied too much to show a change.
+
 ## What remains
 
-- Until an upgrade to version 3 is finalised, the last two rows of the table do not hold. Earlier builds must compute the same state hash, so it cannot change sooner.
-  `TestAStrayTransferGivesNoWrongBalanceAtTheFirstClusterVersion` shows it, and is expected to fail.
-- No peer confirms "unknown account". The same wrong result, computed twice for one id but not when it is read, would still hide its account from one replica's reads.
-  `TestTheSameWrongHashComputedTwiceHidesNoAccount` shows it, and is expected to fail. A second replica would have to repeat each such read.
-- No peer confirms that an id is absent from history either. The same wrong hash, computed twice, hides a payment from one replica's look-ups. So does a change to a finished filter that keeps a word's parity.
-  `TestTheSameWrongHashComputedTwiceHidesNoPayment` and `TestAnErasedWordOfAFilterHidesNoID` show those, and are expected to fail. Some steps are still computed once, such as a run's timeline and a compaction's choice of the entries to keep.
-  A second replica would have to repeat each look-up, or the scrubber would have to search for every id of history, at one read of the disk each.
-- A replica still trusts its own index when it [renews a horizon](#a-renewed-horizon). So a retry of a hidden payment could run twice, if it entered at the replica that hides it, and the first copy expired between that renewal and the retry's execution.
-  If the retry is inside the duplicate window, it must be delayed for longer than [the grace period](../../docs/guarantees.md#the-duplicate-window).
-  `TestAPaymentThatOneIndexHidesDoesNotRunTwiceAsItExpires` shows it, and is expected to fail. `TestAWrongHashInTheIndexRenewsNoHorizon` shows that one wrong hash is not enough.
-- An answer can be corrupted after the comparison, while it is read from the state or in the buffers that carry it to the client. No change to the replicas can close that: whatever they compare, the bytes pass through one machine's memory afterwards.
-  Only a client that asks two replicas could notice.
-- An operation can be corrupted in one replica's memory before it is encoded as a record. If its outcome and the balances stay the same, as with a wrong memo, that replica serves the record until the next checkpoint is compared.
-  `TestABitThatFlipsInAnOperationBeforeItIsRecordedReachesNoReader` shows it, and is expected to fail. The state hash would have to cover the records' bytes, which needs a new cluster version.
+- **A request before its first comparison, and an answer after its last.** Whatever replicas compare, the bytes of a call pass through one machine's memory before and after. An id that flips on
+  the way in is a valid request for another id, and every replica agrees on its answer. A replica cannot tell that from a client's own choice, so only the client can close this, by asking two replicas.
+- **Earlier cluster versions.** A peer on an earlier build computes its own state hash, and searches for nobody. While it may be the only other member that works, asking more of it would stop all answers.
+  So the last three sections need version 5, and the hash tree's comparison needs version 3. Once no such build runs, `upgrade finalize` closes both.
+  `TestAStrayTransferGivesNoWrongBalanceAtTheFirstClusterVersion` shows the limit, and is expected to fail.

@@ -43,7 +43,7 @@ A flipped bit in a run's description costs as much as the loss of that file: the
 
 **What the checks cannot see** is two flipped bits in one word, or an error in the working memory of one search, one step of a write or one load of a filter, in the moment for which that is in use.
 Such an error is the same as [a wrong computation](protocol-flipped-bit-gives-wrong-receipt.md#a-wrong-computation-in-the-id-index), whose page also has the seed of the hash.
-A retry that the replica misses gets no second receipt, because no peer confirms that execution. The [other page](protocol-flipped-bit-gives-wrong-receipt.md#what-remains) has one exception.
+A retry that the replica misses gets no second receipt, because no peer confirms that execution. The [other page](protocol-flipped-bit-gives-wrong-receipt.md#a-renewed-horizon) has one exception, before cluster version 5.
 
 **Review.** An independent review found that a compaction checked its inputs only after its output had a durable name. A crash before the output's deletion then made the flip permanent,
 because the output replaced the sound files of its inputs. The check now comes before the rename (`verifyInputs`), at the cost of one read lock for each run that is written.

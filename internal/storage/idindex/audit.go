@@ -28,6 +28,21 @@ func (x *Index) Matches(first, end uint64, sample Sampler) (bool, error) {
 	return true, nil
 }
 
+// Distrust drops the runs that should have an id at a position, because a search has not found it there.
+// The caller must add their positions again, as after any other corruption.
+func (x *Index) Distrust(id [16]byte, position uint64) {
+	var wrong []*run
+	x.mu.RLock()
+	for _, p := range []partition{unpartitioned, x.disk.hasher.keyOf(&id).partition()} {
+		wrong = append(wrong, overlapping(x.runs.lists[p], through(position, position))...)
+	}
+	x.mu.RUnlock()
+	for _, r := range wrong {
+		x.dropIfDamaged(r, ErrDamaged)
+	}
+	x.noteCorruptMemory()
+}
+
 // runEnds lists, for each position at which some runs end within s, the partitions of those runs.
 func (x *Index) runEnds(s span) map[uint64][]partition {
 	x.mu.RLock()

@@ -10,7 +10,6 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/repair"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 )
 
@@ -129,14 +128,18 @@ func TestOneWrongHashHidesNoID(t *testing.T) {
 	}
 }
 
-// The word keeps the right parity, and changes after the builder has verified it.
-func TestAnErasedWordOfAFilterHidesNoID(t *testing.T) {
-	knownbug.Open(t, "protocol-flipped-bit-gives-wrong-receipt")
+// The word keeps the right parity, and changes after the builder has verified it. Only a peer can notice.
+func TestADistrustedRunIsMadeAgain(t *testing.T) {
 	x, ids := open(t, memfs.New(), smallBlocks()), randomIDs(newRand(), 12)
 	check(t, x.AddSegment(1, ids))
 	f := &x.runs.lists[unpartitioned][0].sections[random].filters[0]
 	word, _ := f.locate(x.disk.hasher.keyOf(&ids[0]).hash())
 	asWords[uint64](f.bytes)[word] = 0
+	x.Distrust(ids[0], 1)
+	if x.Covers(1, 1) {
+		t.Fatal("the index still claims the position")
+	}
+	check(t, x.AddSegment(1, ids))
 	check(t, findAll(t, x, 1, ids))
 }
 

@@ -139,6 +139,28 @@ func MiscomputeIDHashes(store *statemachine.Machine, computations int) (end func
 	return flip
 }
 
+// MiscomputeAccountHashes makes every computation of an account's place in the table go wrong in the same way,
+// until end is called.
+func MiscomputeAccountHashes(store *statemachine.Machine) (end func()) {
+	seed := pointer[uint64](field(reflect.ValueOf(store), "state", "accounts", "directory", "table", "seed"))
+	flip := func() { *seed ^= 1 << 40 }
+	flip()
+	return flip
+}
+
+// EraseFilters zeroes the Bloom filters of the id index's runs, which keeps the parity of every word.
+func EraseFilters(store *statemachine.Machine) {
+	for _, runs := range field(reflect.ValueOf(store.Index()), "runs", "lists").Seq2() {
+		for _, run := range runs.Seq2() {
+			for _, section := range field(run, "sections").Seq2() {
+				for _, filter := range field(section, "filters").Seq2() {
+					clear(field(filter, "bytes").Bytes())
+				}
+			}
+		}
+	}
+}
+
 // miscalculate changes a balance and its check word together, as a wrong computation would.
 func miscalculate(accounts reflect.Value, o ledger.Ordinal, amount int64) {
 	balance := pointer[int64](row(field(accounts, "balances"), o))

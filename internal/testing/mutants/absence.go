@@ -1,0 +1,19 @@
+package main
+
+func init() {
+	simulated := func(name, test string, change patch) mutant {
+		return mutant{name: name, tests: []string{"./internal/testing/sim", "-run=" + test}, patches: []patch{change}}
+	}
+	mutants = append(mutants,
+		simulated("absence-needs-no-reply", "AbsenceNeedsOnePeer",
+			patch{"replica/absence.go", "case reply == nil:\n\t\t\tq.err = ErrNotReady", "case reply == nil:"}),
+		simulated("missed-account-is-ignored", "HidesNoAccount",
+			patch{"replica/absence.go", `ordinal != 0 && int(ordinal) <= q.accountsOpened`, `false`}),
+		simulated("missed-payment-is-ignored", "HidesNoPayment",
+			patch{"replica/absence.go", `position == 0 || position > q.answer.OperationsAt`, `true`}),
+		mutant{
+			name: "records-are-not-hashed", tests: []string{"./internal/statemachine", "-run=BeforeItIsRecorded"},
+			patches: []patch{{"statemachine/state.go", `s.hash.add(record)`, `_ = record`}},
+		},
+	)
+}

@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/testing/memfault"
+)
+
+// awaitRead returns a read once it has ended. The oracle checks any answer.
+func (s *script) awaitRead(at string, query replica.Query) *request {
+	r := s.read(s.process(at), query)
+	if violation := s.catchViolation(func() { s.runUntil(10*election, func() bool { return r.ended }) }); violation != nil {
+		s.t.Fatal(violation)
+	}
+	if !r.ended {
+		s.t.Fatal("the read has not ended")
+	}
+	return r
+}
+
+func TestTheSameWrongHashComputedTwiceHidesNoAccount(t *testing.T) {
+	t.Parallel()
+	s := &script{t: t}
+	s.playLines("cluster 3", "write w at 0", "wait 1")
+	p := s.process("1")
+	p.disk.memoryEverCorrupted, p.w.memoryEverCorrupted = true, true
+	p.corruption = memoryCorruption{undetected: true}
+	end := memfault.MiscomputeAccountHashes(p.replica.Store())
+	s.playLines("write x at 0", "wait 1")
+	end()
+	query := replica.Query{Accounts: []ledger.ID{s.writes["x"].ID}}
+	if found, _, err := p.replica.Store().Accounts(query.Accounts); err != nil || found[0] != nil {
+		t.Fatalf("the fault has not hidden the account: %v, %v", found, err)
+	}
+	s.awaitRead("1", query)
+	s.playLines("expect reached diverged replica is repaired", "expect ready 1")
+	if r := s.awaitRead("1", query); r.err != nil {
+		t.Errorf("after the repair: %v", r.err)
+	}
+}
+
+func TestAnErasedFilterHidesNoPaymentAndIsMadeAgain(t *testing.T) {
+	t.Parallel()
+	s := &script{t: t}
+	s.playLines("cluster 3 tiny", "write x at 0", "load 20 at 0", "wait 2")
+	p := s.process("0")
+	p.disk.memoryEverCorrupted, p.w.memoryEverCorrupted = true, true
+	hidden := func() bool {
+		found, _, err := p.replica.Store().Lookup([]ledger.ID{s.writes["x"].ID})
+		return err != nil || found[0] == nil
+	}
+	memfault.EraseFilters(p.replica.Store())
+	if !hidden() {
+		t.Fatal("the fault has not hidden the payment")
+	}
+	requireLookUpFindsX(s)
+	s.playLines("wait 2")
+	if hidden() {
+		t.Error("the index still hides the payment")
+	}
+}
+
+func TestAbsenceNeedsOnePeerAndNoMore(t *testing.T) {
+	t.Parallel()
+	s := &script{t: t}
+	s.playLines("cluster 5", "write w at 0", "wait 1")
+	unused := replica.Query{Accounts: []ledger.ID{{0xfe}}, Operations: []ledger.ID{{0xff}}}
+	for _, silent := range []string{"1,2,3", "2,3,4", "1,3,4"} {
+		s.playLines("hold replies AbsenceReply " + silent + " -> 0")
+		began := s.now
+		if r := s.awaitRead("0", unused); r.err != nil || s.now-began > election {
+			t.Errorf("with %s silent, the read took %v: %v", silent, s.now-began, r.err)
+		}
+		s.playLines("lift replies")
+	}
+	s.playLines("hold replies AbsenceReply all -> 0")
+	if r := s.awaitRead("0", unused); r.err == nil {
+		t.Error("no peer has confirmed the answer")
+	}
+	if r := s.awaitRead("0", replica.Query{Operations: []ledger.ID{s.writes["w"].ID}}); r.err != nil {
+		t.Errorf("a look-up that finds its id needs no second search: %v", r.err)
+	}
+}
