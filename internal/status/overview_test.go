@@ -85,6 +85,12 @@ func TestAssess(t *testing.T) {
 		{"one report is enough", "PFFFF", func(r []Report) []Report { return r[3:4] }, 5, 2, ""},
 		{"a rebuilder is not counted", "PFRFF", same, 4, 1, "Losing site east would"},
 		{"a rebuilder speaks for the rest", "PFRFF", func(r []Report) []Report { return r[2:3] }, 4, 1, "Losing site east would"},
+		{"only one replica has a site", "PFFFF", func(r []Report) []Report {
+			for slot := range 4 {
+				r[0].Site, r[0].Peers[slot].Site = "", ""
+			}
+			return r[:1]
+		}, 5, 2, "Only some replicas name their site"},
 		{"two are down", "PF--F", same, 3, 0, "No word from replicas 2 and 3"},
 		{"a voter hears no primary", "PFFFE", same, 4, 1, "out of touch with replica 4"},
 		{"that may be a revocation", "PFFFE", same, 4, 1, "their logs for a revoked or expired certificate"},

@@ -153,7 +153,8 @@ function rebuild(m, members) {
   (r.bytes_by_donor ?? []).forEach((n, slot) => {
     if (n === 0) return;
     bar.appendChild(make(`i.slot${slot}`)).style.width = `${100 * n / total}%`;
-    donors.append(make("span", make(`i.key.slot${slot}`), `${bytes(n)} `, make("span.quiet", `from replica ${slot} ${members[slot]?.site ? `in ${members[slot].site}` : ""}`)));
+    const place = members.find(donor => donor.slot === slot)?.site;
+    donors.append(make("span", make(`i.key.slot${slot}`), `${bytes(n)} `, make("span.quiet", `from replica ${slot} ${place ? `in ${place}` : ""}`)));
   });
   return make("section.card",
     make("h2", `Replica ${m.slot} is ${r.phase === "repair" ? "repairing" : "rebuilding"}`, make("span.quiet", doing[r.phase])),
