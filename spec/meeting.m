@@ -12,15 +12,18 @@ const
   VIEWS: ENTRIES;
   ANY_TIME: true;      -- restarts and seatings are steps of their own; if false, a voter restarts just as a stranger reaches it
   WRITES: true;
+  ELECTIONS: true;
+  LAST_CALL: false;    -- to save states, only the last entry is a cold start's
 
   -- Further events.
   --
-  -- Gain: each brings its own rules under test. Four of them exposed a hole in the first design.
+  -- Gain: each brings its own rules under test.
   -- Off because each multiplies the number of states.
   -- Turn it on as runs.txt does, after a change to generations.
   -- Journal: journal/a-model-of-forks.md.
   STANDBYS: 0;         -- 1 adds a fourth slot, which may be swapped for a member
   WIPES: false;
+  HEARSAY: false;      -- a standing may take a primary's or a donor's word for a commit that the log does not hold yet
   GIVING_WAY: false;   -- every cold start is a short call, so a replica that it left out may set its data aside
   FAILED_CALLS: false; -- a roll call may raise its caller's view and go no further
   UPGRADE: false;      -- the log is founded at version 4, where a cold start begins no generation
@@ -32,9 +35,9 @@ const
   M_NO_END_VIEW: false;        -- G1: nor in which view
   M_GENERATION_NOT_STORED: false; -- G1: its generation is that of its last committed entry
   M_VIEW_NOT_STORED: false;    -- G1: so is its commit view
-  M_VOTES_FIRST: false;        -- G1: it votes in a generation before it has stored that generation
   M_BLANK_STORES_NONE: false;  -- G1: a disk without history stores no generation
   M_FORKED_ANSWERS: false;     -- G1: a replica answers a caller whose list it does not admit
+  M_OPEN_ENDED: false;         -- G1: or whose log ends before its standing
   M_FORKED_VETOES: false;      -- G1: a better log stops a call although the caller does not admit its list
   M_CALLER_TESTS: false;       -- G1: an answer counts only if the caller admits the answerer's list too
   M_LEAVES_PRIMARY: false;     -- G2: a voter with a working primary heeds another cold start
@@ -46,16 +49,19 @@ const
   M_ALWAYS_STOPS: false;       -- G4: it stops whichever side left the shared generation first
   M_RESTARTED_STOPS: false;    -- G4: it stops whenever it has left the shared generation
   M_TIE_GOES_ON: false;        -- G4: both sides go on if they left at the same point
+  M_STALE_LIST: false;         -- G4: it stops for a peer whose list lacks that peer's own generation
   M_PRIMARIES_ONLY: false;     -- G4: only a primary speaks for its side, and only a primary listens
   M_SEATED_GIVES_WAY: false;   -- G5: a replica gives way to an opening that seated its slot
   M_ANY_MEMBERS: false;        -- G5: or to one that seated no majority of its own members
   M_COMMITTED_MEMBERS: false;  -- G5: it checks only its last committed roster
   M_OUTNUMBERED: false;        -- G5: in place of those tests, it gives way once its other members seem blank or forked
   M_VOTER_GIVES_WAY: false;    -- G5: a voter with a working primary gives way
-  M_HISTORY_STARTS_OVER: false;-- G5: a disk with history deletes its log, as one that was never seated does
+  M_HISTORY_STARTS_OVER: false; -- G5: a disk with history deletes its log, as one that was never seated does
   M_UPGRADE_IS_COLD: false;    -- version 4: G2 takes the upgrade for a cold start
+  M_EARLY_HEARSAY: false;      -- version 4: a replica from before the upgrade takes a standing by hearsay
   M_TRUSTS_VERSION_4: false;   -- version 4: a replica from before the upgrade relies on G1, and keeps no replaced log
   M_G4_IGNORES_VERSION: false; -- version 4: G4 takes the time before the upgrade for one more generation
+  M_NEEDS_PROOF: false;        -- version 4: a primary from before the upgrade goes on if it admits the upgraded side's list
   M_KEEPS_STANDING: false;     -- salvage: the disk keeps its standing
 
 type
@@ -76,12 +82,12 @@ var
   last: Id;
   rep: array [Slot] of record
     slot: Place; present: boolean;
-    view: View; head, logId: Id; history: boolean; -- its disk
-    generation, commit: Id; commitView: View;      -- its disk: its standing
-    voter, leads: boolean;                         -- its memory
-    seat: Id;                                      -- its memory: the opening that seats it, until that commits
-    counted: Id;                                   -- ghost: a commit rested on its copy of this log
-    left: Id;                                      -- ghost: the opening to which it has given way
+    view: View; head, commit, logId: Id; history: boolean; -- its disk
+    generation, commitIndex: Id; commitView: View;         -- its standing; a restart may forget the index
+    voter, leads: boolean;                                 -- its memory
+    seat: Id;                                              -- its memory: the opening that seats it, until that commits
+    counted: Id;                                           -- ghost: a commit rested on its copy of this log
+    left: Id;                                              -- ghost: the opening to which it has given way
   end;
 
 ------------------------------------------------------------------------------ logs
@@ -169,29 +175,36 @@ begin return ANY_TIME & rep[m].voter & exists p: Slot do Follows(m, p) & Working
 
 ------------------------------------------------------------------------------ the rules
 
+function Reaches(e: Id; m: Slot): boolean; -- log e ends at or beyond m's standing
+begin return (log[e].index >= rep[m].commitIndex | M_NO_END_INDEX) & (log[e].view >= rep[m].commitView | M_NO_END_VIEW); end;
+
 -- G1. A replica heeds a primary, candidate, caller or donor only if it admits that peer's list.
 function Admits(m: Slot; h: Id): boolean;
-var successor, tail: Id;
+var successor: Id;
 begin
   if M_ANY_LIST then return true; end;
   -- Version 4 has rules of its own, which are not modelled. This stands for them.
   if Version4(rep[m].generation) & Version4(log[h].generation) then return Agree(rep[m].commit, h); end;
-  successor := Successor(h, rep[m].generation); tail := log[successor].parent;
-  return Lists(h, rep[m].generation)
-    & (successor = 0 | (log[tail].index >= log[rep[m].commit].index | M_NO_END_INDEX)
-                       & (log[tail].view >= rep[m].commitView | M_NO_END_VIEW));
+  successor := Successor(h, rep[m].generation);
+  return Lists(h, rep[m].generation) & (successor = 0 | Reaches(log[successor].parent, m));
 end;
 
--- G1 in a roll call. The answerer tests the caller's list. The caller tests a peer's list only to see whether a better log counts.
+-- G1 in a roll call. An answer counts if its sender would admit the caller's list, with the new opening at its end.
+-- The caller tests a peer's list only to see whether a better log stops the call.
 function Answers(m: Slot; caller: Slot): boolean;
-begin return (Admits(m, rep[caller].head) | M_FORKED_ANSWERS) & (Admits(caller, rep[m].head) | !M_CALLER_TESTS); end;
+var h: Id;
+begin
+  h := rep[caller].head;
+  if M_FORKED_ANSWERS then return true; end;
+  return Admits(m, h) & (Reaches(h, m) | M_OPEN_ENDED) & (Admits(caller, rep[m].head) | !M_CALLER_TESTS);
+end;
 
 function Vetoes(m: Slot; caller: Slot): boolean;
 begin return Beats(rep[m].head, rep[caller].head) & (Admits(caller, rep[m].head) | M_FORKED_VETOES); end;
 
 -- G2. A voter with a working primary takes nothing from another cold start.
 function SameColdStart(m: Slot; h: Id): boolean;
-begin return LastColdStart(log[h].generation) = LastColdStart(rep[m].generation); end;
+begin return LastColdStart(log[h].generation) = LastColdStart(log[rep[m].head].generation); end;
 
 function Heeds(m: Slot; h: Id): boolean;
 begin return Admits(m, h) & (SameColdStart(m, h) | !InTouch(m) | M_LEAVES_PRIMARY); end;
@@ -214,13 +227,16 @@ begin
   return !Beats(log[ours].parent, log[theirs].parent);
 end;
 
--- G4. Whether primary p refuses writes and current reads on a report from m, a voter with a working primary.
+-- G4. Whether primary p refuses writes and current reads on a report from m, which speaks for its side only if its log
+-- has reached its generation.
 function StopsFor(p: Slot; m: Slot): boolean;
 begin
-  if rep[p].logId != rep[m].logId then return false; end;
+  if rep[p].logId != rep[m].logId | !Admits(m, rep[m].head) & !M_STALE_LIST then return false; end;
   if !M_G4_IGNORES_VERSION then
     if Version4(rep[m].generation) then return false; end;
-    if Version4(rep[p].generation) then return !Lists(rep[p].head, rep[m].generation); end;
+    if Version4(rep[p].generation) then
+      return !Lists(rep[p].head, rep[m].generation) & (!Admits(p, rep[m].head) | !M_NEEDS_PROOF);
+    end;
   end;
   return (!Admits(m, rep[p].head) | M_STOPS_UNTESTED) & (LeftNoLater(rep[p].head, rep[m].head) | M_ALWAYS_STOPS);
 end;
@@ -265,7 +281,7 @@ procedure Wipe(m: Slot);
 begin
   Restart(m);
   rep[m].view := 0; rep[m].head := 0; rep[m].logId := 0; rep[m].history := false; rep[m].counted := 0;
-  rep[m].generation := 0; rep[m].commit := 0; rep[m].commitView := 0;
+  rep[m].generation := 0; rep[m].commit := 0; rep[m].commitIndex := 0; rep[m].commitView := 0;
 end;
 
 procedure Append(p: Slot; kind: Kind);
@@ -312,7 +328,7 @@ begin
   if !Within(rep[m].commit, e) then
     -- Version 4 may have forked and left no sign in a list. So a replica from that time keeps any log that it replaces.
     assert Version4(rep[m].generation) & !M_TRUSTS_VERSION_4 "OVERWRITTEN: a replica replaced an entry that it had committed";
-    rep[m].commit := 0; rep[m].commitView := 0;
+    rep[m].commit := 0; rep[m].commitIndex := 0; rep[m].commitView := 0;
   end;
   if !Within(rep[m].counted, e) then
     assert SavesTail(m, h) | Version4(log[h].generation) "DROPPED: an acknowledged entry was not saved";
@@ -326,6 +342,7 @@ end;
 procedure Learn(m: Slot; e: Id; generation: Id; v: View); -- a standing only rises
 begin
   if e > rep[m].commit then rep[m].commit := e; end;
+  if log[e].index > rep[m].commitIndex then rep[m].commitIndex := log[e].index; end;
   if generation > rep[m].generation then rep[m].generation := generation; end;
   if v > rep[m].commitView then rep[m].commitView := v; end;
   if M_GENERATION_NOT_STORED | M_BLANK_STORES_NONE & !rep[m].history then rep[m].generation := log[rep[m].commit].generation; end;
@@ -394,6 +411,9 @@ ruleset r: Slot do
 
   rule "restart" ANY_TIME & rep[r].voter ==> begin Restart(r); end;
 
+  rule "forget a commit index" rep[r].commitIndex > log[rep[r].commit].index ==>
+  begin Restart(r); rep[r].commitIndex := log[rep[r].commit].index; end;
+
   rule "wipe" WIPES & rep[r].present ==> begin Wipe(r); end;
 
   rule "call in vain" FAILED_CALLS & rep[r].history & !InTouch(r) & rep[r].view < VIEWS ==>
@@ -413,13 +433,21 @@ ruleset r: Slot do
       begin Take(q, r, e, rep[r].commit); EnterView(q, rep[r].commitView); end;
     end;
 
+    rule "tells its standing to"
+      HEARSAY & Peers(r, q) & Admits(r, rep[r].head) & Heeds(q, rep[r].head) & (!Version4(rep[q].generation) | M_EARLY_HEARSAY) ==>
+    begin
+      Join(q, rep[r].head); Learn(q, 0, rep[r].generation, rep[r].commitView); EnterView(q, rep[r].commitView);
+      if rep[r].commitIndex > rep[q].commitIndex then rep[q].commitIndex := rep[r].commitIndex; end;
+      rep[q].logId := rep[r].logId;
+    end;
+
     rule "commits with"
       Follows(q, r) & Quorum(r, q) & rep[q].head = rep[r].head & rep[r].commit != rep[r].head
       & Admits(r, rep[r].head) & Admits(q, rep[r].head) ==>
     begin Commit(r, q); end;
 
     rule "is elected by"
-      Together(r, q) & Quorum(r, q) & MayLead(r, q) & Admits(q, rep[r].head) & !Beats(rep[q].head, rep[r].head) ==>
+      ELECTIONS & Together(r, q) & Quorum(r, q) & MayLead(r, q) & Admits(q, rep[r].head) & !Beats(rep[q].head, rep[r].head) ==>
     begin Lead(r, q, Plain); end;
 
     rule "takes a higher view from" FAILED_CALLS & rep[r].leads & Peers(q, r) & rep[q].view > rep[r].view & TakesView(r, q) ==>
@@ -444,17 +472,17 @@ ruleset r: Slot do
     begin Append(r, Plain); log[last].standby := rep[q].slot; end;
 
     rule "closes a roll call with"
-      MayLead(r, q) & rep[r].history & rep[q].history & Quorum(r, q) & !InTouch(r) & !InTouch(q) & Answers(q, r) & !Vetoes(q, r) ==>
+      MayLead(r, q) & (!LAST_CALL | last = ENTRIES - 1) & rep[r].history & rep[q].history & Quorum(r, q)
+      & !InTouch(r) & !InTouch(q) & Answers(r, r) & Answers(q, r) & !Vetoes(q, r) ==>
     begin
       assert Within(rep[q].commit, rep[r].head) | Version4(rep[q].generation) "ENLISTED: a replica answered another branch's roll call";
       CloseRollCall(r, q);
     end;
 
-    rule "commits the opening with"
+    rule "commits the opening with" -- q votes, although its disk may not show the commit
       rep[r].leads & rep[r].seat > 0 & Peers(r, q) & rep[q].seat = rep[r].seat & rep[q].head = rep[r].seat ==>
     begin
       Commit(r, q);
-      if !M_VOTES_FIRST then Learn(q, 0, rep[r].generation, rep[r].commitView); end; -- its log need not show the commit
       rep[r].voter := true; rep[q].voter := true; rep[q].history := true; rep[r].seat := 0; rep[q].seat := 0;
     end;
 
@@ -477,7 +505,7 @@ ruleset r: Slot do
     rule "is salvaged and founded with" -- all of its log counts as committed, under a new log id
       SALVAGE & last < ENTRIES & rep[r].view < VIEWS & rep[r].history & Empty(q) & Quorum(r, q) ==>
     begin
-      rep[r].commit := rep[r].head;
+      rep[r].commit := rep[r].head; rep[r].commitIndex := log[rep[r].head].index;
       if !M_KEEPS_STANDING then rep[r].generation := log[rep[r].head].generation; rep[r].commitView := log[rep[r].head].view; end;
       rep[q].view := 0; CloseRollCall(r, q); rep[r].logId := last;
       assert Admits(r, rep[r].head) "REFUSED: a salvaged disk does not admit its own log";
@@ -487,7 +515,8 @@ end;
 
 ------------------------------------------------------------------------------ invariants
 
-function Current(p: Slot): boolean; begin return rep[p].present & Within(Latest(), rep[p].head); end;
+function Current(p: Slot): boolean; -- it holds all that has committed
+begin return rep[p].present & Within(Latest(), rep[p].head) & Within(rep[p].logId, Latest()); end;
 
 function HoldsStanding(p: Slot): boolean; -- its log has reached the generation and the view of its standing
 begin return log[rep[p].commit].generation = rep[p].generation & log[rep[p].commit].view = rep[p].commitView; end;
@@ -500,8 +529,10 @@ end;
 -- Ghost: m's branch began with a cold start that lost a write, and p holds that write. So p's is the real cluster.
 function CopyOf(m: Slot; p: Slot): boolean;
 begin
-  return exists e: Id do
-    log[e].committed & Within(e, rep[p].commit) & !Within(e, rep[m].head) & Within(log[e].start, rep[m].head)
+  return exists start: Id do
+    log[start].kind = ColdStart & (Within(start, rep[m].head) | Within(start, rep[m].generation)) & exists e: Id do
+      log[e].committed & log[e].start = log[log[start].parent].start & Within(e, rep[p].commit) & !Within(e, start)
+    end
   end;
 end;
 
