@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
@@ -36,7 +37,7 @@ func (c *cluster) lostBranch(r *Record, way string) (played bool) {
 	c.settle()
 	s, quiet := c.shuffled(c.members), c.draw.IntN(2) == 0
 	c.note(episode, "%s %v, returning %s, quiet %v, with load %s", lostBranchEpisode, s, way, quiet, loadAverage())
-	c.loseWrites(s)
+	lost := c.loseWrites(s)
 
 	c.reload(c.others(s[:2]...))
 	defer c.finish(3 * resumeLimit)
@@ -52,12 +53,14 @@ func (c *cluster) lostBranch(r *Record, way string) (played bool) {
 		c.wipe(s[0])
 		holders = s[1:2]
 	}
+	had := c.holdersOf(lost, holders...)
 	c.note(fault, "return the lost branch of %v", holders)
 	c.start(c.all()...)
 	c.use(c.all()...)
 	time.Sleep(forkTime)
 	c.lull.Store(false)
 	c.heal()
+	c.observe("branch-kept", had, c.holdersOf(lost, had...), "the replicas whose files still have a write of the lost branch")
 	for _, slot := range holders {
 		c.expectSetAside(slot)
 	}
@@ -75,13 +78,17 @@ func (c *cluster) reload(at []int) {
 
 // loseWrites has the first three members commit writes by themselves. The third then goes back to an image, and restarts the
 // cluster with the last two. The record keeps none of the calls until then, and so none of the notes that calls must explain.
-func (c *cluster) loseWrites(s []int) {
+func (c *cluster) loseWrites(s []int) (lost Op) {
 	c.reload(c.all())
 	func() {
 		defer c.running.Wait()
 		defer c.stop()
 		c.takeImage(s[2])
 		c.strand(s)
+		lost = markedTransfer()
+		ctx, cancel := context.WithTimeout(c.ctx, promptLimit)
+		defer cancel()
+		c.persist(ctx, single(write, lost), new(s[0]))
 		c.surge(c.surgers, 1+c.draw.IntN(8), 16, 100*time.Millisecond, false)
 		time.Sleep(time.Second)
 		c.wait(2000)
@@ -98,12 +105,14 @@ func (c *cluster) loseWrites(s []int) {
 	}
 	c.Calls = nil
 	c.Notes = slices.DeleteFunc(c.Notes, func(n Note) bool { return n.Kind == prompt })
+	return lost
 }
 
 // expectSetAside checks that a replica has kept the writes that the cluster lost, and then takes them away as an operator would.
 func (c *cluster) expectSetAside(slot int) {
 	kept, _ := filepath.Glob(filepath.Join(c.data(slot), "set-aside-*")) // the pattern is valid
 	c.observe("set-aside", true, len(kept) > 0, "replica %d has set its lost branch aside", slot)
+	c.renew(slot)
 	for _, dir := range kept {
 		must(os.RemoveAll(dir))
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -12,6 +13,7 @@ type caller struct {
 	at       int
 	roams    bool
 	patience time.Duration // if not the usual
+	bulk     bool          // most of its writes are batches, of up to 12 operations
 
 	acknowledged []Op            // those that it may send again
 	sentAt       []time.Duration // of each
@@ -35,14 +37,15 @@ func (c *caller) send(r request, via string) []Call {
 }
 
 func (c *caller) callOnce() {
-	for c.Retention > 0 && len(c.sentAt) > 0 && c.sentAt[0] < c.now()-c.Retention/3 { // a frozen replica may delay a retry further
+	// Before version 5 an expired id may run again, and a frozen replica may delay a retry.
+	for c.Retention > 0 && len(c.sentAt) > 0 && c.sentAt[0] < min(c.now()-c.Retention/3, time.Duration(c.keepsIDs.Load())) {
 		c.acknowledged, c.sentAt = c.acknowledged[1:], c.sentAt[1:]
 	}
 	lane := rand.N(lanes)
 	op, group := c.transfer(lane)
 	old := *c.recent.Load()
 	if len(c.acknowledged) > 0 {
-		old = pick(c.acknowledged...)
+		old = anyAge(c.acknowledged)
 	}
 
 	var calls []Call
@@ -55,7 +58,7 @@ func (c *caller) callOnce() {
 		calls = c.send(single(lookup, Op{ID: pick(c.recent.Load().ID, old.ID)}), "")
 	case draw < 34:
 		both := []Call{{Kind: lookup, Op: Op{ID: c.recent.Load().ID}}, {Kind: lookup, Op: Op{ID: old.ID}}}
-		calls = c.send(request{calls: both}, pick(viaStream, viaUpgrade))
+		calls = c.send(request{calls: both, acceptsExpired: rand.N(4) > 0}, pick(viaStream, viaUpgrade))
 	case draw < 40 && len(c.acknowledged) > 0:
 		calls = c.send(single(write, old), "")
 	case draw < 41 && len(c.acknowledged) > 0:
@@ -73,12 +76,19 @@ func (c *caller) callOnce() {
 	}
 }
 
+// anyAge picks one of the operations: any as likely as another, or else each order of magnitude of age as likely as another.
+func anyAge(ops []Op) Op {
+	return pick(pick(ops...), ops[len(ops)-int(math.Pow(float64(len(ops)), rand.Float64()))])
+}
+
 // writeNew sends a new transfer, alone or at the head of a batch.
 func (c *caller) writeNew(op Op, lane int) (calls []Call) {
 	c.recent.Store(&op)
 	r, began := single(write, op), c.now()
-	if rand.N(6) == 0 {
-		r = c.batch(op, lane, c.acknowledged)
+	if c.bulk && rand.N(5) > 0 {
+		r = c.batch(op, lane, 1+rand.N(11), c.acknowledged)
+	} else if rand.N(6) == 0 {
+		r = c.batch(op, lane, 1+rand.N(6), c.acknowledged)
 	} else if rand.N(3) == 0 {
 		r.after = new(c.highest.Load())
 	}
@@ -100,21 +110,21 @@ func (c *caller) writeNew(op Op, lane int) (calls []Call) {
 }
 
 // batch begins with a new transfer. Among further new ones it has repeats, old retries and conflicts.
-func (l *load) batch(first Op, lane int, acknowledged []Op) request {
+func (l *load) batch(first Op, lane, further int, acknowledged []Op) request {
 	number := l.batches.Add(1)
 	calls := []Call{{Kind: write, Op: first, Batch: number}}
-	for i := range 1 + rand.N(pick(6, 6, 12)) {
+	for i := range further {
 		switch draw := rand.N(10); {
 		case draw == 0:
 			calls = append(calls, Call{Kind: write, Op: first})
 		case draw == 1 && len(acknowledged) > 0:
-			calls = append(calls, Call{Kind: write, Op: pick(acknowledged...)})
+			calls = append(calls, Call{Kind: write, Op: anyAge(acknowledged)})
 		case draw == 2 && len(acknowledged) > 0:
-			calls = append(calls, Call{Kind: conflict, Op: changed(pick(acknowledged...))})
+			calls = append(calls, Call{Kind: conflict, Op: changed(anyAge(acknowledged))})
 		default:
 			op, _ := l.transfer(pick(lane, rand.N(lanes)))
 			calls = append(calls, Call{Kind: write, Op: op, Batch: number, Index: i + 1})
 		}
 	}
-	return request{calls: calls}
+	return request{calls: calls, acceptsExpired: rand.N(4) > 0}
 }

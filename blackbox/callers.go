@@ -14,7 +14,7 @@ import (
 func (c *cluster) insist(e endpoint, r request, via string, at int) (first Call) {
 	for range 3 {
 		first = c.attemptAt(e, r, via, at)[0]
-		if first.Answer == answered {
+		if first.Answer == answered || first.expired() {
 			break
 		}
 		time.Sleep(patience / 2)
@@ -92,7 +92,7 @@ func (c *cluster) oldRetries(s []int) {
 	c.kill(s[0])
 	c.settle()
 	for _, via := range everyVia {
-		if c.retainAge > 0 && c.now() > began+c.retainAge/3 { // the last attempt must leave inside the duplicate window
+		if c.retainAge > 0 && c.now() > began+c.retainAge/3 { // the batch has UUIDv7s, which may expire
 			return
 		}
 		call := c.insist(c.endpoints[s[0]], r, via, s[0])

@@ -59,9 +59,11 @@ type checker struct {
 	answers []*Call  // by their end
 	highest []uint64 // for each n, the highest position in the first n answers
 	longest Log
-	writes  map[string]*sending
-	log     []Entry
-	byID    map[string]Entry
+	// notBefore has, for each position in the log, a time before which the position cannot have been committed.
+	notBefore map[uint64]time.Duration
+	writes    map[string]*sending
+	log       []Entry
+	byID      map[string]Entry
 }
 
 func check(r *Record) verdict {
@@ -80,6 +82,8 @@ func check(r *Record) verdict {
 	if slices.ContainsFunc(r.Logs, func(l Log) bool { return l.Oldest == 0 && len(l.Faults) == 0 }) {
 		k.checkWrites()
 		k.checkConflicts()
+		k.checkExpiredIDs()
+		k.checkRetries()
 		k.checkExpiries()
 		k.checkLimits()
 		k.checkBatches()
@@ -254,7 +258,13 @@ func (k *checker) writtenAt(e Entry) time.Duration {
 }
 
 func (k *checker) checkWrites() {
+	var latest time.Duration
+	k.notBefore = map[uint64]time.Duration{}
 	for _, e := range k.log {
+		if w := k.writes[e.Op.ID]; w != nil {
+			latest = max(latest, w.sent)
+		}
+		k.notBefore[e.Position] = latest
 		k.tested["phantom"]++
 		if w := k.writes[e.Op.ID]; w == nil || w.op != e.Op {
 			k.fail("phantom", "%+v was never sent in a valid request", e)
@@ -356,9 +366,7 @@ func (k *checker) checkReads() {
 			}
 		case lookup:
 			k.reads++
-			if e, ok := k.byID[c.Op.ID]; c.Found != (ok && e.Position <= c.Position) || c.Found && c.Entry != e {
-				k.fail("wrong-read", "%+v, but the log has %+v", *c, e)
-			}
+			k.checkLookup(c)
 		}
 	}
 	replayTo(math.MaxUint64)

@@ -97,6 +97,7 @@ func sound() *Record {
 var observed = []string{
 	"crash", "emptied", "exit-code", "init", "late-copy", "member", "readyz", "rebuild", "removal", "resume", "salvage", "sigterm", "standbys", "swap",
 	"unsafe-change", "verify", "watermark", "wrong-log", "slow-link", "failover", "old-batch", "set-aside", "unanswered", "finalize",
+	"late-retry", "denied", "replaced-disk", "copy-starts", "both-serve", "branch-kept",
 }
 
 func everyLog(r *Record, change func([]Entry) []Entry) {
@@ -113,6 +114,39 @@ func delay(by time.Duration) func(*Record) {
 			r.Calls[i].End += by
 		}
 	}
+}
+
+var (
+	dated       = datedID(time.Unix(4, 0))
+	toldExpired = Call{Kind: write, Answer: unknown, Error: idExpired}
+)
+
+// late gives the last write another id, and adds a call about that write an hour later. History lasts for a minute.
+func late(r *Record, id string, c Call) *Call {
+	rename := func(op *Op) {
+		if op.ID == "z" {
+			op.ID = id
+		}
+	}
+	c.Op, c.Start, c.End, r.Retention = r.Calls[4].Op, time.Hour, time.Hour, time.Minute
+	r.Calls = append(r.Calls, c)
+	for i := range r.Calls {
+		rename(&r.Calls[i].Op)
+		rename(&r.Calls[i].Entry.Op)
+	}
+	everyLog(r, func(l []Entry) []Entry { rename(&l[4].Op); return l })
+	r.Notes = append(r.Notes, Note{At: time.Minute, Kind: light})
+	return &r.Calls[len(r.Calls)-1]
+}
+
+func keptReceipt(r *Record) Call {
+	c := r.Calls[6]
+	c.Entry.Op = Op{ID: c.Op.ID}
+	return c
+}
+
+func operatorActs(r *Record, at time.Duration) {
+	r.Notes = append(r.Notes, Note{At: at, Kind: awaited})
 }
 
 type plant struct {
@@ -160,7 +194,37 @@ func plants() []plant {
 		{"wrong-read", func(r *Record) { r.Calls[5].Balance++ }},
 		{"wrong-read", func(r *Record) { r.Calls[5].Entry.Op.Currency = "USD" }},
 		{"wrong-read", func(r *Record) { r.Calls[6].Entry.Op.Memo = "another" }},
-		{"wrong-read", func(r *Record) { r.Calls[6].Found = false }},
+		{"denied", func(r *Record) { r.Calls[6].Found = false }},
+		{"denied", func(r *Record) { late(r, dated, Call{Kind: lookup, Answer: answered, Position: 5}) }},
+		{"wrong-read", func(r *Record) { c := keptReceipt(r); c.Entry.Time++; late(r, "z", c) }},
+		{"retention", func(r *Record) { late(r, "z", keptReceipt(r)); r.Retention = 2 * time.Hour }},
+		{"id-twice", func(r *Record) {
+			late(r, "z", Call{Kind: write, Answer: unknown})
+			everyLog(r, func(l []Entry) []Entry { return append(l, Entry{Position: 6, Op: l[4].Op, Time: int64(time.Hour)}) })
+		}},
+		{"expired", func(r *Record) { late(r, "z", toldExpired) }},
+		{"expired", func(r *Record) { late(r, randomID(), toldExpired) }},
+		{"expired", func(r *Record) { late(r, datedID(time.Unix(3590, 0)), toldExpired) }},
+		{"expired", func(r *Record) { late(r, dated, toldExpired); r.Retention = 0 }},
+		{"expired", func(r *Record) { late(r, "z", Call{Kind: lookup, Answer: unknown, Error: idExpired}) }},
+		{"expired", func(r *Record) { late(r, "z", Call{Kind: write, Answer: unknown, Error: batchExpired}) }},
+		{"expired", func(r *Record) { // it runs afterwards
+			c := late(r, datedID(time.Unix(0, 0)), toldExpired)
+			r.Began, c.Start, c.End = r.Began.Add(time.Hour), 0, 1
+		}},
+		{"invites", func(r *Record) {
+			late(r, dated, Call{Kind: write, Answer: refused, Error: pb.Reason_REASON_STALE.String()})
+		}},
+		{"invites", func(r *Record) {
+			late(r, "z", Call{Kind: write, Answer: refused, Error: pb.Reason_REASON_ID_CONFLICT.String()})
+		}},
+		{"lost-write", func(r *Record) { // a caller that did not ask for that outcome would take it for a decline
+			late(r, dated, Call{Kind: write, Answer: answered, Duplicate: true, Entry: Entry{Outcome: pb.Outcome_OUTCOME_ID_EXPIRED}})
+		}},
+		{"copy-halts", func(r *Record) { r.Notes[1].Kind = unhalted; delay(5 * second)(r) }},
+		{"liveness", func(r *Record) { operatorActs(r, 3*second); delay(13 * second)(r) }},
+		{"liveness", func(r *Record) { operatorActs(r, 11*second); delay(12 * second)(r) }},
+		{"progress", func(r *Record) { operatorActs(r, 3*second); delay(5 * second)(r) }},
 		{"no-quorum", func(r *Record) { r.Notes[7].At = 3500 * time.Millisecond }},
 		{"no-quorum", func(r *Record) { r.Notes[7].At = 4700 * time.Millisecond }}, // only a balance
 		{"no-quorum", func(r *Record) { r.Notes[7].At = 5500 * time.Millisecond }}, // only a look-up
@@ -242,6 +306,38 @@ func TestAStepOfTheTimeOfDayExplainsTheDatesAfterIt(t *testing.T) {
 	r.Began, r.Steps = r.Began.Add(-20*second), []Step{{-1, 20 * second}, {4500 * time.Millisecond, 0}}
 	if v := check(r); len(v.violations) > 0 {
 		t.Fatalf("%+v", v)
+	}
+}
+
+func TestTheDocumentedAnswersToLateCallsPass(t *testing.T) {
+	for name, change := range map[string]func(*Record){
+		"the original receipt":  func(r *Record) { late(r, randomID(), r.Calls[7]) },
+		"a kept receipt":        func(r *Record) { late(r, "z", keptReceipt(r)) },
+		"an old UUIDv7":         func(r *Record) { late(r, dated, toldExpired) },
+		"a look-up of the same": func(r *Record) { late(r, dated, Call{Kind: lookup, Answer: unknown, Error: idExpired}) },
+		"a replica that is away": func(r *Record) {
+			late(r, "z", Call{Kind: write, Answer: refused, Error: pb.Reason_REASON_NOT_READY.String()})
+		},
+		"a batch with an old UUIDv7": func(r *Record) {
+			other := *late(r, dated, Call{Kind: write, Answer: unknown, Error: batchExpired})
+			other.Op = r.Calls[3].Op
+			r.Calls = append(r.Calls, other)
+		},
+	} {
+		r := sound()
+		change(r)
+		if v := check(r); len(v.violations) > 0 {
+			t.Errorf("%s: %v", name, v.violations)
+		}
+	}
+}
+
+func TestTheTimeToResumeCountsFromTheOperatorsStep(t *testing.T) {
+	r := sound()
+	operatorActs(r, 3*second)
+	delay(11 * second)(r)
+	if v := check(r); len(v.violations["liveness"]) > 0 {
+		t.Error(v.violations["liveness"])
 	}
 }
 

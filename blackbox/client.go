@@ -108,15 +108,16 @@ func (e endpoint) stock(via string, deadline time.Duration) pb.LedgerServiceClie
 
 // A request is what one attempt sends: writes, or reads of one kind.
 type request struct {
-	calls    []Call
-	deadline time.Duration // if it is not zero, the replica is told of it, though the client may wait longer
-	padding  int           // kilobytes of further transfers, between accounts that are not this run's
-	invalid  bool          // one further transfer is malformed
-	foreign  bool          // it names another log, which only the batch stream can
-	horizon  bool          // it names the horizon of the latest response, which only the batch stream can
-	after    *uint64       // the highest position that was known before its ids were first sent; only single calls name it
-	limit    uint32        // of the records in a page
-	patience time.Duration // how long the client waits, if not as long as usual
+	calls          []Call
+	deadline       time.Duration // if it is not zero, the replica is told of it, though the client may wait longer
+	padding        int           // kilobytes of further transfers, between accounts that are not this run's
+	invalid        bool          // one further transfer is malformed
+	foreign        bool          // it names another log, which only the batch stream can
+	horizon        bool          // it names the horizon of the latest response, which only the batch stream can
+	acceptsExpired bool          // a batch, or a look-up on the stream, may get the outcome ID_EXPIRED
+	after          *uint64       // the highest position that was known before its ids were first sent; every copy names the same
+	limit          uint32        // of the records in a page
+	patience       time.Duration // how long the client waits, if not as long as usual
 }
 
 // operations returns the writes. The padding comes before the last call, and the malformed transfer anywhere.
@@ -199,24 +200,43 @@ func (e endpoint) send(ctx context.Context, via string, r *request) {
 		err = unary(ctx, e.grpc, r)
 	}
 
-	answer, text := answered, ""
-	if errors.Is(err, errMalformed) {
-		answer, text = unknown, errMalformed.Error()
-	} else if failure := failureOf(err); failure != nil {
-		answer, text = refused, failure.Reason.String()
-		if failure.Reason == pb.Reason_REASON_OUTCOME_UNKNOWN {
-			answer = unknown
-		}
-	} else if err != nil {
-		answer, text = unknown, status.Code(err).String()
-	}
 	for i := range r.calls {
 		c := &r.calls[i]
-		c.Answer, c.Error, c.Oldest = answer, text, failureOf(err).GetOldest()
-		if answer == answered && c.Kind != lookup && c.Entry.Outcome == pb.Outcome_OUTCOME_ID_CONFLICT {
-			c.Answer, c.Error = refused, pb.Reason_REASON_ID_CONFLICT.String()
-		}
+		c.Answer, c.Error = r.classify(c, err)
+		c.Oldest = failureOf(err).GetOldest()
 	}
+}
+
+// classify says what a caller may conclude from the response to one call, as docs/api.md tells it to.
+func (r *request) classify(c *Call, err error) (answer, text string) {
+	failure := failureOf(err)
+	switch reason := failure.GetReason(); {
+	case errors.Is(err, errMalformed):
+		return unknown, errMalformed.Error()
+	case err == nil && c.Entry.Outcome == pb.Outcome_OUTCOME_ID_EXPIRED && r.acceptsExpired:
+		return unknown, idExpired
+	case err == nil && c.Entry.Outcome == pb.Outcome_OUTCOME_ID_CONFLICT && c.Kind != lookup:
+		return refused, pb.Reason_REASON_ID_CONFLICT.String()
+	case err == nil:
+		return answered, ""
+	case failure == nil:
+		return unknown, status.Code(err).String()
+	case saysExpired(c, failure) && len(r.calls) > 1:
+		return unknown, batchExpired
+	case saysExpired(c, failure):
+		return unknown, idExpired
+	case reason == pb.Reason_REASON_OUTCOME_UNKNOWN:
+		return unknown, reason.String()
+	default:
+		return refused, reason.String()
+	}
+}
+
+func saysExpired(c *Call, failure *pb.Failure) bool {
+	if c.Kind == lookup {
+		return failure.IdExpired && failure.Reason == pb.Reason_REASON_EXPIRED
+	}
+	return failure.IdExpired && failure.Reason == pb.Reason_REASON_OUTCOME_UNKNOWN
 }
 
 // unary makes a single call: a read of the first id, one write, or Submit.
@@ -234,10 +254,13 @@ func unary(ctx context.Context, client pb.LedgerServiceClient, r *request) error
 		c.Position, c.Found = resp.GetPosition(), resp.GetRecord() != nil
 		if c.Found {
 			c.Entry = entryOf(resp.Record)
+			if resp.Record.Operation == nil { // a kept receipt
+				c.Entry.Op.ID = c.Op.ID
+			}
 		}
 		return err
 	}
-	batch := pb.SubmitRequest{After: r.after}
+	batch := pb.SubmitRequest{After: r.after, AcceptsExpired: r.acceptsExpired}
 	for _, op := range r.operations() {
 		batch.Operations = append(batch.Operations, op.message())
 	}

@@ -78,6 +78,8 @@ func (c *cluster) transferByCommand(op Op, timeout time.Duration, flags ...strin
 	switch {
 	case code == 1:
 		call.Answer, call.Error = refused, strings.TrimSpace(text)
+	case code == 3 && strings.Contains(text, `"id-expired"`):
+		call.Error = idExpired
 	case code == 3:
 	case firstJSON(text, &printed):
 		outcome := pb.Outcome(pb.Outcome_value["OUTCOME_"+strings.ToUpper(strings.ReplaceAll(printed.Outcome, "-", "_"))])

@@ -26,7 +26,7 @@ func (c *cluster) takeImage(slot int) {
 	c.suspend(slot)
 	copyDir(c.data(slot), c.file("image", slot))
 	copyDir(c.file("watermark", slot), c.file("image-watermark", slot))
-	c.imageDamaged[slot] = c.damaged[slot]
+	c.imageDamaged[slot], c.lineages[slot].image = c.damaged[slot], c.lineages[slot].present
 	c.start(slot)
 }
 
@@ -58,7 +58,8 @@ func (c *cluster) mayForget(slot int) {
 func (c *cluster) wipe(slot int) {
 	c.spend(slot)
 	must(os.RemoveAll(c.data(slot)))
-	c.damaged[slot] = false
+	c.damaged[slot], c.lineages[slot].restored = false, false
+	c.renew(slot)
 	if c.draw.IntN(2) == 0 {
 		c.note(fault, "wipe %d", slot)
 	} else {
@@ -72,6 +73,7 @@ func (c *cluster) putBack(slot int, withWatermark bool) {
 	c.spend(slot)
 	copyDir(c.file("image", slot), c.data(slot))
 	c.damaged[slot] = c.imageDamaged[slot]
+	c.comeBack(slot, c.lineages[slot].image)
 	if withWatermark {
 		c.note(fault, "restore %d and its watermark", slot)
 		copyDir(c.file("image-watermark", slot), c.file("watermark", slot))
@@ -84,7 +86,10 @@ func (c *cluster) putBack(slot int, withWatermark bool) {
 func (c *cluster) exchange(slot int) {
 	c.spend(slot)
 	c.note(fault, "exchange the disk of %d", slot)
-	dir := c.data(slot)
+	dir, l := c.data(slot), &c.lineages[slot]
+	back := l.aside
+	l.aside = l.present
+	c.comeBack(slot, back)
 	c.damaged[slot] = c.damaged[slot] || c.asideDamaged[slot]
 	c.asideDamaged[slot] = c.damaged[slot]
 	must(os.MkdirAll(dir, 0o700))
@@ -106,11 +111,17 @@ func (c *cluster) forget(slots ...int) {
 			c.putBack(slot, how == 4 && c.watermarks && !c.coldWait)
 		default:
 			c.spend(slot)
-			c.excuse(damagedDisk, slot)
-			c.damaged[slot] = true
+			c.expectDamage(slot)
 			c.damage(c.data(slot), rand.New(rand.NewPCG(c.draw.Uint64(), 0)))
 		}
 	}
+}
+
+// expectDamage allows a replica to exit, to fail `ledgerlog verify`, and to begin again as a new disk.
+func (c *cluster) expectDamage(slot int) {
+	c.excuse(damagedDisk, slot)
+	c.damaged[slot] = true
+	c.renew(slot)
 }
 
 // someFile picks a directory first, or nearly all would be segments. It returns "" if that has no files.
@@ -132,8 +143,7 @@ func someFile(dir string, draw *rand.Rand) string {
 // rot overwrites some bytes in some files of a running replica.
 func (c *cluster) rot(slot int) {
 	c.mayForget(slot)
-	c.excuse(damagedDisk, slot)
-	c.damaged[slot] = true
+	c.expectDamage(slot)
 	draw := rand.New(rand.NewPCG(c.draw.Uint64(), 0))
 	for range 4 {
 		file, err := os.OpenFile(someFile(c.data(slot), draw), os.O_WRONLY, 0)

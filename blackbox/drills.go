@@ -178,7 +178,7 @@ func (l *load) callAtRate(perSecond int) {
 	defer ticks.Stop()
 	for l.ctx.Err() == nil {
 		<-ticks.C
-		next := &caller{load: l, patience: 2 * patience}
+		next := &caller{load: l, patience: 2 * patience, bulk: true}
 		select {
 		case next = <-idle:
 		default:

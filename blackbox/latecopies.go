@@ -8,8 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/ledgerlog/ledgerlog/blackbox/pb"
 )
 
 // largeMemo is a size in bytes that tells a write from everything else that a client sends after its handshake.
@@ -146,17 +144,17 @@ func (c *cluster) lateCopy(line *delayLine, behind endpoint, via string, at int,
 	}
 }
 
-// awaitExpiry reports whether an id was seen to be retained, and then to expire. Its look-ups are not recorded.
+// awaitExpiry reports whether a payment's record was seen to have expired. Its look-ups are not recorded.
 func (c *cluster) awaitExpiry(id string, limit time.Duration) bool {
 	seen := false
 	for began := c.now(); c.now() < began+limit; time.Sleep(200 * time.Millisecond) {
-		ctx, cancel := context.WithTimeout(c.ctx, patience)
-		resp, err := c.endpoints[c.anywhere()].grpc.Lookup(ctx, &pb.LookupRequest{Id: id})
-		cancel()
-		if err == nil && resp.Record == nil && seen {
+		at := c.anywhere()
+		call := c.load.exchange(c.endpoints[at], single(lookup, Op{ID: id}), viaGRPC, at)[0]
+		hasBody := call.Entry.Op.Debit != ""
+		if call.expired() || call.Answer == answered && !hasBody && (seen || call.Found) {
 			return true
 		}
-		seen = seen || resp.GetRecord() != nil
+		seen = seen || hasBody
 	}
 	return false
 }

@@ -53,13 +53,17 @@ func (k *checker) checkNotes() {
 		case broken:
 			k.failAt(note.At, "liveness", "%s", note.Text)
 		case able:
-			k.checkResumption(note.At, "liveness", resumeLimit)
+			k.checkResumption(note.At, "liveness", resumeLimit, k.next(i, awaited))
+		case awaited:
+			k.tested["waits for a replaced disk that the operator ended"]++
+		case unhalted:
+			k.checkResumption(note.At, "copy-halts", promptLimit, never)
 		case unaided:
-			k.checkResumption(note.At, "standby-awaited", resumeLimit)
+			k.checkResumption(note.At, "standby-awaited", resumeLimit, k.next(i, awaited))
 		case prompt:
-			k.checkResumption(note.At, "progress", promptLimit)
+			k.checkResumption(note.At, "progress", promptLimit, never)
 		case spared:
-			k.checkResumption(note.At, "spares", promptLimit)
+			k.checkResumption(note.At, "spares", promptLimit, never)
 		case dark:
 			k.checkSilence(note.At, "no-quorum", end)
 		case blind:
@@ -74,12 +78,16 @@ func (k *checker) checkNotes() {
 	}
 }
 
-func (k *checker) checkResumption(at time.Duration, check string, limit time.Duration) {
+// checkResumption checks that a new write is taken in time. If the operator ends a documented wait within that time, the time counts from then.
+func (k *checker) checkResumption(at time.Duration, check string, limit, operatorActs time.Duration) {
 	k.tested[check]++
 	later, took := k.answersAfter(at), never
 	if j := slices.IndexFunc(later, func(c *Call) bool { return k.isNew(c, at) }); j >= 0 {
 		took = later[j].End - at
 		k.slowestResume = max(k.slowestResume, took)
+	}
+	if operatorActs-at < min(took, limit) && took != never {
+		took -= operatorActs - at
 	}
 	if took > limit {
 		k.failAt(at, check, "no new write was taken for %v, and the limit is %v", took.Round(time.Millisecond), limit)
@@ -159,7 +167,7 @@ func (k *checker) checkCalm(begin, end time.Duration) {
 	answers := map[string]int{}
 	var offered int
 	for _, c := range k.within(begin, end) {
-		if c.Kind == write && c.Deadline == 0 && c.Error != pb.Reason_REASON_NOT_READY.String() {
+		if c.Kind == write && c.Deadline == 0 && !c.expired() && c.Error != pb.Reason_REASON_NOT_READY.String() {
 			offered++
 			answers[cmp.Or(c.Error, c.Answer)]++
 		}

@@ -38,6 +38,7 @@ type load struct {
 	recent    atomic.Pointer[Op]
 	fresh     atomic.Int64  // when the latest write that has been acknowledged was first sent
 	noSpace   atomic.Int64  // when a write was last refused for lack of space
+	keepsIDs  atomic.Int64  // as Record.KeepsIDs
 	highest   atomic.Uint64 // a position that an answer gave a moment ago
 	lull      atomic.Bool   // only the command line sends writes
 	ctx       context.Context
@@ -49,6 +50,7 @@ type load struct {
 func startLoad(r *Record, endpoints []endpoint, inUse []int, alone bool) (*load, error) {
 	l := &load{Record: r, endpoints: endpoints, alone: alone, run: fmt.Sprintf("%05x.", rand.N(1<<20)), seed: maphash.MakeSeed()}
 	l.use(inUse...)
+	l.keepsIDs.Store(int64(r.KeepsIDs))
 	first := l.mark("first")
 	if first.Answer != answered {
 		return nil, fmt.Errorf("the cluster takes no writes: %s", first.Error)
@@ -88,10 +90,6 @@ func (l *load) use(endpoints ...int) { l.inUse.Store(new(slices.Clone(endpoints)
 func (l *load) anywhere() int { return pick(*l.inUse.Load()...) }
 
 func pick[T any](choices ...T) T { return choices[rand.N(len(choices))] }
-
-func newID() string {
-	return fmt.Sprintf("%08x-%04x-4%03x-8%03x-%012x", rand.Uint32(), rand.N(1<<16), rand.N(1<<12), rand.N(1<<12), rand.N[int64](1<<48))
-}
 
 // finish stops the clients, and reads every balance and the whole log at every replica.
 func (l *load) finish(limit time.Duration) {
@@ -203,7 +201,7 @@ func (l *load) persist(ctx context.Context, r request, at *int) []Call {
 		if calls[0].Answer == answered {
 			l.fresh.Store(max(l.fresh.Load(), int64(sent)))
 		}
-		if calls[0].Answer == answered || calls[0].Error == pb.Reason_REASON_NO_SPACE.String() || ctx.Err() != nil {
+		if calls[0].Answer == answered || calls[0].expired() || calls[0].Error == pb.Reason_REASON_NO_SPACE.String() || ctx.Err() != nil {
 			return calls
 		}
 	}
@@ -243,7 +241,7 @@ func (l *load) exchange(e endpoint, r request, via string, at int) []Call {
 	end, name := l.now(), fmt.Sprint(via, at)
 	for i := range r.calls {
 		c := &r.calls[i]
-		c.Via, c.Start, c.End, c.Deadline = name, start, end, r.deadline
+		c.Via, c.Start, c.End, c.Deadline, c.After = name, start, end, r.deadline, r.after != nil
 	}
 	if r.calls[0].Error == pb.Reason_REASON_NO_SPACE.String() {
 		l.noSpace.Store(int64(end))

@@ -90,6 +90,7 @@ func shapeOf(seed uint64) shape {
 		s.retainAge = []time.Duration{0, 30 * time.Second}[seed/2%2]
 		s.tmpfs = s.tmpfs || s.retainAge == 0
 	}
+	s.retainAge = cmp.Or(*retain, s.retainAge)
 	return s
 }
 
@@ -114,6 +115,9 @@ type cluster struct {
 	damaged           [slots]bool
 	imageDamaged      [slots]bool
 	asideDamaged      [slots]bool
+	lineages          [slots]lineage
+	disksMade         int
+	longPaid          []Op // payments from early in the run, for late retries
 	squeezed          bool
 	earlier           [machines]bool // which run the earlier build
 }
@@ -236,6 +240,7 @@ func (c *cluster) found() {
 	}
 	for _, slot := range c.all() {
 		c.earlier[slot] = *earlierPath != ""
+		c.renew(slot)
 	}
 	c.writeConfig()
 	run(c.binary(0), "certs", "--config", c.config())
@@ -245,6 +250,9 @@ func (c *cluster) found() {
 	c.surgers, err = dial(addresses, c.certs(), "surge")
 	must(err)
 	record := &Record{Began: time.Now(), Retention: c.retainAge}
+	if *earlierPath != "" {
+		record.KeepsIDs = never
+	}
 	c.load = &load{Record: record}
 	c.start(c.all()...)
 	run(c.binary(0), "init", "--config", c.config())
@@ -475,9 +483,13 @@ func (c *cluster) settle() {
 		if !unsettled && c.learn(patience) && c.known.Epoch == uint64(leader.Epoch) && slices.Contains(c.members, c.primary) {
 			for _, slot := range c.forgetful {
 				must(os.RemoveAll(c.data(slot) + ".aside"))
-				c.asideDamaged[slot] = false
+				c.asideDamaged[slot], c.lineages[slot].aside = false, 0
 			}
 			c.forgetful = nil
+			for _, slot := range c.all() {
+				l := &c.lineages[slot]
+				l.seated, l.restored = l.present, false
+			}
 			c.writeConfig()
 			return
 		}
@@ -495,8 +507,11 @@ func (c *cluster) stuck(format string, args ...any) {
 // expect notes that writes must resume, and waits until they do, or for longer than any rule allows.
 func (c *cluster) expect(kind string) {
 	c.note(kind, "")
-	for since := c.now(); c.fresh.Load() < int64(since) && c.now() < since+resumeLimit; {
-		time.Sleep(pause)
+	for since := c.now(); c.fresh.Load() < int64(since) && c.now() < since+resumeLimit; time.Sleep(pause) {
+		mayWait := (kind == able || kind == unaided) && c.now() > since+3*time.Second
+		if mayWait && c.endWait() {
+			since = c.now()
+		}
 	}
 }
 

@@ -53,14 +53,14 @@ var (
 	rounds     = flag.Int("rounds", 1, "drills: how often each is played")
 	longest    = flag.Duration("longest", 3*time.Second, "drills: each fault lasts from a tenth of this to all of it")
 	rate       = flag.Int("rate", 500, "drills: the calls a second that are added to the usual load, and wait for no earlier call")
-	retain     = flag.Duration("retain", 0, "drills: retain_age; by default nothing expires")
+	retain     = flag.Duration("retain", 0, "local: retain_age, in place of what the seed draws; in drills nothing expires by default")
 	processors = flag.Int("processors", 0, "drills: GOMAXPROCS for each replica")
-	// -move-limit changes max_accounts every second.
+	// -move-limit changes max_accounts about once a second.
 	// Gain: the rule `limit` is tested, and catches a checkpoint that forgets the limit.
 	// Off because many openings are then declined, and transfers between their accounts test little.
 	// Turn it on in a drill about that limit.
 	// Journal: journal/one-outside-checker.md.
-	movingLimit = flag.Bool("move-limit", false, "drills: change max_accounts every second")
+	movingLimit = flag.Bool("move-limit", false, "drills: change max_accounts about once a second")
 )
 
 func main() {

@@ -91,8 +91,10 @@ func (c *cluster) try(change *Change, dryRun bool, limit time.Duration, meanwhil
 	c.note(role, "the command exits with %d: %q", a.Exit, a.Output)
 	if !c.learn(2 * time.Second) {
 		c.restore()
-		if !c.learn(3 * resumeLimit) {
-			c.stuck("the membership cannot be read")
+		for began := c.now(); !c.learn(3 * time.Second); c.endWait() {
+			if c.now() > began+3*resumeLimit {
+				c.stuck("the membership cannot be read")
+			}
 		}
 	}
 	a.After = c.known
@@ -172,7 +174,8 @@ func (c *cluster) eraseDisk(slot int) {
 	for _, path := range []string{c.data(slot), c.file("watermark", slot), c.file("image", slot), c.file("image-watermark", slot)} {
 		must(os.RemoveAll(path))
 	}
-	c.damaged[slot], c.imageDamaged[slot] = false, false
+	c.damaged[slot], c.imageDamaged[slot], c.lineages[slot] = false, false, lineage{}
+	c.renew(slot)
 }
 
 // refuse asks for a change that the cluster must refuse.

@@ -161,13 +161,7 @@ var episodes = map[string]func(c *cluster, s []int){
 		c.kill(victims...)
 	},
 	// The id index is lost on every replica at once. Each must build it again before it answers a retry.
-	"lost-indexes": func(c *cluster, s []int) {
-		c.kill(c.all()...)
-		c.note(fault, "delete every index")
-		for _, slot := range c.all() {
-			must(os.RemoveAll(filepath.Join(c.data(slot), "index")))
-		}
-	},
+	"lost-indexes": func(c *cluster, _ []int) { c.loseIndexes() },
 	// A copy over thin links is interrupted again and again, and must end while one donor is faulty.
 	"slow-rebuild": func(c *cluster, s []int) {
 		defer c.surge(c.surgers, 4, 16, 200*time.Millisecond, false)()
@@ -228,6 +222,7 @@ var episodes = map[string]func(c *cluster, s []int){
 	"twin": func(c *cluster, s []int) {
 		c.excuse(twinned, s[0], twin)
 		c.swappable, c.forgetful = true, s[:1:1]
+		c.renew(s[0])
 		must(os.RemoveAll(c.file("watermark", twin)))
 		must(os.RemoveAll(c.data(twin)))
 		if c.draw.IntN(2) == 0 {
@@ -543,6 +538,9 @@ var episodes = map[string]func(c *cluster, s []int){
 	"replaced-machines":    (*cluster).replacedMachines,
 	"snapshot-after-swaps": (*cluster).snapshotAfterSwaps,
 	"former-members":       (*cluster).formerMembers,
+	"old-snapshot":         (*cluster).oldSnapshot,
+	"replaced-answers":     (*cluster).replacedAnswers,
+	"copy-meets":           (*cluster).copyMeets,
 	playedApart:            (*cluster).imagesBeforeShrink,
 	"removed-returns":      (*cluster).removedReturns,
 
@@ -552,14 +550,15 @@ var episodes = map[string]func(c *cluster, s []int){
 	"old-retries":  (*cluster).oldRetries,
 
 	// Readers, late copies and operators' mistakes.
-	"crowd":       (*cluster).crowd,
-	"late-copies": (*cluster).lateCopies,
-	"emptied":     (*cluster).emptied,
-	"three-blank": (*cluster).threeBlank,
-	"other-log":   (*cluster).otherLog,
+	"crowd":        (*cluster).crowd,
+	"late-copies":  (*cluster).lateCopies,
+	"late-retries": (*cluster).lateRetries,
+	"emptied":      (*cluster).emptied,
+	"three-blank":  (*cluster).threeBlank,
+	"other-log":    (*cluster).otherLog,
 }
 
-// playedApart shows an open bug that forks the log, after which no other episode could be judged. So it is played only if -only names it.
+// playedApart shows the one limit of the promises. It forks the log, and no other episode could then be judged. So it is played only if -only names it.
 const playedApart = "images-before-shrink"
 
 // These episodes lose writes on purpose. So they are played last, after the final logs have been read.
@@ -579,7 +578,9 @@ func (s shape) fits(name string) bool {
 		return s.watermarks
 	case upgradeEpisode:
 		return *earlierPath != ""
-	case "late-copies":
+	case "old-snapshot", "replaced-answers":
+		return !s.coldWait // which ends the wait
+	case "late-copies", "late-retries":
 		return s.retainAge > 0
 	}
 	return true
@@ -646,6 +647,9 @@ func (c *cluster) nemesis(ctx context.Context) bool {
 	if c.fits(upgradeEpisode) {
 		c.upgrade()
 		c.endExcuses()
+	}
+	if c.retainAge > 0 {
+		c.longPaid = append(c.longPaid, c.payEveryKind()...)
 	}
 	for i := 0; ctx.Err() == nil && more(i); i++ {
 		// Each episode has draws of its own, so that timing in one can't change those that follow.
@@ -729,6 +733,14 @@ func (c *cluster) withStandbys(sides ...[]int) [][]int {
 
 func (c *cluster) wait(atMostMillis int) {
 	time.Sleep(time.Duration(c.draw.IntN(atMostMillis)) * time.Millisecond)
+}
+
+func (c *cluster) loseIndexes() {
+	c.kill(c.all()...)
+	c.note(fault, "delete every index")
+	for _, slot := range c.all() {
+		must(os.RemoveAll(filepath.Join(c.data(slot), "index")))
+	}
 }
 
 // strand has writes acknowledged that the last two, and the standbys, know nothing of.
@@ -869,12 +881,16 @@ func (c *cluster) expectCalm(slow ...int) {
 	time.Sleep(patience) // healing may reset connections, and must not be what fails the spell's last writes
 }
 
-// expectCramped waits for writes to be refused for lack of space, and then leaves the disks so for a while.
-func (c *cluster) expectCramped() {
+func (c *cluster) awaitNoSpace() {
 	began := c.now()
 	for c.noSpace.Load() < int64(began) && c.now() < began+promptLimit {
 		time.Sleep(pause)
 	}
+}
+
+// expectCramped waits for writes to be refused for lack of space, and then leaves the disks so for a while.
+func (c *cluster) expectCramped() {
+	c.awaitNoSpace()
 	time.Sleep(500 * time.Millisecond)
 	c.note(cramped, "")
 	time.Sleep(2 * time.Second)

@@ -25,8 +25,7 @@ func (c *cluster) emptied(s []int) {
 	before := c.endpoints[slot].standing()
 	c.lull.Store(true) // under load, the replica soon needs a file by its name, and notices for that reason alone
 	c.mayForget(slot)
-	c.excuse(damagedDisk, slot)
-	c.damaged[slot] = true
+	c.expectDamage(slot)
 	c.note(fault, "empty %s of running replica %d", pattern, slot)
 	paths, _ := filepath.Glob(filepath.Join(c.data(slot), pattern)) // the pattern is valid
 	for _, path := range paths {
@@ -82,7 +81,7 @@ func (c *cluster) otherLog(s []int) {
 		"set rebuild-max-rate 0",
 	} {
 		c.note(fault, "misdirect %s", command)
-		code, _ := c.command(context.Background(), append(strings.Fields(command), "--log-id", strings.ReplaceAll(newID(), "-", ""), "--timeout", "1s")...)
+		code, _ := c.command(context.Background(), append(strings.Fields(command), "--log-id", strings.ReplaceAll(randomID(), "-", ""), "--timeout", "1s")...)
 		c.observe("wrong-log", 1, code, "the exit code of %s, with another log's id", command)
 		code, text := c.command(context.Background(), append(strings.Fields(command), "--log-id", logID)...)
 		c.observe("wrong-log", 0, code, "the exit code of %s, with the right log's id: %s", command, text)

@@ -86,7 +86,7 @@ func (k *checker) checkPage(c *Call, known uint64) {
 	switch {
 	case c.Position == 0 && max(c.From, 1) <= known:
 		k.failAt(c.Start, "empty-page", "%s gave an empty page from position %d, although position %d was known", c.Via, c.From, known)
-	case c.HadRoom && c.Position < known:
+	case c.HadRoom && c.Position != 0 && c.Position < known:
 		k.failAt(c.Start, "short-page", "%s gave a page that had room, and yet ended at position %d, although position %d was known", c.Via, c.Position, known)
 	}
 }

@@ -18,6 +18,7 @@ type Record struct {
 	Began        time.Time
 	Replicas     int           // at the end, standbys included
 	Retention    time.Duration // the age at which history may expire; 0 if it never does
+	KeepsIDs     time.Duration // from when on expiry frees no id: 0, or the end of an upgrade to version 5
 	Calls        []Call
 	Logs         []Log
 	Notes        []Note
@@ -73,6 +74,7 @@ type Call struct {
 	Start, End time.Duration
 	Op         Op            // a read has only the ID
 	Deadline   time.Duration `json:",omitempty"` // if the replica was told of a shorter one than the client's patience
+	After      bool          `json:",omitempty"` // the request named `after`
 	Batch      uint64        `json:",omitempty"` // shared by the new writes that are always sent together
 	Index      int           `json:",omitempty"` // in the batch
 	Answer     string
@@ -119,6 +121,8 @@ const (
 	unaided  = "unaided"  // as able, but the silent members and standbys together could be a quorum of members
 	prompt   = "prompt"   // a quorum of voters has survived a fault, so writes must resume promptly
 	spared   = "spared"   // as many have been stopped as status allowed, so writes must resume promptly
+	awaited  = "awaited"  // a cold start waits because of a replaced disk, as documented, and the operator acts
+	unhalted = "unhalted" // a copy has met the cluster, and writes must go on
 	unseated = "unseated" // some replica has not regained its seat
 	broken   = "broken"   // replicas have not come back
 	episode  = "episode"

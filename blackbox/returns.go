@@ -20,15 +20,7 @@ const forkTime = coldWait + 3*time.Second
 func (c *cluster) replacedMachines(s []int) {
 	c.outliveImages()
 	for _, slot := range s {
-		c.spend(slot)
-		c.note(fault, "replace the machine of %d", slot)
-		copyDir(c.data(slot), c.data(former(slot)))
-		copyDir(c.file("watermark", slot), c.file("watermark", former(slot)))
-		if c.damaged[slot] {
-			c.excuse(damagedDisk, former(slot))
-		}
-		c.eraseDisk(slot)
-		c.heal()
+		c.replace(slot)
 	}
 	c.outliveImages()
 	var old []int

@@ -100,14 +100,14 @@ func (s *stream) send(ctx context.Context, r *request) error {
 	if r.calls[0].Kind == page {
 		return s.readPage(ctx, &r.calls[0])
 	}
-	req := &pb.StreamRequest{Verb: pb.Verb_VERB_SUBMIT, TimeoutMicros: uint64(r.deadline.Microseconds())}
+	req := &pb.StreamRequest{Verb: pb.Verb_VERB_SUBMIT, TimeoutMicros: uint64(r.deadline.Microseconds()), AcceptsExpired: r.acceptsExpired, After: r.after}
 	if r.horizon {
 		s.mu.Lock()
 		req.Horizon = s.horizon
 		s.mu.Unlock()
 	}
 	if r.foreign {
-		req.LogId = packID(nil, newID())
+		req.LogId = packID(nil, randomID())
 	}
 	if verb, reads := map[string]pb.Verb{balance: pb.Verb_VERB_BALANCES, lookup: pb.Verb_VERB_LOOKUPS}[r.calls[0].Kind]; reads {
 		req.Verb = verb
@@ -223,12 +223,15 @@ func (u *unpacker) read(c *Call) {
 		return
 	}
 	c.Entry = u.receipt(first).Entry
-	if u.take(1)[0] == 1 {
+	switch u.take(1)[0] {
+	case 0: // the record has expired
+		c.Entry.Op = Op{ID: u.id()}
+	case 1:
 		c.Entry.Op = Op{ID: u.id(), Currency: string(u.take(3)), Amount: int64(u.unsigned()) - 1}
-		return
+	default:
+		c.Entry.Op = Op{ID: u.id(), Debit: u.id(), Credit: u.id(), Amount: int64(u.unsigned())}
+		c.Entry.Op.Memo = string(u.take(int(u.unsigned())))
 	}
-	c.Entry.Op = Op{ID: u.id(), Debit: u.id(), Credit: u.id(), Amount: int64(u.unsigned())}
-	c.Entry.Op.Memo = string(u.take(int(u.unsigned())))
 }
 
 // An upgraded is the stream without HTTP/2.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os/exec"
 	"slices"
+	"time"
 )
 
 // This file has the upgrade from an earlier build, which -earlier names. That build founds the cluster, so the
@@ -24,13 +25,33 @@ func (c *cluster) binary(p int) string {
 func (c *cluster) upgrade() {
 	c.note(episode, "%s of %v, with load %s", upgradeEpisode, c.all(), loadAverage())
 	c.swappable = true
+	var early []Op
+	if c.retainAge > 0 {
+		defer c.surge(c.surgers, 4, 16, 100*time.Millisecond, false)() // history expires only at a checkpoint
+		early = c.payEveryKind()
+	}
 	c.roll(false)
 	c.roll(true)
 	c.roll(false)
+	if c.retainAge > 0 {
+		c.outlive(early)
+		// An undated id that expires before the upgrade leaves no trace. A UUIDv7 of that time must still never run again.
+		c.longPaid = append(early[len(early)-4:], c.payEveryKind()...)
+	}
+	retained := c.now()
 	for s := c.endpoints[c.primary].standing(); s.ClusterVersion < s.Build.Newest; s = c.endpoints[c.primary].standing() {
 		c.finalize(s.ClusterVersion + 1)
 	}
+	c.KeepsIDs = c.now()
+	c.keepsIDs.Store(int64(c.KeepsIDs))
+	if c.KeepsIDs-retained > c.retainAge*2/3 && c.retainAge > 0 { // the later payments too may have expired in version 4
+		c.longPaid = c.longPaid[:4]
+	}
 	c.startTooLate(c.others()[0])
+	if c.retainAge > 0 {
+		c.outlive(c.longPaid)
+		c.retryEveryWay(c.longPaid, c.others()[0])
+	}
 }
 
 // roll restarts every replica on one build: standbys first, and the primary last. Faults strike while the builds are mixed.
