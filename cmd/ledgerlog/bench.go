@@ -76,7 +76,7 @@ func (v *benchVerb) Run(ctx context.Context) error {
 func (v *benchVerb) workload() (load.Workload, error) {
 	w := load.Harborline()
 	w.Rate, w.Duration.Duration, w.Accounts = 20_000, 10*time.Second, 100_000
-	w.Seed, w.Epoch = rand.Uint64N(1<<53), time.Now().UnixMilli() //nolint:gosec // no secret
+	w.Seed = rand.Uint64N(1 << 53) //nolint:gosec // no secret
 	if v.Workload != "" {
 		file, err := os.Open(v.Workload)
 		if err != nil {
@@ -95,5 +95,6 @@ func (v *benchVerb) workload() (load.Workload, error) {
 	if v.Site != "" {
 		w.Sites = map[string]float64{v.Site: 1}
 	}
+	w.DateIDsFrom(time.Now())
 	return w, w.Validate()
 }

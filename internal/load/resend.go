@@ -79,8 +79,8 @@ func (r *resender) submitUntilAnswered(w pendingWrite) ([]client.Receipt, error)
 		ctx, cancel := context.WithTimeout(context.Background(), min(r.Timeout.Duration, time.Until(w.deadline)))
 		receipts, err := r.Submit(ctx, w.ops)
 		cancel()
-		if err == nil {
-			return receipts, nil
+		if err == nil || errors.Is(err, client.ErrIDExpired) {
+			return receipts, err
 		}
 		if !errors.Is(err, client.ErrRefused) {
 			verdict = client.ErrUnknown

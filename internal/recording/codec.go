@@ -40,6 +40,9 @@ const following = Lookup + 1
 const refusedForSpace = Unknown + 1
 
 func appendCall(b []byte, c, previous *Call) []byte {
+	if c.Expired {
+		c = &Call{Kind: c.Kind, Subject: c.Subject, Body: c.Body, Retry: c.Retry, Follows: c.Follows, Sent: c.Sent, Done: c.Done, Found: c.Kind == Lookup, Outcome: idExpired}
+	}
 	status := c.Status
 	if c.NoSpace {
 		status = refusedForSpace
@@ -48,7 +51,7 @@ func appendCall(b []byte, c, previous *Call) []byte {
 	if c.Follows {
 		kind = following
 	}
-	b = append(b, byte(kind)|byte(status)<<2|byte(c.Body)<<4|bit(c.Retry, 6)|bit(c.Found || c.Duplicate, 7))
+	b = append(b, byte(kind)|byte(status)<<2|byte(c.Body)<<4|bit(c.Retry || c.Kept, 6)|bit(c.Found || c.Duplicate, 7))
 	if c.Kind == Write && !c.Retry {
 		b = appendDelta(b, c.Subject, &previous.Subject)
 	} else {
@@ -90,6 +93,12 @@ func readCall(r *wire.Reader, c, previous *Call) {
 	}
 	if c.Kind != Write && c.Status == Answered {
 		c.ReadAt, c.Balance = readDelta(r, &previous.ReadAt), r.Varint()
+	}
+	if c.Kind == Lookup {
+		c.Kept, c.Retry = c.Retry, false
+	}
+	if c.Outcome == idExpired {
+		c.Status, c.Expired, c.Found, c.Outcome = Unknown, true, false, 0
 	}
 	r.Require(c.Subject < 1<<OperationBits)
 	r.Require(c.Kind != Write || c.Body <= Changed)

@@ -60,6 +60,8 @@ const (
 	SameAccount
 	AccountExists
 	IDConflict
+	_
+	idExpired // stored in place of [Call.Expired]
 )
 
 func (o Outcome) String() string {
@@ -124,6 +126,7 @@ type Call struct {
 	Sent, Done int64 // by [Now]: before it was sent, and after the answer came
 	Status     Status
 	NoSpace    bool // the write was Refused because the cluster was short of disk space
+	Expired    bool // the write or look-up is Unknown, because its id is dated in expired history
 
 	Position  uint64  // of the operation that was written or found
 	Time      int64   // the log's timestamp of that operation, in Unix nanoseconds
@@ -132,6 +135,7 @@ type Call struct {
 
 	ReadAt  uint64 // the position as of which a read was answered
 	Found   bool
+	Kept    bool // a look-up found only the kept receipt of an expired record, and so no body
 	Balance int64
 }
 

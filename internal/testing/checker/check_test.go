@@ -75,6 +75,33 @@ func rerun(s *fixture, calls ...recording.Call) {
 	s.expire(100)
 }
 
+// late lets the first positions expire, and adds a call at the end.
+func late(s *fixture, call recording.Call) {
+	s.meta.Retention.Bytes = 10_000
+	s.expire(100)
+	call.Retry, call.Sent, call.Done = call.Kind == recording.Write, at(fixtureCalls+5), at(fixtureCalls+6)
+	s.calls = append(s.calls, call)
+}
+
+func keptReceipt(s *fixture, index int) recording.Call {
+	call := toldOf(s.log[index])
+	call.Kind, call.Duplicate, call.Found, call.Kept, call.ReadAt = recording.Lookup, false, true, true, uint64(len(s.log))
+	return call
+}
+
+func isDated(s *fixture, operation uint64) bool {
+	id := recording.NewScript(s.meta.Shape).ID(operation)
+	return id[6]>>4 == 7 && id[0] < 0x80 // a counter's id begins with a set bit
+}
+
+// toldExpired returns the answer "unknown, expired" for an early transfer, with a UUIDv7 or with another id.
+func toldExpired(s *fixture, kind recording.CallKind, dated bool) recording.Call {
+	i := slices.IndexFunc(s.log, func(r recording.Record) bool {
+		return r.Operation >= s.meta.Shape.Accounts && isDated(s, r.Operation) == dated
+	})
+	return recording.Call{Kind: kind, Subject: s.log[i].Operation, Status: recording.Unknown, Expired: true}
+}
+
 // batch adds a batch to the end of the fixture. It runs the first account's opening
 // again, if old, and new transfers to unknown accounts, in the order of ran.
 func batch(s *fixture, old bool, ran ...int) []recording.Call {
@@ -191,28 +218,17 @@ func TestAcceptsSoundHistories(t *testing.T) {
 			from, to := stall(s)
 			s.during(from, to, recording.Down, recording.Up, 0, 1, 2)
 		},
-		"an expired id runs again": func(s *fixture) {
-			s.meta.Retention.Bytes = 10_000
-			retryExpired(s)
-			s.expire(100)
-		},
-		"a retry that the client sent twice runs again, and is told of itself": func(s *fixture) {
-			rerun(s, toldOf(recording.Record{Position: uint64(len(s.log) + 1), Outcome: recording.AccountExists}))
-		},
-		"one retry is a duplicate, and another ends unknown": func(s *fixture) { rerun(s, toldOf(s.log[0]), recording.Call{Status: recording.Unknown}) },
-		"two calls end unknown, and both run": func(s *fixture) {
-			s.calls[0].Status = recording.Unknown
-			rerun(s, recording.Call{Status: recording.Unknown})
-		},
-		"a batch in order": func(s *fixture) { batch(s, true, 0, 1, 2) },
+		"a late retry gets its receipt":               func(s *fixture) { late(s, toldOf(s.log[0])) },
+		"a late look-up gets a kept receipt":          func(s *fixture) { late(s, keptReceipt(s, 0)) },
+		"an old UUIDv7 is told that it has expired":   func(s *fixture) { late(s, toldExpired(s, recording.Write, true)) },
+		"a look-up of an old UUIDv7 is told the same": func(s *fixture) { late(s, toldExpired(s, recording.Lookup, true)) },
+		"a batch in order":                            func(s *fixture) { batch(s, false, 0, 1, 2) },
 		"another call runs a batch's second operation first": func(s *fixture) {
 			second := &batch(s, false, 1, 0)[1]
 			rival := *second
 			second.Duplicate, rival.Follows, rival.Status = true, false, recording.Unknown
 			s.calls = append(s.calls, rival)
 		},
-		"an id expires between two attempts of a batch": func(s *fixture) { batch(s, true, 1, 0)[1].Duplicate = true },
-		"an id runs again at its full age":              func(s *fixture) { rerunAt(s, 4*time.Second, 4*time.Second) },
 		"the machine's time of day was stepped, and receipts follow it": func(s *fixture) {
 			stepMachineClock(s, at(0), 20*time.Second)
 			misdate(s, 20*time.Second)
@@ -221,9 +237,10 @@ func TestAcceptsSoundHistories(t *testing.T) {
 			setClocks(s, at(10), at(20), time.Hour, 0, 1, 2)
 			misdate(s, time.Hour-time.Minute)
 		},
-		"an id runs again at its full age, while the log's time stands still": func(s *fixture) {
+		"history expires at its full age, while the log's time stands still": func(s *fixture) {
 			setClocks(s, at(10), at(fixtureCalls+20), -time.Hour, 0, 1, 2)
-			rerunAt(s, 4*time.Second, time.Second)
+			s.meta.Retention.Age = 4 * time.Second
+			s.expire(100)
 		},
 		"a preloaded log": func(s *fixture) {
 			s.meta.Preloaded, s.calls = s.meta.Shape.Accounts, s.calls[s.meta.Shape.Accounts:]
@@ -316,6 +333,36 @@ var mutations = map[string]struct {
 		retryExpired(s)
 	}},
 	"P2: an id runs again just short of its age": {[]rule{exactlyOnce}, func(s *fixture) { rerunAt(s, 4*time.Second, 4*time.Second-1) }},
+	"P2: an expired id runs again":               {[]rule{exactlyOnce}, func(s *fixture) { rerun(s, recording.Call{Status: recording.Unknown}) }},
+	"P2: an id runs again at its full age":       {[]rule{exactlyOnce}, func(s *fixture) { rerunAt(s, 4*time.Second, 4*time.Second) }},
+	"P2: an expired id runs again, and its caller is told": {[]rule{exactlyOnce}, func(s *fixture) {
+		rerun(s, toldOf(recording.Record{Position: uint64(len(s.log) + 1), Outcome: recording.AccountExists}))
+	}},
+	"P2: a look-up denies an expired payment": {[]rule{lookupsMatch}, func(s *fixture) {
+		late(s, recording.Call{Kind: recording.Lookup, ReadAt: uint64(len(s.log))})
+	}},
+	"P2: a kept receipt has another time": {[]rule{lookupsMatch}, func(s *fixture) {
+		call := keptReceipt(s, 0)
+		call.Time++
+		late(s, call)
+	}},
+	"P2: a retained record has no body":             {[]rule{lookupsMatch}, func(s *fixture) { late(s, keptReceipt(s, 150)) }},
+	"P2: an undated id is told that it has expired": {[]rule{onlyOldIDsExpire}, func(s *fixture) { late(s, toldExpired(s, recording.Write, false)) }},
+	"P2: an opening is told that it has expired": {[]rule{onlyOldIDsExpire}, func(s *fixture) {
+		late(s, recording.Call{Status: recording.Unknown, Expired: true})
+	}},
+	"P2: a UUIDv7 expires before its record": {[]rule{onlyOldIDsExpire}, func(s *fixture) {
+		call := toldExpired(s, recording.Lookup, true)
+		call.Sent, call.Done = at(fixtureCalls), at(fixtureCalls+1)
+		s.calls = append(s.calls, call)
+	}},
+	"P2: a UUIDv7 of a later second is told that it has expired": {[]rule{onlyOldIDsExpire}, func(s *fixture) {
+		call := toldExpired(s, recording.Write, true)
+		for call.Subject += 1024; !isDated(s, call.Subject); {
+			call.Subject++
+		}
+		late(s, call)
+	}},
 	"P2: a look-up misses what will expire only later": {[]rule{lookupsMatch}, func(s *fixture) {
 		s.meta.Retention.Age = 5 * time.Second
 		call := s.find(func(c *recording.Call) bool { return c.Kind == recording.Lookup })
@@ -341,11 +388,11 @@ var mutations = map[string]struct {
 		s.extend(recording.Record{Operation: conflict.Subject, Body: conflict.Body, Outcome: recording.Applied})
 		s.expire(conflict.Position + 1)
 	}},
-	"P2: a retry that was sent within the window runs after it": {[]rule{noStrayCopyRuns}, func(s *fixture) {
+	"P2: a retry that was sent within the window runs after it": {[]rule{exactlyOnce}, func(s *fixture) {
 		rerunAt(s, 4*time.Second, 4*time.Second)
 		s.calls[len(s.calls)-1].Sent = at(1)
 	}},
-	"P2: one call of unknown outcome runs twice": {[]rule{noStrayCopyRuns}, func(s *fixture) {
+	"P2: one call of unknown outcome runs twice": {[]rule{exactlyOnce}, func(s *fixture) {
 		s.calls[0].Status = recording.Unknown
 		rerun(s)
 	}},

@@ -210,7 +210,7 @@ func (c *checker) gatherReceipt(w *worker, call *recording.Call) {
 
 func (c *checker) gatherLookup(w *worker, call *recording.Call) {
 	w.checked[lookupsMatch]++
-	if !call.Found {
+	if !call.Found || call.Kept { // a kept receipt has no body, so checkKeptReceipt checks it later
 		return
 	}
 	if was, ok := c.claim(call.Record(), 0); !ok {
@@ -221,7 +221,7 @@ func (c *checker) gatherLookup(w *worker, call *recording.Call) {
 	}
 }
 
-// index finds the positions of each operation, and checks the operations that ran more than once.
+// index finds the positions of each operation, and reports those that ran more than once.
 func (c *checker) index() error {
 	var mutex sync.Mutex
 	c.reruns = map[uint64][]uint64{}
@@ -244,9 +244,7 @@ func (c *checker) index() error {
 	for n, positions := range c.reruns {
 		slices.Sort(positions)
 		for i, again := range positions[1:] {
-			if !c.mayHaveExpired(positions[i], moment{again, c.timestamp(again), c.firstSeen(again)}) {
-				c.fail(exactlyOnce, "%s ran at position %d and again at %d", c.name(n), positions[i], again)
-			}
+			c.fail(exactlyOnce, "%s ran at position %d and again at %d", c.name(n), positions[i], again)
 		}
 	}
 	for _, w := range c.workers {
@@ -257,12 +255,11 @@ func (c *checker) index() error {
 	return err
 }
 
-// checkSecondReceipt checks a receipt that the log contradicts. A replica that runs a retained id again may later
+// checkSecondReceipt checks a receipt that the log contradicts. A replica that runs an id again may later
 // repair its state, so that the log holds the id once. The two receipts are then the only trace.
 func (c *checker) checkSecondReceipt(call recording.Call) {
 	first := c.somePosition(call.Subject)
-	acknowledged := first != 0 && cell(c.cells.load(first))&firstTime != 0
-	if acknowledged && !c.mayHaveExpired(first, moment{call.Position, call.Time, call.Done}) {
+	if first != 0 && cell(c.cells.load(first))&firstTime != 0 {
 		c.fail(exactlyOnce, "%s was acknowledged as new at position %d, and also at %d", c.name(call.Subject), first, call.Position)
 	}
 }

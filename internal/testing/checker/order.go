@@ -17,12 +17,17 @@ func (c *checker) checkCalls() error {
 			if call.NoSpace {
 				c.checkRefusalForSpace(w, call, skew)
 			}
+			if call.Expired {
+				c.checkExpiredID(w, call)
+			}
 			if call.Kind == recording.Write {
 				c.checkWrite(w, call, seenBefore(call.Sent))
 			} else if call.Status == recording.Answered {
 				c.checkRead(w, call.Sent, call.ReadAt, seenBefore(call.Sent))
 				if call.Kind == recording.Lookup && !call.Found {
 					c.checkAbsence(call)
+				} else if call.Kept {
+					c.checkKeptReceipt(call)
 				}
 			}
 		})
@@ -30,7 +35,6 @@ func (c *checker) checkCalls() error {
 	if err != nil {
 		return err
 	}
-	c.attributeReruns()
 	return c.eachCell(c.checkOrigin)
 }
 
@@ -45,7 +49,7 @@ func (c *checker) checkWrite(w *worker, call *recording.Call, seen uint64) {
 	case call.Status == recording.Answered && !call.Duplicate && call.Position <= seen:
 		c.fail(writesInRealTime, "%s was sent at %s, after position %d was seen, and took position %d", c.name(call.Subject), c.formatTime(call.Sent), seen, call.Position)
 	}
-	c.attribute(w, call, seen)
+	c.attribute(call, seen)
 }
 
 // checkConflict checks that the id really was first used with another body.
@@ -76,40 +80,28 @@ func (c *checker) checkConflict(w *worker, call *recording.Call) {
 }
 
 // checkBatches checks that the operations which a batch itself executed ran in the batch's order.
-//
-// The guarantees make one exception. Suppose that a batch is sent twice, and an old id in the batch
-// expires between the two attempts. That id then runs after the operations that the first attempt
-// committed. The second attempt, if it is answered, reports those operations as duplicates.
 func (c *checker) checkBatches() error {
 	if !slices.ContainsFunc(c.workers, func(w *worker) bool { return w.batched }) {
 		return nil
 	}
 	return each(c, c.blocks(recording.CallsBlock), func(w *worker, b recording.Block) error {
 		seenBefore := c.seenBefore(b.Trace.Machine)
-		// The highest position that the batch has filled so far: with any id, and with an id
-		// that never ran before.
-		var highest, highestNew uint64
+		var highest uint64 // the highest position that the batch has filled so far
 		return w.Calls(b, func(call *recording.Call) {
 			if !call.Follows {
-				highest, highestNew = 0, 0
+				highest = 0
 			}
 			if call.Kind != recording.Write {
 				return
 			}
-			position, after := c.filledBy(call, seenBefore(call.Sent)), highest
-			if call.Duplicate || call.Status == recording.Unknown {
-				after = highestNew
-			}
-			if position != 0 && after != 0 {
+			position := c.filledBy(call, seenBefore(call.Sent))
+			if position != 0 && highest != 0 {
 				w.checked[batchesKeepOrder]++
-				if position <= after {
-					c.fail(batchesKeepOrder, "a batch sent at %s ran %s at position %d, but an earlier operation at %d", c.formatTime(call.Sent), c.name(call.Subject), position, after)
+				if position <= highest {
+					c.fail(batchesKeepOrder, "a batch sent at %s ran %s at position %d, but an earlier operation at %d", c.formatTime(call.Sent), c.name(call.Subject), position, highest)
 				}
 			}
 			highest = max(highest, position)
-			if c.reruns[call.Subject] == nil || c.reruns[call.Subject][0] == position {
-				highestNew = max(highestNew, position)
-			}
 		})
 	})
 }
@@ -121,10 +113,10 @@ func (c *checker) checkRead(w *worker, sent int64, at, seen uint64) {
 	}
 }
 
+// checkAbsence checks a look-up that found nothing. Expiry is no excuse.
 func (c *checker) checkAbsence(call *recording.Call) {
 	c.eachPosition(call.Subject, func(position uint64) {
-		// Retention may have moved on while the answer was being prepared.
-		if position <= call.ReadAt && !c.mayHaveExpired(position, c.momentOf(call.Done, call.ReadAt)) {
+		if position <= call.ReadAt {
 			c.fail(lookupsMatch, "a look-up as of position %d, at %s, missed %s at %d", call.ReadAt, c.formatTime(call.Done), c.name(call.Subject), position)
 		}
 	})

@@ -1,10 +1,6 @@
 package checker
 
 import (
-	"cmp"
-	"slices"
-	"time"
-
 	"github.com/ledgerlog/ledgerlog/internal/recording"
 )
 
@@ -16,25 +12,11 @@ import (
 //   - A call that ended unknown accounts for any one position.
 //   - A call that was refused, or told of a conflict, accounts for none.
 //
-// Expiry does not change these rules. After an id expires, a new call may run the id again. A
-// delayed copy of an old call may not, and neither may a retry that was sent within the duplicate
-// window, whatever its caller was told.
-
-// An inDoubtCall is a call of unknown outcome, for an operation that ran more than once.
-type inDoubtCall struct {
-	operation uint64
-	body      recording.Body
-	sent      int64
-	seen      uint64 // the highest position that was seen before the call was sent
-}
+// An id that has two positions has broken another rule already.
 
 // attribute raises the origin of each position that the call could have filled. The call must not have
 // been refused.
-func (c *checker) attribute(w *worker, call *recording.Call, seen uint64) {
-	ambiguous := call.Status == recording.Unknown && c.reruns[call.Subject] != nil
-	if ambiguous {
-		w.inDoubt = append(w.inDoubt, inDoubtCall{call.Subject, call.Body, call.Sent, seen})
-	}
+func (c *checker) attribute(call *recording.Call, seen uint64) {
 	c.eachPosition(call.Subject, func(position uint64) {
 		held := cell(c.cells.load(position))
 		if held == 0 || held.body() != call.Body {
@@ -44,31 +26,14 @@ func (c *checker) attribute(w *worker, call *recording.Call, seen uint64) {
 		switch {
 		case position <= seen:
 			c.raiseOrigin(position, sent)
-		case c.sentWithinWindow(call.Subject, call.Sent, position):
-			c.raiseOrigin(position, sentInTime)
-			c.contest(position)
-		case told || call.Status == recording.Unknown && !ambiguous:
+		case told || call.Status == recording.Unknown:
 			if c.raiseOrigin(position, accounted) == accounted {
 				c.contest(position)
 			}
-		case ambiguous:
-			c.raiseOrigin(position, sentInTime)
-			c.contest(position)
 		default:
 			c.raiseOrigin(position, sentInTime)
 		}
 	})
-}
-
-// startAllowance is how long a call may take to begin, after the time that is recorded for it.
-const startAllowance = 250 * time.Millisecond
-
-// sentWithinWindow reports whether an operation had run before a position, and was certainly still within
-// the duplicate window when a call was sent.
-func (c *checker) sentWithinWindow(operation uint64, sent int64, position uint64) bool {
-	positions := c.reruns[operation]
-	i := slices.Index(positions, position)
-	return i > 0 && !c.retentionAllows(positions[i-1], c.momentOf(sent+int64(startAllowance), 0))
 }
 
 // raiseOrigin sets a position's origin unless the position has a better origin already. It returns the
@@ -106,28 +71,6 @@ func (c *checker) filledBy(call *recording.Call, seen uint64) uint64 {
 	return position
 }
 
-// attributeReruns matches in-doubt calls to positions greedily. Each call gets the first position that
-// it could have filled and that no other call accounts for. No other matching accounts for more
-// positions.
-func (c *checker) attributeReruns() {
-	var doubts []inDoubtCall
-	for _, w := range c.workers {
-		doubts, w.inDoubt = append(doubts, w.inDoubt...), nil
-	}
-	slices.SortFunc(doubts, func(a, b inDoubtCall) int { return cmp.Compare(a.seen, b.seen) })
-	for _, d := range doubts {
-		for _, position := range c.reruns[d.operation] {
-			if c.sentWithinWindow(d.operation, d.sent, position) {
-				continue
-			}
-			if held := cell(c.cells.load(position)); position > d.seen && held.hasBody(d.body) && held.origin() < accounted {
-				c.raiseOrigin(position, accounted)
-				break
-			}
-		}
-	}
-}
-
 // checkOrigin checks that some call accounts for a position.
 func (c *checker) checkOrigin(w *worker, position uint64, held cell) {
 	if position <= max(c.meta.Preloaded, c.meta.Before) || held.body() == recording.Foreign && c.meta.Shared {
@@ -142,7 +85,7 @@ func (c *checker) checkOrigin(w *worker, position uint64, held cell) {
 	case sent:
 		c.fail(writesInRealTime, "position %d holds %s, which was sent only after that position or a later one was seen", position, c.describe(held))
 	case sentInTime:
-		c.fail(noStrayCopyRuns, "position %d, first seen at %s, holds %s, but every call for it was told otherwise, had run already, or was sent within the duplicate window; its positions are %v",
+		c.fail(noStrayCopyRuns, "position %d, first seen at %s, holds %s, but every call for it was told otherwise; its positions are %v",
 			position, c.formatTime(c.firstSeen(position)), c.describe(held), c.reruns[held.operation()])
 	default:
 	}

@@ -21,6 +21,7 @@ const (
 	logsAgree
 	tailsHaveNoGaps
 	exactlyOnce
+	onlyOldIDsExpire
 	recordsWereSent
 	noStrayCopyRuns
 	writesInRealTime
@@ -55,7 +56,8 @@ var rules = [ruleCount]struct{ promise, text, unit string }{
 	expiryIsJustified:     {"P1", "only retention removes history", "expiries"},
 	logsAgree:             {"P2", "all readers of the log see one order", "records"},
 	tailsHaveNoGaps:       {"P2", "a tail skips and repeats nothing", "pages"},
-	exactlyOnce:           {"P2", "no retained id is executed twice", "operations"},
+	exactlyOnce:           {"P2", "no id is executed twice", "operations"},
+	onlyOldIDsExpire:      {"P2", "only an old UUIDv7 is told that it has expired", "calls"},
 	recordsWereSent:       {"P2", "the log holds only what was sent and not refused", "operations"},
 	noStrayCopyRuns:       {"P2", "a call runs at most once, and only where its receipt says", "operations"},
 	writesInRealTime:      {"P2", "a write follows all that was seen before it was sent", "operations"},
