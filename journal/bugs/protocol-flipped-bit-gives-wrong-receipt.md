@@ -196,6 +196,9 @@ These are three alternating runs of look-ups of unused ids, with five replicas a
 | 64 and 1, thousands of ids a second | 58, 51 and 42 | 53, 33 and 31 |
 | 4 and 1,000, millions of ids a second | 2.3, 2.2 and 1.8 | 1.3, 1.1 and 1.3 |
 
+Saturated with transfers alone, the same cluster committed 248, 276 and 254 thousand a second before this section and the next, and 262, 285 and 253 after.
+With those look-ups beside the transfers, it committed 234 and 280 before, and 209 and 261 after. No look-up was refused.
+
 The local checks of absence stay while version 4 is supported. After that, the second search of a look-up and the second hash of an account can go.
 
 ## An operation before it is recorded
