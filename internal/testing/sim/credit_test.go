@@ -16,7 +16,7 @@ import (
 
 // -credit-sweep runs every point of the sweeps of replication credit.
 // Gain: it showed failures at nine of 56 points with a bound on lag.
-// Off because it simulates a long overload at each point. The time that this takes is not recorded.
+// Off because it simulates a long overload at each point, which takes about 40 minutes of one core.
 // Turn it on after a change to replication credit. .ci/run does for three groups of tests.
 // Journal: journal/replication-credit.md and journal/bugs/known-slow-spares-swing-and-stop-counting.md.
 var creditSweep = flag.Bool("credit-sweep", false, "the tests of replication credit try every point of their sweeps; use -v to see the figures")

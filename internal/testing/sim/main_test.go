@@ -16,7 +16,11 @@ func TestMain(m *testing.M) {
 	parallel := flag.Lookup("test.parallel").Value.(flag.Getter)
 	_ = parallel.Set(strconv.Itoa(min(runtime.GOMAXPROCS(0), 8)))
 	flag.Parse()
-	debug.SetMemoryLimit(int64(4+parallel.Get().(int)) << 30)
+	worldGiB := 1
+	if *creditSweep {
+		worldGiB = 3 // its overloads are longer, and with 2 the collector ran without a pause
+	}
+	debug.SetMemoryLimit(int64(4+worldGiB*parallel.Get().(int)) << 30)
 	debug.SetGCPercent(400) // a seed's live heap is tiny, and the usual pace would collect it all the time
 	m.Run()
 }
