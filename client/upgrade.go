@@ -19,6 +19,9 @@ type Upgrade struct {
 	AllowAbsent bool // go ahead even if some replicas are down or rebuilding
 	// DryRun is off by default: see [MembershipChange].
 	DryRun bool // change nothing, and return nil if the upgrade would be accepted now
+	// Confirm is as in [Client.ShortenRetention]. Without it, an upgrade after which kept receipts would
+	// fill a disk within a year fails with [ErrUnconfirmed].
+	Confirm func(impact string) bool
 }
 
 // FinalizeUpgrade makes the cluster run as a new version, which every replica's build must support.
@@ -28,7 +31,7 @@ type Upgrade struct {
 // [ErrUnsafe] if the cluster refuses. After [ErrUnknown], roll nothing back, and make the same call again.
 func (c *Client) FinalizeUpgrade(ctx context.Context, upgrade Upgrade) error {
 	request := &pb.FinalizeUpgradeRequest{ClusterVersion: upgrade.ClusterVersion, AllowAbsent: upgrade.AllowAbsent, DryRun: upgrade.DryRun}
-	inDoubt, err := sendChange(ctx, c, rpc.AdminServiceClient.FinalizeUpgrade, request)
+	inDoubt, err := sendConfirmed(ctx, c, rpc.AdminServiceClient.FinalizeUpgrade, request, &request.Confirm, upgrade.Confirm)
 	if err != nil {
 		return callError(inDoubt && !upgrade.DryRun, err)
 	}

@@ -71,6 +71,15 @@ groups:
         annotations:
           summary: "Within a week, history will outgrow the {{ $labels.resource }} of replica {{ $labels.slot }} of {{ $labels.cluster }}, or it already has. `ledgerlog status` says how much is needed."
 
+      - alert: LedgerlogKeptReceiptsGrowing
+        expr: |
+          ledgerlog_kept_receipts_outgrow_in_seconds{resource="disk"} < 90 * 86400
+            or ledgerlog_kept_receipts_outgrow_in_seconds{resource="memory"} < 7 * 86400
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The receipts that are kept of expired operations will outgrow the {{ $labels.resource }} of replica {{ $labels.slot }} of {{ $labels.cluster }}. Have clients use UUIDv7 ids; `ledgerlog status` says how long is left."
+
       - alert: LedgerlogIndexReadsHigh
         # A slow log may cost many reads for each id and do no harm, so the rate of reads must be high too.
         expr: >

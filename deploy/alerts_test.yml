@@ -201,6 +201,19 @@ tests:
         exp_samples:
           - { labels: '{alertname="LedgerlogDiskFilling"}', value: 2 }
 
+  - name: kept receipts will fill one disk in two months, and another in a year
+    interval: 1m
+    input_series:
+      - *up
+      - { series: 'ledgerlog_kept_receipts_outgrow_in_seconds{cluster="c",slot="0",resource="disk"}', values: 5184000x20 }
+      - { series: 'ledgerlog_kept_receipts_outgrow_in_seconds{cluster="c",slot="0",resource="memory"}', values: 5184000x20 }
+      - { series: 'ledgerlog_kept_receipts_outgrow_in_seconds{cluster="c",slot="1",resource="disk"}', values: 31536000x20 }
+    promql_expr_test:
+      - <<: *firing
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - { labels: '{alertname="LedgerlogKeptReceiptsGrowing"}', value: 1 }
+
   - name: one scrubber is on time, and another is days late
     interval: 1m
     input_series:

@@ -1,22 +1,17 @@
 package main
 
 import (
-	"bufio"
 	"context"
-	"errors"
 	"fmt"
-	"os"
 	"strings"
 
-	"golang.org/x/term"
-
-	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/config"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
 )
 
 type setVerb struct {
-	Retention      retentionVerb `cmd:"" help:"Set how much history the cluster keeps. A retry is recognised only while its first operation is kept."`
+	Retention      retentionVerb `cmd:"" help:"Set how much history the cluster keeps. An operation that expires cannot run again."`
+	RetainIDs      retainIDsVerb `cmd:"" name:"retain-ids" help:"Set for how long the receipts of expired operations are kept. An id whose receipt is dropped can pay twice."`
 	MaxAccounts    accountsVerb  `cmd:"" help:"Set how many accounts may be opened. Each takes 68 bytes of every replica's memory."`
 	RebuildMaxRate maxRateVerb   `cmd:"" aliases:"rebuild-ceiling" help:"Limit the rate of rebuilding, on each replica until it restarts."`
 }
@@ -26,12 +21,7 @@ type retentionVerb struct {
 	// Retention is off by default: see [config.Log.RetainSize].
 	Size config.SizeWithUnit `required:"" placeholder:"SIZE" help:"With its unit, such as 2TB; 0 for no limit."`
 	Age  config.Duration     `required:"" placeholder:"TIME" help:"Such as 36h; 0 for no limit. History expires when it passes either limit."`
-	// Yes skips the confirmation.
-	// Gain: a script can shorten retention. The gain was not measured.
-	// Off because a slip, such as 2GB for 2TB, deletes history, and a retried transfer then runs again.
-	// Turn it on only in a script that is meant to shorten the duplicate window. Other changes do not ask.
-	// Journal: journal/settings-compare-and-set.md.
-	Yes bool `help:"Go on without asking, even if this deletes history or shortens the duplicate window."`
+	confirmation
 	target
 }
 
@@ -41,11 +31,8 @@ func (v *retentionVerb) Run(ctx context.Context) error {
 		return err
 	}
 	defer c.Close()
-	err = c.ShortenRetention(ctx, int64(v.Size), v.Age.Duration, func(impact string) bool { return v.confirm(ctx, impact) })
-	if errors.Is(err, client.ErrUnconfirmed) && !errors.Is(err, client.ErrUnknown) {
-		return errors.New("nothing was changed: to confirm, run the command again with --yes")
-	} else if err != nil {
-		return err
+	if err := c.ShortenRetention(ctx, int64(v.Size), v.Age.Duration, v.asker(ctx)); err != nil {
+		return explainUnconfirmed(err)
 	}
 	var limits []string
 	if v.Size != 0 {
@@ -62,24 +49,32 @@ func (v *retentionVerb) Run(ctx context.Context) error {
 	return nil
 }
 
-// confirm shows what a change would delete, and asks the operator if there is a terminal.
-func (v *retentionVerb) confirm(ctx context.Context, impact string) bool {
-	fmt.Fprintf(os.Stderr, "%s.\n", impact)
-	if v.Yes || !term.IsTerminal(int(os.Stdin.Fd())) {
-		return v.Yes
+// retainIDsVerb sets a limit that is off by default.
+// Gain: kept receipts stop growing, which saves 36 bytes of disk for each old id that is not a UUIDv7.
+// Off because an id whose receipt is dropped can pay twice.
+// Turn it on if clients cannot use UUIDv7, and either never retry so late or set `after`.
+// Journal: journal/answers-for-expired-ids.md.
+type retainIDsVerb struct {
+	Age config.Duration `arg:"" help:"At least 24h, such as 2160h; 0 to keep receipts for ever."`
+	confirmation
+	target
+}
+
+func (v *retainIDsVerb) Run(ctx context.Context) error {
+	c, err := v.connect(pki.RoleAdmin)
+	if err != nil {
+		return err
 	}
-	fmt.Fprint(os.Stderr, `Type "yes" to go on: `)
-	answer := make(chan string, 1)
-	go func() {
-		line, _ := bufio.NewReader(os.Stdin).ReadString('\n')
-		answer <- line
-	}()
-	select {
-	case line := <-answer:
-		return strings.TrimSpace(line) == "yes"
-	case <-ctx.Done():
-		return false
+	defer c.Close()
+	if err := c.SetRetainIDs(ctx, v.Age.Duration, v.asker(ctx)); err != nil {
+		return explainUnconfirmed(err)
 	}
+	if v.Age.Duration == 0 {
+		fmt.Println("Receipts of expired operations are now kept for ever.")
+	} else {
+		fmt.Printf("The receipt of an expired operation is now dropped when it is older than %v. Its id can then run again.\n", v.Age)
+	}
+	return nil
 }
 
 type accountsVerb struct {

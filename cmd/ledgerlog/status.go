@@ -170,6 +170,7 @@ func (o overview) String() string {
 	if o.LogID != "" {
 		fmt.Fprintf(&text, "Log %s, in view %d, at position %d.\n", o.LogID, o.View, o.Position)
 		text.WriteString(describeBuilds((*status.Overview)(&o)))
+		text.WriteString(o.describeKept())
 	}
 	if old := o.Predecessor; old != nil {
 		fmt.Fprintf(&text, "It was salvaged from log %s, and is the same as that log only through position %d.\n", old.LogID, old.Position)
@@ -186,6 +187,31 @@ func (o overview) String() string {
 		text.WriteString("\n" + strings.Join(o.Advice, "\n"))
 	}
 	return strings.TrimSpace(text.String())
+}
+
+// describeKept shows the kept receipts of the replica whose disk they will fill first. It is empty if there are none, and none are expected.
+func (o overview) describeKept() string {
+	var kept status.KeptOutlook
+	limit := "for ever"
+	for _, r := range o.Replicas {
+		if r.Replica == nil || r.LogID != o.LogID {
+			continue
+		}
+		if next := r.Outlook.Kept; cmp.Or(cmp.Compare(next.Disk.Seconds(), kept.Disk.Seconds()), cmp.Compare(kept.Count+kept.BytesPerDay, next.Count+next.BytesPerDay)) < 0 {
+			kept = next
+		}
+		if r.RetainIDs != 0 {
+			limit = "for " + r.RetainIDs.String()
+		}
+	}
+	if kept == (status.KeptOutlook{}) {
+		return ""
+	}
+	text := fmt.Sprintf("%d receipts of expired operations (%s) are kept %s. Expiry adds %s a day", kept.Count, showBytes(kept.Bytes), limit, showBytes(kept.BytesPerDay))
+	if days := int(kept.Disk.In.Hours()/24) + 1; kept.Disk.Expected && days <= 365 {
+		text += fmt.Sprintf(", which fills a disk within %d days", days)
+	}
+	return text + ".\n"
 }
 
 func (o overview) table() string {

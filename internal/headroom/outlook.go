@@ -26,23 +26,19 @@ const (
 // A [Trend] sees only that a disk is filling. This forecast also knows whether retention will stop the growth in time.
 func Forecast(h statemachine.Growth, roomBytes int64) status.Outlook {
 	finalBytes, bounded := finalSize(h)
-	o := status.Outlook{FinalBytes: int64(finalBytes)}
+	o := status.Outlook{FinalBytes: int64(finalBytes), Kept: ForecastKept(h, roomBytes)}
 	if !bounded {
 		o.FinalBytes = 0
 	}
-	idsPerByte := float64(h.IDs) / float64(max(h.Bytes, 1))
 	shortage := func(capacityBytes float64) status.Shortage {
 		s := status.Shortage{Expected: finalBytes > capacityBytes}
 		if left := capacityBytes - float64(h.Bytes); s.Expected && left > 0 {
-			s.In = longestForecast
-			if left < h.BytesPerSecond*longestForecast.Seconds() {
-				s.In = time.Duration(left / h.BytesPerSecond * float64(time.Second))
-			}
+			s.In = timeFor(left, h.BytesPerSecond)
 		}
 		return s
 	}
 
-	diskPerByte := 1 + idsPerByte*float64(idindex.DiskBytes(1))
+	diskPerByte := diskPerByte(h)
 	o.Disk = shortage(float64(h.Bytes) + float64(max(roomBytes, 0))/diskPerByte)
 	if o.Disk.Expected && bounded {
 		o.Disk.NeededBytes = int64((finalBytes-float64(h.Bytes))*diskPerByte) - roomBytes
@@ -51,7 +47,9 @@ func Forecast(h statemachine.Growth, roomBytes int64) status.Outlook {
 	if h.RandomShare == 0 || h.IndexMemoryBytes == 0 {
 		return o
 	}
-	randomIDs := func(historyBytes float64) int64 { return int64(historyBytes * idsPerByte * h.RandomShare) }
+	randomIDs := func(historyBytes float64) int64 {
+		return int64(historyBytes*idsPerByte(h)*h.RandomShare) + h.Kept.Count
+	}
 	reads := func(historyBytes float64) float64 {
 		return h.RandomShare * idindex.PredictReads(randomIDs(historyBytes), h.IndexMemoryBytes)
 	}
@@ -61,6 +59,21 @@ func Forecast(h statemachine.Growth, roomBytes int64) status.Outlook {
 		o.Memory.NeededBytes = idindex.MemoryFor(randomIDs(finalBytes), advisedReadsPerID/h.RandomShare)
 	}
 	return o
+}
+
+func idsPerByte(h statemachine.Growth) float64 { return float64(h.IDs) / float64(max(h.Bytes, 1)) }
+
+// diskPerByte returns the disk that a byte of history takes, with its part of the id index.
+func diskPerByte(h statemachine.Growth) float64 {
+	return 1 + idsPerByte(h)*float64(idindex.DiskBytes(1))
+}
+
+// timeFor returns how long an amount takes at some pace a second, but at most longestForecast.
+func timeFor(amount, pace float64) time.Duration {
+	if amount >= pace*longestForecast.Seconds() {
+		return longestForecast
+	}
+	return time.Duration(amount / pace * float64(time.Second))
 }
 
 // finalSize returns the bytes of history at which retention stops its growth, and whether anything is known to stop it.

@@ -145,6 +145,12 @@ func (s scrape) disk() {
 	const outgrown = "How long until history outgrows the resource, at the pace of the last day; +Inf if retention will stop it first."
 	s.gauge("outgrown_in_seconds", outgrown, s.Outlook.Memory.Seconds(), "resource", "memory")
 	s.gauge("outgrown_in_seconds", outgrown, s.Outlook.Disk.Seconds(), "resource", "disk")
+	kept := &s.Outlook.Kept
+	s.gauge("kept_receipts", "Receipts that are kept of expired operations, so that their ids cannot run again.", float64(kept.Count))
+	s.gauge("kept_receipts_bytes", "The disk that those receipts take, with their part of the id index.", float64(kept.Bytes))
+	const keptOutgrow = "How long until kept receipts outgrow what history leaves of the resource; +Inf if they will not."
+	s.gauge("kept_receipts_outgrow_in_seconds", keptOutgrow, kept.Memory.Seconds(), "resource", "memory")
+	s.gauge("kept_receipts_outgrow_in_seconds", keptOutgrow, kept.Disk.Seconds(), "resource", "disk")
 	s.gauge("no_space", "Whether the cluster refuses writes for lack of disk space, as this replica sees it.", boolValue(s.NoSpace))
 	s.counter("no_space_operations_total", "Operations that were refused for lack of disk space.", s.Counters.RefusedForSpace)
 }

@@ -28,15 +28,27 @@ type Growth struct {
 	Bytes, IDs     int64   // that are retained
 	RandomShare    float64 // the fraction of the ids that are not ordered by time
 	BytesPerSecond float64 // over the last day, or all history if that is shorter; 0 if it is too short to tell
+	// MeanIDsPerSecond is the pace over the log's whole life, which is known however little history is retained.
+	MeanIDsPerSecond float64
 
 	Kept      KeptReceipts
 	KeptShare float64 // about what fraction of the retained records will leave a receipt when they expire
 
+	KeepsIDs         bool // see [Rules.KeepsIDs]
 	RetainIDs        time.Duration
 	RetainBytes      int64
 	RetainAge        time.Duration
 	UntilExpiry      time.Duration // how long until the oldest history reaches RetainAge; 0 if it has, or there is no such limit
 	IndexMemoryBytes int64         // 0 if it is left to the index's default
+}
+
+// Under returns the same history with the retention of other settings.
+func (g Growth) Under(s Settings) Growth {
+	if s.RetainAge != g.RetainAge {
+		g.UntilExpiry = 0
+	}
+	g.RetainBytes, g.RetainAge, g.RetainIDs = s.RetainBytes, s.RetainAge, s.RetainIDs
+	return g
 }
 
 // Growth returns the figures from which the size of history is forecast.
@@ -45,11 +57,13 @@ func (m *Machine) Growth() Growth {
 	g := Growth{
 		Bytes: snap.history.Bytes(), IDs: int64(snap.history.End() - snap.history.Oldest()),
 		RetainBytes: snap.settings.RetainBytes, RetainAge: snap.settings.RetainAge, IndexMemoryBytes: m.options.Index.MemoryBytes,
+		KeepsIDs: snap.rules.KeepsIDs,
 	}
 	bytes, since := snap.history.BytesSince(snap.applied.Age - paceWindow)
 	if span := snap.applied.Age - since; span >= leastPaceSpan {
 		g.BytesPerSecond = float64(bytes) / span.Seconds()
 	}
+	g.MeanIDsPerSecond = float64(snap.history.Last()) / max(snap.applied.Age, leastPaceSpan).Seconds()
 	_, oldest := snap.history.BytesSince(0)
 	g.UntilExpiry = max(g.RetainAge-(snap.applied.Age-oldest), 0)
 	g.RandomShare = m.IndexStats().RandomShare

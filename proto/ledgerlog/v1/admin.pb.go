@@ -441,7 +441,9 @@ type GetSettingsResponse struct {
 	// The limit on the number of accounts.
 	MaxAccounts int64 `protobuf:"varint,4,opt,name=max_accounts,json=maxAccounts,proto3" json:"max_accounts,omitempty"`
 	// The revocation list, sorted by name.
-	Revocations   []*Revocation `protobuf:"bytes,5,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	Revocations []*Revocation `protobuf:"bytes,5,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	// The limit on the age of kept receipts. Zero means no limit.
+	RetainIds     *durationpb.Duration `protobuf:"bytes,6,opt,name=retain_ids,json=retainIds,proto3" json:"retain_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -507,6 +509,13 @@ func (x *GetSettingsResponse) GetMaxAccounts() int64 {
 func (x *GetSettingsResponse) GetRevocations() []*Revocation {
 	if x != nil {
 		return x.Revocations
+	}
+	return nil
+}
+
+func (x *GetSettingsResponse) GetRetainIds() *durationpb.Duration {
+	if x != nil {
+		return x.RetainIds
 	}
 	return nil
 }
@@ -578,9 +587,9 @@ type SetRetentionRequest struct {
 	RetainAge *durationpb.Duration `protobuf:"bytes,2,opt,name=retain_age,json=retainAge,proto3" json:"retain_age,omitempty"`
 	// The version that GetSettings returned.
 	SettingsVersion uint64 `protobuf:"varint,3,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
-	// Allows a change that shortens the duplicate window. If this is false, such a change fails
-	// with REASON_UNCONFIRMED, and the failure's message says how much history would be deleted.
-	// Off by default: see Yes in cmd/ledgerlog/set.go.
+	// Allows a change that shortens history, or after which kept receipts would fill a disk within a
+	// year. If this is false, such a change fails with REASON_UNCONFIRMED, and a message that says why.
+	// Off by default: see Yes in cmd/ledgerlog/confirm.go.
 	ConfirmShortening bool `protobuf:"varint,4,opt,name=confirm_shortening,json=confirmShortening,proto3" json:"confirm_shortening,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -680,6 +689,107 @@ func (*SetRetentionResponse) Descriptor() ([]byte, []int) {
 	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
+type SetRetainIdsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The age at which a kept receipt is dropped: at least 24 hours, or zero to keep receipts for ever.
+	// Off by default: see retainIDsVerb in cmd/ledgerlog/set.go.
+	RetainIds *durationpb.Duration `protobuf:"bytes,1,opt,name=retain_ids,json=retainIds,proto3" json:"retain_ids,omitempty"`
+	// The version that GetSettings returned.
+	SettingsVersion uint64 `protobuf:"varint,2,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
+	// Allows a change that drops receipts sooner than before, or after which they would fill a disk
+	// within a year. If this is false, such a change fails with REASON_UNCONFIRMED.
+	Confirm       bool `protobuf:"varint,3,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetRetainIdsRequest) Reset() {
+	*x = SetRetainIdsRequest{}
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetRetainIdsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetRetainIdsRequest) ProtoMessage() {}
+
+func (x *SetRetainIdsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetRetainIdsRequest.ProtoReflect.Descriptor instead.
+func (*SetRetainIdsRequest) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SetRetainIdsRequest) GetRetainIds() *durationpb.Duration {
+	if x != nil {
+		return x.RetainIds
+	}
+	return nil
+}
+
+func (x *SetRetainIdsRequest) GetSettingsVersion() uint64 {
+	if x != nil {
+		return x.SettingsVersion
+	}
+	return 0
+}
+
+func (x *SetRetainIdsRequest) GetConfirm() bool {
+	if x != nil {
+		return x.Confirm
+	}
+	return false
+}
+
+type SetRetainIdsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetRetainIdsResponse) Reset() {
+	*x = SetRetainIdsResponse{}
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetRetainIdsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetRetainIdsResponse) ProtoMessage() {}
+
+func (x *SetRetainIdsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetRetainIdsResponse.ProtoReflect.Descriptor instead.
+func (*SetRetainIdsResponse) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{13}
+}
+
 type SetMaxAccountsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The new limit. It must be positive.
@@ -692,7 +802,7 @@ type SetMaxAccountsRequest struct {
 
 func (x *SetMaxAccountsRequest) Reset() {
 	*x = SetMaxAccountsRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[12]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +814,7 @@ func (x *SetMaxAccountsRequest) String() string {
 func (*SetMaxAccountsRequest) ProtoMessage() {}
 
 func (x *SetMaxAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[12]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +827,7 @@ func (x *SetMaxAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaxAccountsRequest.ProtoReflect.Descriptor instead.
 func (*SetMaxAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetMaxAccountsRequest) GetMaxAccounts() int64 {
@@ -742,7 +852,7 @@ type SetMaxAccountsResponse struct {
 
 func (x *SetMaxAccountsResponse) Reset() {
 	*x = SetMaxAccountsResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[13]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +864,7 @@ func (x *SetMaxAccountsResponse) String() string {
 func (*SetMaxAccountsResponse) ProtoMessage() {}
 
 func (x *SetMaxAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[13]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +877,7 @@ func (x *SetMaxAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaxAccountsResponse.ProtoReflect.Descriptor instead.
 func (*SetMaxAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 type RevokeRequest struct {
@@ -782,7 +892,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[14]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +904,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[14]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +917,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RevokeRequest) GetRevocation() *Revocation {
@@ -832,7 +942,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[15]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +954,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[15]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +967,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 type UnrevokeRequest struct {
@@ -872,7 +982,7 @@ type UnrevokeRequest struct {
 
 func (x *UnrevokeRequest) Reset() {
 	*x = UnrevokeRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[16]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +994,7 @@ func (x *UnrevokeRequest) String() string {
 func (*UnrevokeRequest) ProtoMessage() {}
 
 func (x *UnrevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[16]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +1007,7 @@ func (x *UnrevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnrevokeRequest.ProtoReflect.Descriptor instead.
 func (*UnrevokeRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UnrevokeRequest) GetName() string {
@@ -922,7 +1032,7 @@ type UnrevokeResponse struct {
 
 func (x *UnrevokeResponse) Reset() {
 	*x = UnrevokeResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[17]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1044,7 @@ func (x *UnrevokeResponse) String() string {
 func (*UnrevokeResponse) ProtoMessage() {}
 
 func (x *UnrevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[17]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1057,7 @@ func (x *UnrevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnrevokeResponse.ProtoReflect.Descriptor instead.
 func (*UnrevokeResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 type FinalizeUpgradeRequest struct {
@@ -959,14 +1069,17 @@ type FinalizeUpgradeRequest struct {
 	AllowAbsent bool `protobuf:"varint,2,opt,name=allow_absent,json=allowAbsent,proto3" json:"allow_absent,omitempty"`
 	// Changes nothing, and succeeds if the request would be accepted now.
 	// Off by default: see MembershipChange in client/membership.go.
-	DryRun        bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	DryRun bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// Allows an upgrade after which kept receipts would fill a disk within a year. If this is false,
+	// such an upgrade fails with REASON_UNCONFIRMED.
+	Confirm       bool `protobuf:"varint,4,opt,name=confirm,proto3" json:"confirm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[18]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1091,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[18]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1104,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FinalizeUpgradeRequest) GetClusterVersion() uint32 {
@@ -1015,6 +1128,13 @@ func (x *FinalizeUpgradeRequest) GetDryRun() bool {
 	return false
 }
 
+func (x *FinalizeUpgradeRequest) GetConfirm() bool {
+	if x != nil {
+		return x.Confirm
+	}
+	return false
+}
+
 type FinalizeUpgradeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1023,7 +1143,7 @@ type FinalizeUpgradeResponse struct {
 
 func (x *FinalizeUpgradeResponse) Reset() {
 	*x = FinalizeUpgradeResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[19]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1155,7 @@ func (x *FinalizeUpgradeResponse) String() string {
 func (*FinalizeUpgradeResponse) ProtoMessage() {}
 
 func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[19]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1168,7 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 type SetRebuildMaxRateRequest struct {
@@ -1062,7 +1182,7 @@ type SetRebuildMaxRateRequest struct {
 
 func (x *SetRebuildMaxRateRequest) Reset() {
 	*x = SetRebuildMaxRateRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[20]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1194,7 @@ func (x *SetRebuildMaxRateRequest) String() string {
 func (*SetRebuildMaxRateRequest) ProtoMessage() {}
 
 func (x *SetRebuildMaxRateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[20]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1207,7 @@ func (x *SetRebuildMaxRateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRebuildMaxRateRequest.ProtoReflect.Descriptor instead.
 func (*SetRebuildMaxRateRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetRebuildMaxRateRequest) GetBytesPerSecond() int64 {
@@ -1105,7 +1225,7 @@ type SetRebuildMaxRateResponse struct {
 
 func (x *SetRebuildMaxRateResponse) Reset() {
 	*x = SetRebuildMaxRateResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[21]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1237,7 @@ func (x *SetRebuildMaxRateResponse) String() string {
 func (*SetRebuildMaxRateResponse) ProtoMessage() {}
 
 func (x *SetRebuildMaxRateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[21]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1250,7 @@ func (x *SetRebuildMaxRateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRebuildMaxRateResponse.ProtoReflect.Descriptor instead.
 func (*SetRebuildMaxRateResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 var File_ledgerlog_v1_admin_proto protoreflect.FileDescriptor
@@ -1160,14 +1280,16 @@ const file_ledgerlog_v1_admin_proto_rawDesc = "" +
 	"head_index\x18\x03 \x01(\x04R\theadIndex\x12\x1b\n" +
 	"\thead_view\x18\x04 \x01(\x04R\bheadView\x127\n" +
 	"\thead_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\bheadTime\"\x14\n" +
-	"\x12GetSettingsRequest\"\xfc\x01\n" +
+	"\x12GetSettingsRequest\"\xb6\x02\n" +
 	"\x13GetSettingsResponse\x12)\n" +
 	"\x10settings_version\x18\x01 \x01(\x04R\x0fsettingsVersion\x12!\n" +
 	"\fretain_bytes\x18\x02 \x01(\x03R\vretainBytes\x128\n" +
 	"\n" +
 	"retain_age\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\tretainAge\x12!\n" +
 	"\fmax_accounts\x18\x04 \x01(\x03R\vmaxAccounts\x12:\n" +
-	"\vrevocations\x18\x05 \x03(\v2\x18.ledgerlog.v1.RevocationR\vrevocations\"T\n" +
+	"\vrevocations\x18\x05 \x03(\v2\x18.ledgerlog.v1.RevocationR\vrevocations\x128\n" +
+	"\n" +
+	"retain_ids\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\tretainIds\"T\n" +
 	"\n" +
 	"Revocation\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x122\n" +
@@ -1178,7 +1300,13 @@ const file_ledgerlog_v1_admin_proto_rawDesc = "" +
 	"retain_age\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tretainAge\x12)\n" +
 	"\x10settings_version\x18\x03 \x01(\x04R\x0fsettingsVersion\x12-\n" +
 	"\x12confirm_shortening\x18\x04 \x01(\bR\x11confirmShortening\"\x16\n" +
-	"\x14SetRetentionResponse\"e\n" +
+	"\x14SetRetentionResponse\"\x94\x01\n" +
+	"\x13SetRetainIdsRequest\x128\n" +
+	"\n" +
+	"retain_ids\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\tretainIds\x12)\n" +
+	"\x10settings_version\x18\x02 \x01(\x04R\x0fsettingsVersion\x12\x18\n" +
+	"\aconfirm\x18\x03 \x01(\bR\aconfirm\"\x16\n" +
+	"\x14SetRetainIdsResponse\"e\n" +
 	"\x15SetMaxAccountsRequest\x12!\n" +
 	"\fmax_accounts\x18\x01 \x01(\x03R\vmaxAccounts\x12)\n" +
 	"\x10settings_version\x18\x02 \x01(\x04R\x0fsettingsVersion\"\x18\n" +
@@ -1192,21 +1320,23 @@ const file_ledgerlog_v1_admin_proto_rawDesc = "" +
 	"\x0fUnrevokeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x10settings_version\x18\x02 \x01(\x04R\x0fsettingsVersion\"\x12\n" +
-	"\x10UnrevokeResponse\"}\n" +
+	"\x10UnrevokeResponse\"\x97\x01\n" +
 	"\x16FinalizeUpgradeRequest\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12!\n" +
 	"\fallow_absent\x18\x02 \x01(\bR\vallowAbsent\x12\x17\n" +
-	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"\x19\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12\x18\n" +
+	"\aconfirm\x18\x04 \x01(\bR\aconfirm\"\x19\n" +
 	"\x17FinalizeUpgradeResponse\"D\n" +
 	"\x18SetRebuildMaxRateRequest\x12(\n" +
 	"\x10bytes_per_second\x18\x01 \x01(\x03R\x0ebytesPerSecond\"\x1b\n" +
-	"\x19SetRebuildMaxRateResponse2\xcf\b\n" +
+	"\x19SetRebuildMaxRateResponse2\xa6\t\n" +
 	"\fAdminService\x12L\n" +
 	"\tGetStatus\x12\x1e.ledgerlog.v1.GetStatusRequest\x1a\x1f.ledgerlog.v1.GetStatusResponse\x12=\n" +
 	"\x04Init\x12\x19.ledgerlog.v1.InitRequest\x1a\x1a.ledgerlog.v1.InitResponse\x12C\n" +
 	"\x06Resume\x12\x1b.ledgerlog.v1.ResumeRequest\x1a\x1c.ledgerlog.v1.ResumeResponse\x12R\n" +
 	"\vGetSettings\x12 .ledgerlog.v1.GetSettingsRequest\x1a!.ledgerlog.v1.GetSettingsResponse\x12U\n" +
-	"\fSetRetention\x12!.ledgerlog.v1.SetRetentionRequest\x1a\".ledgerlog.v1.SetRetentionResponse\x12[\n" +
+	"\fSetRetention\x12!.ledgerlog.v1.SetRetentionRequest\x1a\".ledgerlog.v1.SetRetentionResponse\x12U\n" +
+	"\fSetRetainIds\x12!.ledgerlog.v1.SetRetainIdsRequest\x1a\".ledgerlog.v1.SetRetainIdsResponse\x12[\n" +
 	"\x0eSetMaxAccounts\x12#.ledgerlog.v1.SetMaxAccountsRequest\x1a$.ledgerlog.v1.SetMaxAccountsResponse\x12C\n" +
 	"\x06Revoke\x12\x1b.ledgerlog.v1.RevokeRequest\x1a\x1c.ledgerlog.v1.RevokeResponse\x12I\n" +
 	"\bUnrevoke\x12\x1d.ledgerlog.v1.UnrevokeRequest\x1a\x1e.ledgerlog.v1.UnrevokeResponse\x12X\n" +
@@ -1228,7 +1358,7 @@ func file_ledgerlog_v1_admin_proto_rawDescGZIP() []byte {
 	return file_ledgerlog_v1_admin_proto_rawDescData
 }
 
-var file_ledgerlog_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_ledgerlog_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_ledgerlog_v1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),          // 0: ledgerlog.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),         // 1: ledgerlog.v1.GetStatusResponse
@@ -1242,66 +1372,72 @@ var file_ledgerlog_v1_admin_proto_goTypes = []any{
 	(*Revocation)(nil),                // 9: ledgerlog.v1.Revocation
 	(*SetRetentionRequest)(nil),       // 10: ledgerlog.v1.SetRetentionRequest
 	(*SetRetentionResponse)(nil),      // 11: ledgerlog.v1.SetRetentionResponse
-	(*SetMaxAccountsRequest)(nil),     // 12: ledgerlog.v1.SetMaxAccountsRequest
-	(*SetMaxAccountsResponse)(nil),    // 13: ledgerlog.v1.SetMaxAccountsResponse
-	(*RevokeRequest)(nil),             // 14: ledgerlog.v1.RevokeRequest
-	(*RevokeResponse)(nil),            // 15: ledgerlog.v1.RevokeResponse
-	(*UnrevokeRequest)(nil),           // 16: ledgerlog.v1.UnrevokeRequest
-	(*UnrevokeResponse)(nil),          // 17: ledgerlog.v1.UnrevokeResponse
-	(*FinalizeUpgradeRequest)(nil),    // 18: ledgerlog.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil),   // 19: ledgerlog.v1.FinalizeUpgradeResponse
-	(*SetRebuildMaxRateRequest)(nil),  // 20: ledgerlog.v1.SetRebuildMaxRateRequest
-	(*SetRebuildMaxRateResponse)(nil), // 21: ledgerlog.v1.SetRebuildMaxRateResponse
-	(*structpb.Struct)(nil),           // 22: google.protobuf.Struct
-	(*timestamppb.Timestamp)(nil),     // 23: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),       // 24: google.protobuf.Duration
-	(*GetMembershipRequest)(nil),      // 25: ledgerlog.v1.GetMembershipRequest
-	(*ChangeMembershipRequest)(nil),   // 26: ledgerlog.v1.ChangeMembershipRequest
-	(*SetLocationRequest)(nil),        // 27: ledgerlog.v1.SetLocationRequest
-	(*GetMembershipResponse)(nil),     // 28: ledgerlog.v1.GetMembershipResponse
-	(*ChangeMembershipResponse)(nil),  // 29: ledgerlog.v1.ChangeMembershipResponse
-	(*SetLocationResponse)(nil),       // 30: ledgerlog.v1.SetLocationResponse
+	(*SetRetainIdsRequest)(nil),       // 12: ledgerlog.v1.SetRetainIdsRequest
+	(*SetRetainIdsResponse)(nil),      // 13: ledgerlog.v1.SetRetainIdsResponse
+	(*SetMaxAccountsRequest)(nil),     // 14: ledgerlog.v1.SetMaxAccountsRequest
+	(*SetMaxAccountsResponse)(nil),    // 15: ledgerlog.v1.SetMaxAccountsResponse
+	(*RevokeRequest)(nil),             // 16: ledgerlog.v1.RevokeRequest
+	(*RevokeResponse)(nil),            // 17: ledgerlog.v1.RevokeResponse
+	(*UnrevokeRequest)(nil),           // 18: ledgerlog.v1.UnrevokeRequest
+	(*UnrevokeResponse)(nil),          // 19: ledgerlog.v1.UnrevokeResponse
+	(*FinalizeUpgradeRequest)(nil),    // 20: ledgerlog.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil),   // 21: ledgerlog.v1.FinalizeUpgradeResponse
+	(*SetRebuildMaxRateRequest)(nil),  // 22: ledgerlog.v1.SetRebuildMaxRateRequest
+	(*SetRebuildMaxRateResponse)(nil), // 23: ledgerlog.v1.SetRebuildMaxRateResponse
+	(*structpb.Struct)(nil),           // 24: google.protobuf.Struct
+	(*timestamppb.Timestamp)(nil),     // 25: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),       // 26: google.protobuf.Duration
+	(*GetMembershipRequest)(nil),      // 27: ledgerlog.v1.GetMembershipRequest
+	(*ChangeMembershipRequest)(nil),   // 28: ledgerlog.v1.ChangeMembershipRequest
+	(*SetLocationRequest)(nil),        // 29: ledgerlog.v1.SetLocationRequest
+	(*GetMembershipResponse)(nil),     // 30: ledgerlog.v1.GetMembershipResponse
+	(*ChangeMembershipResponse)(nil),  // 31: ledgerlog.v1.ChangeMembershipResponse
+	(*SetLocationResponse)(nil),       // 32: ledgerlog.v1.SetLocationResponse
 }
 var file_ledgerlog_v1_admin_proto_depIdxs = []int32{
-	22, // 0: ledgerlog.v1.GetStatusResponse.status:type_name -> google.protobuf.Struct
+	24, // 0: ledgerlog.v1.GetStatusResponse.status:type_name -> google.protobuf.Struct
 	6,  // 1: ledgerlog.v1.ResumeResponse.disks:type_name -> ledgerlog.v1.Disk
-	23, // 2: ledgerlog.v1.Disk.head_time:type_name -> google.protobuf.Timestamp
-	24, // 3: ledgerlog.v1.GetSettingsResponse.retain_age:type_name -> google.protobuf.Duration
+	25, // 2: ledgerlog.v1.Disk.head_time:type_name -> google.protobuf.Timestamp
+	26, // 3: ledgerlog.v1.GetSettingsResponse.retain_age:type_name -> google.protobuf.Duration
 	9,  // 4: ledgerlog.v1.GetSettingsResponse.revocations:type_name -> ledgerlog.v1.Revocation
-	23, // 5: ledgerlog.v1.Revocation.cutoff:type_name -> google.protobuf.Timestamp
-	24, // 6: ledgerlog.v1.SetRetentionRequest.retain_age:type_name -> google.protobuf.Duration
-	9,  // 7: ledgerlog.v1.RevokeRequest.revocation:type_name -> ledgerlog.v1.Revocation
-	0,  // 8: ledgerlog.v1.AdminService.GetStatus:input_type -> ledgerlog.v1.GetStatusRequest
-	2,  // 9: ledgerlog.v1.AdminService.Init:input_type -> ledgerlog.v1.InitRequest
-	4,  // 10: ledgerlog.v1.AdminService.Resume:input_type -> ledgerlog.v1.ResumeRequest
-	7,  // 11: ledgerlog.v1.AdminService.GetSettings:input_type -> ledgerlog.v1.GetSettingsRequest
-	10, // 12: ledgerlog.v1.AdminService.SetRetention:input_type -> ledgerlog.v1.SetRetentionRequest
-	12, // 13: ledgerlog.v1.AdminService.SetMaxAccounts:input_type -> ledgerlog.v1.SetMaxAccountsRequest
-	14, // 14: ledgerlog.v1.AdminService.Revoke:input_type -> ledgerlog.v1.RevokeRequest
-	16, // 15: ledgerlog.v1.AdminService.Unrevoke:input_type -> ledgerlog.v1.UnrevokeRequest
-	25, // 16: ledgerlog.v1.AdminService.GetMembership:input_type -> ledgerlog.v1.GetMembershipRequest
-	26, // 17: ledgerlog.v1.AdminService.ChangeMembership:input_type -> ledgerlog.v1.ChangeMembershipRequest
-	27, // 18: ledgerlog.v1.AdminService.SetLocation:input_type -> ledgerlog.v1.SetLocationRequest
-	18, // 19: ledgerlog.v1.AdminService.FinalizeUpgrade:input_type -> ledgerlog.v1.FinalizeUpgradeRequest
-	20, // 20: ledgerlog.v1.AdminService.SetRebuildMaxRate:input_type -> ledgerlog.v1.SetRebuildMaxRateRequest
-	1,  // 21: ledgerlog.v1.AdminService.GetStatus:output_type -> ledgerlog.v1.GetStatusResponse
-	3,  // 22: ledgerlog.v1.AdminService.Init:output_type -> ledgerlog.v1.InitResponse
-	5,  // 23: ledgerlog.v1.AdminService.Resume:output_type -> ledgerlog.v1.ResumeResponse
-	8,  // 24: ledgerlog.v1.AdminService.GetSettings:output_type -> ledgerlog.v1.GetSettingsResponse
-	11, // 25: ledgerlog.v1.AdminService.SetRetention:output_type -> ledgerlog.v1.SetRetentionResponse
-	13, // 26: ledgerlog.v1.AdminService.SetMaxAccounts:output_type -> ledgerlog.v1.SetMaxAccountsResponse
-	15, // 27: ledgerlog.v1.AdminService.Revoke:output_type -> ledgerlog.v1.RevokeResponse
-	17, // 28: ledgerlog.v1.AdminService.Unrevoke:output_type -> ledgerlog.v1.UnrevokeResponse
-	28, // 29: ledgerlog.v1.AdminService.GetMembership:output_type -> ledgerlog.v1.GetMembershipResponse
-	29, // 30: ledgerlog.v1.AdminService.ChangeMembership:output_type -> ledgerlog.v1.ChangeMembershipResponse
-	30, // 31: ledgerlog.v1.AdminService.SetLocation:output_type -> ledgerlog.v1.SetLocationResponse
-	19, // 32: ledgerlog.v1.AdminService.FinalizeUpgrade:output_type -> ledgerlog.v1.FinalizeUpgradeResponse
-	21, // 33: ledgerlog.v1.AdminService.SetRebuildMaxRate:output_type -> ledgerlog.v1.SetRebuildMaxRateResponse
-	21, // [21:34] is the sub-list for method output_type
-	8,  // [8:21] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	26, // 5: ledgerlog.v1.GetSettingsResponse.retain_ids:type_name -> google.protobuf.Duration
+	25, // 6: ledgerlog.v1.Revocation.cutoff:type_name -> google.protobuf.Timestamp
+	26, // 7: ledgerlog.v1.SetRetentionRequest.retain_age:type_name -> google.protobuf.Duration
+	26, // 8: ledgerlog.v1.SetRetainIdsRequest.retain_ids:type_name -> google.protobuf.Duration
+	9,  // 9: ledgerlog.v1.RevokeRequest.revocation:type_name -> ledgerlog.v1.Revocation
+	0,  // 10: ledgerlog.v1.AdminService.GetStatus:input_type -> ledgerlog.v1.GetStatusRequest
+	2,  // 11: ledgerlog.v1.AdminService.Init:input_type -> ledgerlog.v1.InitRequest
+	4,  // 12: ledgerlog.v1.AdminService.Resume:input_type -> ledgerlog.v1.ResumeRequest
+	7,  // 13: ledgerlog.v1.AdminService.GetSettings:input_type -> ledgerlog.v1.GetSettingsRequest
+	10, // 14: ledgerlog.v1.AdminService.SetRetention:input_type -> ledgerlog.v1.SetRetentionRequest
+	12, // 15: ledgerlog.v1.AdminService.SetRetainIds:input_type -> ledgerlog.v1.SetRetainIdsRequest
+	14, // 16: ledgerlog.v1.AdminService.SetMaxAccounts:input_type -> ledgerlog.v1.SetMaxAccountsRequest
+	16, // 17: ledgerlog.v1.AdminService.Revoke:input_type -> ledgerlog.v1.RevokeRequest
+	18, // 18: ledgerlog.v1.AdminService.Unrevoke:input_type -> ledgerlog.v1.UnrevokeRequest
+	27, // 19: ledgerlog.v1.AdminService.GetMembership:input_type -> ledgerlog.v1.GetMembershipRequest
+	28, // 20: ledgerlog.v1.AdminService.ChangeMembership:input_type -> ledgerlog.v1.ChangeMembershipRequest
+	29, // 21: ledgerlog.v1.AdminService.SetLocation:input_type -> ledgerlog.v1.SetLocationRequest
+	20, // 22: ledgerlog.v1.AdminService.FinalizeUpgrade:input_type -> ledgerlog.v1.FinalizeUpgradeRequest
+	22, // 23: ledgerlog.v1.AdminService.SetRebuildMaxRate:input_type -> ledgerlog.v1.SetRebuildMaxRateRequest
+	1,  // 24: ledgerlog.v1.AdminService.GetStatus:output_type -> ledgerlog.v1.GetStatusResponse
+	3,  // 25: ledgerlog.v1.AdminService.Init:output_type -> ledgerlog.v1.InitResponse
+	5,  // 26: ledgerlog.v1.AdminService.Resume:output_type -> ledgerlog.v1.ResumeResponse
+	8,  // 27: ledgerlog.v1.AdminService.GetSettings:output_type -> ledgerlog.v1.GetSettingsResponse
+	11, // 28: ledgerlog.v1.AdminService.SetRetention:output_type -> ledgerlog.v1.SetRetentionResponse
+	13, // 29: ledgerlog.v1.AdminService.SetRetainIds:output_type -> ledgerlog.v1.SetRetainIdsResponse
+	15, // 30: ledgerlog.v1.AdminService.SetMaxAccounts:output_type -> ledgerlog.v1.SetMaxAccountsResponse
+	17, // 31: ledgerlog.v1.AdminService.Revoke:output_type -> ledgerlog.v1.RevokeResponse
+	19, // 32: ledgerlog.v1.AdminService.Unrevoke:output_type -> ledgerlog.v1.UnrevokeResponse
+	30, // 33: ledgerlog.v1.AdminService.GetMembership:output_type -> ledgerlog.v1.GetMembershipResponse
+	31, // 34: ledgerlog.v1.AdminService.ChangeMembership:output_type -> ledgerlog.v1.ChangeMembershipResponse
+	32, // 35: ledgerlog.v1.AdminService.SetLocation:output_type -> ledgerlog.v1.SetLocationResponse
+	21, // 36: ledgerlog.v1.AdminService.FinalizeUpgrade:output_type -> ledgerlog.v1.FinalizeUpgradeResponse
+	23, // 37: ledgerlog.v1.AdminService.SetRebuildMaxRate:output_type -> ledgerlog.v1.SetRebuildMaxRateResponse
+	24, // [24:38] is the sub-list for method output_type
+	10, // [10:24] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_ledgerlog_v1_admin_proto_init() }
@@ -1316,7 +1452,7 @@ func file_ledgerlog_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerlog_v1_admin_proto_rawDesc), len(file_ledgerlog_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -48,6 +48,9 @@ const (
 	// AdminServiceSetRetentionProcedure is the fully-qualified name of the AdminService's SetRetention
 	// RPC.
 	AdminServiceSetRetentionProcedure = "/ledgerlog.v1.AdminService/SetRetention"
+	// AdminServiceSetRetainIdsProcedure is the fully-qualified name of the AdminService's SetRetainIds
+	// RPC.
+	AdminServiceSetRetainIdsProcedure = "/ledgerlog.v1.AdminService/SetRetainIds"
 	// AdminServiceSetMaxAccountsProcedure is the fully-qualified name of the AdminService's
 	// SetMaxAccounts RPC.
 	AdminServiceSetMaxAccountsProcedure = "/ledgerlog.v1.AdminService/SetMaxAccounts"
@@ -87,9 +90,11 @@ type AdminServiceClient interface {
 	Resume(context.Context, *connect.Request[v1.ResumeRequest]) (*connect.Response[v1.ResumeResponse], error)
 	// Returns the cluster's settings, including every change that was committed before the call.
 	GetSettings(context.Context, *connect.Request[v1.GetSettingsRequest]) (*connect.Response[v1.GetSettingsResponse], error)
-	// Changes how much history the cluster keeps. That is also its duplicate window: a retry is
-	// recognised only while the original operation is retained.
+	// Changes how much history the cluster keeps. An operation that expires leaves its id spent.
 	SetRetention(context.Context, *connect.Request[v1.SetRetentionRequest]) (*connect.Response[v1.SetRetentionResponse], error)
+	// Changes for how long the receipts of expired operations are kept. An id whose receipt is dropped
+	// can run again. It fails with REASON_UNSAFE before cluster version 5.
+	SetRetainIds(context.Context, *connect.Request[v1.SetRetainIdsRequest]) (*connect.Response[v1.SetRetainIdsResponse], error)
 	// Changes the limit on the number of accounts. Lowering it closes no account.
 	SetMaxAccounts(context.Context, *connect.Request[v1.SetMaxAccountsRequest]) (*connect.Response[v1.SetMaxAccountsResponse], error)
 	// Revokes the certificates of one client or replica. Every replica closes their open
@@ -157,6 +162,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("SetRetention")),
 			connect.WithClientOptions(opts...),
 		),
+		setRetainIds: connect.NewClient[v1.SetRetainIdsRequest, v1.SetRetainIdsResponse](
+			httpClient,
+			baseURL+AdminServiceSetRetainIdsProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("SetRetainIds")),
+			connect.WithClientOptions(opts...),
+		),
 		setMaxAccounts: connect.NewClient[v1.SetMaxAccountsRequest, v1.SetMaxAccountsResponse](
 			httpClient,
 			baseURL+AdminServiceSetMaxAccountsProcedure,
@@ -215,6 +226,7 @@ type adminServiceClient struct {
 	resume            *connect.Client[v1.ResumeRequest, v1.ResumeResponse]
 	getSettings       *connect.Client[v1.GetSettingsRequest, v1.GetSettingsResponse]
 	setRetention      *connect.Client[v1.SetRetentionRequest, v1.SetRetentionResponse]
+	setRetainIds      *connect.Client[v1.SetRetainIdsRequest, v1.SetRetainIdsResponse]
 	setMaxAccounts    *connect.Client[v1.SetMaxAccountsRequest, v1.SetMaxAccountsResponse]
 	revoke            *connect.Client[v1.RevokeRequest, v1.RevokeResponse]
 	unrevoke          *connect.Client[v1.UnrevokeRequest, v1.UnrevokeResponse]
@@ -248,6 +260,11 @@ func (c *adminServiceClient) GetSettings(ctx context.Context, req *connect.Reque
 // SetRetention calls ledgerlog.v1.AdminService.SetRetention.
 func (c *adminServiceClient) SetRetention(ctx context.Context, req *connect.Request[v1.SetRetentionRequest]) (*connect.Response[v1.SetRetentionResponse], error) {
 	return c.setRetention.CallUnary(ctx, req)
+}
+
+// SetRetainIds calls ledgerlog.v1.AdminService.SetRetainIds.
+func (c *adminServiceClient) SetRetainIds(ctx context.Context, req *connect.Request[v1.SetRetainIdsRequest]) (*connect.Response[v1.SetRetainIdsResponse], error) {
+	return c.setRetainIds.CallUnary(ctx, req)
 }
 
 // SetMaxAccounts calls ledgerlog.v1.AdminService.SetMaxAccounts.
@@ -305,9 +322,11 @@ type AdminServiceHandler interface {
 	Resume(context.Context, *connect.Request[v1.ResumeRequest]) (*connect.Response[v1.ResumeResponse], error)
 	// Returns the cluster's settings, including every change that was committed before the call.
 	GetSettings(context.Context, *connect.Request[v1.GetSettingsRequest]) (*connect.Response[v1.GetSettingsResponse], error)
-	// Changes how much history the cluster keeps. That is also its duplicate window: a retry is
-	// recognised only while the original operation is retained.
+	// Changes how much history the cluster keeps. An operation that expires leaves its id spent.
 	SetRetention(context.Context, *connect.Request[v1.SetRetentionRequest]) (*connect.Response[v1.SetRetentionResponse], error)
+	// Changes for how long the receipts of expired operations are kept. An id whose receipt is dropped
+	// can run again. It fails with REASON_UNSAFE before cluster version 5.
+	SetRetainIds(context.Context, *connect.Request[v1.SetRetainIdsRequest]) (*connect.Response[v1.SetRetainIdsResponse], error)
 	// Changes the limit on the number of accounts. Lowering it closes no account.
 	SetMaxAccounts(context.Context, *connect.Request[v1.SetMaxAccountsRequest]) (*connect.Response[v1.SetMaxAccountsResponse], error)
 	// Revokes the certificates of one client or replica. Every replica closes their open
@@ -371,6 +390,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("SetRetention")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceSetRetainIdsHandler := connect.NewUnaryHandler(
+		AdminServiceSetRetainIdsProcedure,
+		svc.SetRetainIds,
+		connect.WithSchema(adminServiceMethods.ByName("SetRetainIds")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceSetMaxAccountsHandler := connect.NewUnaryHandler(
 		AdminServiceSetMaxAccountsProcedure,
 		svc.SetMaxAccounts,
@@ -431,6 +456,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceGetSettingsHandler.ServeHTTP(w, r)
 		case AdminServiceSetRetentionProcedure:
 			adminServiceSetRetentionHandler.ServeHTTP(w, r)
+		case AdminServiceSetRetainIdsProcedure:
+			adminServiceSetRetainIdsHandler.ServeHTTP(w, r)
 		case AdminServiceSetMaxAccountsProcedure:
 			adminServiceSetMaxAccountsHandler.ServeHTTP(w, r)
 		case AdminServiceRevokeProcedure:
@@ -474,6 +501,10 @@ func (UnimplementedAdminServiceHandler) GetSettings(context.Context, *connect.Re
 
 func (UnimplementedAdminServiceHandler) SetRetention(context.Context, *connect.Request[v1.SetRetentionRequest]) (*connect.Response[v1.SetRetentionResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.AdminService.SetRetention is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) SetRetainIds(context.Context, *connect.Request[v1.SetRetainIdsRequest]) (*connect.Response[v1.SetRetainIdsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.AdminService.SetRetainIds is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) SetMaxAccounts(context.Context, *connect.Request[v1.SetMaxAccountsRequest]) (*connect.Response[v1.SetMaxAccountsResponse], error) {

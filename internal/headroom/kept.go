@@ -1,0 +1,47 @@
+package headroom
+
+import (
+	"math"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
+)
+
+// ForecastKept extrapolates the receipts that expired history leaves, under the assumptions of [Forecast].
+// Retention stops the growth of history, but those receipts grow until RetainIDs drops them.
+func ForecastKept(h statemachine.Growth, roomBytes int64) status.KeptOutlook {
+	o := status.KeptOutlook{Count: h.Kept.Count, Bytes: h.Kept.Count * statemachine.KeptReceiptBytes}
+	if h.BytesPerSecond == 0 && h.IDs > 0 {
+		h.BytesPerSecond = h.MeanIDsPerSecond / idsPerByte(h)
+	}
+	finalBytes, bounded := finalSize(h)
+	perByte := idsPerByte(h) * h.KeptShare // receipts that a byte of history leaves
+	pace := h.BytesPerSecond * perByte     // receipts a second
+	if !h.KeepsIDs || !bounded || pace == 0 {
+		return o
+	}
+	o.BytesPerDay = int64(pace * statemachine.KeptReceiptBytes * (24 * time.Hour).Seconds())
+
+	// History first grows to its final size. If it is larger than that, the excess leaves its receipts at once.
+	toGrow := finalBytes - float64(h.Bytes)
+	mostAdded := math.Inf(1)
+	if h.RetainIDs != 0 {
+		mostAdded = pace*h.RetainIDs.Seconds() - finalBytes*perByte - float64(h.Kept.Count)
+	}
+	shortage := func(capacity float64) status.Shortage { // in further receipts
+		if capacity < 0 || capacity >= mostAdded {
+			return status.Shortage{} // history alone is too much, which Forecast reports, or the receipts fit
+		}
+		return status.Shortage{Expected: true, In: timeFor(max(capacity+toGrow*perByte, 0), pace)}
+	}
+	o.Disk = shortage((float64(max(roomBytes, 0)) - toGrow*diskPerByte(h)) / statemachine.KeptReceiptBytes)
+	if h.RandomShare > 0 && h.IndexMemoryBytes > 0 {
+		mostIDs := largest(func(ids float64) bool {
+			return h.RandomShare*idindex.PredictReads(int64(ids), h.IndexMemoryBytes) <= maxReadsPerID
+		})
+		o.Memory = shortage(mostIDs - finalBytes*idsPerByte(h)*h.RandomShare - float64(h.Kept.Count))
+	}
+	return o
+}

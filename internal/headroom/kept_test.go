@@ -1,0 +1,43 @@
+package headroom
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+)
+
+func TestTheForecastSaysWhenKeptReceiptsFillTheDisk(t *testing.T) {
+	const day = 24 * time.Hour
+	// A thousand ids a second, of 50 bytes each, leave 3.1 GB of receipts a day. History is at its limit.
+	steady := statemachine.Growth{Bytes: 50e9, IDs: 1e9, BytesPerSecond: 50e3, RetainBytes: 50e9, KeptShare: 1, KeepsIDs: true}
+	for name, test := range map[string]struct {
+		change func(*statemachine.Growth)
+		days   int // until 312 GB of room are used; zero for never
+	}{
+		"random ids":                    {func(*statemachine.Growth) {}, 100},
+		"half of them":                  {func(h *statemachine.Growth) { h.KeptShare = 0.5 }, 200},
+		"dated ids":                     {func(h *statemachine.Growth) { h.KeptShare = 0 }, 0},
+		"no expiry":                     {func(h *statemachine.Growth) { h.RetainBytes = 0 }, 0},
+		"version 4":                     {func(h *statemachine.Growth) { h.KeepsIDs = false }, 0},
+		"dropped in time":               {func(h *statemachine.Growth) { h.RetainIDs = 110 * day }, 0},
+		"dropped too late":              {func(h *statemachine.Growth) { h.RetainIDs = 115 * day }, 100},
+		"history alone is too much":     {func(h *statemachine.Growth) { h.RetainBytes = 500e9 }, 0},
+		"too little history for a pace": {func(h *statemachine.Growth) { h.BytesPerSecond, h.MeanIDsPerSecond = 0, 1000 }, 100},
+	} {
+		h := steady
+		test.change(&h)
+		if got := Forecast(h, 312e9).Kept.Disk; got.Expected != (test.days != 0) || int(got.In/day) != test.days {
+			t.Errorf("%s: got %+v, want %d days", name, got, test.days)
+		}
+	}
+}
+
+func TestKeptReceiptsOfRandomIDsOutgrowTheIndexAlthoughHistoryDoesNot(t *testing.T) {
+	h := firstHour
+	h.RetainBytes, h.KeptShare, h.KeepsIDs = 30e9, 1, true
+	withoutRetention := Forecast(firstHour, 1e15).Memory
+	if o := Forecast(h, 1e15); o.Memory.Expected || (o.Kept.Memory.In-withoutRetention.In).Abs() > withoutRetention.In/100 {
+		t.Errorf("got %+v, and the same ids in history would last %v", o, withoutRetention.In)
+	}
+}
