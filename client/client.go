@@ -9,15 +9,16 @@
 //
 // # How a write ends
 //
-// Every operation has an [ID], which is its idempotency key: within the cluster's duplicate
-// window, an operation takes effect once however often it is sent. A write ends in one of
+// Every operation has an [ID], which is its idempotency key: an operation takes effect at
+// most once, however often and however late it is sent. A write ends in one of
 // three ways:
 //
 //   - It returns a [Receipt]. The operation is committed, and the receipt's [Outcome] says
 //     whether the ledger applied it or declined it.
 //   - It fails with [ErrRefused]. Nothing that this call sent has committed, or ever will.
 //   - It fails with [ErrUnknown]. The operation may have committed. Submit it again, with the
-//     same id and the same body, to learn its outcome.
+//     same id and the same body, to learn its outcome. If the error also matches [ErrIDExpired],
+//     the cluster no longer knows that outcome.
 //
 // The operations of one call commit in the order given. Calls that overlap in time may commit
 // in any order.

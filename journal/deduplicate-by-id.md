@@ -1,6 +1,6 @@
 # Execution deduplicates by the operation's id, against the retained history
 
-**Status: current.**
+**Status: current.** Since cluster version 5 [expiry frees no id](answers-for-expired-ids.md).
 
 A client that retries a transfer must not move money twice. There are no client sessions: the operation's id is its idempotency
 key, and execution looks for that id in the retained history. [The duplicate pre-check](duplicate-pre-check.md) and

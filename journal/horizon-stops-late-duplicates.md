@@ -1,6 +1,6 @@
 # Each write names a horizon, so that a delayed copy cannot run after its id has expired
 
-**Status: partly superseded.** A horizon is now [never later than its call's beginning](bugs/client-retry-inside-window-pays-twice.md), and [single calls have one too](bugs/client-late-single-call-pays-twice.md).
+**Status: superseded.** From cluster version 5 on, [expiry frees no id](answers-for-expired-ids.md). Before that version, a horizon is [never later than its call's beginning](bugs/client-retry-inside-window-pays-twice.md), and [single calls have one too](bugs/client-late-single-call-pays-twice.md).
 
 A copy of a retry waited in a frozen replica until its id had expired, and then moved money again. Now each write names a
 position, its *horizon*, and the primary refuses the write if any history from that position on has expired. The *grace* is the

@@ -97,11 +97,10 @@ type Log struct {
 	// RetainSize and RetainAge turn retention on: history expires when it passes either limit.
 	// Gain: history stops growing, so it need not fill the disks, at which point writes are refused. The gain was
 	// not measured as such; docs/sizing.md gives the disk and memory that history takes.
-	// Off because the retained history is the duplicate window. A retry of an expired operation moves the money
-	// again.
-	// Turn it on before the disks fill, with limits that outlast any client's retries. deploy/cluster.toml sets a
+	// Off because expired history is gone for good, and a retry of an expired UUIDv7 may not learn its outcome.
+	// Turn it on before the disks fill, with limits that outlast clients' retries. deploy/cluster.toml sets a
 	// size.
-	// Journal: journal/deduplicate-by-id.md for the window, and journal/disk-headroom.md for full disks.
+	// Journal: journal/answers-for-expired-ids.md for retries, and journal/disk-headroom.md for full disks.
 	RetainSize  SizeWithUnit `toml:"retain_size,omitempty"` // zero keeps everything
 	RetainAge   Duration     `toml:"retain_age,omitempty"`  // zero keeps everything
 	MaxAccounts int64        `toml:"max_accounts,omitempty"`

@@ -114,7 +114,7 @@ func (s scrape) clients() {
 
 func (s scrape) storage() {
 	s.gauge("position", "The last operation executed here.", float64(s.Position))
-	s.gauge("oldest_position", "The first operation retained, where the duplicate window begins.", float64(s.Oldest))
+	s.gauge("oldest_position", "The first operation retained in history.", float64(s.Oldest))
 	s.gauge("accounts", "Accounts that have been opened.", float64(s.Accounts))
 	s.gauge("max_accounts", "Accounts that may be opened.", float64(s.MaxAccounts))
 	s.gauge("retained_bytes", "The size of retained history.", float64(s.RetainedBytes))

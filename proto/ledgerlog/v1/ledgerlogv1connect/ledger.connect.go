@@ -7,9 +7,9 @@
 // digits and ".:_-". A name stands for its own bytes, padded with zeros. Accounts and transfers
 // share one space of ids.
 //
-// An operation's id is its idempotency key. If an operation with the same id and the same body is
-// still in the retained history, the cluster returns the original receipt and does nothing else.
-// The retained history is therefore called the duplicate window.
+// An operation's id is its idempotency key. An id runs at most once, and a retry gets the original
+// receipt. The exception is a UUIDv7 that is older than the retained history, which may fail with
+// Failure.id_expired: it will never run, but may have run.
 //
 // An error from a replica carries a Failure (see stream.proto) as its detail. If a write ends in
 // REASON_OUTCOME_UNKNOWN, or in an error without a Failure, the write may have committed. Send it
