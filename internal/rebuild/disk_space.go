@@ -79,8 +79,8 @@ func (r *Receiver) blobsForFullDisk() []blob.Ref {
 
 // StateIsUseless reports whether only a peer's checkpoint can help this replica, and its own checkpoints
 // and entries can help nobody: it has deleted some of their history, a quorum has a later checkpoint,
-// and the entries between the two are gone.
+// and the entries between the two are gone. It is false while the peers' checkpoints are shrinking, since a later one may fit.
 func (a *Agent) StateIsUseless() bool {
 	r := a.receiver
-	return r.copy.releasedFor > r.learned() && r.copy.phase != installing && r.peers.entryUnavailable(r.now, r.learned()+1)
+	return !r.copy.plan.Shrinking && r.copy.releasedFor > r.learned() && r.copy.phase != installing && r.peers.entryUnavailable(r.now, r.learned()+1)
 }

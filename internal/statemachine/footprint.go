@@ -11,7 +11,7 @@ const manifestItemBytes = 128
 // A Footprint is the disk space that a machine may still need for the entries that it has
 // executed, even if it is given no more operations.
 type Footprint struct {
-	// UnwrittenBytes are history and ids that are only in memory so far.
+	// UnwrittenBytes are history and ids that are only in memory so far, and the receipts of a thinning under way.
 	UnwrittenBytes int64
 	// CheckpointBytes is what one more checkpoint adds. Nothing expires without one.
 	CheckpointBytes int64
@@ -34,8 +34,8 @@ func (m *Machine) Footprint() Footprint {
 	}
 	stateBytes := accounts*ledger.MaxBalanceBytes + (accounts-sharedAccounts)*ledger.MaxAttributesBytes
 	f := Footprint{
-		UnwrittenBytes:  unwritten,
-		CheckpointBytes: stateBytes + int64(snap.history.SealedCount())*manifestItemBytes,
+		UnwrittenBytes:  unwritten + snap.history.ThinningBytes(),
+		CheckpointBytes: stateBytes + int64(snap.history.HeldCount())*manifestItemBytes,
 		SegmentBytes:    min(snap.settings.SegmentBytes, snap.history.Bytes()),
 	}
 	if index := m.store.Index(); index != nil {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -27,7 +28,7 @@ type group struct {
 	ops       []ledger.Op
 	ids       [][16]byte
 	named     []ledger.Parties // zero unless the operation has the short form
-	firstCopy []int32          // index of the group's first operation with the same id; usually its own
+	firstCopy []int32          // index of the group's first unanswered operation with the same id; usually its own
 	resolved  []ledger.Resolved
 	receipts  []ledger.Receipt // zero until the operation is found in history or executed
 
@@ -39,9 +40,18 @@ type group struct {
 // A groupEntry is one entry of a group.
 type groupEntry struct {
 	*vsr.Entry
-	from, to int       // its operations are the group's ops[from:to]
-	shortOps int       // how many of them have the short form
-	settings *Settings // the settings that it proposes, or nil
+	from, to   int       // its operations are the group's ops[from:to]
+	shortOps   int       // how many of them have the short form
+	settings   *Settings // the settings that it proposes, or nil
+	oldestTime int64     // see [Machine.prepareUpgrade]
+}
+
+// settingsAfter returns the settings that are in force after the entry.
+func (e *groupEntry) settingsAfter(before Settings) Settings {
+	if e.settings == nil {
+		return before
+	}
+	return before.after(e.Kind, *e.settings)
 }
 
 // decode starts a group with the first few entries. The first of them must directly follow applied.
@@ -101,23 +111,27 @@ func (g *group) allocateResults() {
 	clear(g.receipts)
 }
 
-// adoptPrefetched takes over the prefetch's results, except for duplicates whose records have expired
-// since. It returns the position from which history remains to be searched.
-func (g *group) adoptPrefetched(oldest ledger.Position) ledger.Position {
+// adoptPrefetched takes over the prefetch's results, and returns the position from which history remains to be searched.
+// A duplicate whose id has been forgotten since is new. One that has been thinned since is searched for again.
+func (g *group) adoptPrefetched(h *storage.History) ledger.Position {
 	if len(g.prefetched) == 0 {
-		return oldest
+		return h.FirstID()
 	}
 	searchedTo := g.prefetched[0].searchedTo
 	for i, e := range g.entries {
 		searchedTo = min(searchedTo, g.prefetched[i].searchedTo)
 		copy(g.resolved[e.from:e.to], g.prefetched[i].resolved)
 		for _, found := range g.prefetched[i].hits {
-			if found.receipt.Position >= oldest {
+			switch p := found.receipt.Position; {
+			case p < h.FirstID():
+			case g.prefetched[i].firstRecord <= p && p < h.FirstRecord():
+				searchedTo = min(searchedTo, p-1)
+			default:
 				g.receipts[e.from+found.op] = found.receipt
 			}
 		}
 	}
-	return max(searchedTo+1, oldest)
+	return max(searchedTo+1, h.FirstID())
 }
 
 func resize[T any](s []T, length int) []T { return slices.Grow(s[:0], length)[:length] }
@@ -157,6 +171,9 @@ func (g *group) findRepeats() {
 	clear(g.table)
 	mask := uint64(len(g.table) - 1)
 	for i := range g.ids {
+		if g.receipts[i].Outcome != 0 {
+			continue // it will not run, although an opening with the same id may
+		}
 		at := maphash.Bytes(repeatSeed, g.ids[i][:]) & mask
 		for g.table[at] != 0 && g.ids[g.table[at]-1] != g.ids[i] {
 			at = (at + 1) & mask

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
+	"github.com/ledgerlog/ledgerlog/internal/storage/kept"
 )
 
 const (
@@ -67,8 +68,20 @@ func (m *Machine) Growth() Growth {
 	_, oldest := snap.history.BytesSince(0)
 	g.UntilExpiry = max(g.RetainAge-(snap.applied.Age-oldest), 0)
 	g.RandomShare = m.IndexStats().RandomShare
-	g.KeptShare, g.RetainIDs = g.RandomShare, snap.settings.RetainIDs
+	g.Kept, g.RetainIDs = snap.kept(), snap.settings.RetainIDs
+	if h := &snap.history; g.Kept.Count > 0 {
+		// The index also has the ids of kept receipts, which say nothing of the present mix.
+		random := m.IndexStats().RandomIDs - int64(h.Kept()[kept.Undated].Count)
+		g.RandomShare = min(max(float64(random)/float64(max(h.End()-h.FirstRecord(), 1)), 0), 1)
+		newest := h.NewestThinned()
+		g.KeptShare = float64(newest.Kept[kept.Dated].Count) / float64(newest.Count)
+	}
+	g.KeptShare = min(g.KeptShare+g.RandomShare, 1)
 	return g
+}
+
+func (s *snapshot) kept() KeptReceipts {
+	return KeptReceipts{Count: int64(s.history.Kept().Count()), Bytes: s.history.Kept().Bytes()}
 }
 
 // IndexStats returns the figures of the id index, which are zero until the index is open.

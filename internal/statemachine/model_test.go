@@ -27,6 +27,21 @@ var seeds = flag.Int("seeds", 100, "how many histories TestAgainstModel tries")
 // must still give the same answers and write the same bytes.
 func TestAgainstModel(t *testing.T) {
 	t.Parallel()
+	wanted := []string{
+		"store: segments expired", "store: execution waits for the disk", "store: execution waits for the index",
+		"store: segment indexed again", "store: a read found corruption", "store: the scrubber found corruption",
+		"store: damaged checkpoint passed over", "store: execution used a prefetch", "store: opened without its accounts",
+		"store: skipped to a bookmark", "store: bookmark passed over", "store: damage on the way to a bookmark",
+		"installed", "repaired", "execution met damage",
+	}
+	for outcome := ledger.Applied; outcome <= ledger.TooManyAccounts; outcome++ {
+		wanted = append(wanted, outcome.String())
+	}
+	runTrials(t, makeTruth, wanted)
+}
+
+// runTrials disturbs a store with the log of each seed, and demands that some rare paths are reached.
+func runTrials(t *testing.T, makeTruth func(*testing.T, *rand.Rand, map[string]int) *truth, wanted []string) {
 	reached := map[string]int{}
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -38,16 +53,6 @@ func TestAgainstModel(t *testing.T) {
 	}
 	if strings.Contains(flag.Lookup("test.run").Value.String(), "/") {
 		return // one seed was asked for
-	}
-	wanted := []string{
-		"store: segments expired", "store: execution waits for the disk", "store: execution waits for the index",
-		"store: segment indexed again", "store: a read found corruption", "store: the scrubber found corruption",
-		"store: damaged checkpoint passed over", "store: execution used a prefetch", "store: opened without its accounts",
-		"store: skipped to a bookmark", "store: bookmark passed over", "store: damage on the way to a bookmark",
-		"installed", "repaired", "execution met damage",
-	}
-	for outcome := ledger.Applied; outcome <= ledger.TooManyAccounts; outcome++ {
-		wanted = append(wanted, outcome.String())
 	}
 	for _, name := range wanted {
 		if reached[name] == 0 {
@@ -68,6 +73,8 @@ type truth struct {
 	records []ledger.Record
 	sent    []ledger.Op
 	blobs   map[blob.Ref][]byte // all that it ever wrote
+	// expired, if set, returns what a look-up finds after some entries, for an id that is not retained.
+	expired func(entries vsr.Index, id ledger.ID) *ledger.Record
 }
 
 // randomSettings returns s with new sizes and a new retention, encoded.
@@ -132,6 +139,9 @@ func (truth *truth) archive(s *Machine) {
 	var refs []blob.Ref
 	if newest := s.store.Newest(); newest != nil {
 		refs = slices.Clone(newest.StateBlobs)
+		for _, each := range newest.Contents.Expired {
+			refs = append(refs, each.Ref)
+		}
 	}
 	for _, each := range written(s) {
 		refs = append(refs, each.Ref)
@@ -177,7 +187,9 @@ func (r *trial) excused(err error) bool {
 	return errors.Is(err, storage.ErrBusy) || r.mayBeDamaged() && errors.Is(err, storage.ErrDamaged)
 }
 
-func (r *trial) mayBeDamaged() bool { return r.corrupts || r.store.State().Oldest < r.released }
+func (r *trial) mayBeDamaged() bool {
+	return r.corrupts || r.store.snapshot.Load().history.FirstID() < r.released
+}
 
 func (r *trial) step() error {
 	switch draw := r.rng.IntN(200); {
@@ -304,6 +316,9 @@ func (r *trial) lookup(state State, id ledger.ID) error {
 			want = &record
 		}
 	}
+	if want == nil && r.truth.expired != nil {
+		want = r.truth.expired(state.Applied.Index, id)
+	}
 	if at != state.Position || !reflect.DeepEqual(found[0], want) {
 		r.t.Fatalf("look-up found %+v at %d, want %+v", found[0], at, want)
 	}
@@ -379,6 +394,7 @@ func (r *trial) copy(count int) error {
 			}
 		}
 	}
+	jumps := r.store.State().Applied.Index < r.target.Base.Index
 	if err := r.store.Install(r.target); err != nil {
 		return err
 	}
@@ -386,6 +402,9 @@ func (r *trial) copy(count int) error {
 		r.t.Fatal("the install did not take")
 	}
 	r.options.Probe("installed")
+	if jumps {
+		r.released = 0
+	}
 	r.target = storage.Checkpoint{}
 	return nil
 }
@@ -414,15 +433,21 @@ func (r *trial) heal() {
 	for from := final.Oldest; from <= final.Position; from += 7 {
 		check(r.t, errors.Join(r.tail(final, from), r.lookup(final, r.truth.records[from-1].Op.ID)))
 	}
+	for i := 0; r.truth.expired != nil && i < len(r.truth.sent); i += 3 {
+		check(r.t, r.lookup(final, r.truth.sent[i].ID))
+	}
 	if report := must(Verify(r.fs)); len(report.Problems) > 0 {
 		r.t.Fatal(report.Problems)
 	}
 	check(r.t, r.store.store.Collect())
-	most, sealed := 0, r.store.snapshot.Load().history.SealedCount()
+	most, sealed := 0, r.store.snapshot.Load().history.HeldCount()
 	for _, k := range r.store.store.Checkpoints() {
 		most += len(k.StateBlobs)
+		if k.Checkpoint != final.Checkpoint {
+			most += len(k.Contents.Thinned())
+		}
 	}
 	if names := must(r.fs.List("blobs")); len(names) > most+sealed {
-		r.t.Fatalf("%d files remain for %d segments and %d parts", len(names), sealed, most)
+		r.t.Fatalf("%q remain for %d segments and %d parts", names, sealed, most)
 	}
 }

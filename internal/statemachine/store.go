@@ -15,9 +15,6 @@ import (
 // Flush does one bounded step of writing or deleting files. Call it while [State.FlushDue].
 func (m *Machine) Flush() error { return m.store.Flush() }
 
-// Compact does one bounded step of work on the id index. Call it while [State.CompactDue].
-func (m *Machine) Compact() error { return m.store.Compact() }
-
 // Scrub verifies about budgetBytes of the disk, and reports whether it has finished a round.
 func (m *Machine) Scrub(budgetBytes int64) (wrapped bool, err error) {
 	return m.store.Scrub(budgetBytes)

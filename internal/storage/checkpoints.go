@@ -53,15 +53,18 @@ type OpenCheckpoint struct {
 	// passes from each target to the next.
 	Loader *checkpoint.Loader
 
-	segmentStarts map[blob.Hash]Position // the first position of each segment
+	held          []checkpoint.Segment   // see [checkpoint.Manifest.Held]
+	segmentStarts map[blob.Hash]Position // the first position of each of those
 }
 
 func (s *Store) newOpenCheckpoint(ref blob.Ref, m *checkpoint.Manifest) *OpenCheckpoint {
-	starts := make(map[blob.Hash]Position, len(m.Segments))
-	for _, each := range m.Segments {
+	held := m.Held()
+	starts := make(map[blob.Hash]Position, len(held))
+	for _, each := range held {
 		starts[each.Ref.Hash] = each.First
 	}
 	return &OpenCheckpoint{
+		held:          held,
 		segmentStarts: starts,
 		Checkpoint:    CheckpointOf(ref, m),
 		Contents:      m,
@@ -82,8 +85,15 @@ func (c *OpenCheckpoint) marker(copying bool) checkpoint.Marker {
 	return checkpoint.Marker{Index: c.Base.Index, Manifest: c.Manifest, Copying: copying}
 }
 
-// expired reports whether all positions before end have expired in c, which may be nil.
-func (c *OpenCheckpoint) expired(end Position) bool { return c != nil && end <= c.Contents.Oldest }
+// lists reports whether c holds a segment.
+func (c *OpenCheckpoint) lists(s checkpoint.Segment) bool {
+	return c.segmentStarts[s.Ref.Hash] == s.First
+}
+
+// dropped reports whether c, which may be nil, has expired a segment and no longer holds it in that form.
+func (c *OpenCheckpoint) dropped(s checkpoint.Segment) bool {
+	return c != nil && s.End() <= c.Contents.Oldest && !c.lists(s)
+}
 
 // A checkpointSet holds the roots for garbage collection: the checkpoints that decide which
 // blobs stay on the disk. Any of its pointers may be nil.
@@ -108,13 +118,10 @@ func (set *checkpointSet) add(c *OpenCheckpoint) {
 	}
 }
 
-// firstUnreleased returns the position before which history may be deleted ahead of an install.
+// released reports whether a segment may be deleted ahead of an install.
 // Both [Store.ReleaseBefore] and the target's manifest must allow it.
-func (set *checkpointSet) firstUnreleased() Position {
-	if set.target == nil {
-		return 0
-	}
-	return min(set.releasedBefore, set.target.Contents.Oldest)
+func (set *checkpointSet) released(s checkpoint.Segment) bool {
+	return s.End() <= set.releasedBefore && set.target.dropped(s)
 }
 
 // complete lists the committed checkpoints whose state is kept on this disk.
@@ -143,7 +150,7 @@ func (s *Store) newestAndTarget() (newest, target *OpenCheckpoint) {
 	return s.checkpoints.newest, s.checkpoints.target
 }
 
-// Pin keeps a checkpoint's manifest and state, but not its segments, until a matching Unpin or
+// Pin keeps a checkpoint's manifest, state and kept receipts, but not its whole segments, until a matching Unpin or
 // the end of the process. It reports false if the store no longer keeps the checkpoint.
 func (s *Store) Pin(c Checkpoint) bool {
 	s.mu.Lock()
@@ -196,6 +203,9 @@ func (s *Store) collect() error {
 		return err
 	}
 	needed, released := s.neededSegments(&set)
+	if err := s.forgetUnprovable(&set, released); err != nil {
+		return err
+	}
 	s.blobs.MarkDamaged(released...)
 	if set.target != nil {
 		roots = append(roots, set.target)
@@ -204,9 +214,17 @@ func (s *Store) collect() error {
 		for _, ref := range c.StateBlobs {
 			needed[ref.Hash] = true
 		}
+		for _, each := range c.Contents.Thinned() { // the next checkpoint may merge the last few, before a peer has them
+			if !set.released(each) {
+				needed[each.Ref.Hash] = true
+			}
+		}
 	}
 	for _, t := range tasks {
 		if t.checkpoint != nil {
+			for _, each := range onDisk(t.checkpoint.expired) {
+				needed[each.ref.Load().Hash] = true
+			}
 			for _, ref := range t.checkpoint.Manifest.State() {
 				needed[ref.Hash] = true
 			}
@@ -219,32 +237,33 @@ func (s *Store) collect() error {
 		needed[ref.Hash] = true // the mark is needed, in case the install is abandoned
 	}
 	s.blobs.ForgetMarks(func(hash blob.Hash) bool { return needed[hash] })
-	s.forgetReleased(set.firstUnreleased())
+	s.forgetReleased(&set)
 	return nil
 }
 
 // forgetReleased removes the released segments from the cache, and their ids from the index. The
 // cache goes first, because Compact would index a cached segment again. The caller holds s.writing.
-func (s *Store) forgetReleased(before Position) {
+func (s *Store) forgetReleased(set *checkpointSet) {
 	f := &s.flusher
-	for len(f.cached) > 0 && f.cached[0].End() <= before {
+	for len(f.cached) > 0 && set.released(f.cached[0].listing()) {
 		f.cached[0].image.Store(nil)
 		f.cached = f.cached[1:]
 	}
-	if index := s.Index(); index != nil {
-		index.DropBefore(uint64(before))
+	if index := s.Index(); index != nil && set.target != nil {
+		index.DropBefore(uint64(min(set.releasedBefore, set.target.Contents.FirstID())))
 	}
 }
 
-// neededSegments returns the segments of the newest checkpoint, all segments written since, and
+// neededSegments returns the segments of the newest checkpoint, all segments written or thinned since, and
 // the segments of the install's target. It lists apart a segment that ReleaseBefore has released,
 // if the target has expired it too. So a segment is deleted only when a manifest on this disk
 // records its expiry.
 func (s *Store) neededSegments(set *checkpointSet) (needed map[blob.Hash]bool, released []blob.Ref) {
-	needed = make(map[blob.Hash]bool, s.history.Load().SealedCount())
+	h := s.history.Load()
+	needed = make(map[blob.Hash]bool, len(h.held))
 	add := func(segments []checkpoint.Segment) {
 		for _, each := range segments {
-			if each.End() <= set.firstUnreleased() {
+			if set.released(each) {
 				released = append(released, each.Ref)
 			} else {
 				needed[each.Ref.Hash] = true
@@ -253,9 +272,15 @@ func (s *Store) neededSegments(set *checkpointSet) (needed map[blob.Hash]bool, r
 	}
 	for _, c := range append([]*OpenCheckpoint{set.newest, set.target}, set.unconfirmed...) {
 		if c != nil {
-			add(c.Contents.Segments)
+			add(c.held)
 		}
 	}
 	add(listed(s.flusher.sinceCheckpoint))
+	add(listed(h.held[:h.thinned]))
+	if h.thinning != nil {
+		for _, each := range h.thinning.outputs {
+			needed[each.ref.Load().Hash] = true
+		}
+	}
 	return needed, released
 }

@@ -36,16 +36,16 @@ func (s *Store) nextGaps(h *History, limit int) (gaps []*gap) {
 		return []*gap{{Span: h.open.Span, image: &h.open}}
 	}
 	_, target := s.newestAndTarget()
-	for i := range s.uncovered(len(h.sealed), func(i int) segment.Span { return h.sealed[i].Span }) {
-		each := h.sealed[i]
+	for i := range s.uncovered(len(h.held), func(i int) segment.Span { return h.held[i].Span }) {
+		each := h.held[i]
 		if image := each.image.Load(); image != nil {
 			gaps = append(gaps, &gap{Span: each.Span, image: image})
 		} else if ref := *each.ref.Load(); s.blobs.Has(ref) {
-			next := &gap{Span: each.Span, ref: ref}
+			next := &gap{Span: each.Span, ref: ref, kept: each.kept}
 			if n := len(gaps); n == 0 || !gaps[n-1].join(next, joinedIDs(h.Oldest(), h.End())) {
 				gaps = append(gaps, next)
 			}
-		} else if target.expired(each.End()) {
+		} else if target.dropped(each.listing()) {
 			break // this segment will not be repaired, so only the install can complete the index
 		}
 		if len(gaps) == limit {
@@ -58,7 +58,7 @@ func (s *Store) nextGaps(h *History, limit int) (gaps []*gap) {
 // whyUnindexed returns the error for a search that the index can't answer.
 func (s *Store) whyUnindexed(h *History) error {
 	for _, each := range s.damaged().segments {
-		if each.First >= h.Oldest() && each.image.Load() == nil && !s.covers(each.First, each.End()) {
+		if each.First >= h.FirstID() && each.image.Load() == nil && !s.covers(each.First, each.End()) {
 			return fmt.Errorf("%w (the id index needs it)", ErrDamaged)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
 	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
@@ -22,6 +23,9 @@ import (
 // install, and a rollback. Each removes the ids whose segments the new history does not list by hash, and
 // does so durably before that history is adopted. A committed checkpoint is never replaced by one that
 // contradicts it: see [ErrReplaced].
+//
+// A segment that the new history has thinned has no hash left to compare. Its ids stay if the segment was
+// confirmed, and both histories list a later segment: two histories that have parted do not meet again.
 
 // forgetEarlierProcess runs when the index has been opened, on a history that ends at a checkpoint. No peer
 // has confirmed what an earlier process executed after that checkpoint.
@@ -69,16 +73,16 @@ func (s *Store) idsBefore(m *checkpoint.Manifest, end Position) (ids [][16]byte,
 // segment must not be indexed before the install: the target may be on another branch of the log, and its ids would
 // replace those of h. Execution retires any run that covers the positions it takes later, even one that is still being written.
 func (h *History) differsAt(theirs segment.Span) bool {
-	if theirs.First >= h.End() || theirs.End() <= h.Oldest() {
+	if theirs.First >= h.End() || theirs.End() <= h.FirstID() {
 		return false
 	}
-	return theirs.First < h.Oldest() || theirs.First >= h.OpenStart() || h.segmentAt(theirs.First).Span != theirs
+	return theirs.First < h.FirstID() || theirs.First >= h.OpenStart() || h.segmentAt(theirs.First).Span != theirs
 }
 
 // setTarget makes a checkpoint the target of the install. The caller holds s.writing.
 func (s *Store) setTarget(next *OpenCheckpoint) error {
-	sources := next.Contents.Segments
-	if from, differs := next.firstUnlisted(s.lastTarget); differs && from >= next.Contents.End() {
+	sources := next.held
+	if from, differs := next.firstUnshared(s.lastTarget, allConfirmed); differs && from >= next.Contents.End() {
 		// The last target was only longer, so its ids can stay.
 		later := slices.IndexFunc(s.lastTarget, func(each checkpoint.Segment) bool { return each.First == from })
 		sources = slices.Concat(sources, s.lastTarget[later:])
@@ -102,22 +106,53 @@ func (s *Store) setTarget(next *OpenCheckpoint) error {
 // forgetUnshared removes the ids that a checkpoint, which is about to be installed, is not known to
 // share. The caller holds s.writing, and s.indexing for writing.
 func (s *Store) forgetUnshared(next *OpenCheckpoint) error {
-	if from, differs := next.firstUnlisted(s.lastTarget); differs {
+	if from, differs := next.firstUnshared(s.lastTarget, allConfirmed); differs {
 		if err := s.Index().TruncateRuns(uint64(from)); err != nil {
 			return err
 		}
 	}
 	h := s.history.Load()
-	written := h.Written()
-	from, differs := next.firstUnlisted(written)
+	written, confirmedEnd := listed(onDisk(h.held)), Position(0)
+	if newest := s.Newest(); newest != nil {
+		confirmedEnd = newest.Contents.End()
+	}
+	from, differs := next.firstUnshared(written, confirmedEnd)
 	switch {
 	case differs:
 	case len(written) > 0:
 		from = written[len(written)-1].End() // later records have no hash to compare
 	default:
-		from = h.Oldest()
+		from = h.FirstID()
 	}
-	return s.Index().ForgetOwn(uint64(max(from, next.Contents.Oldest)))
+	from = max(from, next.Contents.FirstID())
+	if from < confirmedEnd { // these ids may be from an earlier copy, which ForgetOwn would spare
+		if err := s.Index().ForgetRuns(uint64(from), uint64(confirmedEnd)); err != nil {
+			return err
+		}
+	}
+	s.forgetThinnedSince(next)
+	return s.Index().ForgetOwn(uint64(from))
+}
+
+// forgetThinnedSince retires the runs that have followed a later checkpoint in dropping ids which c still has.
+func (s *Store) forgetThinnedSince(c *OpenCheckpoint) {
+	s.Index().ForgetThinned(uint64(c.Contents.FirstRecord()), uint64(c.Contents.End()))
+}
+
+// forgetUnprovable runs before segments are deleted for an install. If the install will have to remove their ids,
+// it does so now, or the disk would need room for two indexes. The caller holds s.writing.
+func (s *Store) forgetUnprovable(set *checkpointSet, released []blob.Ref) error {
+	if set.newest == nil || !slices.ContainsFunc(released, s.blobs.Has) {
+		return nil
+	}
+	from, differs := set.target.firstUnshared(set.newest.held, allConfirmed)
+	if !differs || from >= set.target.Contents.Oldest {
+		return nil
+	}
+	s.options.Probe("store: index of released segments discarded")
+	s.indexing.Lock()
+	defer s.indexing.Unlock()
+	return s.Index().TruncateRuns(uint64(from))
 }
 
 // forgetRolledBack removes the ids after the checkpoint to which history has just returned.
@@ -132,9 +167,26 @@ func (s *Store) forgetRolledBack() error {
 
 // firstUnlisted returns the start of the first of some segments that c has neither listed nor expired.
 func (c *OpenCheckpoint) firstUnlisted(segments []checkpoint.Segment) (from Position, found bool) {
-	i := slices.IndexFunc(segments, func(each checkpoint.Segment) bool {
-		return !c.expired(each.End()) && c.segmentStarts[each.Ref.Hash] != each.First
-	})
+	return c.firstUnlistedAfter(segments, c.Contents.Oldest)
+}
+
+// allConfirmed stands for the end of the confirmed segments, if all are confirmed.
+const allConfirmed = ^Position(0)
+
+// firstUnshared returns the start of the first of a history's segments whose ids may differ from those that c holds at
+// the same positions. The history's segments before confirmedEnd have been confirmed by a second replica.
+func (c *OpenCheckpoint) firstUnshared(segments []checkpoint.Segment, confirmedEnd Position) (from Position, found bool) {
+	sharedEnd := c.Contents.FirstID() // c holds no earlier id
+	for _, each := range segments {
+		if c.lists(each) {
+			sharedEnd = max(sharedEnd, min(each.First, confirmedEnd, c.Contents.Oldest))
+		}
+	}
+	return c.firstUnlistedAfter(segments, sharedEnd)
+}
+
+func (c *OpenCheckpoint) firstUnlistedAfter(segments []checkpoint.Segment, p Position) (from Position, found bool) {
+	i := slices.IndexFunc(segments, func(each checkpoint.Segment) bool { return each.End() > p && !c.lists(each) })
 	if i < 0 {
 		return 0, false
 	}

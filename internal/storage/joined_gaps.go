@@ -3,7 +3,6 @@ package storage
 import (
 	"slices"
 
-	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
 )
 
@@ -26,7 +25,7 @@ func joinedIDs(oldest, end Position) int { return min(int(end-oldest)/leastGaps,
 
 // join adds an older gap to g if it is adjacent and the two have at most maxIDs. It reports whether it did.
 func (g *gap) join(older *gap, maxIDs int) bool {
-	if older.End() != g.First || g.Count+older.Count > maxIDs {
+	if older.End() != g.First || g.Count+older.Count > maxIDs || g.listing().Thinned() || older.listing().Thinned() {
 		return false
 	}
 	if g.parts == nil {
@@ -48,15 +47,16 @@ func (s *Store) scanParts(g *gap, take func([][16]byte)) error {
 }
 
 // copiedGaps lists the gaps in the index whose segments have all arrived for an install, newest first.
-func (s *Store) copiedGaps(own *History, m *checkpoint.Manifest, fresh InMemorySegments) (ready []*gap) {
+func (s *Store) copiedGaps(own *History, target *OpenCheckpoint, fresh InMemorySegments) (ready []*gap) {
+	m, held := target.Contents, target.held
 	var last *gap
 	lastArrived, awaited := false, 0
-	for i := range s.uncovered(len(m.Segments), func(i int) segment.Span { return m.Segments[i].Span }) {
-		each := m.Segments[i]
+	for i := range s.uncovered(len(held), func(i int) segment.Span { return held[i].Span }) {
+		each := held[i]
 		if own.differsAt(each.Span) {
 			continue
 		}
-		next := &gap{Span: each.Span, ref: each.Ref, contents: fresh[each.Ref]}
+		next := &gap{Span: each.Span, ref: each.Ref, kept: each.Kept, contents: fresh[each.Ref]}
 		if last == nil || !last.join(next, joinedIDs(m.Oldest, m.End())) {
 			if lastArrived {
 				ready = append(ready, last)

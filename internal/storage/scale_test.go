@@ -71,6 +71,7 @@ func (l *longHistory) grow(segments int, keep Retention) {
 		a.Seal(64)
 	}
 	a.Expire(keep, 0)
+	a.DropExpired()
 	l.entry++
 	base := vsr.Base{Point: vsr.Point{Index: l.entry}, Roster: vsr.Roster{Log: vsr.LogID{1}}}
 	a.StageCheckpoint(checkpoint.Manifest{Base: base}, new(byteTable).snapshot(), 64)

@@ -34,7 +34,7 @@ type scrubber struct {
 // ScrubRoundBytes returns about how much one round of Scrub reads. It errs on the high side.
 func (s *Store) ScrubRoundBytes() int64 {
 	h := s.history.Load()
-	return max(s.Status().Checkpoint.Bytes, h.Bytes()) + idindex.DiskBytes(int64(h.End()-h.Oldest()))
+	return max(s.Status().Checkpoint.Bytes, h.Bytes()) + idindex.DiskBytes(int64(h.End()-h.FirstRecord())+int64(h.kept.Count()))
 }
 
 // Scrub reads budgetBytes from the disk, on average, and verifies them. It reports whether it has
@@ -78,14 +78,14 @@ func (s *Store) nextToScrub() bool {
 		return true
 	}
 	h := s.history.Load()
-	count := h.countWritten()
+	count := len(onDisk(h.held))
 	if c.before != 0 {
-		count = min(count, h.countBefore(c.before))
+		count = min(count, countBefore(h.held, c.before))
 	}
 	if count == 0 {
 		return false
 	}
-	next := h.sealed[count-1]
+	next := h.held[count-1]
 	c.blob, c.chunk, c.before = *next.ref.Load(), 0, next.First
 	return true
 }

@@ -189,13 +189,14 @@ func (s *Space) updateReport() {
 }
 
 // finalHistoryBytes returns the size at which retention will hold history, or zero if it will not.
-// History outgrows its limit by the grace, which is an eighth at most, and by one checkpoint interval.
+// History outgrows its limit by the grace, which is an eighth at most, and by two checkpoint intervals:
+// one before it expires, and one before it is thinned.
 func (s *Space) finalHistoryBytes() int64 {
 	limit := s.outlook.latest.FinalBytes
 	if limit == 0 {
 		return 0
 	}
-	return limit + limit/8 + s.host.Stored().Settings.CheckpointBytes
+	return limit + limit/8 + 2*s.host.Stored().Settings.CheckpointBytes
 }
 
 // short reports whether a slot's disk was low or full when it last reported.
@@ -234,19 +235,23 @@ func (s *Space) Judge() headroom.Decision {
 	return headroom.Judge(s.voters, s.host.State().Membership.Quorum(), s.meter.marginBytes)
 }
 
-// expireWithoutWrites keeps retention going while writes are refused. History expires only
-// at checkpoints, and checkpoints usually follow from writes.
+// expireWithoutWrites keeps retention going while writes are refused, and works off a backlog of expired history.
+// Space is freed only at checkpoints, and checkpoints usually follow from writes.
 func (s *Space) expireWithoutWrites() {
-	stored := s.host.Stored()
-	refusing := s.host.State().Leading && s.report.Refusing
-	if !refusing || s.host.Now() < s.nextExpiryAt || stored.RetainedBytes == 0 {
+	if !s.host.State().Leading || s.host.Now() < s.nextExpiryAt {
 		return
 	}
-	gap := 2 * s.config.StallAfter
+	stored, reclaimable := s.host.Stored(), s.store.Reclaimable()
+	gap := max(2*s.config.StallAfter, reclaimable.Pause)
 	switch age := stored.Settings.RetainAge; {
-	case s.store.DueToExpire(stored.Oldest):
-	case age > 0:
+	case reclaimable.Backlog:
+	case !s.report.Refusing:
+		return
+	case reclaimable.Now:
+	case age > 0 && stored.RetainedBytes > 0:
 		gap = max(gap, min(age/8, longestExpiryGap))
+	case stored.Settings.RetainIDs > 0 && stored.Kept.Count > 0:
+		gap = max(gap, longestExpiryGap)
 	default:
 		return
 	}

@@ -2,7 +2,6 @@ package upkeep
 
 import (
 	"github.com/ledgerlog/ledgerlog/internal/headroom"
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -13,7 +12,7 @@ type MeasuredStore interface {
 	State() statemachine.State
 	Footprint() statemachine.Footprint
 	LimitCompactions(bytes int64)
-	DueToExpire(ledger.Position) bool
+	Reclaimable() statemachine.Reclaimable
 }
 
 // A spaceMeter measures a disk and adjusts its ballast. It runs off the loop.

@@ -48,7 +48,7 @@ func (l timeline) sum() uint64 {
 // Index.mu, unless the run is not in use yet.
 func (r *run) sum() uint64 {
 	sum := r.span.first + r.span.end + uint64(r.partition) + uint64(r.latest) + addressOf(r.shared) +
-		r.writtenEnd + r.ownEnd + r.seed + uint64(r.blockBytes) + uint64(r.parity)
+		r.writtenEnd + r.ownEnd + r.thinnedEnd + r.cleanEnd + r.seed + uint64(r.blockBytes) + uint64(r.parity)
 	for c := range r.sections {
 		s := &r.sections[c]
 		sum += uint64(s.ids + s.homes + s.pages + s.filterBlocks + s.filterCount)
@@ -98,7 +98,7 @@ func (set *runSet) sound() bool {
 
 // sum returns the check word of the cursor's place and limits.
 func (c *cursor) sum() uint64 {
-	return uint64(c.class) + c.positions.first + c.positions.end + uint64(c.firstHash) +
+	return uint64(c.class) + c.positions.first + c.positions.end + c.skipped.first + c.skipped.end + uint64(c.firstHash) +
 		uint64(c.next+c.end) + address(c.unread) + uint64(len(c.unread)+c.consumed)
 }
 

@@ -77,6 +77,8 @@ func (x *Index) compact() (more bool, err error) {
 			x.pacer.idle()
 		}
 		return false, nil
+	case !need.urgent && len(bg.compactions) > 0 && bg.compactions[0].frees:
+		return true, x.advanceCompactions(1, 1) // without credit, since a full disk takes no new ids
 	case !need.urgent && (bg.flushWaits || !x.pacer.allows()):
 		return false, nil
 	case plan != nil:
@@ -129,8 +131,16 @@ func (x *Index) startCompaction(plan *compactionPlan) error {
 		bg.split = *plan.split
 	}
 	bg.compactions = append(bg.compactions, b)
-	slices.SortStableFunc(bg.compactions, func(a, b *builder) int { return cmp.Compare(a.expectedIDs, b.expectedIDs) })
+	slices.SortStableFunc(bg.compactions, func(a, b *builder) int { return cmp.Compare(a.rank(), b.rank()) })
 	return nil
+}
+
+// rank orders the unfinished compactions.
+func (b *builder) rank() int64 {
+	if b.frees {
+		return -1
+	}
+	return b.expectedIDs
 }
 
 // advanceCompactions takes some steps of each of the count smallest compactions, in parallel.

@@ -40,6 +40,7 @@
 //	rate limiter        pacer, which is refilled by new ids and not by time (pacer.go)
 //	background threads  none: the caller calls Index.Work (background.go)
 //	delete, TTL         Index.Expire: whole runs are dropped, and compactions leave old entries out
+//	compaction filter   Index.Thin: the entries of ids that left no kept receipt are removed (thinning.go)
 //	WAL                 none: a restart adds the recent ids again
 //	MANIFEST            none: a run's file name gives its positions and its partition
 //

@@ -166,7 +166,7 @@ func TestAFlippedBitInACompactionReachesNoFile(t *testing.T) {
 			options.StepBytes = 4096
 			x := open(t, memfs.New(), options)
 			check(t, x.AddSegment(1, ids))
-			in := input{x.runs.lists[unpartitioned][0], through(1, 10_000)}
+			in := input{run: x.runs.lists[unpartitioned][0], positions: through(1, 10_000)}
 			plan := &compactionPlan{inputs: []input{in}, ids: expectedIDs([]input{in}, unpartitioned)}
 			plan.output = x.layOut(in.positions, unpartitioned, plan.ids)
 			check(t, x.startCompaction(plan))

@@ -56,7 +56,7 @@ func (s *section) fields() []*int64 {
 }
 
 // headerPeriods returns how many periods of a timeline fit in the header, after its other fields.
-func headerPeriods(blockBytes int) int { return (blockBytes - 120) / 24 }
+func headerPeriods(blockBytes int) int { return (blockBytes - 134) / 24 }
 
 // encodeHeader fills a block with the run's header, but does not set the block's checksum.
 func (r *run) encodeHeader(block []byte) {
@@ -76,13 +76,14 @@ func (r *run) encodeHeader(block []byte) {
 			b = binary.LittleEndian.AppendUint64(b, field)
 		}
 	}
+	binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b, r.thinnedEnd), r.cleanEnd)
 }
 
 func (r *run) decodeHeader(block []byte) error {
 	in := wire.NewReader(block)
 	r.seed = in.Uint64()
 	r.writtenEnd, r.ownEnd = in.Uint64(), in.Uint64()
-	in.Require(r.span.end <= r.writtenEnd && r.writtenEnd-r.span.first <= r.partition.maxSpan())
+	in.Require(r.span.end <= r.writtenEnd)
 	r.parity = parityLayout(in.Uint64())
 	in.Require(r.parity.valid())
 	for c := range r.sections {
@@ -94,12 +95,13 @@ func (r *run) decodeHeader(block []byte) error {
 		}
 		in.Require(s.homes <= s.pages && s.filterCount <= maxFilters)
 		in.Require(s.filterCount == 0 || s.filterBlocks > 0)
-		in.Require(s.ids <= s.pages*int64(pageEntries(r.blockBytes)))
+		in.Require(s.ids <= s.pages*int64(r.codec().capacity))
 	}
 	r.times = make(timeline, in.Count(24))
 	for i := range r.times {
 		r.times[i] = period{timeBucket(in.Uint64()), timeBucket(in.Uint64()), in.Uint64()}
 		in.Require(r.times[i].from <= r.times[i].to && (i == 0 || r.times[i-1].to < r.times[i].from))
 	}
+	r.thinnedEnd, r.cleanEnd = in.Uint64(), in.Uint64() // earlier releases left zeros here
 	return in.Err()
 }

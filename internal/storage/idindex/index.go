@@ -35,9 +35,10 @@ type Index struct {
 	memtableCapacity int         // ids that the next new memtable will hold
 	segmentBytes     int64       // memory of the memtables that the last seal closed
 	runs             runSet
-	expired          uint64 // the first position that is still retained
-	dropped          uint64 // the position last given to DropBefore, or zero
-	checkpointed     uint64 // the position last given to MarkCheckpointed, or zero
+	expired          uint64  // the first position whose id is still wanted
+	thinned          Thinned // as last given to Thin
+	dropped          uint64  // the position last given to DropBefore, or zero
+	checkpointed     uint64  // the position last given to MarkCheckpointed, or zero
 	mode             mode
 
 	sequence atomic.Uint64 // the highest file number so far
@@ -303,13 +304,18 @@ func (x *Index) scan(segment idList, count int, scan func(take func(ids [][16]by
 	if err := scan(func(ids [][16]byte) { segment.append(&x.disk.hasher, ids) }); err != nil {
 		return err
 	}
+	return x.ingest(first, func() (*builder, error) { return x.buildFromList(&segment) })
+}
+
+// ingest writes the whole of a run that begins at a position.
+func (x *Index) ingest(first uint64, begin func() (*builder, error)) error {
 	x.mu.Lock()
 	x.mode = ingesting
 	if first < x.dropped {
 		x.dropped = 0
 	}
 	x.mu.Unlock()
-	b, err := x.buildFromList(&segment)
+	b, err := begin()
 	for done := false; !done && err == nil; {
 		done, err = x.advance(b)
 	}
@@ -355,7 +361,7 @@ func (x *Index) onDisk(s span) bool {
 	return x.runs.covered.includes(s)
 }
 
-// Expire says that the positions before the given one are no longer retained. Work deletes a run
+// Expire says that the ids before the given position are no longer wanted. Work deletes a run
 // once all of its positions have expired, and a compaction leaves out the expired entries.
 func (x *Index) Expire(before uint64) {
 	x.mu.Lock()

@@ -97,6 +97,7 @@ type cursor struct {
 	run       *run
 	class     class
 	positions span  // entries at other positions are skipped
+	skipped   span  // and so are entries at these positions
 	firstHash key   // entries before this hash are skipped
 	err       error // why the run could not be read
 
@@ -123,12 +124,21 @@ func (r *run) cursor(c class, p partition, positions span, stepBytes int) *curso
 	return input
 }
 
+// skip leaves out the entries at some positions. If no others remain, the cursor reads nothing.
+func (c *cursor) skip(s span) {
+	before := c.sum()
+	if c.skipped = s; s == c.positions {
+		c.next = c.end
+	}
+	c.check += c.sum() - before
+}
+
 func (c *cursor) appendSlice(entries []entry, lastHash key) ([]entry, error) {
 	if c.check != c.sum() {
 		return entries, errCorruptBuffer
 	}
 	defer func() { c.check = c.sum() }()
-	codec, positions, firstHash := c.run.codec(), c.positions, c.firstHash
+	codec, positions, skipped, firstHash := c.run.codec(), c.positions, c.skipped, c.firstHash
 	for len(c.unread) > 0 || c.next < c.end {
 		if len(c.unread) == 0 {
 			c.err = c.readAhead()
@@ -137,13 +147,13 @@ func (c *cursor) appendSlice(entries []entry, lastHash key) ([]entry, error) {
 			}
 		}
 		p := page(c.unread[:c.run.blockBytes])
-		for i, count := c.consumed, p.count(); i < count; i++ {
+		for i, count := c.consumed, codec.count(p); i < count; i++ {
 			e := codec.get(p, i)
 			if e.hash > lastHash {
 				c.consumed = i
 				return entries, nil
 			}
-			if e.hash >= firstHash && positions.contains(e.position) {
+			if e.hash >= firstHash && positions.contains(e.position) && !skipped.contains(e.position) {
 				entries = append(entries, e)
 				c.entrySum += e.checksum(c.class)
 			}

@@ -66,10 +66,11 @@ type need struct {
 
 // A compactionPlan describes a compaction that has not begun.
 type compactionPlan struct {
-	inputs []input // in order of position, with no gap and no overlap
-	ids    [classes]int64
-	output *run
-	split  *split // if the compaction is part of a split, what is then left of that split
+	inputs   []input // in order of position, with no gap and no overlap
+	ids      [classes]int64
+	output   *run
+	split    *split    // if the compaction is part of a split, what is then left of that split
+	thinning *thinning // if the compaction thins its last input
 }
 
 // A planner chooses the next compaction. It lives for one decision, during which Index.mu is held.
@@ -89,6 +90,10 @@ type situation struct {
 	diskIDBits               int // the disk's space, roughly
 }
 
+func (p *planner) situation() situation {
+	return situation{p.runs.generation, p.checkpointed, p.mode, len(p.background.compactions), bits.Len64(uint64(p.diskIDs))}
+}
+
 // planCompaction returns the compaction to begin now, or nil, and the index's need. If there was
 // nothing to begin, it does not look again until the situation has changed.
 func (x *Index) planCompaction() (plan *compactionPlan, _ need) {
@@ -96,7 +101,7 @@ func (x *Index) planCompaction() (plan *compactionPlan, _ need) {
 	defer x.mu.RUnlock()
 	bg := &x.background
 	p := planner{Index: x, diskIDs: x.compactableIDs()}
-	now := situation{x.runs.generation, x.checkpointed, x.mode, len(bg.compactions), bits.Len64(uint64(p.diskIDs))}
+	now := p.situation()
 	if now != bg.nothingToPlan {
 		plan = p.choose()
 		bg.need, bg.nothingToPlan = p.need, now
@@ -113,6 +118,7 @@ func (p *planner) choose() *compactionPlan {
 	for _, s := range p.runs.covered {
 		p.retained += s.from(p.firstWanted()).size()
 	}
+	p.retained = min(p.retained, uint64(p.runs.ids[random]+p.runs.ids[timeOrdered])) // thinned positions have fewer ids
 	p.assess()
 
 	// A compaction that would not advance would only hold memory.
@@ -160,7 +166,8 @@ func (p *planner) assess() {
 func (p *planner) available(r *run) bool {
 	pastCheckpoint := p.checkpointed > 0 && r.span.end > p.checkpointed
 	canWait := !p.need.urgent && !p.need.fewerReads
-	if pastCheckpoint && canWait || slices.Contains(p.background.split.runs, r) {
+	beingThinned := p.background.thinning != nil && p.background.thinning.run == r
+	if pastCheckpoint && canWait || beingThinned || slices.Contains(p.background.split.runs, r) {
 		return false
 	}
 	return !slices.ContainsFunc(p.background.compactions, func(b *builder) bool { return b.reads(r) })
@@ -190,18 +197,31 @@ func (p *planner) stretches(list []*run) (stretches [][]*run) {
 // plan describes the compaction of adjacent runs into a partition. It returns nil if that compaction
 // needs more disk space or memory than there is now.
 func (p *planner) plan(runs []*run, into partition) *compactionPlan {
-	plan := new(compactionPlan)
-	whole := spanOf(runs).from(p.firstWanted())
-	next := whole.first
-	for _, r := range runs {
-		plan.inputs = append(plan.inputs, input{r, r.span.from(next)})
-		next = max(next, r.span.end)
-	}
-	plan.ids = expectedIDs(plan.inputs, into)
-	if plan.ids[random]+plan.ids[timeOrdered] > p.maxIDs || whole.size() > into.maxSpan() {
+	if sizeOf(runs, p.firstWanted()) > into.maxSpan() {
 		return nil
 	}
-	plan.output = p.layOut(whole, into, plan.ids)
+	plan := p.inputsFor(runs)
+	plan.ids = expectedIDs(plan.inputs, into)
+	return p.complete(plan, into)
+}
+
+// inputsFor begins a plan that copies the wanted positions of adjacent runs.
+func (p *planner) inputsFor(runs []*run) *compactionPlan {
+	plan, next := new(compactionPlan), p.firstWanted()
+	for _, r := range runs {
+		plan.inputs = append(plan.inputs, input{run: r, positions: r.span.from(next)})
+		next = max(next, r.span.end)
+	}
+	return plan
+}
+
+// complete lays out the output of a plan. It returns nil if there is no room for that output.
+func (p *planner) complete(plan *compactionPlan, into partition) *compactionPlan {
+	if plan.ids[random]+plan.ids[timeOrdered] > p.maxIDs {
+		return nil
+	}
+	whole := span{plan.inputs[0].run.span.first, plan.inputs[len(plan.inputs)-1].positions.end}
+	plan.output = p.layOut(whole.from(p.firstWanted()), into, plan.ids)
 	if p.background.filterBytes()+plan.output.allFilterBytes() > p.budget.compactionFilterBytes() {
 		return nil
 	}
@@ -267,17 +287,19 @@ func (p *planner) cheapestTier(stretch []*run, best tier) tier {
 	into := stretch[0].partition
 	limit := min(p.retained/runCapDivisor, into.maxSpan())
 	for i, first := range stretch {
-		if first.span.first < p.firstWanted() {
+		if first.span.first < p.firstWanted() || into == unpartitioned && p.wasteful(first) {
 			continue // part of the run has expired, and the rest will follow
 		}
-		var largest uint64
+		var largest, total uint64
 		var weight, heaviest float64
+		reached := first.span.first
 		for j := i; j < min(len(stretch), i+maxCompactionInputs); j++ {
-			total := stretch[j].span.end - first.span.first
+			total += stretch[j].sizeOf(stretch[j].span.from(reached))
+			reached = stretch[j].span.end
 			if total > limit || float64(total)*into.share() > float64(p.maxIDs) {
 				break
 			}
-			largest = max(largest, stretch[j].span.size())
+			largest = max(largest, stretch[j].size())
 			weight, heaviest = weight+stretch[j].weight(), max(heaviest, stretch[j].weight())
 			nearCap := 2*total > limit
 			growsEnough := 2*total >= 7*largest || nearCap && 2*total >= 3*largest
@@ -320,14 +342,14 @@ func (p *planner) full() *compactionPlan {
 
 // newestThatFit leaves out the oldest runs of a stretch until one run can hold the rest.
 func (p *planner) newestThatFit(stretch []*run) []*run {
-	for spanOf(stretch).from(p.firstWanted()).size() > stretch[0].partition.maxSpan() {
+	for sizeOf(stretch, p.firstWanted()) > stretch[0].partition.maxSpan() {
 		stretch = stretch[1:]
 	}
 	return stretch
 }
 
 func (p *planner) expiredPositions(r *run) uint64 {
-	return r.span.size() - r.span.from(p.firstWanted()).size()
+	return r.size() - r.sizeOf(r.span.from(p.firstWanted()))
 }
 
 // youngShare measures how much a full compaction of some runs would help. It is the size of the
@@ -341,13 +363,13 @@ func (p *planner) youngShare(runs []*run) float64 {
 	}
 	largest, total := runs[0], uint64(0)
 	for _, r := range runs {
-		total += r.span.size()
-		if r.span.size() > largest.span.size() {
+		total += r.size()
+		if r.size() > largest.size() {
 			largest = r
 		}
 	}
 	if 2*largest.sections[random].filterCount < p.filtersFor(largest, random) {
 		return 1
 	}
-	return float64(max(total-largest.span.size(), p.expiredPositions(runs[0]))) / float64(largest.span.size())
+	return float64(max(total-largest.size(), p.expiredPositions(runs[0]))) / float64(largest.size())
 }

@@ -39,7 +39,7 @@ func TestAMergerYieldsEveryEntryInOrder(t *testing.T) {
 func TestAPageKeepsTheLongestOffsets(t *testing.T) {
 	rng, p := newRand(), make(page, 256)
 	for number := range unpartitioned + 1 {
-		codec := (&run{span: span{first: 1 << 50}, partition: number}).codec()
+		codec := (&run{span: span{first: 1 << 50}, partition: number, blockBytes: 256}).codec()
 		for _, offset := range []uint64{0, 1<<32 - 1, rng.Uint64N(number.maxSpan()), number.maxSpan()} {
 			e := entry{number.firstHash() | key(rng.Uint64())>>number.prefixBits()&hashMask, 1<<50 + offset}
 			codec.set(p, 3, e)

@@ -49,7 +49,7 @@ func (p *planner) pickSplit() []*run {
 	for _, stretch := range p.stretches(p.runs.lists[unpartitioned]) {
 		for len(stretch) > 0 {
 			runs, checked, large := p.nextGroup(stretch)
-			size := spanOf(runs).size()
+			size := sizeOf(runs, 0)
 			due := large && size <= p.retained/runCapDivisor || p.stranded(runs, checked)
 			if due && int64(size) <= p.diskIDs {
 				return runs

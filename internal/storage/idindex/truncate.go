@@ -20,6 +20,10 @@ func (x *Index) Truncate(end uint64) error {
 // TruncateRuns is [Index.Truncate] without the memtables. It must not run concurrently with Work.
 func (x *Index) TruncateRuns(end uint64) error { return x.forgetDurably(span{end, math.MaxUint64}) }
 
+// ForgetRuns durably removes the positions from first to before end from the runs. Other ids go too if they
+// share a run with those. It must not run concurrently with Work.
+func (x *Index) ForgetRuns(first, end uint64) error { return x.forgetDurably(span{first, end}) }
+
 // ForgetOwn durably removes every id, from a position on, that did not come from [Index.ScanCopy]. Other
 // ids go too if they share a run or a memtable with those.
 //

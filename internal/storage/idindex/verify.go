@@ -15,7 +15,7 @@ func (b *builder) verifyPage(p page, s *section) error {
 	if number == 0 {
 		c.lastHash, c.firstHome = 0, 0
 	}
-	c.entries = resized(c.entries, p.count())
+	c.entries = resized(c.entries, codec.count(p))
 	for i := range c.entries {
 		e := codec.get(p, i)
 		if e.hash < c.lastHash {
@@ -28,7 +28,7 @@ func (b *builder) verifyPage(p page, s *section) error {
 	if len(c.entries) > 0 && (b.run.home(b.class, c.entries[0].hash) < c.firstHome || b.run.home(b.class, c.lastHash) > number) {
 		return errCorruptBuffer
 	}
-	if len(c.entries) < pageEntries(len(p)) {
+	if len(c.entries) < codec.capacity {
 		c.firstHome = number + 1
 	}
 	for i := range s.filterCount {

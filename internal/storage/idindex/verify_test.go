@@ -107,7 +107,7 @@ func TestAWrongSlotInAMemtableHidesNoID(t *testing.T) {
 func TestACompactionThatStartsAtAWrongPageHidesNoID(t *testing.T) {
 	x, ids := open(t, memfs.New(), smallBlocks()), randomIDs(newRand(), 1000)
 	check(t, x.AddSegment(1, ids))
-	in := input{x.runs.lists[unpartitioned][0], through(1, 1000)}
+	in := input{run: x.runs.lists[unpartitioned][0], positions: through(1, 1000)}
 	plan := &compactionPlan{inputs: []input{in}, ids: expectedIDs([]input{in}, unpartitioned)}
 	plan.output = x.layOut(in.positions, unpartitioned, plan.ids)
 	check(t, x.startCompaction(plan))

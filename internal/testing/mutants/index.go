@@ -12,7 +12,7 @@ func init() {
 		index("compaction-outlives-its-input", "Outlive",
 			patch{"storage/idindex/build.go", ` || slices.ContainsFunc(b.inputs, input.withdrawn)`, ``}),
 		index("compaction-drops-retained-ids", "AgainstModel",
-			patch{"storage/idindex/policy.go", `input{r, r.span.from(next)}`, `input{r, r.span.from(next + 1)}`}),
+			patch{"storage/idindex/policy.go", `positions: r.span.from(next)}`, `positions: r.span.from(next + 1)}`}),
 		index("shared-filter-lacks-ids", "WrittenOnce",
 			patch{"storage/idindex/build.go", `b.run.shared.addConcurrently(fitting[:taken])`, `b.run.shared.addConcurrently(fitting[1:taken])`}),
 		index("hash-has-no-secret", "CannotCrowd",

@@ -1,34 +1,12 @@
 package statemachine
 
 import (
-	"cmp"
-	"math"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
-	"github.com/ledgerlog/ledgerlog/internal/storage"
 )
 
-// promisedRetention returns the retention that the settings promise to clients: the duplicate window.
-func (s Settings) promisedRetention() storage.Retention {
-	return storage.Retention{Bytes: cmp.Or(s.RetainBytes, math.MaxInt64), Age: cmp.Or(s.RetainAge, math.MaxInt64)}
-}
-
-// actualRetention returns the retention that is really applied: the window, and a grace of an eighth more, within
-// limits. The grace gives a request time to arrive before the horizon that it names expires.
-func (s Settings) actualRetention(rules *Rules) storage.Retention {
-	const maxGraceBytes, maxGraceAge = 64 << 20, int64(time.Minute)
-	extend := func(limit, minGrace, maxGrace int64) int64 {
-		return limit + min(max(limit/8, minGrace), maxGrace, math.MaxInt64-limit)
-	}
-	window := s.promisedRetention()
-	return storage.Retention{
-		Bytes: extend(window.Bytes, 0, maxGraceBytes),
-		Age:   time.Duration(extend(int64(window.Age), int64(rules.MinGrace), maxGraceAge)),
-
-		MinAge: rules.MinHistory,
-	}
-}
+// Before [Rules.KeepsIDs], expiry frees an id, and a request names a horizon so that it is refused if it comes too late.
 
 // Horizon returns the first position of the duplicate window, when the log has reached an age. Earlier
 // positions may still be retained for a while.
@@ -58,4 +36,27 @@ func (m *Machine) Retains(p ledger.Position, entryBytes int64, maxAge time.Durat
 		return false // and that would end the hold
 	}
 	return p >= snap.firstKept(kept, recordBytes, maxAge)
+}
+
+// RenewHorizon returns a horizon that protects a valid batch as well as the given one, and that may last
+// much longer. If history from the horizon on is all here, and has none of the batch's ids, then any
+// other copy of those operations runs after that history. RenewHorizon looks only at memory.
+func (m *Machine) RenewHorizon(horizon ledger.Position, ops []byte) ledger.Position {
+	snap, index := m.snapshot.Load(), m.store.Index()
+	nothingExpires := snap.settings.RetainBytes == 0 && snap.settings.RetainAge == 0
+	oldest, last := snap.history.Oldest(), snap.history.Last()
+	if nothingExpires || index == nil || horizon < oldest || horizon > last {
+		return horizon
+	}
+	buffer := idBuffers.Get().(*[][16]byte)
+	defer idBuffers.Put(buffer)
+	*buffer = appendIDs((*buffer)[:0], ops)
+	// No peer confirms this search, and one error in it could let a retry run twice. So it is repeated.
+	for range 2 {
+		if !index.SurelyLacks(uint64(oldest), uint64(last), *buffer) {
+			return horizon
+		}
+		m.options.Probe("store: search for a renewal finds no id")
+	}
+	return last + 1
 }

@@ -1,0 +1,32 @@
+package statemachine
+
+import (
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// firstIDSecond is the start of 2026, which is before any log was founded.
+const firstIDSecond = 1_767_225_600
+
+// prepareUpgrade reads what [replicatedState.noteUpgradeToKeptIDs] needs, if a group begins with an upgrade.
+func (m *Machine) prepareUpgrade(snap *snapshot, e *groupEntry) (err error) {
+	e.oldestTime = e.Time
+	if h := &snap.history; e.Kind == vsr.KindUpgrade && !snap.rules.KeepsIDs && 1 < h.Oldest() && h.Oldest() < h.End() {
+		e.oldestTime, err = m.timeAt(snap, h.Oldest())
+	}
+	return err
+}
+
+// noteUpgradeToKeptIDs runs after an entry with [Rules.KeepsIDs], and is given the rules from before that entry. At the upgrade
+// it closes the seconds of the history that earlier versions have expired. Of the other ids in that history, nothing is left to keep.
+func (s *replicatedState) noteUpgradeToKeptIDs(e *groupEntry, before *Rules) {
+	if before.KeepsIDs || e.Kind != vsr.KindUpgrade {
+		return
+	}
+	history := s.history.Snapshot()
+	s.settings.hold = expiryHold{}
+	s.spent.forgottenThrough = history.Oldest() - 1
+	s.spent.upgrade = Upgrade{LostThrough: s.spent.forgottenThrough, Age: s.applied.Age}
+	if last := min(unixSecond(e.oldestTime, maxIDLead), unixSecond(e.Time, -maxIDLead)); history.Oldest() > 1 && last >= 0 {
+		s.spent.closed = s.spent.closed.with([]secondRange{{min(firstIDSecond, last), last}})
+	}
+}

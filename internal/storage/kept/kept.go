@@ -1,0 +1,109 @@
+// Package kept is the file format of kept receipts: what remains of expired records so that their ids never run again.
+//
+// A file holds the receipts of a range of positions, most of which may have none. Its bytes depend on
+// those receipts alone, so they are the same on every replica.
+//
+//	file:    the section of undated ids, then the section of UUIDv7 ids
+//	section: pages of 1 KiB, in order of position; the last page is not padded
+//	page:    count, receipt..., padding, CRC-32C
+//	receipt: id, digest, outcome, uvarint(position delta), varint(time delta)
+//
+// The id index leads from an id to its position, so a file is searched by position alone. Pages have a fixed size,
+// so the search needs no table, and a reader needs nothing in memory but the [Layout].
+// UUIDv7 ids are apart because the id index reads those alone, to learn which of its entries are still needed.
+package kept
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+
+	"github.com/ledgerlog/ledgerlog/internal/order"
+	"github.com/ledgerlog/ledgerlog/internal/wire"
+)
+
+const (
+	pageBytes     = 1 << 10
+	checksumBytes = 4
+	// MinReceiptBytes is the size of a receipt that directly follows another of the same time.
+	MinReceiptBytes = 16 + 4 + 1 + 1 + 1
+	maxReceiptBytes = MinReceiptBytes + 2*(binary.MaxVarintLen64-1)
+)
+
+// A Receipt is all that a retry needs of an expired record. This package interprets only the id and the position.
+type Receipt struct {
+	ID       [16]byte
+	Position order.Position
+	Time     int64  // in Unix nanoseconds
+	Digest   uint32 // of the operation's body
+	Outcome  uint8
+}
+
+func (r *Receipt) appendAfter(b []byte, previous *Receipt) []byte {
+	b = binary.LittleEndian.AppendUint32(append(b, r.ID[:]...), r.Digest)
+	b = binary.AppendUvarint(append(b, r.Outcome), uint64(r.Position-previous.Position))
+	return binary.AppendVarint(b, r.Time-previous.Time)
+}
+
+// readNext replaces r with the receipt that follows it.
+func (r *Receipt) readNext(in *wire.Reader) {
+	in.Fill(r.ID[:])
+	r.Digest, r.Outcome = in.Uint32(), in.Byte()
+	r.Position += order.Position(in.Uvarint())
+	r.Time += in.Varint()
+}
+
+// A Section is the part of a file that holds one kind of id.
+type Section int
+
+// The sections, in the order in which a file has them.
+const (
+	Undated Section = iota
+	Dated           // UUIDv7
+	sections
+)
+
+// SectionOf returns the section in which an id belongs.
+func SectionOf(id *[16]byte) Section {
+	if id[6]>>4 == 7 && id[8]>>6 == 2 { // version 7, RFC variant
+		return Dated
+	}
+	return Undated
+}
+
+// A Layout gives the size of each section of a file. The zero Layout stands for no file.
+type Layout [sections]struct {
+	Count int   // of receipts
+	Bytes int64 // of pages
+}
+
+// Count returns the number of receipts in the file.
+func (l Layout) Count() int { return l[Undated].Count + l[Dated].Count }
+
+// Bytes returns the size of the file.
+func (l Layout) Bytes() int64 { return l[Undated].Bytes + l[Dated].Bytes }
+
+// Append encodes l.
+func (l Layout) Append(b []byte) []byte {
+	for _, s := range l {
+		b = wire.AppendUvarints(b, uint64(s.Count), uint64(s.Bytes))
+	}
+	return b
+}
+
+// ReadLayout decodes what [Layout.Append] wrote.
+func ReadLayout(r *wire.Reader) (l Layout) {
+	for i := range l {
+		count, bytes := r.Uvarint(), r.Uvarint()
+		r.Require(bytes < 1<<40 && count <= bytes/MinReceiptBytes && (count == 0) == (bytes == 0))
+		l[i].Count, l[i].Bytes = int(count), int64(bytes)
+	}
+	return l
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// checksum also covers a page's place, so a misdirected write is found like any other corruption.
+func checksum(first order.Position, s Section, number int64, page []byte) uint32 {
+	place := uint64(first)*0x9e3779b97f4a7c15 + uint64(number)*uint64(sections) + uint64(s)
+	return crc32.Update(uint32(place)^uint32(place>>32), castagnoli, page)
+}
