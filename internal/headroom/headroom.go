@@ -17,6 +17,9 @@
 // A disk that is low or full is called short. One that another program has filled so far that the
 // replica must also stop executing is called exhausted.
 //
+// Retention never frees the kept receipts of undated ids. So before those take the room that history needs, a
+// disk is called crowded: the replica asks for no more new undated ids, and UUIDv7 ids go on.
+//
 // The package only computes. Package replica measures the disk, and acts on the results. Start
 // reading at [Needs] for the sizes, [Gauge] for one disk's state, and [Judge] for the primary's
 // decision. [Forecast] looks days ahead, at the disk and at the memory of the id index.
@@ -75,6 +78,13 @@ func (n Needs) headroomBytes() int64 {
 	return n.floorBytes() + n.ballastBytes() + 2*n.MarginBytes + n.LogFileBytes + n.CompactionBytes
 }
 
+// crowdedBytes is the free space below which a replica asks for no more undated ids. It leaves room for the
+// receipts that history will still leave, and for a second headroom. But it leaves no more than kept receipts have
+// taken so far, because a cluster that has only begun to keep receipts must not refuse at once.
+func (n Needs) crowdedBytes() int64 {
+	return n.headroomBytes() + min(n.KeptBytes, n.FutureKeptBytes+n.headroomBytes())
+}
+
 // Ballast returns the size that the ballast should have. The ballast shrinks as far as necessary to
 // keep the floor free, and grows back when it can. It grows only in steps of half a margin or more,
 // so that most measurements leave it unchanged.
@@ -110,9 +120,9 @@ func (n Needs) CopyLimit(space vfs.Space) int64 { return space.FreeBytes - n.flo
 // low or full. It has hysteresis: a disk leaves either state only half a margin above the line at
 // which it entered. The zero Gauge has no measurement.
 type Gauge struct {
-	needs     Needs     // at the last measurement
-	space     vfs.Space // the last measurement
-	low, full bool
+	needs              Needs     // at the last measurement
+	space              vfs.Space // the last measurement
+	crowded, low, full bool
 
 	levelBytes int64         // the most usable space since fellAt
 	fellAt     time.Duration // when usable space last fell a sixteenth of a margin below levelBytes
@@ -127,6 +137,11 @@ func (g *Gauge) Measure(now time.Duration, space vfs.Space, needs Needs) {
 	g.levelBytes = max(g.levelBytes, usable)
 	g.space, g.needs = space, needs
 	g.low = g.below(g.low, usable, needs.headroomBytes())
+	line := needs.crowdedBytes()
+	if g.crowded {
+		line += 2 * needs.LogBytes // the log and the expired history come and go with each checkpoint
+	}
+	g.crowded = needs.KeptBytes > 0 && g.below(g.crowded, usable, line)
 }
 
 // FellSince reports whether free space has fallen noticeably since the given time.
@@ -169,7 +184,7 @@ func (g *Gauge) MayFlush() bool {
 func (g *Gauge) Disk() status.Disk {
 	disk := status.Disk{
 		State: status.DiskOK, TotalBytes: g.space.TotalBytes, FreeBytes: g.space.UsableBytes(),
-		BallastBytes: g.space.BallastBytes, HeadroomBytes: g.needs.headroomBytes(),
+		BallastBytes: g.space.BallastBytes, HeadroomBytes: g.needs.headroomBytes(), Crowded: g.crowded,
 	}
 	switch {
 	case g.full:
@@ -223,4 +238,16 @@ func Judge(voters []Voter, quorum int, marginBytes int64) Decision {
 		return Wait
 	}
 	return Admit
+}
+
+// Crowded reports whether too few of the voters that the primary can reach have room for more kept receipts.
+func Crowded(voters []Voter, quorum int) bool {
+	withRoom, crowded := 0, false
+	for _, v := range voters {
+		crowded = crowded || v.Crowded
+		if !v.Crowded && !v.Short() {
+			withRoom++
+		}
+	}
+	return crowded && withRoom < min(quorum, len(voters))
 }

@@ -152,6 +152,7 @@ func (s scrape) disk() {
 	s.gauge("kept_receipts_outgrow_in_seconds", keptOutgrow, kept.Memory.Seconds(), "resource", "memory")
 	s.gauge("kept_receipts_outgrow_in_seconds", keptOutgrow, kept.Disk.Seconds(), "resource", "disk")
 	s.gauge("no_space", "Whether the cluster refuses writes for lack of disk space, as this replica sees it.", boolValue(s.NoSpace))
+	s.gauge("no_space_for_undated", "Whether the cluster refuses new ids that are not UUIDv7, because kept receipts crowd its disks.", boolValue(s.NoSpaceForUndated))
 	s.counter("no_space_operations_total", "Operations that were refused for lack of disk space.", s.Counters.RefusedForSpace)
 }
 

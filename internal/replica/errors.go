@@ -13,6 +13,9 @@ var (
 	ErrNoSpace    = gateway.ErrNoSpace
 )
 
+// ErrNoSpaceForUndated is the kind of [ErrNoSpace] for a write with a new id that is not a UUIDv7.
+var ErrNoSpaceForUndated = gateway.ErrNoSpaceForUndated
+
 // ErrRevokesQuorum is the refusal of a change of settings that would revoke a replica which the quorum needs.
 var ErrRevokesQuorum = gateway.ErrRevokesQuorum
 

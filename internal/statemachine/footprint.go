@@ -3,6 +3,7 @@ package statemachine
 import (
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
+	"github.com/ledgerlog/ledgerlog/internal/storage/kept"
 )
 
 // manifestItemBytes bounds what a manifest takes for each segment that it lists.
@@ -19,6 +20,10 @@ type Footprint struct {
 	SegmentBytes int64
 	// CompactionBytes is what compactions of the id index may need for a while.
 	CompactionBytes int64
+
+	// KeptBytes is what kept receipts take now, with their part of the id index. FutureKeptBytes is what the undated
+	// ids of the records that are held will add to that. Both are zero unless retention has a limit.
+	KeptBytes, FutureKeptBytes int64
 }
 
 // Footprint returns the space that the machine may still need. It never waits for the disk.
@@ -42,6 +47,10 @@ func (m *Machine) Footprint() Footprint {
 		ids := index.Footprint()
 		f.UnwrittenBytes += ids.UnwrittenBytes
 		f.CompactionBytes = ids.CompactionBytes
+		if receipts := snap.history.Kept(); snap.settings.RetainBytes != 0 || snap.settings.RetainAge != 0 {
+			f.KeptBytes = int64(receipts.Count()) * KeptReceiptBytes
+			f.FutureKeptBytes = max(ids.RandomIDs-int64(receipts[kept.Undated].Count), 0) * KeptReceiptBytes
+		}
 	}
 	return f
 }

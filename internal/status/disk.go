@@ -28,6 +28,8 @@ type Disk struct {
 	// TimeUntilFull is how long free space will stay above the headroom, at the pace of
 	// the last hour. It is zero if the disk is not filling, or is already low.
 	TimeUntilFull time.Duration `json:"time_until_full_ns"`
+	// Crowded says that more kept receipts would take the room that history needs.
+	Crowded bool `json:"crowded"`
 }
 
 // Short reports whether the disk is low or full.

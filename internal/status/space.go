@@ -2,6 +2,7 @@ package status
 
 import (
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -47,6 +48,9 @@ func (o *Overview) adviseOnSpace() {
 	if o.NoSpace {
 		o.advise("Too few disks have room for new writes. %s; writes then resume by themselves. Do not delete any replica's files.", remedy)
 		low = nil
+	} else if slices.ContainsFunc(o.Replicas, func(r Report) bool { return r.Replica != nil && r.Ready && r.NoSpaceForUndated }) {
+		o.advise("Kept receipts are crowding out history, so new ids are refused unless they are UUIDv7. Have clients use UUIDv7. " +
+			"Or else add space, keep less history with `ledgerlog set retention`, or drop old receipts with `ledgerlog set retain-ids`.")
 	}
 	for _, group := range []struct {
 		slots   []int

@@ -179,9 +179,13 @@ func (s *Space) updateReport() {
 	// A follower repeats the primary's decision, since it may not hear the same voters.
 	primary := s.peers.Peer(s.host.State().Primary)
 	if s.host.State().InTouch && !s.host.State().Leading && s.peers.Reachable(s.host.Now(), s.host.State().Primary) {
-		s.report.Refusing = primary.Space.Refusing
+		s.report.Refusing, s.report.RefusingUndated = primary.Space.Refusing, primary.Space.RefusingUndated
 	} else {
 		s.report.Refusing = s.Judge() == headroom.Refuse
+		s.report.RefusingUndated = headroom.Crowded(s.voters, s.host.State().Membership.Quorum())
+	}
+	if s.report.RefusingUndated != was.RefusingUndated && s.host.State().InTouch {
+		s.host.LogEvent("space for ids that are not UUIDv7", "refusing", s.report.RefusingUndated)
 	}
 	if s.report.Refusing != was.Refusing && s.host.State().InTouch {
 		s.host.LogEvent("space for writes", "refusing", s.report.Refusing)
@@ -245,7 +249,7 @@ func (s *Space) expireWithoutWrites() {
 	gap := max(2*s.config.StallAfter, reclaimable.Pause)
 	switch age := stored.Settings.RetainAge; {
 	case reclaimable.Backlog:
-	case !s.report.Refusing:
+	case !s.report.Refusing && !s.report.RefusingUndated:
 		return
 	case reclaimable.Now:
 	case age > 0 && stored.RetainedBytes > 0:

@@ -19,6 +19,8 @@ type Footprint struct {
 	// CompactionBytes is the temporary space that compactions may need, beyond what they have
 	// written so far. A compaction keeps its inputs until its output is complete.
 	CompactionBytes int64
+	// RandomIDs is how many ids in runs are not ordered by time. Their space is never freed by thinning.
+	RandomIDs int64
 }
 
 // Footprint returns the further disk space that the index may need.
@@ -34,6 +36,7 @@ func (x *Index) Footprint() Footprint {
 	return Footprint{
 		UnwrittenBytes:  DiskBytes(memtableIDs) + int64(len(x.memtables)*blocksPerRun*x.disk.blockBytes),
 		CompactionBytes: max(largest-x.compactedBytes.Load(), 0),
+		RandomIDs:       x.runs.ids[random],
 	}
 }
 

@@ -402,3 +402,46 @@ func TestStatusForecastsAFullDisk(t *testing.T) {
 		t.Errorf("the forecast was %v, and it took %v", forecast, took)
 	}
 }
+
+func TestKeptReceiptsStopUndatedIDsBeforeTheyFillTheDisks(t *testing.T) {
+	t.Parallel()
+	const rate = 5 * fillRate
+	c := newFiniteCluster(t, 0)
+	c.next = func() *operation { return c.transfer(0) }
+	c.retain(mebibyte / 4)
+	c.offer(rate, 3*time.Second)
+	for _, m := range c.machines {
+		c.resize(m, mebibyte)
+	}
+	oldest := c.clients.operation(c.oracle.reference.records[0].Op)
+	refusing := func() bool { return c.primary().replica.Status().NoSpaceForUndated }
+	c.loadUntil("undated ids are refused, even once all that can be freed has been", rate, func() bool {
+		if c.outOfSpace() {
+			t.Fatal("every write is refused")
+		}
+		return refusing() && !c.runUntil(3*time.Second, func() bool { return !refusing() })
+	})
+	c.wantAdvice("Have clients use UUIDv7")
+	undated := c.next()
+	c.plan.timedIDs = 1
+	for p := range c.running {
+		if err := c.answer(c.write(p, c.next(), undated)); !errors.Is(err, replica.ErrNoSpaceForUndated) || !errors.Is(err, replica.ErrNoSpace) {
+			t.Fatalf("at %v, a new undated id got %v", p, err)
+		}
+		if r := c.write(p, oldest, c.next()); c.answer(r) != nil || !r.receipts[0].Duplicate || r.receipts[0].Position != 1 {
+			t.Fatalf("at %v, an expired retry beside a UUIDv7 got %v and %v", p, r.receipts, r.err)
+		}
+	}
+
+	// This is several times what the disks have room for, if retention or the index held on to any of it.
+	if g := c.offer(rate, 12*time.Second); g.refused > 0 || !c.overview().Available {
+		t.Errorf("UUIDv7 ids have not gone on: %+v", g)
+	}
+	for _, m := range c.machines {
+		c.resize(m, 16*mebibyte)
+	}
+	c.runFor(time.Second)
+	if err := c.answer(c.write(c.primary(), undated)); err != nil {
+		t.Errorf("with more space, an undated id got %v", err)
+	}
+}
