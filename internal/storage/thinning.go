@@ -246,7 +246,8 @@ func (s *Store) mergeKept(t *Thinning, input *sealedSegment, keep func(*kept.Rec
 	if err != nil {
 		return false, err
 	}
-	if t.from = next; next == input.End() {
+	t.from = next
+	if next == input.End() {
 		done = t.section == kept.Dated
 		t.section, t.from = kept.Dated-t.section, 0
 	}

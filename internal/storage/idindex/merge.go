@@ -127,7 +127,8 @@ func (r *run) cursor(c class, p partition, positions span, stepBytes int) *curso
 // skip leaves out the entries at some positions. If no others remain, the cursor reads nothing.
 func (c *cursor) skip(s span) {
 	before := c.sum()
-	if c.skipped = s; s == c.positions {
+	c.skipped = s
+	if s == c.positions {
 		c.next = c.end
 	}
 	c.check += c.sum() - before

@@ -42,7 +42,8 @@ func (x *Index) Thin(thinned Thinned) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	before := x.thinned.end()
-	if x.thinned = thinned; thinned.end() != before {
+	x.thinned = thinned
+	if thinned.end() != before {
 		x.prune()
 	}
 }

@@ -124,7 +124,8 @@ func (f File) readPages(s Section, first, end int64, visit func(*Receipt)) error
 		in := wire.NewReader(page)
 		r = Receipt{}
 		for range in.Byte() {
-			if r.readNext(in); in.Err() != nil || r.Position < f.First || r.Position >= f.End {
+			r.readNext(in)
+			if in.Err() != nil || r.Position < f.First || r.Position >= f.End {
 				// The page has passed its checksum, so a copy from a peer would be no different.
 				return fmt.Errorf("the kept receipts from position %d on: %w", f.First, wire.ErrUnknownFormat)
 			}
