@@ -127,14 +127,15 @@ func drillNames() []string {
 	return names
 }
 
-// drill plays each of the drills once in every round, in a new order. It returns false if the cluster got stuck.
-func (c *cluster) drill(ctx context.Context, names []string) bool {
+// drill plays each of the drills once in every round, in a new order. If a replica does not regain its seat,
+// that is a violation, but the drills go on unless a disk has forgotten: later ones may show the cause.
+func (c *cluster) drill(ctx context.Context, names []string) {
 	defer c.recoverStuck()
 	c.note(steady, "")
 	c.heal()
 	for range *rounds {
 		for _, i := range c.draw.Perm(len(names)) {
-			if ctx.Err() == nil {
+			if ctx.Err() == nil && len(c.forgetful) == 0 {
 				time.Sleep(time.Second)
 				c.playDrill(names[i])
 			}
@@ -143,10 +144,10 @@ func (c *cluster) drill(ctx context.Context, names []string) bool {
 	time.Sleep(time.Second)
 	c.expect(able)
 	c.note(unsteady, "")
-	return true
 }
 
 func (c *cluster) playDrill(name string) {
+	defer c.recoverStuck()
 	s, d := c.drawMembers(), drills[name]
 	f := len(s) / 2
 	c.note(episode, "%s %v, with %d as primary, and load %s", name, s, c.primary, loadAverage())

@@ -161,7 +161,7 @@ func local(ctx context.Context) (r *Record, v verdict, err error) {
 	c.found()
 	var played bool
 	if len(names) > 0 {
-		played = c.drill(ctx, names)
+		c.drill(ctx, names)
 	} else {
 		played = c.nemesis(ctx)
 	}

@@ -596,9 +596,6 @@ func splitList(list string) []string {
 
 // wanted reports whether the flags allow an episode.
 func wanted(name string) bool {
-	if *drillList != "" {
-		return false
-	}
 	return (*only == "" && name != playedApart || slices.Contains(splitList(*only), name)) && !slices.Contains(splitList(*skip), name)
 }
 
