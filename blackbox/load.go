@@ -236,6 +236,7 @@ func (l *load) exchange(e endpoint, r request, via string, at int) []Call {
 		via = pick(viaGRPC, pick(viaGRPC, viaWeb), viaJSON, viaStream, viaUpgrade)
 	}
 	r.calls = slices.Clone(r.calls)
+	r.acceptsExpired = r.acceptsExpired && time.Duration(l.keepsIDs.Load()) != never // the earlier build refuses that field in JSON
 	start := l.now()
 	e.send(ctx, via, &r)
 	end, name := l.now(), fmt.Sprint(via, at)

@@ -100,7 +100,7 @@ func (c *cluster) clusterVersion() float64 { return c.endpoints[c.primary].stand
 
 // expectNoFinalize asks for the next version while some replica runs the earlier build.
 func (c *cluster) expectNoFinalize() {
-	code, text := c.command(context.Background(), "upgrade", "finalize", "--allow-absent")
+	code, text := c.command(context.Background(), "upgrade", "finalize", "--yes", "--allow-absent")
 	c.observe("finalize", 1, code, "the exit code of finalize, while builds are mixed: %s", text)
 }
 
@@ -116,7 +116,7 @@ func (c *cluster) finalize(to float64) {
 		c.note(fault, "finalize version %v", to)
 		go func() {
 			defer close(done)
-			code, text = c.command(context.Background(), "upgrade", "finalize", "--to", fmt.Sprint(to), "--timeout", "3s")
+			code, text = c.command(context.Background(), "upgrade", "finalize", "--yes", "--to", fmt.Sprint(to), "--timeout", "3s")
 		}()
 		if attempt < 5 {
 			c.wait(60 + 8*int(c.delay.Milliseconds()))
