@@ -35,7 +35,9 @@ func TestOnlyATransferWithANewIDIsSentAgainAfterAStaleRefusal(t *testing.T) {
 
 		verb := transferVerb{From: client.ID{'a'}, To: client.ID{'b'}, Amount: 1, ID: given}
 		verb.access = access{Address: []string{port.Addr().String()}, Timeout: time.Minute}
-		if err := verb.Run(t.Context()); errors.Is(err, client.ErrStale) != (given != nil) {
+		err = verb.Run(t.Context())
+		exit, _ := errors.AsType[exitError](err)
+		if errors.Is(err, client.ErrStale) != (given != nil) || (exit.code == exitUnknown) != (given != nil) {
 			t.Errorf("with the id %v, the transfer gives %v", given, err)
 		}
 	}

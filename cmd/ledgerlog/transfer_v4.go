@@ -15,6 +15,6 @@ func refusedAsStale(err error) bool {
 
 // staleRetry is the error for such a refusal of an id that was given. An earlier command may have paid.
 func staleRetry(id client.ID) error {
-	return exitError{fmt.Errorf("outcome unknown: this attempt did not run, because %w; an earlier command with the id %v may have run. "+
-		"Repeat the command only if that id is new, or is still in history", client.ErrStale, id), exitUnknown}
+	return fmt.Errorf("%w: this attempt did not run, because %w; an earlier command with the id %v may have run. "+
+		"Repeat the command only if that id is new, or is still in history", exitError{errors.New("outcome unknown"), exitUnknown}, client.ErrStale, id)
 }
