@@ -164,6 +164,9 @@ func (o overview) String() string {
 	default:
 		fmt.Fprintf(&text, "Cluster %s is stalled: %d of %d replicas vote.\n", o.Cluster, o.Voters, o.Slots)
 	}
+	if o.UnprovenSpare > 0 {
+		fmt.Fprintf(&text, "Unproven spares: %d, not counted.\n", o.UnprovenSpare)
+	}
 	if o.LogID != "" && o.Standbys > 0 {
 		fmt.Fprintf(&text, "Standbys: %d of %d ready.\n", o.ReadyStandbys, o.Standbys)
 	}

@@ -72,6 +72,7 @@ func (m *Monitor) DueLargePings(now time.Duration, among vsr.SlotSet, needed boo
 
 // FrameHeard notes that a frame of some size has come from a peer, on any connection.
 func (m *Monitor) FrameHeard(now time.Duration, from vsr.Slot, bytes int) {
+	m.peers[from].receivedBytes += int64(bytes)
 	if bytes >= largeFrameBytes {
 		m.peers[from].largeHeardUntil = now + largeSilence
 	}
@@ -80,18 +81,24 @@ func (m *Monitor) FrameHeard(now time.Duration, from vsr.Slot, bytes int) {
 // StreamHeard notes that a frame has come from a peer on the connection for entries.
 func (m *Monitor) StreamHeard(now time.Duration, from vsr.Slot) { m.peers[from].streamHeardAt = now }
 
-// BadLinks returns the members with which this replica is not known to be able to form a quorum.
-//
-// A link is good if the peer's connections deliver, full packets too, and the usual round trip leaves
-// time for a heartbeat within the election timeout. Beacons wait in the same queue as votes,
-// so a link that is too thin for an election shows as a long round trip. One that is too thin
-// for the log fails the tests in capacity.go.
+// BadLinks returns the members with which this replica is not known to be able to form a quorum: the
+// [Monitor.BrokenLinks], and those that canaries have failed to prove.
 func (m *Monitor) BadLinks(now time.Duration) vsr.SlotSet {
+	failed := m.UnprovenLinks(now).Where(func(slot vsr.Slot) bool { return !m.peers[slot].link.suspended })
+	return m.BrokenLinks(now) | failed
+}
+
+// BrokenLinks returns the members to which the link is plainly of no use.
+//
+// A link works if the peer's connections deliver, full packets too, and the usual round trip leaves
+// time for a heartbeat within the election timeout. Beacons wait in the same queue as votes,
+// so a link that is too thin for an election shows as a long round trip.
+func (m *Monitor) BrokenLinks(now time.Duration) vsr.SlotSet {
 	return m.otherMembers().Where(func(slot vsr.Slot) bool {
 		p := &m.peers[slot]
 		delivers := m.exchangesBeacons(now, slot) && p.streamWorks(now)
 		dropsLarge := p.SendsLargePings && now >= p.largeHeardUntil
-		return !delivers || dropsLarge || p.capacity.thin() || m.usualRTT(slot)+m.config.Heartbeat >= m.config.Election
+		return !delivers || dropsLarge || m.usualRTT(slot)+m.config.Heartbeat >= m.config.Election
 	})
 }
 

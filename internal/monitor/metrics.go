@@ -61,6 +61,7 @@ func (s scrape) cluster() {
 	s.gauge("ready_standbys", "Standbys that this replica knows to be running, with a seat.", float64(overview.ReadyStandbys))
 	s.gauge("membership_epoch", "How often the members or the standbys have changed.", float64(s.Epoch))
 	s.gauge("spare_replicas", "How many more replicas may fail without stopping writes for five seconds, as this one sees it.", float64(overview.Spare))
+	s.gauge("unproven_spare_replicas", "How many more it would count as spare, if their links and their execution were proven.", float64(overview.UnprovenSpare))
 	s.gauge("view", "The view that this replica is in.", float64(s.View))
 	s.counter("view_changes_total", "Times that this replica saw a new primary.", s.Counters.ViewChanges)
 	s.gauge("unexecuted_entries", "Entries known to be committed, but not yet executed here.", float64(s.Commit-min(s.Applied, s.Commit)))

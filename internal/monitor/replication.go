@@ -3,12 +3,16 @@ package monitor
 import "github.com/ledgerlog/ledgerlog/internal/status"
 
 func (s scrape) replication() {
-	var lag status.Lag
+	var own status.Peer
 	if s.Slot < len(s.Peers) {
-		lag = s.Peers[s.Slot].Lag
+		own = s.Peers[s.Slot]
 	}
-	s.gauge("catch_up_seconds", "How long this replica would need for its backlog, as the primary measures it.", lag.CatchUp.Seconds())
+	s.gauge("catch_up_seconds", "How long this replica would need for its backlog, as the primary measures it.", own.Lag.CatchUp.Seconds())
 	s.gauge("lagging", "Whether it votes, but is too far behind to stand in quickly for another replica.", boolValue(s.Lagging))
+	const lacks = "Whether it lacks recent evidence that it could stand in for another replica, by what is lacking."
+	s.gauge("unproven", lacks, boolValue(len(own.Unproven.Links) > 0), "reason", "link")
+	s.gauge("unproven", lacks, boolValue(len(own.Unproven.Backlogs) > 0), "reason", "backlog")
+	s.gauge("unproven", lacks, boolValue(own.Unproven.Execution), "reason", "execution")
 	s.gauge("credit_window_bytes", "How much it may propose, as primary, beyond what it has executed.", float64(s.Credit.WindowBytes))
 
 	const help = "The rate to which a follower holds this primary's log; 0 if none does."

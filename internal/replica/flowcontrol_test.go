@@ -20,18 +20,18 @@ func TestABacklogIsSizedAtThePaceOfTheFollowerThatIsBehind(t *testing.T) {
 		c.primary().write(func(time.Duration) {})
 		c.runFor(10 * ms)
 	}
-	ownPace := f.meter.Lag(f.now, peer).BytesPerSecond // so far, both have kept up with the log
-	peerPace := ownPace / 10
+	peerPace := f.meter.Lag(f.now, peer).BytesPerSecond / 10 // so far, both have kept up with the log
 	f.meter = flow.NewLagMeter(vsr.MaxSlots)
 	for ago := 3 * time.Second; ago >= 0; ago -= 100 * ms {
 		f.meter.Observe(f.now-ago, peer, flow.Report{Bytes: int64(peerPace * (3 - ago.Seconds()))}, 0)
 	}
-	for behind, pace := range map[vsr.Slot]float64{own: ownPace, peer: peerPace} {
+	// The link carries a backlog only towards the follower that is behind.
+	for behind, span := range map[vsr.Slot]time.Duration{own: firstEntriesSpan, peer: backlog} {
 		lags := &f.health.Peer(f.state.Primary).Replication.Lags
 		*lags = [vsr.MaxSlots]status.Lag{}
 		lags[behind].CatchUp = backlog
-		if got, want := f.linkLoad(peer).GapBytes, backlog.Seconds()*pace; math.Abs(got-want) >= want/4 {
-			t.Errorf("with replica %d behind, the gap is %.0f bytes, want about %.0f", behind, got, want)
+		if got, want := f.linkNeed(peer).BacklogBytes, span.Seconds()*peerPace; math.Abs(got-want) >= want/4 {
+			t.Errorf("with replica %d behind, the backlog is %.0f bytes, want about %.0f", behind, got, want)
 		}
 	}
 }

@@ -12,12 +12,29 @@ func only(slot int) slotSet         { return 1 << slot }
 func (s slotSet) has(slot int) bool { return s&only(slot) != 0 }
 func (s slotSet) first() int        { return bits.TrailingZeros16(uint16(s)) }
 
+func setOf(slots []int) (set slotSet) {
+	for _, slot := range slots {
+		set |= 1 << uint(slot)
+	}
+	return set
+}
+
+// A standard says what a count of spares may rely on.
+type standard bool
+
+const (
+	proven   standard = true  // only the links and the execution for which there is recent evidence
+	hopedFor standard = false // all that is not known to be broken
+)
+
 // markBadLinks notes the links that either end reports as bad. It goes by a replica's own report,
 // and by what the witness last heard from that replica.
 func (o *Overview) markBadLinks(witness *Replica) {
 	mark := func(p Peer) {
+		o.markUnproven(p)
+		unproven := setOf(p.Unproven.Links) | setOf(p.Unproven.Backlogs)
 		for _, other := range p.BadLinks {
-			if other >= 0 && other < len(o.Members) {
+			if other >= 0 && other < len(o.Members) && !unproven.has(other) {
 				o.Members[p.Slot].badLinks |= only(other)
 				o.Members[other].badLinks |= only(p.Slot)
 			}
@@ -50,15 +67,15 @@ func (o *Overview) dependable() slotSet {
 
 // tolerated returns how many of some voters may fail, whichever they are, and still leave a quorum
 // that can elect a primary and commit. It returns -1 if the voters hold no such quorum as it is.
-func (o *Overview) tolerated(voters slotSet) int {
-	quorum, found := o.connected(voters, o.Quorum)
+func (o *Overview) tolerated(voters slotSet, by standard) int {
+	quorum, found := o.connected(voters, o.Quorum, by)
 	if !found {
 		return -1
 	}
 	// Only the failure of a voter in that quorum can break it.
 	least := len(o.Members)
 	for ; quorum != 0; quorum &= quorum - 1 {
-		least = min(least, o.tolerated(voters&^only(quorum.first())))
+		least = min(least, o.tolerated(voters&^only(quorum.first()), by))
 	}
 	return least + 1
 }
@@ -67,14 +84,22 @@ func (o *Overview) tolerated(voters slotSet) int {
 //
 // One voter that reaches the others is not enough. Only the voter with the best log can be
 // elected, and that may be any of them.
-func (o *Overview) connected(voters slotSet, size int) (group slotSet, found bool) {
+func (o *Overview) connected(voters slotSet, size int, by standard) (group slotSet, found bool) {
 	if size <= 0 {
 		return 0, true
 	}
 	for voters != 0 {
 		slot := voters.first()
 		voters &^= only(slot)
-		if rest, found := o.connected(voters&^o.Members[slot].badLinks, size-1); found {
+		m := &o.Members[slot]
+		others := voters &^ m.badLinks
+		if by == proven {
+			if m.unprovenExecution {
+				continue
+			}
+			others &^= m.unprovenLinks
+		}
+		if rest, found := o.connected(others, size-1, by); found {
 			return rest | only(slot), true
 		}
 	}
@@ -111,7 +136,7 @@ func (s slotSet) slots() (slots []int) {
 // vitalSites returns the sites without which no quorum of voters that keep up would remain.
 func (o *Overview) vitalSites(sites []string) []string {
 	return slices.DeleteFunc(slices.Clone(sites), func(site string) bool {
-		_, found := o.connected(o.membersWhere(func(m *Member) bool { return m.Counts && !m.Lagging && !m.thin && m.Site != site }), o.Quorum)
+		_, found := o.connected(o.membersWhere(func(m *Member) bool { return m.Counts && !m.Lagging && !m.thin && m.Site != site }), o.Quorum, proven)
 		return found
 	})
 }

@@ -1,6 +1,6 @@
 # If every running follower executed more slowly than the log grew, writes went on committing and none was answered
 
-**Status: partly fixed.**
+**Status: fixed.**
 
 **How it showed.** In about one run of a hundred of the seeds' check of spares, status said that one replica of three may fail, and then no write was answered for five seconds. The follower that was left executed slowly.
 
@@ -46,6 +46,6 @@ So the window now begins only when answers nearly expire, and is given up for 30
 
 At round trips of 400 ms, the slow start still takes about 8 s.
 
-**What remains.** What was proposed before the window began must still be executed, and meanwhile every write ends as unknown or is refused. A follower that executes 15 writes a second keeps up with a trickle,
-so status counts it as a spare. If the other follower then fails under a sudden load of 500, no write is answered for 10.6 s, where status promises 5 s. At 60 writes a second the gap is 2.2 s.
-`TestStatusKeepsItsWordBesideASpareThatBarelyExecutes` shows it, and is expected to fail. A window that was always in force might close the gap, but would put every burst of a healthy cluster through a slow start.
+**The count of spares.** What was proposed before the window began must still be executed, and meanwhile every write ends as unknown or is refused. A follower that executes 15 writes a second keeps up with a trickle,
+so status counted it as a spare. If the other follower then failed under a sudden load of 500, no write was answered for 10.6 s, where status promises 5 s. At 60 writes a second the gap is 2.2 s.
+Each job is now timed, and [such a follower is unproven](../spares-need-evidence.md) (`TestStatusKeepsItsWordBesideASpareThatBarelyExecutes`). A cluster with no writes at all gives nothing to time. A window that was always in force might close the gap itself, but would put every burst of a healthy cluster through a slow start.

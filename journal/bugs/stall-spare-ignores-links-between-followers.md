@@ -1,6 +1,6 @@
 # With a link between followers cut, status said "2 more may fail" and "safe to stop", and doing so stopped all writes
 
-**Status: partly fixed.**
+**Status: fixed.**
 
 **How it showed.** The link between the west and the south was cut, and the primary was in the east. Status gave no advice. When the east was lost,
 the three that remained could not reach each other.
@@ -19,10 +19,9 @@ advice about sites use the same rule, and the advice names the bad links.
 **Cost.** Two new fields in the beacon, and `bad_links` in status. An older build ignores the fields, and answers the probes. After a start, the count of spares rises
 about 0.3 s later than the count of voters, or 2 s later if the first large probe is lost.
 
-**What remains.** A path that begins to drop full packets takes up to 12 s to show, and one that drops only frames of over 3 KiB, the size of the largest probe, does not show.
-Status then allows two failures, after which writes were still failing when the test ended, 10 s later. `TestStatusReliesOnNoLinkThatDropsFramesWhichItHasNotTested` shows both, and is expected to fail. No fix has been tried:
-larger or more frequent probes would take more of every link. The simulator limits frames and not packets, and neither case has been run over TCP. For links that are merely thin, see
-[the page on thin links](known-status-overstates-spares-on-thin-links.md#what-remains).
+**A second fix.** A path that began to drop full packets took up to 12 s to show, and one that dropped only frames of over 3 KiB, the size of the largest probe, did not show.
+Status then allowed two failures, after which writes were still failing 10 s later. A link between followers now counts only while [a recent canary](../spares-need-evidence.md), which has a jumbo frame, proves it.
+`TestStatusReliesOnNoLinkThatDropsFramesWhichItHasNotTested` shows both cases.
 
 **Review.** An independent review found that a member stopped sending its large probes while it had no primary, or reached only a quorum. Twelve seconds later its peers took those sound links for broken.
 With two of five replicas down, status told the operator to mend the network among the other three. With the link between two sites down, the third site no longer seemed better connected, so the primary never moved there,

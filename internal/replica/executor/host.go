@@ -35,6 +35,7 @@ type Host interface {
 
 // A Result is what one job did.
 type Result struct {
+	QueuedAt time.Duration      // when the job was queued
 	Entries  []*vsr.Entry       // those that it executed
 	Receipts [][]ledger.Receipt // by entry, if they were wanted
 	Hashes   []uint64           // the state hash after each entry

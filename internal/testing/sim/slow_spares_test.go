@@ -268,7 +268,6 @@ func TestShortWaitsForExecutionKeepNoSmallWindowInForce(t *testing.T) {
 // The follower keeps up with a trickle, so it counts as a spare. It must then execute all that the
 // primary proposes before any answer has nearly expired.
 func TestStatusKeepsItsWordBesideASpareThatBarelyExecutes(t *testing.T) {
-	knownbug.Open(t, "stall-answers-wait-for-a-follower-that-never-catches-up")
 	t.Parallel()
 	c := newCreditCluster(t, 3, flow.DefaultMaxFollowerLag)
 	c.follower(1).executeRate = 15 * largeOpBytes

@@ -255,7 +255,6 @@ func TestStatusReliesOnNoLinkThatDropsLargeFrames(t *testing.T) {
 }
 
 func TestStatusReliesOnNoLinkThatDropsFramesWhichItHasNotTested(t *testing.T) {
-	knownbug.Open(t, "stall-spare-ignores-links-between-followers")
 	t.Parallel()
 	const followers = slotSet(0b11100)
 	for name, test := range map[string]struct {
@@ -421,7 +420,6 @@ func failBesideASharedLink(t *testing.T, one, other int) {
 
 // These links carry an eighth of the load, but their shapers pass a burst of 32 KiB at full speed.
 func TestStatusReliesOnNoThinLinkThatPassesBursts(t *testing.T) {
-	knownbug.Open(t, "known-status-overstates-spares-on-thin-links")
 	t.Parallel()
 	c := newCreditCluster(t, 5, flow.DefaultMaxFollowerLag)
 	primary, slow := only(c.primary().slot), only(c.follower(3).slot)|only(c.follower(4).slot)

@@ -1,0 +1,22 @@
+package health
+
+import (
+	"cmp"
+	"time"
+)
+
+// A build that supports no cluster version above 4 sends no canaries, and answers their probes without receipts.
+
+// paddingKindFor returns the kind of probe that pads a canary to a peer. Such a build is asked
+// to send the padding back, which proves its direction too.
+func paddingKindFor(p *Peer) ProbeKind {
+	if p.Build.Newest <= 4 {
+		return ProbeRequest
+	}
+	return ProbeLoad
+}
+
+// receiptIn returns a reply's receipt. If it has none, the time of the reply must do.
+func receiptIn(reply Probe, now time.Duration) Receipt {
+	return cmp.Or(reply.Receipt, Receipt{At: now})
+}
