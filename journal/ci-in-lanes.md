@@ -40,7 +40,8 @@ And each killer runs once without its mutant.
   and no other part of the simulator's own code is over 10%. Allocation is 28%, spread over the whole product.
 - **Storing no zeros** in `memfs`, for preallocated space and its undo records, changed neither time nor memory in three runs. It was dropped.
 - **Compiling mutants without inlining** cut a build from 13 to 9 core-seconds, but made seeds 27% slower, which a stale record would pay back. Without optimisation too, builds were no faster and seeds 90% slower.
-- **A memory limit of 1 or 2 GiB a world** made the collector run without a pause in the credit sweep, whose worlds hold 2.5 GiB. That sweep gets 3.
+- **A memory limit of 1 GiB a world** made the collector run without a pause in the credit sweep, and take 18% of the time. It took 15% with 2 GiB, and 12% with 3, which that sweep gets.
+  The live heap still reaches the limit at times, and then falls back. Probably pooled objects keep a finished world for two more collections.
 - **Two searches of the seeds at a time, each to its end,** let two survivors hold up 26 other mutants. A search now queues again after each 500 seeds.
 - **The race detector's step was not bound by cores,** but by a few serial tests in `statemachine`, of minutes each. The packages that have no real timeouts
   now start first, in a lane that has priority over the simulator.
