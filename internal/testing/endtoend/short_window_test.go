@@ -11,10 +11,17 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/testing/testcluster"
 )
 
-// The client is 300 ms away, and the duplicate window is the shortest that the cluster file accepts.
+// The client is 300 ms away, and the limit on age is the shortest that the cluster file accepts.
 func TestADistantClientCommitsDespiteAShortDuplicateWindow(t *testing.T) {
+	payFromAfar(t, 0, config.MinRetainAge)
+}
+
+// History holds about a tenth of a second of the load.
+func TestADistantClientCommitsHoweverSmallTheRetainedSize(t *testing.T) { payFromAfar(t, 64<<10, 0) }
+
+func payFromAfar(t *testing.T, size config.SizeWithUnit, age time.Duration) {
 	c := testcluster.Start(t, 3, 0, func(file *config.Cluster) {
-		file.Log = config.Log{SegmentSize: 32 << 10, ChunkSize: 16 << 10, CheckpointInterval: 32 << 10, RetainAge: config.Duration{Duration: config.MinRetainAge}}
+		file.Log = config.Log{SegmentSize: 32 << 10, ChunkSize: 16 << 10, CheckpointInterval: 32 << 10, RetainSize: size, RetainAge: config.Duration{Duration: age}}
 	})
 	near := c.Client(client.Options{})
 	ctx, stop := context.WithCancel(t.Context())
@@ -30,11 +37,10 @@ func TestADistantClientCommitsDespiteAShortDuplicateWindow(t *testing.T) {
 
 	address := c.Proxy(c.Config.Replicas[0].Client, func(int, bool) { time.Sleep(150 * time.Millisecond) })
 	distant := c.Client(client.Options{Addresses: []string{address}})
-	var err error
+
 	for range 5 {
-		if _, err = distant.Submit(c.Within(10*time.Second), testcluster.Payments(1)); err == nil {
-			return
+		if _, err := distant.Submit(c.Within(time.Minute), testcluster.Payments(1)); err != nil {
+			t.Fatalf("a sound cluster did not take a new transfer: %v", err)
 		}
 	}
-	t.Fatalf("a sound cluster took none of five new transfers: %v", err)
 }
