@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/h2"
@@ -61,8 +62,28 @@ type origin struct {
 	horizon ledger.Position
 }
 
-// named returns the horizon for a write that names none itself.
-func (o origin) named() replica.Horizon { return replica.Horizon{Position: o.horizon, Renewable: true} }
+// An upgradeWatch finds out whether this process began after the upgrade to version 5. None of its connections can
+// then hold a write from before the upgrade, even if the connection got an early horizon from a replica that was still blank.
+type upgradeWatch struct {
+	began      time.Time   // when the server was made
+	servedAtV4 atomic.Bool // the replica has been ready before version 5, which settles the matter without a clock
+	beganAfter atomic.Bool
+}
+
+// horizonFrom returns the horizon of a write that names none, given the horizon of its connection.
+func (s *Server) horizonFrom(connection ledger.Position) replica.Horizon {
+	final, age := s.backend.FinalHorizon()
+	if w := &s.upgradeWatch; connection < final && !w.servedAtV4.Load() && (w.beganAfter.Load() || time.Since(w.began) < age) {
+		w.beganAfter.Store(true)
+		connection = final
+	}
+	return replica.Horizon{Position: connection, Renewable: true}
+}
+
+// outlived reports whether a write that names no horizon is stale, given the horizon of its connection.
+func (s *Server) outlived(connection ledger.Position) bool {
+	return s.backend.HorizonExpired(s.horizonFrom(connection).Position)
+}
 
 // originOf must be called at most once for a request, before any of the response is written.
 func (s *Server) originOf(w http.ResponseWriter, r *http.Request) origin {
@@ -73,7 +94,7 @@ func (s *Server) originOf(w http.ResponseWriter, r *http.Request) origin {
 	horizon, next := ledger.Position(socket.horizon.Load()), horizonOf(s.backend)
 	// A replica that lags behind the primary's horizon cannot tell by its own history whether a request is late.
 	lagging := next > max(horizon, s.backend.LocalHorizon())
-	if lagging || s.backend.HorizonExpired(horizon) {
+	if lagging || s.outlived(horizon) {
 		// This request may be very late, and so may one that the client has pipelined behind it.
 		w.Header().Set("Connection", "close")
 	} else {
@@ -126,7 +147,7 @@ func (s *Server) renewHorizons(horizon ledger.Position) (count int) {
 	}
 	for key := range s.idleHTTP1.Range {
 		count++
-		if socket := key.(*clientConn); s.backend.HorizonExpired(ledger.Position(socket.horizon.Load())) {
+		if socket := key.(*clientConn); s.outlived(ledger.Position(socket.horizon.Load())) {
 			socket.Close()
 		}
 	}
@@ -138,13 +159,13 @@ func (s *session) horizonFor(request *pb.StreamRequest) replica.Horizon {
 	if named := request.GetHorizon(); named != 0 {
 		return replica.Horizon{Position: ledger.Position(named)}
 	}
-	return origin{horizon: s.horizon}.named()
+	return s.server.horizonFrom(s.horizon)
 }
 
 // refuseOutlivedHorizon refuses a write that relies on the session's horizon, if that has expired. The session must then
 // end: the requests behind that write may be just as old, and nothing on this stream can show otherwise.
 func (s *session) refuseOutlivedHorizon(request *pb.StreamRequest) (refused bool) {
-	if request.GetVerb() != pb.Verb_VERB_SUBMIT || request.GetHorizon() != 0 || !s.server.backend.HorizonExpired(s.horizon) {
+	if request.GetVerb() != pb.Verb_VERB_SUBMIT || request.GetHorizon() != 0 || !s.server.outlived(s.horizon) {
 		return false
 	}
 	s.post(reply{tag: request.GetTag(), failure: failf(pb.Reason_REASON_STALE,
@@ -179,7 +200,12 @@ type horizonMove struct {
 	at time.Time
 }
 
-func (s *Server) observeHorizon() { s.horizons.observe(horizonOf(s.backend), s.backend.HorizonExpired) }
+func (s *Server) observeHorizon() {
+	s.horizons.observe(horizonOf(s.backend), s.backend.HorizonExpired)
+	if s.Ready() && !s.health.Load().GetKeepsIds() {
+		s.upgradeWatch.servedAtV4.Store(true)
+	}
+}
 
 func (h *horizonHistory) observe(horizon ledger.Position, expired func(ledger.Position) bool) {
 	h.mu.Lock()

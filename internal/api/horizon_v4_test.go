@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -170,4 +171,43 @@ func TestACallThatWasSentBeforeTheUpgradeIsStillHeldToItsHorizon(t *testing.T) {
 		}
 		d.eventually("the client can write again", func() bool { return d.pay(c, "x", nil) == nil })
 	})
+}
+
+// A rebuiltReplica is blank until it has copied a log that lost its first id before the upgrade to version 5.
+type rebuiltReplica struct {
+	*apitest.Replica
+	upgradedAt time.Time
+}
+
+func (r rebuiltReplica) FinalHorizon() (ledger.Position, time.Duration) {
+	final, _ := r.Replica.FinalHorizon()
+	return final, time.Since(r.upgradedAt)
+}
+
+func TestAStreamToABlankReplicaIsStaleOnlyIfItMayBeOlderThanTheUpgrade(t *testing.T) {
+	for name, connect := range streamKinds {
+		for upgradedIn, want := range map[time.Duration]pb.Reason{-time.Minute: pb.Reason_REASON_UNSPECIFIED, time.Minute: pb.Reason_REASON_STALE} {
+			t.Run(fmt.Sprint(name, upgradedIn), func(t *testing.T) {
+				blank := &apitest.Replica{Log: apitest.NewLog(1).AtVersion4()}
+				blank.Set(apitest.Recovering)
+				d := open(t, api.Options{Plaintext: true, Backend: rebuiltReplica{blank, time.Now().Add(upgradedIn)}})
+				stream := connect(d)
+				d.ask(stream, &pb.StreamRequest{Tag: 1, Verb: pb.Verb_VERB_PING})
+
+				blank.Log.Commit(transfers(1, 0))
+				blank.Log.Expire(1)
+				blank.Log.Finalize()
+				blank.Set(apitest.Healthy)
+				response := d.ask(stream, &pb.StreamRequest{Tag: 2, Verb: pb.Verb_VERB_SUBMIT, Payload: transfers(1, 0)})
+				for response.GetTag() != 2 { // an announcement
+					var err error
+					response, err = stream.Receive()
+					d.must(err)
+				}
+				if got := response.GetFailure().GetReason(); got != want {
+					t.Errorf("got %v, want %v", got, want)
+				}
+			})
+		}
+	}
 }
