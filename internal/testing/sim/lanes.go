@@ -84,12 +84,15 @@ func (p *process) wouldBlock(which work.Lane) bool {
 func (p *process) suspended(which work.Lane) bool { return p.lanes[which].cancel != nil }
 
 // waitsForIndex covers the store's lock on indexing. An install or a rollback excludes the jobs that index segments.
+// So does a copy that gives up the ids of expired segments, when it changes its target or collects garbage.
 func (p *process) waitsForIndex(which work.Lane) bool {
 	switch which {
 	case work.Apply:
 		return (p.suspended(work.Compact) || p.suspended(work.Index)) && p.replacesHistory()
+	case work.Flush, work.Receive:
+		return (p.suspended(work.Compact) || p.suspended(work.Index)) && p.copiesExpiredHistory()
 	case work.Compact, work.Index:
-		return p.suspended(work.Apply) && p.replacesHistory()
+		return p.suspended(work.Apply) && p.replacesHistory() || (p.suspended(work.Flush) || p.suspended(work.Receive)) && p.copiesExpiredHistory()
 	default:
 		return false
 	}
@@ -98,6 +101,10 @@ func (p *process) waitsForIndex(which work.Lane) bool {
 // replacesHistory reports whether a job on the Apply lane may be an install or a rollback.
 func (p *process) replacesHistory() bool {
 	return p.replica.Installing() || p.replica.Status().Diverged
+}
+
+func (p *process) copiesExpiredHistory() bool {
+	return p.w.oracle.reference.oldest() > 1 && p.replica.Status().Rebuild.Phase != status.Idle
 }
 
 func (p *process) mayInterleave(which work.Lane) bool {
@@ -111,7 +118,7 @@ func (p *process) takesLock(which work.Lane) bool {
 		s := p.replica.Status()
 		return s.Rebuild.Phase != status.Idle || s.Diverged
 	}
-	return which == work.Flush || which == work.Receive
+	return which == work.Flush || which == work.Receive || which == work.Compact && p.replica.Store().Thinning()
 }
 
 func (p *process) runAsCoroutine(which work.Lane) {
