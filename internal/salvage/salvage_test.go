@@ -6,6 +6,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
@@ -261,4 +262,32 @@ func TestAFinishedSalvageThatIsRepeatedGetsAnotherIDAndKeepsItsPredecessor(t *te
 			t.Errorf("the new log is %v, not %v", result.Log, id)
 		}
 	}
+}
+
+func TestASalvagedLogRunsNoExpiredIDAgain(t *testing.T) {
+	roster := vsr.Roster{Log: oldLog, Members: vsr.FirstSlots(3), Seats: [vsr.MaxSlots]vsr.Incarnation{1, 2, 3}, Version: 5}
+	settings := statemachine.Settings{SegmentBytes: 256, CheckpointBytes: 512, ChunkBytes: 128, RetainAge: time.Second}
+	entries := []*vsr.Entry{vsr.Entry{Point: vsr.Point{Index: 1, View: 16}, Kind: vsr.KindFounding, Roster: &roster}.Seal(settings.Encode())}
+	var all []byte
+	for n := range byte(accounts) {
+		last := entries[n]
+		op := ledger.Op{Kind: ledger.Transfer, ID: ledger.ID{n + 1}, Debit: ledger.ID{99}, Credit: ledger.ID{98}, Amount: 1}
+		e := vsr.Entry{Point: vsr.Point{Index: last.Index + 1, View: 16}, Parent: last.Hash, Kind: vsr.KindOperations, Commit: last.Index}
+		e.Time, e.Age = last.Time+int64(time.Minute), last.Age+time.Minute
+		entries, all = append(entries, e.Seal(op.Append(nil))), op.Append(all)
+	}
+	disk := memfs.New()
+	log, _, err := wal.Open(disk, vsr.Base{}, wal.Options{FileBytes: 8 << 10})
+	must(t, err)
+	must(t, errors.Join(log.Write(vsr.Write{HardState: vsr.HardState{View: 17, EverSeated: true}, Entries: entries}), log.Close()))
+	_, err = Run(disk, newLog, options)
+	must(t, err)
+
+	machine, err := statemachine.Open(disk, options)
+	must(t, err)
+	must(t, errors.Join(finishBackgroundWork(machine), executeNew(machine, vsr.Entry{Kind: vsr.KindOperations}, 17, all)))
+	if state := machine.State(); state.Position != accounts || state.Kept.Count < accounts/2 {
+		t.Errorf("after the retries the last position is %d, with %+v kept", state.Position, state.Kept)
+	}
+	must(t, machine.Close())
 }

@@ -1,0 +1,51 @@
+package main
+
+// These mutants break the rule that an id runs at most once, or what keeps its cost down.
+func init() {
+	machine := func(name, test string, patches ...patch) mutant {
+		return mutant{name: name, tests: []string{"./internal/statemachine", "-run=" + test}, patches: patches}
+	}
+	index := func(name, test string, patches ...patch) mutant {
+		return mutant{name: name, tests: []string{"./internal/storage/idindex", "-run=" + test}, patches: patches}
+	}
+	const model = "SpentIDsAgainstModel"
+	mutants = append(mutants,
+		mutant{name: "kept-receipts-are-dropped", patches: []patch{{"statemachine/sieve.go", `keep(&s.receipt)`, ``}}},
+		machine("closed-second-reopens", model,
+			patch{"statemachine/thinning.go", `&thinning{closed: s.closed}`, `&thinning{}`}),
+		machine("stragglers-leave-no-receipt", model,
+			patch{"statemachine/sieve.go", ` || s.counts[secondOf(r.ID)] < minIDsToClose`, ``}),
+		machine("fast-clock-closes-the-future", model,
+			patch{"statemachine/sieve.go", ` && second <= unixSecond(r.Time, maxIDLead)`, ``}),
+		machine("closed-second-gives-a-conflict", model,
+			patch{"statemachine/spent.go", `!receipt.Duplicate {`, `receipt.Outcome == 0 {`}),
+		machine("upgrade-closes-nothing", model,
+			patch{"statemachine/upgrade_v4.go", `history.Oldest() > 1 && last >= 0`, `false`}),
+		machine("prefetch-outlives-a-thinning", model,
+			patch{"statemachine/group.go", `case g.prefetched[i].firstRecord <= p && p < h.FirstRecord():`, `case false:`}),
+		machine("new-receipts-are-collected", model,
+			patch{"storage/checkpoints.go", `if h.thinning != nil {`, `if false {`}),
+		machine("merge-drops-dated-receipts", model,
+			patch{"storage/thinning.go", `done = t.section == kept.Dated`, `done = true`}),
+		machine("checkpoint-does-not-wait-for-its-thinning", "ExecutionGoesOnBeside",
+			patch{"statemachine/thinning.go", `if s.thinning == nil || !s.checkpointDue(e)`, `if true || !s.checkpointDue(e)`}),
+		machine("thinned-index-outlives-its-checkpoint", "FallingBack",
+			patch{"storage/resume.go", `s.forgetThinnedSince(held[chosen])`, ``}),
+		machine("thinned-history-is-taken-as-shared", "AnotherHistoryHidesAKept",
+			patch{"storage/index_history.go", `sharedEnd := c.Contents.FirstID()`, `sharedEnd := c.Contents.Oldest`}),
+		machine("earlier-copy-outlives-an-install", "AnotherHistoryHidesAKept",
+			patch{"storage/index_history.go", `if from < confirmedEnd {`, `if false {`}),
+		machine("receipts-are-dropped-early", "RetainIDs",
+			patch{"statemachine/thinning.go", `s.applied.Age-s.settings.RetainIDs)`, `s.applied.Age-s.settings.RetainIDs/2)`}),
+		index("thinning-drops-kept-ids", "NeverLosesAKeptID",
+			patch{"storage/idindex/thinning.go", `if t.dirty.contains(position) {`, `if false {`}),
+		index("thinning-goes-past-what-it-has-read", "NeverLosesAKeptID",
+			patch{"storage/idindex/thinning.go", `min(t.dirty.end, t.next)`, `t.dirty.end`}),
+		index("wide-run-has-narrow-entries", "AnyNumberOfThinned",
+			patch{"storage/idindex/page.go", `size = wideEntryBytes`, ``}),
+		mutant{
+			name: "kept-receipts-fill-the-disks", tests: []string{"./internal/testing/sim", "-run=KeptReceiptsStop"},
+			patches: []patch{{"headroom/headroom.go", `min(n.KeptBytes, n.FutureKeptBytes+n.headroomBytes())`, `0`}},
+		},
+	)
+}
