@@ -95,20 +95,21 @@ Each of these holds. States are in millions. On three small runs, Rumur's own ve
 | `replaced`, `replaced-4-1` | 3 | 3, 4 | 1 | Two machines are replaced | 38, 59 |
 | `election`, `two-calls` | 3 | 3, 2 | 2 | The same, with one or two machines, and an earlier view | 2.9, 78 |
 | `five-replaced` | 5 | 2 | 1 | One machine is replaced | 12 |
+| `five-two-replaced` | 5 | 2 | 1 | Two are, and only their disks are blank | 67 |
 
 | `meeting-` | Machines | Entries | What may happen | States |
 |---|---|---|---|---|
 | `3-any-time` | 4 | 3 | Restarts and seatings at any time | 42 |
-| `giving-way-3`, `4` | 4 | 3, 4 | G5; with four entries, one cold start and no writes | 9.1, 12 |
+| `giving-way-3`, `4` | 4 | 3, 4 | G5; with four entries, one cold start and no writes | 9.3, 12 |
 | `two-copies-any-time` | 5 | 2 | Two copies, and G5 | 17 |
-| `swap-3`, `swap-any-time` | 5 | 3, 2 | A standby, swaps and G5, but no elections | 2.8, 4.6 |
+| `swap-3`, `swap-any-time` | 5 | 3, 2 | A standby, swaps and G5, but no elections | 2.8, 4.9 |
 | `wipes-2`, `wipes-3` | 4 | 2, 3 | Blank disks | 7.4, 2.2 |
 | `failed-calls-2` | 4 | 2 | Views that rise in vain | 4.3 |
-| `hearsay-2` | 4 | 2 | A standing beyond the log | 3.6 |
-| `upgrade-3`, `upgrade-any-time` | 4 | 3 | The upgrade, on either side or both | 8.3, 14 |
-| `salvage-2` | 4 | 2 | Salvage | 3.0 |
+| `hearsay-2`, `hearsay-3` | 4 | 2, 3 | A standing beyond the log | 3.6, 55 |
+| `upgrade-any-time`, `upgrade-4` | 4 | 3, 4 | The upgrade, on either side or both, but no elections | 14, 76 |
+| `salvage-2`, `salvage-3` | 4 | 2, 3 | Salvage | 3.0, 75 |
 
-With five members and two replaced machines, the boundary's run had found nothing when it ran out of 12 GB, at 89 million states.
+With five members, two replaced machines and wipes as well, the boundary's run had found nothing when it ran out of 12 GB, at 89 million states.
 
 ## Wrong guesses
 
@@ -123,4 +124,5 @@ With five members and two replaced machines, the boundary's run had found nothin
 - **Progress,** beyond the properties `REFUSED` and `SILENCED`, which say only that no rule stands in the way.
 - **Disk writes.** A step stores a standing and its entries at once. Checkpoints appear only as entries that no hash can check. Lists have no bound on their length.
 - **Two sides that are both at version 4,** and peers of the release's build.
-- **The code.** It was compared with the model by reading.
+- **The code.** It was compared with the model by reading. One difference is known. The model keeps any log from before the upgrade that no hash shows to match.
+  The code compares such a disk by eras, and may replace it if they show nothing, which is the mutant `v4-trusts-version-4`.

@@ -256,13 +256,16 @@ begin
   end end;
 end;
 
+function Fork(m: Slot; h: Id): Id; -- the opening with which log h left the last generation that it shares with m
+begin return Successor(h, Shared(rep[m].head, h)); end;
+
 -- G5. Whether a replica that does not admit a working primary's log h sets its data aside by itself.
 function MayGiveWay(m: Slot; h: Id): boolean;
 var opening: Id;
 begin
-  opening := Successor(h, rep[m].generation);
+  opening := Fork(m, h);
   if M_OUTNUMBERED then return opening > 0 & !InTouch(m) & Outnumbered(m); end;
-  return log[opening].kind = ColdStart & (!InTouch(m) | M_VOTER_GIVES_WAY)
+  return log[opening].kind = ColdStart & Admits(m, rep[m].head) & (!InTouch(m) | M_VOTER_GIVES_WAY)
     & (!log[opening].seated[rep[m].slot] | M_SEATED_GIVES_WAY)
     & (M_ANY_MEMBERS | forall e: Id do -- two slots are seated, so they are a majority unless one is the standby
          !ListsRoster(m, e) | !log[opening].seated[log[e].standby] | M_COMMITTED_MEMBERS & e != rep[m].commit
@@ -490,7 +493,7 @@ ruleset r: Slot do
       GIVING_WAY & rep[r].history & Working(q) & Peers(q, r) & !Admits(r, rep[q].head) & MayGiveWay(r, rep[q].head) ==>
     begin
       assert !InTouch(r) "DISPLACED: a voter with a working primary gave way";
-      rep[r].left := Successor(rep[q].head, rep[r].generation);
+      rep[r].left := Fork(r, rep[q].head);
       assert !TookMajority(rep[r].left, r) "DRAINED: a majority of a branch gave way to one cold start";
       Wipe(r);
     end;
