@@ -71,6 +71,12 @@ groups:
         annotations:
           summary: "Within a week, history will outgrow the {{ $labels.resource }} of replica {{ $labels.slot }} of {{ $labels.cluster }}, or it already has. `ledgerlog status` says how much is needed."
 
+      - alert: LedgerlogUndatedIDsRefused
+        expr: max by (cluster) (max_over_time(ledgerlog_no_space_for_undated[5m])) == 1
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.cluster }} refuses new operations whose ids are not UUIDv7, because kept receipts crowd its disks. `ledgerlog status` has the remedies."
+
       - alert: LedgerlogKeptReceiptsGrowing
         expr: |
           ledgerlog_kept_receipts_outgrow_in_seconds{resource="disk"} < 90 * 86400

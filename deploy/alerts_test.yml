@@ -201,6 +201,17 @@ tests:
         exp_samples:
           - { labels: '{alertname="LedgerlogDiskFilling"}', value: 2 }
 
+  - name: kept receipts crowd the disks
+    interval: 1m
+    input_series:
+      - *up
+      - { series: 'ledgerlog_no_space_for_undated{cluster="c",slot="0"}', values: 1x20 }
+    promql_expr_test:
+      - <<: *firing
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - { labels: '{alertname="LedgerlogUndatedIDsRefused"}', value: 1 }
+
   - name: kept receipts will fill one disk in two months, and another in a year
     interval: 1m
     input_series:
