@@ -145,6 +145,7 @@ linters:
           files: ["**/internal/storage/**", "!$test"]
           list-mode: lax
           allow:
+            - github.com/ledgerlog/ledgerlog/internal/lineage
             - github.com/ledgerlog/ledgerlog/internal/order
             - github.com/ledgerlog/ledgerlog/internal/storage
             - github.com/ledgerlog/ledgerlog/internal/vsr
@@ -159,6 +160,7 @@ linters:
             - $gostd
             - github.com/klauspost/reedsolomon
             - github.com/zeebo/xxh3
+            - github.com/ledgerlog/ledgerlog/internal/lineage
             - github.com/ledgerlog/ledgerlog/internal/storage/repair
             - github.com/ledgerlog/ledgerlog/internal/storage/vfs
             - github.com/ledgerlog/ledgerlog/internal/vsr

@@ -179,6 +179,13 @@ groups:
         annotations:
           summary: "The state of replica {{ $labels.slot }} of {{ $labels.cluster }} differs from a peer's, and no repair has resolved the difference."
 
+      - alert: LedgerlogForked
+        expr: ledgerlog_forked_peers > 0 or ledgerlog_branch_halted == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Replica {{ $labels.slot }} of {{ $labels.cluster }} has met another branch of the log. Stop the wrong branch's machines, and run `ledgerlog set-aside` on their directories."
+
       - alert: LedgerlogClockSkewed
         expr: abs(ledgerlog_clock_skew_seconds) > 1
         for: 2m

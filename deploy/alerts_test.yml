@@ -135,9 +135,11 @@ tests:
       - { series: 'ledgerlog_divergences_total{cluster="c",slot="0"}', values: 0x10 1x10 }
       - { series: 'ledgerlog_diverged{cluster="c",slot="0"}', values: 0x10 1 0x9 }
       - { series: 'ledgerlog_state_disputed{cluster="c",slot="1"}', values: 1x20 }
+      - { series: 'ledgerlog_forked_peers{cluster="c",slot="2"}', values: 2x20 }
     promql_expr_test:
       - <<: *firing
         exp_samples:
+          - { labels: '{alertname="LedgerlogForked"}', value: 1 }
           - { labels: '{alertname="LedgerlogStateDiverged"}', value: 1 }
           - { labels: '{alertname="LedgerlogStateUnsettled"}', value: 1 }
 

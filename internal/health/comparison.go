@@ -17,12 +17,12 @@ type HashSample struct {
 	Index    vsr.Index
 	Hash     uint64
 	Position ledger.Position // the last operation that the hash covers
-	// Era is the entry's. Entries of different eras are on different branches of the log, so their states may rightly differ.
-	Era vsr.Era
+	// Branch is [vsr.Base.BranchTag] at the entry. The states of different branches may rightly differ.
+	Branch uint64
 }
 
 // unknownEra stands for the era of a sample from a build that names none. Such a sample is always compared.
-const unknownEra vsr.Era = math.MaxUint64
+const unknownEra uint64 = math.MaxUint64
 
 // HashSamples are what a replica tells its peers about one series of hashes.
 type HashSamples struct {
@@ -34,7 +34,7 @@ type HashSamples struct {
 func (s HashSamples) WithoutEras() HashSamples {
 	for _, sample := range []*HashSample{&s.Latest, &s.Confirmed} {
 		if sample.Index != 0 {
-			sample.Era = unknownEra
+			sample.Branch = unknownEra
 		}
 	}
 	return s
@@ -120,11 +120,11 @@ func (c *Comparison) check(waiting *HashSample, differs *vsr.Index) {
 	}
 	*waiting = HashSample{}
 	i, found := slices.BinarySearchFunc(c.own, theirs.Index, func(s HashSample, index vsr.Index) int { return cmp.Compare(s.Index, index) })
-	if found && theirs.Era == unknownEra {
-		theirs.Era = c.own[i].Era
+	if found && theirs.Branch == unknownEra {
+		theirs.Branch = c.own[i].Branch
 	}
 	switch {
-	case !found || c.own[i].Era != theirs.Era:
+	case !found || c.own[i].Branch != theirs.Branch:
 	case c.own[i] == theirs:
 		*differs = 0
 		c.AddConfirmed(theirs)

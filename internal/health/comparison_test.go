@@ -8,7 +8,7 @@ import (
 
 func TestComparison(t *testing.T) {
 	right, wrong, later := HashSample{Index: 32, Hash: 1}, HashSample{Index: 32, Hash: 2}, HashSample{Index: 64, Hash: 3}
-	ofLaterEra := HashSample{Index: 32, Hash: 4, Era: 7}
+	ofLaterEra := HashSample{Index: 32, Hash: 4, Branch: 7}
 	for _, test := range []struct {
 		name      string
 		own       []HashSample

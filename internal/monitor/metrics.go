@@ -123,6 +123,8 @@ func (s scrape) storage() {
 	s.gauge("damaged_files", "Files that await repair from a peer.", float64(s.Damaged))
 	s.gauge("diverged", "Whether its state was wrong or in doubt, and is being repaired.", boolValue(s.Diverged))
 	s.gauge("state_disputed", "Whether a peer's state differs, and it is not settled whose is right.", boolValue(s.Disputed))
+	s.gauge("forked_peers", "Peers that hold another branch of the log.", float64(len(s.ColdStart.Forked)))
+	s.gauge("branch_halted", "Whether its branch of the log has stopped serving because of another branch.", boolValue(s.ColdStart.Halted))
 	s.counter("divergences_total", "Times that it began to repair its state.", s.Counters.Divergences)
 	s.counter("repaired_files_total", "Files repaired from a peer.", s.Rebuild.Repaired)
 	s.counter("repairs_total", "Repairs of damage to any file, from a peer or locally.", s.Counters.Repairs)

@@ -38,7 +38,8 @@ func (e LaterVersionError) Error() string {
 
 // Receive handles a message from a peer's Agent, and may keep the payload. An error means only
 // that the message has been ignored: it was invalid, or the error is a [LaterVersionError].
-func (a *Agent) Receive(now time.Duration, local Local, from vsr.Slot, payload []byte) error {
+func (a *Agent) Receive(now time.Duration, local Local, sender vsr.Sender, payload []byte) error {
+	from := sender.Slot
 	m, err := decode(payload)
 	if err != nil {
 		return fmt.Errorf("rebuild message from slot %d: %w", from, err)
@@ -61,7 +62,7 @@ func (a *Agent) Receive(now time.Duration, local Local, from vsr.Slot, payload [
 	case logRequest:
 		a.donor.onLogRequest(from, m)
 	default:
-		a.receiver.onReply(p, m)
+		a.receiver.onReply(p, sender, m)
 	}
 	return nil
 }

@@ -168,7 +168,7 @@ func TestAStuckCopyDoesNotKeepTheLeaseFromAnother(t *testing.T) {
 	var poll func()
 	poll = func() {
 		for _, donor := range w.nodes[:3] {
-			w.must(donor.agent.Receive(w.now, donor.local(), 3, encode(stuck)))
+			w.must(donor.agent.Receive(w.now, donor.local(), vsr.Sender{Slot: 3}, encode(stuck)))
 		}
 		w.after(100*time.Millisecond, poll)
 	}
@@ -313,7 +313,7 @@ func TestOnlyStoredEntriesAreServed(t *testing.T) {
 	local := donor.local()
 	local.ReadableThrough -= 3
 	request := logRequest{First: local.ReadableThrough, Last: local.Commit, Bytes: maxRangeBytes}
-	w.must(donor.agent.Receive(w.now, local, 2, encode(request)))
+	w.must(donor.agent.Receive(w.now, local, vsr.Sender{Slot: 2}, encode(request)))
 	w.runFor(tick)
 	if want := len(w.entries[local.ReadableThrough-1].Encoded()); donor.servedTo[2] != want {
 		t.Errorf("it served %d bytes, want one entry of %d", donor.servedTo[2], want)
@@ -334,7 +334,7 @@ func FuzzReceive(f *testing.F) {
 		w.nodes[1].wipe()
 		w.runFor(3 * tick)
 		for _, n := range w.nodes[:2] {
-			_ = n.agent.Receive(w.now, n.local(), 2, payload)
+			_ = n.agent.Receive(w.now, n.local(), vsr.Sender{Slot: 2}, payload)
 		}
 		w.nodes[1].rejoin(30 * time.Second)
 	})
@@ -355,9 +355,9 @@ func TestAPollChangesThePaceHoweverOldTheLastRequest(t *testing.T) {
 	w := newWorld(t, 1, usual, 5)
 	donor := w.nodes[1]
 	request := logRequest{requestHeader: requestHeader{Rate: rate.MinFlowRate}, First: donor.commit, Last: donor.commit}
-	w.must(donor.agent.Receive(w.now, donor.local(), 2, encode(request)))
+	w.must(donor.agent.Receive(w.now, donor.local(), vsr.Sender{Slot: 2}, encode(request)))
 	w.runFor(2 * time.Second)
-	w.must(donor.agent.Receive(w.now, donor.local(), 2, encode(inventoryRequest{Rate: 1e6})))
+	w.must(donor.agent.Receive(w.now, donor.local(), vsr.Sender{Slot: 2}, encode(inventoryRequest{Rate: 1e6})))
 	if donor.pace[2] != 1e6 {
 		t.Errorf("the pace is %d", donor.pace[2])
 	}

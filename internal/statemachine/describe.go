@@ -8,10 +8,14 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// Describe lists the operations of some entries for an operator, one a line. It may be called from any goroutine.
+// Describe lists the operations and the settings of some entries for an operator, one a line. It may be called from any goroutine.
 func (m *Machine) Describe(entries []*vsr.Entry) (text []byte) {
 	accounts := m.snapshot.Load().accounts
 	for _, e := range entries {
+		if e.Kind == vsr.KindSettings {
+			text = fmt.Appendf(text, "entry=%v time=%s kind=\"settings\" %s\n", e.Point, timeOf(e), describeSettings(e.Body))
+			continue
+		}
 		for rest := e.Body; len(rest) > 0; {
 			var op ledger.Op
 			named, next, err := ledger.DecodeLogged(rest, &op)
@@ -21,8 +25,18 @@ func (m *Machine) Describe(entries []*vsr.Entry) (text []byte) {
 			}
 			rest = next
 			text = fmt.Appendf(text, "entry=%v time=%s kind=%q id=%v %s\n",
-				e.Point, time.Unix(0, e.Time).UTC().Format(time.RFC3339Nano), op.Kind, op.ID, accounts.DescribeTerms(&op, named))
+				e.Point, timeOf(e), op.Kind, op.ID, accounts.DescribeTerms(&op, named))
 		}
 	}
 	return text
+}
+
+func timeOf(e *vsr.Entry) string { return time.Unix(0, e.Time).UTC().Format(time.RFC3339Nano) }
+
+func describeSettings(body []byte) string {
+	s, err := DecodeSettings(body)
+	if err != nil {
+		return fmt.Sprintf("unreadable=%x", body)
+	}
+	return fmt.Sprintf("version=%d retain_bytes=%d retain_age=%v max_accounts=%d encoded=%x", s.Version, s.RetainBytes, s.RetainAge, s.AccountLimit(), body)
 }

@@ -38,6 +38,9 @@ func (k Kind) SetsRoster() bool {
 // There are no voters to commit such an entry, so the incarnations that it seats do.
 func (k Kind) replacesRoster() bool { return k == KindRollCall || k == KindFounding }
 
+// isWrite reports whether a client asks for entries of this kind, and is told when they commit.
+func (k Kind) isWrite() bool { return k == KindOperations || k == KindSettings }
+
 // kindNames lists every kind that this build knows. A new kind must be added here.
 var kindNames = [math.MaxUint8 + 1]string{
 	KindOperations: "operations",

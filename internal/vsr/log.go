@@ -3,6 +3,8 @@ package vsr
 import (
 	"slices"
 	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/lineage"
 )
 
 // A logTail is the end of the log, in memory. It holds every entry that is not yet both
@@ -20,8 +22,10 @@ type logTail struct {
 	committed Base     // the committed prefix
 	rosters   []*Entry // the uncommitted entries that set a roster, in order
 
+	generations lineage.List // through the head
+
 	lastShortCall *Entry   // see ColdStart.LastShortCall
-	dropped       []*Entry // the entries that have been replaced since the last write began
+	dropped       []*Entry // the entries that have been replaced, until [Replica.merge] takes them
 
 	durable Index  // the log is on disk through this index
 	writing Index  // what durable will be when the write in flight completes
@@ -29,7 +33,7 @@ type logTail struct {
 }
 
 func newLogTail(base Base, tail []*Entry) logTail {
-	w := logTail{start: base.Point, committed: base}
+	w := logTail{start: base.Point, committed: base, generations: base.Generations}
 	for _, e := range tail {
 		w.append(e)
 	}
@@ -53,6 +57,14 @@ func (w *logTail) headAge() time.Duration {
 	return w.entries[len(w.entries)-1].Age
 }
 
+// recordedCommit returns the commit number that a restart would find in the log, once all of it is durable.
+func (w *logTail) recordedCommit() Index {
+	if len(w.entries) == 0 {
+		return w.start.Index
+	}
+	return w.entries[len(w.entries)-1].Commit
+}
+
 func (w *logTail) at(i Index) *Entry { return w.entries[i-w.start.Index-1] }
 
 func (w *logTail) pointAt(i Index) Point {
@@ -66,6 +78,18 @@ func (w *logTail) pointAt(i Index) Point {
 // entry before the start of the tail.
 func (w *logTail) has(p Point) bool {
 	return p.Index >= w.start.Index && p.Index <= w.head().Index && w.pointAt(p.Index) == p
+}
+
+// contradicts reports whether the committed prefix and a point can't be parts of one log. It can compare
+// hashes only in memory. Elsewhere it relies on the fact that views never fall along a log.
+func (w *logTail) contradicts(p Point) bool {
+	if p.Index > w.committed.Index {
+		return false
+	}
+	if p.Index < w.start.Index {
+		return p.View > w.start.View
+	}
+	return !w.has(p)
 }
 
 // bytesThrough returns the running total of bytes appended through an index. An index
@@ -126,6 +150,7 @@ func (w *logTail) listed(slot Slot) bool {
 
 func (w *logTail) append(e *Entry) {
 	assert(e.Follows(w.head()), "entries join the head")
+	w.generations = generationsAfter(w.generations, w.head(), e)
 	w.ends = append(w.ends, w.bytesThrough(e.Index-1)+int64(len(e.encoded)))
 	w.entries = append(w.entries, e)
 	if e.Kind.SetsRoster() {
@@ -165,6 +190,7 @@ func (w *logTail) truncate(last Index) {
 	clear(w.entries[keep:])
 	w.entries, w.ends = w.entries[:keep], w.ends[:keep]
 	w.rosters = slices.DeleteFunc(w.rosters, func(e *Entry) bool { return e.Index > last })
+	w.generations = w.generations.At(uint64(last))
 	w.durable, w.writing = min(w.durable, last), min(w.writing, last)
 }
 
@@ -186,7 +212,7 @@ func (w *logTail) commit(through Index) {
 func (w *logTail) resetTo(base Base) {
 	*w = logTail{
 		start: base.Point, origin: w.bytesThrough(w.head().Index), committed: base,
-		durable: base.Index, writing: base.Index, reset: &base.Point, dropped: w.dropped,
+		durable: base.Index, writing: base.Index, reset: &base.Point, generations: base.Generations,
 	}
 }
 

@@ -1,5 +1,7 @@
 package vsr
 
+import "github.com/ledgerlog/ledgerlog/internal/lineage"
+
 // A Sender is the identity on a message, as of when the message was sent.
 type Sender struct {
 	Slot        Slot
@@ -7,6 +9,10 @@ type Sender struct {
 	Voter       bool     // the sender knew its seat to be committed; it may be a standby, whose word counts for nothing
 	Log         LogID    // the log that the sender belongs to; zero if it does not know
 	Versions    Versions // what the sender's build supports
+
+	Standing    lineage.Standing   // the latest commit on which the sender relies
+	Generation  lineage.Generation // the one in which the sender's log ends
+	Generations lineage.List       // of the sender's log; empty if the recipient seems to know them
 }
 
 // A voterID identifies a sender that was a voter when it sent a message. Only

@@ -135,7 +135,7 @@ func (r *Replica) noteBranchOfPoller(from Sender, m Poll) {
 	if b.shunned.Has(from.Slot) && !from.Voter && !m.Blank {
 		b.peers[from.Slot].until = r.now + electionsFailAfter*r.tuning.Election
 	}
-	if m.Objects {
+	if m.Objects && r.usesEras() {
 		b.objectors, b.objectionEnd = b.objectors|SetOf(from.Slot), r.now+objectionLasts*r.tuning.Election
 		if r.lead != nil {
 			r.resign(r.slot, "a quorum of other disks hold writes that this log lacks")

@@ -8,6 +8,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/lineage"
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
@@ -126,11 +127,19 @@ type Base struct {
 	Age      time.Duration // that entry's [Entry.Age]
 	Roster   Roster        // the latest roster in the prefix
 	RosterAt Point         // the entry that set Roster
+
+	// These are zero before cluster version 5.
+	Generations lineage.List
+	LastWrite   Point // the last entry of operations or settings
 }
 
 // Advance extends the prefix by its next entry.
 func (b *Base) Advance(e *Entry) {
+	b.Generations = generationsAfter(b.Generations, b.Point, e)
 	b.Point, b.Time, b.Age = e.Point, e.Time, e.Age
+	if b.Roster.Version >= generationsFrom && e.Kind.isWrite() {
+		b.LastWrite = e.Point
+	}
 	if e.Kind.SetsRoster() {
 		b.Roster, b.RosterAt = *e.Roster, e.Point
 	}
@@ -140,12 +149,21 @@ func (b *Base) Advance(e *Entry) {
 func (b Base) Append(out []byte) []byte {
 	out = b.Point.append(out)
 	out = binary.AppendVarint(binary.AppendVarint(out, b.Time), int64(b.Age))
-	return b.RosterAt.append(b.Roster.append(out))
+	out = b.RosterAt.append(b.Roster.append(out))
+	if b.Roster.Version >= generationsFrom {
+		out = b.LastWrite.append(wire.AppendBytes(out, []byte(b.Generations)))
+	}
+	return out
 }
 
 // ReadBase decodes what [Base.Append] wrote.
 func ReadBase(r *wire.Reader) Base {
-	return Base{Point: readPoint(r), Time: r.Varint(), Age: time.Duration(r.Varint()), Roster: readRoster(r), RosterAt: readPoint(r)}
+	b := Base{Point: readPoint(r), Time: r.Varint(), Age: time.Duration(r.Varint()), Roster: readRoster(r), RosterAt: readPoint(r)}
+	if b.Roster.Version >= generationsFrom {
+		b.Generations, b.LastWrite = lineage.List(r.Bytes()), readPoint(r)
+		r.Require(b.Generations.Valid())
+	}
+	return b
 }
 
 func (p Point) append(out []byte) []byte {

@@ -173,7 +173,7 @@ func (d *Divergence) Compare(stored *statemachine.State) {
 	d.checkpoints.Compare()
 	d.confirmedPosition.Store(uint64(max(d.hashes.Confirmed().Position, d.checkpoints.Confirmed().Position)))
 	d.crossCheck.confirm(d.hashes.Confirmed().Index) // a peer on an older build confirms only in its beacons
-	if confirmed := d.checkpoints.Confirmed().Index; confirmed > stored.Checkpoint.Base.Index {
+	if confirmed := d.checkpoints.Confirmed().Index; confirmed > stored.Checkpoint.Base.Index && !d.host.State().StandingUnstored {
 		d.store.Confirm(confirmed)
 	}
 

@@ -20,7 +20,7 @@ type Host interface {
 	RequestHash(to vsr.SlotSet, m HashRequest)
 	ReplyHash(to vsr.Slot, m HashReply)
 	// LearnCommit tells the protocol that the primary has executed an entry.
-	LearnCommit(vsr.Point)
+	LearnCommit(primary vsr.Sender, entry vsr.Point)
 	// HandOver makes a primary hand over, and reports false if no other replica is a better choice.
 	HandOver(reason string) bool
 	// OnRolledBack restarts execution from the store's present state, which is an earlier one.

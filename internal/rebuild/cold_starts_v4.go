@@ -76,7 +76,7 @@ func (r *Receiver) checkColdStarts() (claimed bool, err error) {
 	for _, p := range r.peers.all {
 		c := p.inventory.ColdStart
 		excludes := c.Index <= own.Commit && c.Time > own.CommitTime
-		if !excludes || !c.belongsTo(own.Log) || !r.peers.offering(r.copy.target).Has(p.slot) {
+		if own.ErasEnded || !excludes || !c.belongsTo(own.Log) || !r.peers.offering(r.copy.target).Has(p.slot) {
 			continue
 		}
 		claimed = true

@@ -82,6 +82,9 @@ type KnownEras struct {
 }
 
 func (r *Replica) knownEras() KnownEras {
+	if !r.usesEras() {
+		return KnownEras{}
+	}
 	last := r.log.committed.View.Era()
 	return KnownEras{Last: last, Starts: len(r.hardState.eraStartsThrough(last))}
 }

@@ -46,7 +46,7 @@ func TestOnlyAnIntactColdStartOfTheSameLogShowsAFork(t *testing.T) {
 
 // receiverToldOf returns a Receiver that has committed entry 20 at time 100. Each of its donors names one cold start.
 func receiverToldOf(log vsr.LogID, members int, theirs ...coldStart) *Receiver {
-	r := &Receiver{local: Local{Log: log, Commit: 20, CommitTime: 100}, peers: &peerSet{}}
+	r := &Receiver{local: Local{Log: log, Commit: 20, Eras: Eras{CommitTime: 100}}, peers: &peerSet{}}
 	r.copy.target.Base.Index = 30
 	for slot, c := range theirs {
 		m := inventory{Checkpoint: r.copy.target, Membership: vsr.Membership{Members: vsr.FirstSlots(members)}, ColdStart: c}

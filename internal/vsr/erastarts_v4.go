@@ -81,7 +81,7 @@ func (s EraStart) fitsBefore(committed Point) bool {
 
 // recordEraStarts notes each era that begins among the entries which are about to be committed.
 func (r *Replica) recordEraStarts(through Index) {
-	for i := r.log.committed.Index; i < through; i++ {
+	for i := r.log.committed.Index; i < through && r.usesEras(); i++ {
 		if last, first := r.log.pointAt(i), r.log.at(i+1); i > 0 && first.View.Era() > last.View.Era() {
 			r.hardState.addEraStarts(newEraStart(last, first.Point))
 		}
@@ -124,23 +124,4 @@ func (r *Replica) unprovenFrom(own eraPath) Era {
 	}
 	r.probe("no peer remembers where this log's era ended")
 	return era + 1
-}
-
-// mayBeLostWrites returns those of some dropped entries that a client may have been told of. Those are the entries
-// of operations from before an era, since the roll call that began the era may not have heard of them.
-func mayBeLostWrites(dropped []*Entry, era Era) (entries []*Entry) {
-	for _, e := range dropped {
-		if e.Kind == KindOperations && e.View.Era() < era {
-			entries = append(entries, e)
-		}
-	}
-	return entries
-}
-
-// DroppedBy returns the entries that the host must keep before it installs a checkpoint, like [Write.Dropped].
-func (r *Replica) DroppedBy(base Base) []*Entry {
-	if base.Index <= r.log.committed.Index || r.log.has(base.Point) {
-		return nil
-	}
-	return mayBeLostWrites(r.log.entries[r.log.committed.Index-r.log.start.Index:], base.View.Era())
 }

@@ -1,7 +1,6 @@
 package vsr
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -16,9 +15,6 @@ import (
 // view despite era.go, and may even have a primary that has yet to resign. A flipped bit in a primary's memory contradicts every
 // follower at once. So a replica that its primary contradicts only stops acknowledging. It gives way once the
 // primary has kept its office for longer than is possible without a quorum, which is then a quorum of other replicas.
-
-// ErrReplaced reports that this disk holds committed entries which the cluster's log lacks.
-var ErrReplaced = errors.New("the cluster has lost writes that this disk holds as committed")
 
 // contradictionTimeouts is for how many election timeouts a primary must outlast a contradiction.
 // A primary without a quorum resigns after one of its own, which may have grown to three of this replica's.
@@ -39,23 +35,11 @@ type contradiction struct {
 	sinceSent time.Duration // on the primary's clock
 }
 
-// contradicts reports whether the committed prefix and a point can't be parts of one log. It can compare
-// hashes only in memory. Elsewhere it relies on the fact that views never fall along a log.
-func (w *logTail) contradicts(p Point) bool {
-	if p.Index > w.committed.Index {
-		return false
-	}
-	if p.Index < w.start.Index {
-		return p.View > w.start.View
-	}
-	return !w.has(p)
-}
-
 // Contradicted reports that a peer's committed history lacks some of this replica's. The cause must match
 // [ErrReplaced]. It counts only if the peer is this replica's primary.
 func (r *Replica) Contradicted(peer Slot, cause error) {
 	u := &r.upstream
-	if peer == r.primaryOf(r.hardState.View) && u.incarnation != 0 && u.contradiction.cause == nil {
+	if r.usesEras() && peer == r.primaryOf(r.hardState.View) && u.incarnation != 0 && u.contradiction.cause == nil {
 		u.contradiction = contradiction{cause: cause, since: r.now, sinceSent: u.sent}
 	}
 }
@@ -65,7 +49,6 @@ func (r *Replica) Contradicted(peer Slot, cause error) {
 func (r *Replica) compareWithPrimary(from Sender, m Prepare) {
 	u := &r.upstream
 	c := &u.contradiction
-	u.commit = max(u.commit, m.Commit)
 	if theirs := r.comparableCommit(m); theirs.Index <= m.Commit && r.log.contradicts(theirs) {
 		r.Contradicted(from.Slot, r.forkAt(theirs))
 		c.view = theirs.View
@@ -178,30 +161,4 @@ func (r *Replica) compareLength(peer Slot, m Report) {
 	if leadsOwnView && endsEarlier && own == r.poll.commit {
 		r.Contradicted(peer, fmt.Errorf("%w: the primary's log ends at entry %v, and this disk's is committed through %v", ErrReplaced, m.Head, own))
 	}
-}
-
-// checkSameBranch returns [ErrReplaced] if some of a peer's committed entries are from another branch of the log.
-func (r *Replica) checkSameBranch(entries []*Entry) error {
-	own := r.log.committed.Point
-	for _, e := range entries {
-		if r.log.contradicts(e.Point) || e.Index == own.Index+1 && e.Parent != own.Hash {
-			return r.forkAt(e.Point)
-		}
-	}
-	return nil
-}
-
-// CheckInstall returns [ErrReplaced] if a peer's checkpoint must not be installed, because there is evidence of a fork.
-func (r *Replica) CheckInstall(base Base) error {
-	if r.log.contradicts(base.Point) {
-		return r.forkAt(base.Point)
-	}
-	if r.departed(peerLineage{eraPath: eraPath{log: base.Roster.Log, commit: base.Point}, members: base.Roster.Members}) {
-		return r.errDeparted()
-	}
-	return r.upstream.contradiction.cause
-}
-
-func (r *Replica) forkAt(theirs Point) error {
-	return fmt.Errorf("%w: the cluster's entry %v contradicts this disk's log, which is committed through %v", ErrReplaced, theirs, r.log.committed.Point)
 }

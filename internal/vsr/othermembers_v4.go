@@ -44,7 +44,7 @@ type quorumEvidence struct {
 func (r *Replica) beginSurvey(m Prepare) {
 	s, head := &r.upstream.survey, r.log.head()
 	mustPull := r.log.committed.Index < m.Oldest && head.Index < m.Commit
-	if r.voter && mustPull && head.View < m.View && s.nonce == 0 {
+	if r.usesEras() && r.voter && mustPull && head.View < m.View && s.nonce == 0 {
 		*s = survey{nonce: r.nonce(), commit: m.Commit, ends: r.now + quorumWaitTimeouts*r.tuning.Election}
 		r.sendSurvey()
 	}
@@ -114,7 +114,7 @@ func (r *Replica) holdersOf(e *Entry) SlotSet {
 // own view when the process started, and that is not known to be committed. It returns nil if there is none.
 func (r *Replica) unrecordedWrite(from Index) *Entry {
 	last := r.evidence.stored[r.slot]
-	if last.Index <= r.log.committed.Index || !r.log.has(last) {
+	if !r.usesEras() || last.Index <= r.log.committed.Index || !r.log.has(last) {
 		return nil
 	}
 	for i := max(from, r.log.committed.Index+1); i <= last.Index; i++ {

@@ -30,7 +30,7 @@ func (e Era) Start() View { return View(e) * viewsPerEra }
 // newEra returns the start of the era that a roll call begins, given who will answer. It is zero if the call begins none.
 // A standby or a vacant slot counts too: no call awaits it, but it may hold entries that this log lacks.
 func (r *Replica) newEra(reports *peerReports) View {
-	if r.Membership().Slots()&^reports.where(r.hasOwnHistory) == 0 {
+	if r.log.latestRoster().Version >= generationsFrom || r.Membership().Slots()&^reports.where(r.hasOwnHistory) == 0 {
 		return 0
 	}
 	r.probe("roll call begins an era")
@@ -41,7 +41,7 @@ func (r *Replica) newEra(reports *peerReports) View {
 // supersedes reports whether a peer's committed entry is on a branch that the cluster has left: this log
 // has committed an entry of a later era, at no higher an index. Views never fall along one log.
 func (w *logTail) supersedes(committed Point) bool {
-	return committed.View.Era() < w.committed.View.Era() && committed.Index >= w.committed.Index
+	return w.committed.Roster.Version < generationsFrom && committed.View.Era() < w.committed.View.Era() && committed.Index >= w.committed.Index
 }
 
 // holdsLongerBranch reports whether a peer has committed more than this log, on a branch that this log supersedes.
@@ -64,7 +64,9 @@ func (r *Replica) seesRivalCluster(reports *peerReports) bool {
 // noteCommitted records that some replica knows an entry of a view to be committed. A blank replica
 // does not know its log yet, and may hear from several.
 func (r *Replica) noteCommitted(log LogID, view View) {
-	r.latestEras[log] = max(r.latestEras[log], view.Era())
+	if r.usesEras() {
+		r.latestEras[log] = max(r.latestEras[log], view.Era())
+	}
 }
 
 // donorEra returns the era that a peer's log must have reached, for this replica to copy from that peer. A log that
@@ -81,5 +83,5 @@ func (r *Replica) donorEra() Era {
 // holds a commit that this log lacks. The call that began the era has then lost nothing yet, and that commit is pulled.
 func (r *Replica) mustUndoEra(reports *peerReports) bool {
 	holdsMore := func(report peerReport) bool { return report.History && r.lacks(report.Commit) }
-	return r.log.head().View.Era() > r.donorEra() && reports.where(holdsMore) != 0
+	return r.usesEras() && r.log.head().View.Era() > r.donorEra() && reports.where(holdsMore) != 0
 }

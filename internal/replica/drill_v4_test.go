@@ -6,7 +6,6 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/datadir"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -14,10 +13,13 @@ import (
 // newDrilled returns a cluster in which some disks have the real log, but list the cold start of a restore drill.
 // It also returns a sound disk of replica 4, which stopped before the drill and now needs a checkpoint.
 func newDrilled(t *testing.T, stale vsr.SlotSet) (*restartable, *memfs.FS) {
-	c := newRestartable(t)
+	c := newRestartableOf(t, version4())
 	c.pay(1)
 	copies := c.images()
 	c.pay(20)
+	if !inVersion4(t) {
+		c.upgrade()
+	}
 	disks, stopped := c.images(), c.disks[4].Clone()
 	c.restart(copies, 0)
 	c.pay(0)
@@ -44,14 +46,14 @@ func requireReturnAfterDrill(t *testing.T, stale vsr.SlotSet) {
 	}
 }
 
-func TestAMinoritysRecordOfADrillSetsNothingAside(t *testing.T) {
+func TestInVersion4AMinoritysRecordOfADrillSetsNothingAside(t *testing.T) {
 	t.Parallel()
 	for _, stale := range []vsr.SlotSet{vsr.SetOf(0), vsr.SetOf(1), vsr.FirstSlots(2)} {
 		requireReturnAfterDrill(t, stale)
 	}
 }
 
-func TestAMinoritysRecordOfADrillStallsNoColdStart(t *testing.T) {
+func TestInVersion4AMinoritysRecordOfADrillStallsNoColdStart(t *testing.T) {
 	t.Parallel()
 	for _, stale := range []vsr.SlotSet{vsr.SetOf(2), vsr.SetOf(2) | vsr.SetOf(3)} {
 		c, stopped := newDrilled(t, stale)
@@ -60,9 +62,8 @@ func TestAMinoritysRecordOfADrillStallsNoColdStart(t *testing.T) {
 	}
 }
 
-// Three disks have been replaced, one at a time, by their copies from the same drill.
+// Three disks have been replaced, one at a time, by their copies from the same drill. The cluster has since been upgraded.
 func TestAMajoritysRecordOfADrillSetsNothingAside(t *testing.T) {
-	knownbug.Open(t, "stall-stale-cold-start-condemns-a-sound-replica")
 	t.Parallel()
 	requireReturnAfterDrill(t, vsr.FirstSlots(3))
 }

@@ -1,0 +1,93 @@
+package lineage
+
+import "testing"
+
+// founded is a log in its first generation. restarted left that generation after entry 100 of view 32.
+var (
+	founded   = List("").Open(Opening{1, 0, 0, 7})
+	restarted = founded.Open(Opening{2, 32, 100, 7})
+)
+
+func TestAListAdmitsOnlyTheStandingsThatItHasPassedOrMayYetReach(t *testing.T) {
+	for name, c := range map[string]struct {
+		standing Standing
+		admitted bool
+	}{
+		"none":                             {Standing{}, true},
+		"the end of an ended generation":   {Standing{1, 32, 100}, true},
+		"an earlier view":                  {Standing{1, 16, 50}, true},
+		"one entry beyond that end":        {Standing{1, 32, 101}, false},
+		"a later view at an earlier index": {Standing{1, 33, 90}, false},
+		"anything in the last generation":  {Standing{2, 999, 999}, true},
+		"another cold start":               {Standing{3, 48, 101}, false},
+		"a commit before the founding":     {Standing{0, 16, 1}, false},
+	} {
+		if got := restarted.Admits(c.standing); got != c.admitted {
+			t.Errorf("%s: admitted is %v", name, got)
+		}
+	}
+}
+
+func TestAListProvesOnlyTheEntriesOfTheViewInWhichAGenerationEnded(t *testing.T) {
+	for entry, held := range map[Standing]bool{{1, 32, 100}: true, {1, 32, 101}: false, {1, 16, 50}: false, {2, 48, 101}: false} {
+		if got := restarted.Holds(entry); got != held {
+			t.Errorf("%v: held is %v", entry, got)
+		}
+	}
+}
+
+func TestAFullListForgetsItsOldestGeneration(t *testing.T) {
+	var list List
+	for g := range uint64(1025) {
+		list = list.Open(Opening{Generation(g + 1), 10*g + 5, 10*g + 5, 7})
+	}
+	if len(list) != MaxListBytes || !list.Admits(Standing{}) || !list.Admits(Standing{2, 25, 25}) {
+		t.Error("the list is too long, or has forgotten too much")
+	}
+	if list.Admits(Standing{1, 6, 6}) || list.Admits(Standing{0, 1, 1}) {
+		t.Error("the list admits a generation whose end it has forgotten")
+	}
+}
+
+func TestAStandingNeverFalls(t *testing.T) {
+	for _, c := range [][3]Standing{
+		{{1, 16, 90}, {2, 48, 10}, {2, 48, 90}},
+		{{0, 16, 90}, {1, 16, 10}, {1, 16, 90}}, // an upgrade
+	} {
+		if a, b := c[0].Max(c[1]), c[1].Max(c[0]); a != c[2] || b != c[2] {
+			t.Errorf("the later of %v and %v is %v or %v", c[0], c[1], a, b)
+		}
+	}
+}
+
+func TestWhichSideOfAForkYields(t *testing.T) {
+	idle := Branch{List: restarted, LastWrite: Standing{1, 32, 100}}
+	busy := Branch{List: restarted, Standing: Standing{2, 48, 105}, LastWrite: Standing{2, 48, 105}}
+	other := func(view, index uint64, lastWrite Standing) Branch {
+		return Branch{List: founded.Open(Opening{3, view, index, 7}), LastWrite: lastWrite}
+	}
+	for name, c := range map[string]struct {
+		copied, real Branch
+		realYields   bool
+	}{
+		"the real one has never restarted":    {busy, Branch{List: founded}, false},
+		"it has restarted at a later entry":   {busy, other(32, 101, idle.LastWrite), false},
+		"it has restarted in a later view":    {busy, other(33, 99, Standing{}), false},
+		"only it has taken writes":            {idle, other(32, 100, Standing{3, 48, 105}), false},
+		"both have taken writes":              {busy, other(32, 100, Standing{3, 48, 105}), true},
+		"neither has":                         {idle, other(32, 100, idle.LastWrite), true},
+		"the copy is from before the upgrade": {Branch{}, busy, false},
+		"each has been upgraded":              {busy, Branch{List: List("").Open(Opening{9, 16, 7, 7}), Standing: Standing{9, 16, 8}}, true},
+	} {
+		if copied, real := c.copied.YieldsTo(c.real), c.real.YieldsTo(c.copied); !copied || real != c.realYields {
+			t.Errorf("%s: the copy yields: %v; the real one yields: %v", name, copied, real)
+		}
+	}
+}
+
+func TestOnlyAnotherOriginReplacesADisk(t *testing.T) {
+	const disk DiskID = 7<<32 | 1
+	if disk.Replaced(0, disk.Renewed(9<<32|2)) || DiskID(0).Replaced(disk) || !disk.Replaced(disk, 8<<32|1) {
+		t.Error("a renewed or an unknown id counts as another disk, or another origin does not")
+	}
+}

@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/ledgerlog/ledgerlog/internal/rebuild"
+	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/storage/datadir"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/work"
+)
+
+// This file is the host's part in finding a fork before cluster version 5.
+
+func (r *Replica) eras(s *vsr.State) rebuild.Eras {
+	return rebuild.Eras{
+		EraState: s.EraState, CommitTime: r.protocol.CommittedBase().Time, ColdStarts: r.coldStarts, HeadView: s.Head.View,
+		Primary: s.Primary, HasPrimary: s.HasPrimary, AwaitsPrimary: s.HasPrimary && s.PrimaryIncarnation == 0,
+		Replaying: r.protocol.HoldsQuorumWrite() && r.executor.Replaying(),
+	}
+}
+
+func (h rebuildHost) Compare(donor vsr.Slot, committed *vsr.Entry) {
+	h.r.protocol.Compare(donor, committed)
+}
+
+// readColdStarts reads what rememberColdStart has stored. The file only helps to notice a loss, so a replica can do without it.
+func (s *shared) readColdStarts() {
+	stored, _ := vfs.ReadFile(s.config.FS, datadir.ColdStartsName)
+	s.coldStarts = rebuild.DecodeColdStarts(stored)
+}
+
+// rememberColdStart stores the index and the time of a cold start's opening entry: see [rebuild.ColdStarts].
+// Nothing waits for the write, and a full disk must not fail the cold start.
+func (s *shared) rememberColdStart(opening *vsr.Entry) {
+	list, added := s.coldStarts.With(opening)
+	if !added || opening.Roster.Version > 4 {
+		return
+	}
+	s.coldStarts = list
+	s.env.Go(work.Flush, func() func() {
+		if err := vfs.WriteFileAtomic(s.config.FS, datadir.ColdStartsName, list.Encode()); err != nil {
+			s.logger.Warn("could not record a cold start; if it lost writes, this replica may not notice a disk that returns with them", "error", err)
+		}
+		return nil
+	})
+}
+
+// erasNotice says what an operator must do about a fork, or is empty.
+func (r *Replica) erasNotice() string {
+	switch s := &r.state; {
+	case s.Voter && !r.primaryLost(): // the caller of another branch counts as a primary for a while
+	case s.Doubted != 0:
+		return doubtedNotice(s.Doubted.Ints())
+	case s.Disputing != 0:
+		return twoBranchesNotice(s.Disputing.Ints())
+	}
+	return ""
+}
+
+func doubtedNotice(others []int) string {
+	return fmt.Sprintf("this replica cannot tell whether it is only far behind %s, or the log has two branches: "+
+		"keep every data directory, and do not resume or empty a replica until you know which disks took the last writes", status.Name(others))
+}

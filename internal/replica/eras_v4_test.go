@@ -1,0 +1,438 @@
+package replica
+
+import (
+	"errors"
+	"path"
+	"reflect"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// inVersion4 reports whether a test's clusters are founded at cluster version 4, which its name decides.
+func inVersion4(t *testing.T) bool { return strings.HasPrefix(t.Name(), "TestInVersion4") }
+
+func releaseFor(t *testing.T) *statemachine.Release {
+	if inVersion4(t) {
+		return version4()
+	}
+	return statemachine.ThisRelease()
+}
+
+func newRestartableOf(t *testing.T, release *statemachine.Release) *restartable {
+	return (&restartable{cluster: cluster{t: t, now: time.Second}, release: release}).found()
+}
+
+// upgrade restarts one replica after another on this release, and finalises version 5.
+func (c *restartable) upgrade() {
+	c.t.Helper()
+	c.release = statemachine.ThisRelease()
+	for slot := range vsr.FirstSlots(5).All {
+		c.start(slot, c.disks[slot].Clone())
+		c.within(10*time.Second, func() bool { return c.machines[slot].replica.state.Voter })
+	}
+	c.pay(0)
+	primary := c.primary()
+	primary.after(0, func() { primary.replica.ChangeMembership(vsr.Change{Version: 5}, func(error) {}) })
+	if c.pay(1); primary.replica.state.Version != 5 {
+		c.t.Fatal("the upgrade is not finalised")
+	}
+}
+
+// These tests of forks hold for eras too, and so for a cluster whose upgrade is not finalised.
+func TestInVersion4(t *testing.T) {
+	t.Parallel()
+	for _, test := range []func(*testing.T){
+		TestNoCheckpointOfALostBranchReplacesAWriteSinceTheResume,
+		TestALostBranchDoesNotDisplaceTheWritesSinceTheResume,
+		TestAColdStartEndsAlthoughAReplicaReturnsFromALostBranch,
+		TestABlankReplicaCopiesNoLostBranch,
+		TestAReturningReplicaNoticesAForkWithinOneView,
+		TestAColdStartWaitsIfTheLostBranchReturnsInPlaceOfItsStandIn,
+		TestAColdStartEndsAlthoughTheLostBranchWasInAVacantSlot,
+		TestTheLatestResumeOutranksThoseOfTheLostBranch,
+		TestAResumeOutranksALostBranchWhateverTheClocksSay,
+		TestTheLatestResumeOutranksThoseOfTheLostBranchWhateverTheClocksSay,
+		TestAResumeThatHasNotCommittedGivesWayToTheWritesThatItLacks,
+		TestALostBranchMakesNoSoundReplicaDoubtItsState,
+		TestARemovalOnALostBranchStopsNoReplicaThatHasAPrimary,
+		TestARemovalOnALostBranchStopsNoReplicaThatAwaitsAPrimary,
+		TestAnEraOfAnotherLogKeepsNoReplicaFromCatchingUp,
+		TestNoBranchReadsTheAccountsOfAnotherAsItsOwn,
+		TestASecondClusterDoesNotDisplaceARunningOne,
+		TestASecondClusterDoesNotDisplaceTheRealOneAfterAPowerCut,
+		TestASecondClusterDoesNotDisplaceOneOfALaterEra,
+		TestASecondClusterDoesNotDisplaceOneThatRestartsBesideIt,
+		TestAnOperatorChoosesBetweenASecondClusterAndOneThatRestartsBesideIt,
+		TestASecondClusterDoesNotDisplaceOneThatRestartsSlowlyBesideIt,
+		TestASecondClusterDoesNotDisplaceARunningOneThatHasCommittedLess,
+		TestASecondClusterDoesNotDisplaceItsRival,
+		TestALongerCopyDoesNotDisplaceAResumedClusterThatIsElecting,
+		TestALongerCopyDoesNotDisplaceAResumedClusterThatHasAPrimary,
+		TestALongerCopyDoesNotDisplaceAResumedClusterThatHasRestartedSinceItsLastWrite,
+		TestALongerCopyDoesNotDisplaceAClusterThatHasBeenIdleSinceItsResume,
+		TestAnIdleSecondClusterDoesNotHaltOneThatHadAnEraBeforeTheImages,
+		TestAnOperatorChoosesBetweenTwoRunningClusters,
+		TestASecondClusterThatElectsAtOnceDoesNotDisplaceItsRival,
+		TestASecondClusterDoesNotDisplaceARivalThatLearnsOfTheForkFromAPull,
+		TestALongerCopyDoesNotDisplaceAClusterThatHasNeverRestarted,
+		TestALongerCopyDoesNotDisplaceAClusterThatWasResumedBeforeTheCopies,
+		TestAnOperatorChoosesBetweenAClusterAndItsCopiesThatBeganNoEra,
+		TestALongerCopyDoesNotReplaceTheOnlyWriteOfAClusterThatHasLostPower,
+		TestALongerCopyDoesNotReplaceWritesThatItsRetentionHasPassed,
+		TestAnOperatorEndsAForkThatOnlyAQuorumProves,
+		TestTheProofOfAQuorumOutlastsAnotherPartition,
+		TestALongerCopyDoesNotReplaceTheOnlyWriteOfAClusterThatStartsBesideIt,
+		TestFormerMembersRejoinAClusterThatHasGoneOnWithoutThem,
+		TestACheckpointOfALongerCopyDoesNotReplaceTheOnlyWriteOfAClusterThatHasLostPower,
+		TestTheProofOfAQuorumOutlastsRestarts,
+		TestAFormerMemberInstallsACheckpointThatFollowsAWriteOfAQuorum,
+		TestAReplacedVoterDoesNotCompleteTheProofOfAFork,
+		TestAReplacedDiskDoesNotCompleteTheProofOfAFork,
+		TestAReturningReplicaDoesNotTakeAFailedPrimaryForAHolderOfItsBranch,
+		TestAnOperatorEndsTheLostBranchOfARestoredCluster,
+		TestAReturningReplicaDoesNotWaitForARestoredClusterToGrow,
+		TestABlankReplicaCopiesNoLostBranchFromAPeerWithoutAPrimary,
+		TestARepairEndsAlthoughTheClusterHasTrimmedPastItsLog,
+		TestAReturningReplicaKeepsALostBranchThatRetentionHasPassed,
+		TestAnOldImageThatRetentionHasPassedSetsNothingAside,
+		TestAQuorumOutlastsARivalBranch,
+		TestARivalOfALaterEraKeepsItsDataAfterRetentionHasPassedIt,
+		TestAQuorumOutlastsALostBranchThatEndsInAResume,
+		TestAQuorumOutlastsARivalThatHasHadManyResumes,
+		TestABlankReplicaGivesUpACheckpointOnceItsDonorProvesToBeARival,
+		TestStatusNamesAWatermarkThatKeepsTheClusterFromRestarting,
+		TestAReturningReplicaKeepsALostWriteThatLooksUncommitted,
+		TestAReturningReplicaNoticesAForkThatRetentionHasPassed,
+		TestAReturningReplicaNoticesAForkAfterAnyNumberOfResumes,
+		TestAReplicaThatAResumeWentWithoutReturnsAfterRetentionHasPassedIt,
+		TestAColdStartUsesTheDiskOfAReplicaThatHasMissedManyResumes,
+		TestAColdStartEndsAlthoughAQuorumHasMissedManyResumes,
+		TestAReplicaThatHasMissedManyResumesReturnsAfterRetentionHasPassedIt,
+	} {
+		t.Run(strings.TrimPrefix(path.Ext(runtime.FuncForPC(reflect.ValueOf(test).Pointer()).Name()), ".Test"), test)
+	}
+}
+
+// Retention has left nothing in the other branch's checkpoint to contradict the follower. Once it has installed that
+// checkpoint, its log is a prefix of the primary's, but the transfer still has the ordinals of the old branch.
+func TestInVersion4NoWriteOutlivesTheBranchThatNamedItsAccounts(t *testing.T) {
+	for _, waits := range []string{"for the loop", "in a batch"} {
+		t.Run(waits, func(t *testing.T) {
+			one, other := newRestartable(t), newRestartable(t)
+			other.restart(other.images(), 0)
+			other.pay(1)
+			sent := ledger.Op{Kind: ledger.Transfer, ID: ledger.ID{9}, Debit: ledger.ID{10}, Credit: ledger.ID{11}, Amount: 1}
+			one.openAccounts(sent.Debit, sent.Credit)
+			other.openAccounts(ledger.ID{20}, ledger.ID{21})
+			other.retainBytes(2000)
+			other.pay(100)
+			checkpoints(other)
+			other.restart(other.images(), 0) // the log leaves the primary's memory
+			checkpoints(other)
+			one.runFor(other.now - one.now)
+
+			stranger := one.machines[4]
+			other.machines[4].distance = away
+			stranger.c, other.machines[4], stranger.losesForwards = &other.cluster, stranger, true
+			stranger.tick()
+			primary := other.primary()
+			before := primary.replica.Position()
+			prepared := stranger.replica.Prepare(Write{Ops: sent.Append(nil), Count: 1, Since: before})
+			submit := func() { stranger.replica.Submit(prepared, func([]ledger.Receipt, error) {}) }
+			if waits == "in a batch" {
+				stranger.after(0, submit)
+			}
+			if !other.within(time.Second, func() bool { return stranger.replica.Position() == before && stranger.replica.Ready() }) {
+				t.Fatal("the follower has not joined the other branch")
+			}
+
+			stranger.losesForwards = false
+			stranger.after(0, func() { stranger.replica.PeerUp(primary.slot) })
+			if waits == "for the loop" {
+				stranger.after(0, submit)
+			}
+			other.runFor(time.Second)
+			records, _ := primary.replica.Records(before+1, 1<<20)
+			for _, r := range records {
+				if r.Op.Debit != sent.Debit || r.Op.Credit != sent.Credit {
+					t.Errorf("a transfer from %v to %v was executed as one from %v to %v", sent.Debit, sent.Credit, r.Op.Debit, r.Op.Credit)
+				}
+			}
+		})
+	}
+}
+
+// The replica is outvoted on its state, and is offered a checkpoint before the primary can contradict it.
+func TestInVersion4ARepairInstallsNoCheckpointOverALostBranch(t *testing.T) {
+	t.Parallel()
+	f := newRestored(t, payments)
+	f.pay(1)
+	f.primary().losesReports = true
+	f.start(4, f.lost[4])
+	f.supervise(2 * time.Second)
+	if !strings.Contains(f.logs.String(), "state is in doubt") {
+		t.Fatal("the replica has begun no repair")
+	}
+	f.primary().losesReports = false
+	f.requireSetAside(4)
+}
+
+// The repair has emptied the replica's store, and the cluster trims its log before the primary reaches that replica.
+func TestInVersion4ARepairKeepsALostBranchThatTheClusterHasTrimmedPast(t *testing.T) {
+	t.Parallel()
+	f := newRestored(t, payments)
+	f.pay(1)
+	f.hubs = vsr.SetOf(1) | vsr.SetOf(2) | vsr.SetOf(3)
+	f.start(4, f.lost[4])
+	if !f.within(time.Second, func() bool { return f.machines[4].replica.divergence.AwaitsCopy() }) {
+		t.Fatal("the replica awaits no checkpoint")
+	}
+	f.hubs, f.cutOff = 0, vsr.SetOf(4)
+	f.pay(30)
+	for range 3 {
+		f.primary().after(0, f.primary().replica.askForCheckpoint)
+		f.runFor(time.Second)
+	}
+	f.cutOff = 0
+	f.requireSetAside(4)
+}
+
+// The returning replica has found the primary, but nothing contradicts it until its slow copy ends.
+func TestInVersion4ABlankReplicaCopiesNoLostBranchFromAPeerThatIsStillCopying(t *testing.T) {
+	t.Parallel()
+	f := newRestored(t, payments)
+	f.pay(30)
+	f.restart(f.images(), 0)
+	checkpoints(f.restartable)
+	f.restart(forgetColdStarts(t, f.images()), 0)
+	f.pay(0)
+	f.start(4, f.lost[4])
+	f.machines[4].losesBulk = true
+	f.runFor(time.Second)
+	if returning := f.machines[4].replica; !returning.state.HasPrimary || returning.state.Contradicted || !returning.agent.Copying() {
+		t.Fatal("the returning replica is not copying a checkpoint")
+	}
+	f.start(3, memfs.New())
+	if !f.within(3*time.Second, func() bool { return f.machines[3].replica.state.Voter }) {
+		t.Errorf("the blank replica has no vote, and has committed through %v", f.machines[3].replica.state.Commit)
+	}
+	f.machines[4].losesBulk = false
+	f.supervise(10 * time.Second)
+	f.requireSetAside(4)
+}
+
+// Two disks hold each branch, and the fifth is from before the fork.
+func TestInVersion4RivalBranchesWithoutAQuorumAwaitAnOperator(t *testing.T) {
+	t.Parallel()
+	f := newRivals(t, vsr.SetOf(3)|vsr.SetOf(4))
+	acknowledged := f.primary().replica.state.Commit
+	disks := f.withLost(f.images())
+	disks[2] = f.old[2].Clone()
+	f.restart(disks, 0)
+	f.machines[2].distance = 5 * ms // no call awaits the vacant seats of the other branch
+	if f.within(20*time.Second, f.takesWrites) {
+		t.Fatalf("replica %d has chosen a branch", f.primary().slot)
+	}
+	f.requireTwoBranchesAreReported()
+
+	f.cutOff = f.absent
+	f.runFor(10 * time.Second)
+	f.resume(f.absent)
+	if !f.primary().replica.log.Has(acknowledged) {
+		t.Error("the cluster has resumed without the acknowledged write")
+	}
+}
+
+// The lost branch has forgotten its early resumes, so nothing proves the fork.
+func TestInVersion4ABranchThatMayBeARivalAwaitsAnOperator(t *testing.T) {
+	t.Parallel()
+	f := newDistantRivals(t)
+	acknowledged := f.primary().replica.state.Commit
+	f.restart(withoutOlderEras(t, f.withLost(f.images())), 0)
+	f.runFor(10 * time.Second)
+	if !f.within(10*time.Second, func() bool { return strings.Contains(f.machines[0].replica.Status().Notice, "two branches") }) {
+		t.Error("status does not say what the operator must do")
+	}
+
+	f.cutOff = f.absent
+	if !f.within(time.Minute, f.takesWrites) || !f.machines[0].replica.log.Has(acknowledged) {
+		t.Errorf("no primary takes writes after the acknowledged write at %v", acknowledged)
+	}
+}
+
+func TestInVersion4StatusClaimsNoForkIfTheStartsOfOlderErasAreMissing(t *testing.T) {
+	t.Parallel()
+	c := newRestartable(t)
+	old := missManyResumes(c)
+	disks := withoutOlderEras(t, c.images())
+	disks[0], disks[1] = old[0], old[1]
+	c.restart(disks, 0)
+	stale := c.machines[4].replica
+	if !c.within(10*time.Second, func() bool { return stale.state.Shunned != 0 }) {
+		t.Fatal("the replica trusts its peers")
+	}
+	if notice := stale.Status().Notice; !strings.Contains(notice, "cannot tell") || !strings.Contains(notice, "do not resume") {
+		t.Errorf("the replica has the notice %q", notice)
+	}
+	if _, err := stale.Resume(0, ""); err == nil || !strings.Contains(err.Error(), "may hold later writes") {
+		t.Errorf("a plan to resume gives the error %v", err)
+	}
+}
+
+func TestInVersion4AReplicaReturnsAfterManyResumesIfItsRecordsCanBeCompared(t *testing.T) {
+	t.Parallel()
+	c := newRestartable(t)
+	for range len(vsr.EraStarts{}) + 1 {
+		c.restart(c.images(), vsr.SetOf(4))
+		c.resume(vsr.SetOf(4))
+		checkpoints(c)
+	}
+	c.restart(withoutOlderEras(t, c.images()), vsr.SetOf(4))
+	c.pay(0)
+	returning := c.machines[4]
+	returning.distance = ms
+	if !c.within(time.Second, func() bool { return returning.replica.state.UnprovenFrom != 0 }) {
+		t.Fatal("a peer remembers where the replica's era ended")
+	}
+	if !c.within(time.Minute, func() bool { return returning.replica.state.Voter }) {
+		t.Error("the replica does not vote again, although nothing was lost")
+	}
+}
+
+// Both branches have the same view, and the cluster's checkpoint is before the entries that the replica has in memory.
+func TestInVersion4AReplicaThatReturnsToARestoredClusterSetsItsDataAside(t *testing.T) {
+	t.Parallel()
+	f := newRestored(t, payments)
+	f.pay(1)
+	f.start(4, f.lost[4])
+	if returning := f.machines[4].replica; !f.within(10*time.Second, func() bool { return errors.Is(returning.Err(), vsr.ErrReplaced) }) {
+		t.Error("the replica has not given way")
+	}
+}
+
+// If the replica installed the cluster's checkpoint, it would restart from that, and get a seat.
+func TestInVersion4AReplicaThatReturnsToARestoredClusterReportsTheLostWrites(t *testing.T) {
+	t.Parallel()
+	f := newRestored(t, payments)
+	f.pay(1)
+	f.start(4, f.lost[4])
+	f.supervise(10 * time.Second)
+	if !strings.Contains(f.logs.String(), "the cluster has lost acknowledged writes") {
+		t.Errorf("the replica has set no data aside (voter: %v)", f.machines[4].replica.state.Voter)
+	}
+}
+
+func TestInVersion4TwoReplicasDoNotPassALostBranchBackAndForth(t *testing.T) {
+	t.Parallel()
+	f := newRestored(t, payments)
+	checkpoints(f.restartable)
+	f.start(3, f.lost[3])
+	f.runFor(500 * ms)
+	f.start(2, memfs.New())
+	setAside := 0
+	seated := f.within(30*time.Second, func() bool {
+		for _, m := range f.machines {
+			if m.replica.Err() != nil {
+				setAside++
+				f.start(m.slot, memfs.New())
+			}
+		}
+		return f.machines[2].replica.state.Voter && f.machines[3].replica.state.Voter
+	})
+	if !seated {
+		t.Errorf("the replicas have no seats, and have set their data aside %d times", setAside)
+	}
+}
+
+func TestInVersion4AReplicaGivesWayOnceItsBranchCanHaveNoQuorum(t *testing.T) {
+	t.Parallel()
+	c := newSecondCluster(t)
+	c.restartReal()
+	c.cutOff = vsr.SetOf(1)
+	c.runFor(10 * time.Second)
+	last := c.machines[0].replica
+	if notice := last.Status().Notice; last.Err() != nil || !strings.Contains(notice, "two branches") {
+		t.Fatalf("the replica has the error %v and the notice %q", last.Err(), notice)
+	}
+	c.cutOff = 0
+	c.start(1, memfs.New())
+	if !c.within(10*time.Second, func() bool { return last.Err() != nil }) {
+		t.Error("the replica has not given way")
+	}
+}
+
+func TestInVersion4AReplicaGivesWayOnceItsBranchCanHaveNoQuorumAlthoughNoEraBegan(t *testing.T) {
+	t.Parallel()
+	c, _ := besideLongerCopies(newRestartable(t), func() {})
+	c.start(3, memfs.New())
+	c.start(4, memfs.New())
+	c.cutOff = 0
+	if !c.within(10*time.Second, func() bool { return c.machines[2].replica.Err() != nil }) {
+		t.Error("the replica has not given way")
+	}
+	c.pay(1)
+}
+
+func TestAnUpgradeToGenerationsCostsNoVoterItsSeat(t *testing.T) {
+	t.Parallel()
+	c := newRestartableOf(t, version4())
+	c.restart(c.images(), vsr.SetOf(4))
+	c.resume(vsr.SetOf(4)) // begins an era
+	c.release = statemachine.ThisRelease()
+	c.restart(c.images(), 0)
+	c.pay(1)
+	primary := c.primary()
+	before := primary.replica.state
+	c.cutOff = vsr.SetOf(4) // this voter learns of the upgrade late
+	primary.after(0, func() { primary.replica.ChangeMembership(vsr.Change{Version: 5}, func(error) {}) })
+	c.pay(1)
+	c.cutOff = 0
+	c.pay(1)
+	for _, m := range c.machines {
+		if s := m.replica.state; s.Version != 5 || !s.ErasEnded || !s.Voter || s.View != before.View || s.Roster.Seats != before.Roster.Seats {
+			t.Errorf("replica %d is in version %d and view %d (voter: %v)", m.slot, s.Version, s.View, s.Voter)
+		}
+	}
+}
+
+// The copies begin an era, which would have outranked the real cluster in version 4.
+func TestCopiesFromBeforeTheUpgradeDoNotHaltTheCluster(t *testing.T) {
+	t.Parallel()
+	c := newRestartableOf(t, version4())
+	old := c.images()
+	c.upgrade()
+	second := shrinkAndStartSecond(c, old)
+	second.payOnResumedSide()
+	second.requireNoLoss()
+	if c.serving() != shrunkSide {
+		t.Errorf("replicas %v serve", c.serving())
+	}
+}
+
+// The upgrade comes after the end of the lost branch, so generations alone do not show the fork.
+func TestABranchThatWasLostBeforeTheUpgradeIsSetAside(t *testing.T) {
+	t.Parallel()
+	for name, goOn := range map[string]func(*restartable){"in the log": payments, "expired": func(c *restartable) { expireAllWithout(c, 0) }} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := &forked{restartable: newRestartableOf(t, version4())}
+			f.old = f.images()
+			f.pay(3)
+			f.lost = f.images()
+			f.restart(clones(f.old), vsr.SetOf(4))
+			f.resume(vsr.SetOf(4))
+			f.pay(10)
+			f.upgrade()
+			goOn(f.restartable)
+			f.start(4, f.lost[4])
+			f.requireSetAside(4)
+		})
+	}
+}

@@ -1,0 +1,155 @@
+package vsr
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/lineage"
+)
+
+// Two branches of a log ignore each other: see generation.go. This file has what they do besides, once they meet.
+//
+//   - A side stops serving while it hears another side to which it yields. It keeps its votes and its data.
+//   - A replica that a cold start went without, and whose branch has no quorum left, sets its data aside and is rebuilt.
+//
+// Every other case awaits an operator. All evidence is a recent report, so it ends when the other side is stopped.
+
+// ErrReplaced reports that this disk holds committed entries which the cluster's log lacks.
+var ErrReplaced = errors.New("the cluster has lost writes that this disk holds as committed")
+
+const (
+	// evidenceTimeouts is for how many election timeouts a report counts. A stranger is asked twice in each.
+	evidenceTimeouts = 2
+	// lostAfterTimeouts is for how many election timeouts a branch must seem lost. That outlasts an election on it.
+	lostAfterTimeouts = 4
+)
+
+// A meeting is what a replica has lately heard of its peers' branches.
+type meeting struct {
+	reports      [MaxSlots]branchReport
+	reportsUntil time.Duration // until when any of them counts
+	haltedUntil  time.Duration // until then, another replica of this side has said that the side must not serve
+	viableAt     time.Duration // when this replica's branch last did not seem lost
+}
+
+type branchReport struct {
+	lineage.Branch
+	membership Membership
+	history    bool          // see Report.History
+	serving    bool          // the sender is a voter that has a working primary
+	until      time.Duration // until when the report counts
+}
+
+func (r *Replica) branch() lineage.Branch {
+	return lineage.Branch{List: r.log.generations, Standing: r.standing(), LastWrite: r.log.standingAt(r.log.committed.LastWrite)}
+}
+
+// reportFor is [Replica.report] with all that an asker needs to compare its branch with this one.
+func (r *Replica) reportFor(asker Sender, nonce uint64) Report {
+	report := r.report(nonce)
+	if asker.Generation != r.log.generations.Last() {
+		report.LastWrite = r.branch().LastWrite
+	}
+	return report
+}
+
+// noteBranch takes in a report, whatever poll it answers. A machine of each branch may be
+// answering in one slot, so a report of this branch does not cancel one of another.
+func (r *Replica) noteBranch(from Sender, m Report) {
+	list, known := r.generationsOf(from)
+	if !known || m.Log != r.logID && m.Log != (LogID{}) || r.forked().Has(from.Slot) && r.related(from) {
+		return
+	}
+	r.meeting.reportsUntil = r.now + evidenceTimeouts*r.tuning.Election
+	r.meeting.reports[from.Slot] = branchReport{
+		Branch:     lineage.Branch{List: list, Standing: from.Standing, LastWrite: m.LastWrite},
+		membership: m.Membership, history: m.History, serving: from.Voter && m.InTouch, until: r.meeting.reportsUntil,
+	}
+}
+
+// reported returns the slots whose recent reports meet a condition.
+func (r *Replica) reported(holds func(*branchReport) bool) (slots SlotSet) {
+	for slot := range r.meeting.reports {
+		if report := &r.meeting.reports[slot]; r.now < report.until && holds(report) {
+			slots |= SetOf(Slot(slot))
+		}
+	}
+	return slots
+}
+
+// forked returns the peers that have lately reported another branch of the log. A replica that has yet to reach
+// its standing cannot tell another branch from a peer that is behind, unless that peer is serving.
+func (r *Replica) forked() SlotSet {
+	if r.now >= r.meeting.reportsUntil {
+		return 0
+	}
+	own := r.branch()
+	return r.reported(func(peer *branchReport) bool {
+		return own.Excludes(peer.Branch) && peer.Current() && (own.Current() || peer.serving)
+	})
+}
+
+// rivals returns the forked peers that speak for a cluster: their side is serving, or has a quorum of disks.
+func (r *Replica) rivals() SlotSet {
+	forked := r.forked()
+	if forked == 0 {
+		return 0
+	}
+	return forked & r.reported(func(peer *branchReport) bool {
+		holders := forked & r.reported(func(other *branchReport) bool { return other.history && !other.Excludes(peer.Branch) })
+		return peer.serving || peer.membership.HasQuorum(holders)
+	})
+}
+
+// yields reports whether this voter itself has heard a rival for which its side must stop serving.
+func (r *Replica) yields() bool {
+	rivals := r.rivals()
+	return r.voter && rivals != 0 && rivals&r.reported(func(peer *branchReport) bool { return r.branch().YieldsTo(peer.Branch) }) != 0
+}
+
+// halted reports whether this side takes no writes and confirms no reads. Its primary stays in office.
+// Otherwise two sides that yield to each other would both fall silent, and then both serve again.
+func (r *Replica) halted() bool { return r.now < r.meeting.haltedUntil || r.yields() }
+
+// noteHalt takes the word of this replica's primary, or of a follower that yields. The two may hear different peers.
+func (r *Replica) noteHalt(halt bool) {
+	if halt {
+		r.meeting.haltedUntil = r.now + r.tuning.Election
+	}
+}
+
+// branchSeemsLost reports whether another branch is serving, and too few of this log's members are left for a quorum.
+// A silent member may hold this branch. A disk with history also needs the other branch to have gone on without it.
+func (r *Replica) branchSeemsLost() bool {
+	forked := r.forked()
+	if forked == 0 || r.inTouch() || r.hardState.EverSeated && !r.branch().Current() {
+		return false
+	}
+	gone := forked | r.reported(func(peer *branchReport) bool { return !peer.history })
+	if !r.hardState.EverSeated {
+		gone |= SetOf(r.slot)
+	}
+	serving := forked & r.reported(func(peer *branchReport) bool {
+		return peer.serving && (!r.hardState.EverSeated || r.wasLeftOutOf(peer.Branch))
+	})
+	return serving != 0 && r.log.everyListedRoster(func(roster *Roster) bool { return !majority(^gone, roster.Members) })
+}
+
+// wasLeftOutOf reports whether another branch began with a quorum of this log's members, but without this slot,
+// as after a resume. So whatever a copy does, it can take only a minority of the real cluster's disks.
+func (r *Replica) wasLeftOutOf(other lineage.Branch) bool {
+	seated := SlotSet(r.branch().SeatedAtFork(other))
+	return !seated.Has(r.slot) && r.log.everyListedRoster(func(roster *Roster) bool { return majority(seated, roster.Members) })
+}
+
+// tickMeeting stops this replica once its branch is lost. The host then sets the data aside.
+func (r *Replica) tickMeeting() {
+	if !r.branchSeemsLost() {
+		r.meeting.viableAt = r.now
+	} else if r.now-r.meeting.viableAt > lostAfterTimeouts*r.tuning.Election {
+		r.probe("replica finds its committed entries replaced")
+		r.err = fmt.Errorf("%w: replicas %v have gone on from a cold start that lacked entry %d of view %d, and too few members are left on this disk's branch",
+			ErrReplaced, r.forked(), r.standing().Index, r.standing().View)
+	}
+}
