@@ -1,5 +1,6 @@
 // Package lineage decides which disks and which branches of the log may be trusted. It is pure: it has no
-// state and no clock. docs/protocol.md, "Old disks", gives the argument.
+// state and no clock. docs/protocol.md, "Old machines" and "Generations", gives the argument.
+// Start reading at [List.Admits].
 package lineage
 
 import "slices"

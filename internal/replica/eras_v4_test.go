@@ -40,7 +40,8 @@ func (c *restartable) upgrade() {
 	c.pay(0)
 	primary := c.primary()
 	primary.after(0, func() { primary.replica.ChangeMembership(vsr.Change{Version: 5}, func(error) {}) })
-	if c.pay(1); primary.replica.state.Version != 5 {
+	c.pay(1)
+	if primary.replica.state.Version != 5 {
 		c.t.Fatal("the upgrade is not finalised")
 	}
 }

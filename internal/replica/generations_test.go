@@ -70,7 +70,8 @@ func TestACopyStopsIfOnlyItsFollowerHearsTheRealCluster(t *testing.T) {
 	c, _ := besideLongerCopies(newRestartable(t), func() {})
 	c.runFor(2 * time.Second)
 	c.bridges = shrunkSide &^ vsr.SetOf(c.machines[0].replica.state.Primary)
-	if c.runFor(2 * time.Second); c.serving() != resumedSide {
+	c.runFor(2 * time.Second)
+	if c.serving() != resumedSide {
 		t.Errorf("replicas %v serve", c.serving())
 	}
 }
@@ -110,7 +111,8 @@ func TestCopiesOfEveryMachineTakeNoRealDisk(t *testing.T) {
 		f.start(slot, f.lost[slot])
 		r := f.machines[slot].replica
 		head := r.state.Head
-		if f.runFor(5 * time.Second); r.Err() != nil || r.state.Head != head || r.state.View != head.View {
+		f.runFor(5 * time.Second)
+		if r.Err() != nil || r.state.Head != head || r.state.View != head.View {
 			t.Errorf("replica %d has gone from %v to %v in view %d, with the error %v", slot, head, r.state.Head, r.state.View, r.Err())
 		}
 		f.start(slot, copied)
@@ -211,7 +213,8 @@ func TestALostChangeOfSettingsIsListedToo(t *testing.T) {
 	c.restart(old, 0)
 	c.pay(1)
 	c.start(4, lost)
-	if c.runFor(2 * time.Second); !strings.Contains(droppedOperations(t, lost), `kind="settings" version=2 retain_bytes=123456`) {
+	c.runFor(2 * time.Second)
+	if !strings.Contains(droppedOperations(t, lost), `kind="settings" version=2 retain_bytes=123456`) {
 		t.Errorf("the replica has kept %q", droppedOperations(t, lost))
 	}
 }

@@ -1,6 +1,6 @@
 # A majority of an earlier membership, with at least one undetected image among them, can still start a second cluster
 
-**Status: partly fixed.** The case with no image is fixed. No rule inside the replicas can fix the others. All but one of those now need an operator's consent.
+**Status: partly fixed.** The case with no image is fixed. So is the case in which the log shows that a machine was replaced: [that machine no longer answers for its slot](../generations.md). The rest is [a proven limit](../../docs/guarantees.md#the-limit), and all but one of its cases need an operator's consent.
 
 **How it shows.** Old machines are cut off from a healthy quorum, and restart their old log. At most two of them are members.
 `blackbox/run -every -seed 9110 -only images-before-shrink` loses receipts in that way, after it has given the consent.
@@ -25,7 +25,8 @@ if the images are from a moment when two seats were vacant. The primary cannot k
 
 **Tests.** The scripts above and `changes-that-old-disks-miss`, `TestTheColdStartWaitTakesEffectOnlyOnceItsRiskIsAccepted`, and the command's script `old-disks`.
 `TestAQuorumOfOldDisksStartsNoSecondCluster` has the cases with images, and is expected to fail.
-[When the two sides meet](storage-second-cluster-outranks-the-real-one.md), the real one keeps its data as long as it has a quorum of its own, with the exceptions on that page. [Both may stall.](stall-second-cluster-halts-the-real-one.md) Writes that the second one has taken meanwhile are on another branch.
+`TestTheLimitOfAColdStartFromBothSides` tries 35 fates of three disks, and loses a write exactly where the limit says.
+[When the two sides meet](../../docs/guarantees.md#when-two-branches-meet), both keep their data. Writes that the second one has taken meanwhile are on another branch.
 
 **Cost.** `member add` and `member demote` always need the flag, and a replica that is upgraded loses its `cold_start_wait` until it is given the flag. There is a new cluster version, and up to 18 bytes in a roster for each vacant seat.
 An old image in a vacant seat no longer counts toward a restart, if it is from before that slot's last wipe.

@@ -2,7 +2,7 @@
 
 **Status: fixed.**
 
-**How it showed.** One member stays away through more than eight cold starts. Then the power fails, that member returns, and two others are put back from images of the same [era](../../docs/protocol.md#eras) as its disk, which is not the log's first.
+**How it showed.** One member stays away through more than eight cold starts. Then the power fails, that member returns, and two others are put back from images of the same [era](../eras.md) as its disk, which is not the log's first.
 Only two disks have forgotten, and the other two hold every write. Yet no primary served, and status said that the replicas hold two branches of the log. No write was lost. No release had the bug.
 
 A single disk that was as far behind, and that retention had passed, [set its data aside](storage-returning-replica-keeps-nothing-aside.md) for no reason.
@@ -10,7 +10,7 @@ That stopped a replica in 264 of 493 simulations that had about 35 cold starts e
 
 **The cause.** A replica remembered where only eight eras began. So the three could not tell the two from [a rival branch](storage-lost-branch-outranks-a-resume-by-a-slow-clock.md), and copied nothing from them.
 
-**The fix** keeps the start of every era, in `internal/vsr/oldereras.go`. The older ones follow the control file's blocks, with a checksum each. A poll says which era its sender has reached, and how many starts it knows.
+**The fix** keeps the start of every era, in `internal/vsr/oldereras_v4.go`. The older ones follow the control file's blocks, with a checksum each. A poll says which era its sender has reached, and how many starts it knows.
 The answer adds the start that left that era, and the earlier ones if the sender lacks any. So the list outlives wipes. A comparison of retained records would not do, since retention may have passed them.
 
 With the fix, no replica stopped in over 700 such simulations, of which 297 also had corrupt, unreadable and full disks. In the 120 that were examined, some voter's list was whole before every power cut.
@@ -20,7 +20,7 @@ If every later disk does lack a start, the stall remains, since a guess could lo
 cannot tell, and advise nothing that could lose writes. [The runbook](../../docs/runbooks.md#a-replica-has-set-its-data-aside) says how to decide.
 
 **The tests** are `TestAColdStartEndsAlthoughAQuorumHasMissedManyResumes`, `TestAReplicaThatHasMissedManyResumesReturnsAfterRetentionHasPassedIt`, `TestAQuorumOutlastsARivalThatHasHadManyResumes`,
-`TestStatusClaimsNoForkIfTheStartsOfOlderErasAreMissing` and those in `internal/storage/wal/eras_test.go`. The tests of the precautions for a missing start now cut the older starts off their disks.
+`TestStatusClaimsNoForkIfTheStartsOfOlderErasAreMissing` and those in `internal/storage/wal/eras_v4_test.go`. The tests of the precautions for a missing start now cut the older starts off their disks.
 
 **The cost.** From the ninth era on, the control file grows by 4 KB for every 128 eras, and each new era costs one more sync. The list ends at 8,192 eras. Once the log has had an era, a poll has about ten more bytes.
 Earlier builds ignore all of that, so no cluster version is needed.

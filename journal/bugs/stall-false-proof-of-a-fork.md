@@ -1,6 +1,7 @@
 # A replaced machine completed a false proof of a fork, which spread and halted a sound cluster
 
-**Status: partly fixed.** A machine that a blank one has replaced completes no proof, and no proof spreads. A machine that a copy of its own disk has replaced can still complete one.
+**Status: fixed.** The fix is [generations](../generations.md), from cluster version 5. Version 5 seeks no proofs. Two replicas have forked only if neither's generations admit the other's commits, which no sound cluster can show. `TestADiskThatItsCopyReplacedDoesNotHaltTheCluster` passes.
+The rest of this page describes version 4, which keeps the bug until its upgrade is finalised.
 
 **How it showed.** An independent tester of [the proofs by a quorum](storage-second-cluster-outranks-the-real-one.md) found it on real processes, with no second cluster and never more than two faulty members.
 Two voters, V and Z, are cut off, and a blank machine takes Z's slot. The primary, W, is then cut off too, and V and W are swapped for standbys. Z's successor stops, and the network heals.
@@ -12,7 +13,7 @@ V passed its proof on to W and Z. They then copied nothing, and so stayed a quor
 The other proof had the same fault, which a test in virtual time showed. It counted the holders of a write by slot, and so counted a replaced disk that had stored the write.
 Our tests had brought back former members and old images, but no replaced machine.
 
-**The fix** is in `internal/vsr/othermembers.go`.
+**The fix** is in `internal/vsr/othermembers_v4.go`.
 
 - A survey's proof counts no voter that holds an entry which the asker lacks. The first commit beyond the asker's log needs a quorum of the asker's roster, so a quorum that holds nothing beyond that log does prove a fork.
 - A disk counts as a holder only if no roster of the log names another disk in its slot, as in a roll call.

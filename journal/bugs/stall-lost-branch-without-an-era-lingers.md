@@ -1,6 +1,7 @@
 # After every machine was restored from images, a disk with the lost writes could discard them, or keep replicas from their votes
 
-**Status: partly fixed.** A returning replica now sets its data aside, and the votes come back with no operator. But it still drops lost writes that its disk does not show to have committed, or of which too few peers have evidence left.
+**Status: fixed.** The fix is [generations](../generations.md), from cluster version 5. Every cold start opens a generation, which every checkpoint lists, and a dropped tail is kept. Both marked tests pass. The returning replica now waits for `ledgerlog set-aside`, since the restored cluster may be a copy.
+The rest of this page describes version 4, which keeps the bug until its upgrade is finalised.
 
 **How it showed.** An independent review put all five machines back from images, in virtual time, which is far beyond the fault budget. One machine then returned with the disk that it had before.
 It should set its data aside, and be rebuilt. Three other things could happen. None was run on real processes.

@@ -1,6 +1,7 @@
 # A second cluster on old disks can halt the running real one until an operator chooses
 
-**Status: open.** The stall is kept on purpose, since any rule that ends it can set a real cluster's acknowledged writes aside.
+**Status: fixed.** The fix is [generations](../generations.md), from cluster version 5. The side that left the common generation first stops, and an idle side stops for one that has taken writes. `TestARunningClusterGoesOnBesideASecondOneThatIsElecting` passes. Both still stop if they restarted from the same entry and both have taken writes, as the mirror below demands.
+The rest of this page describes version 4, which keeps the bug until its upgrade is finalised.
 
 **How it shows.** It takes [a second cluster](protocol-a-quorum-of-old-disks-forks.md) first. In `blackbox/run -every -seed 9110 -only images-before-shrink` both clusters are running when the network heals.
 The real one has committed more, and wins the election. Under two seconds later its primary resigns, and no replica takes writes. An independent check saw that in five runs of five,

@@ -1,6 +1,7 @@
 # One disk's stale record of a cold start made a sound replica set its data aside, or stalled a cold start
 
-**Status: partly fixed.** A stale record on up to f disks now does no harm. The same stale record on more disks still does.
+**Status: fixed.** The fix is [generations](../generations.md), from cluster version 5. Version 5 neither writes the file nor judges by it. `TestAMajoritysRecordOfADrillSetsNothingAside` passes, on an upgraded cluster whose disks still have the stale records.
+The rest of this page describes version 4, which keeps the bug until its upgrade is finalised.
 
 **How it showed.** An independent tester of [the list of cold starts](storage-retention-hides-a-lost-branch.md) started copies of all five disks in isolation, as a restore drill, on real processes.
 One disk of the real cluster was later replaced by its copy. That replica installed the cluster's checkpoint and voted, but kept the drill's record in `cold-starts`.

@@ -13,7 +13,7 @@ deleted what may have been the only copy of those writes, and nothing reported t
 
 Setting everything aside on suspicion would have turned the harmless twin of each case into a rebuild that needs twice the disk.
 
-**The fix** builds on [eras](../../docs/protocol.md#eras), and is in `internal/vsr/lostwrites.go`.
+**The fix** builds on [eras](../eras.md), and is in `internal/vsr/erastarts_v4.go`.
 
 - Before a replica drops entries from an earlier era than its own view's, or than a checkpoint's, it lists their operations in a file and logs a warning.
 - Each replica stores where [each era](stall-a-quorum-that-missed-many-eras-looks-like-a-rival.md) began, and tells any replica that polls it. So the list outlives wipes. A replica that has committed beyond

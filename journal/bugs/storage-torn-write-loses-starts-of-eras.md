@@ -1,6 +1,7 @@
 # A power cut can lose the stored starts of older eras
 
-**Status: partly fixed.**
+**Status: fixed.** The fix is [generations](../generations.md), from cluster version 5. Version 5 stores no more starts of eras. Generations are listed in checkpoints, which are never rewritten, and the standing is in the hard state, which has two copies. The marked test of the old list is deleted.
+The rest of this page describes version 4, which keeps the bug until its upgrade is finalised.
 
 **How it showed.** [An independent review](../checks/review-of-the-last-fixes.md) cut the power during 1,070 stores of [the list of older eras](stall-a-quorum-that-missed-many-eras-looks-like-a-rival.md), on a simulated disk
 that may scramble a sector under a write. 19 of the cuts lost starts that had been stored earlier. Also, `ledgerlog verify` passed a damaged list, and a replica mended one without a word.

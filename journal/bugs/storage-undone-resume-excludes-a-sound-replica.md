@@ -5,7 +5,7 @@
 **How it showed.** An independent review found it by reading. It needed all of these:
 
 - a `resume` from old images, which would lose committed entries;
-- a power cut after a disk has stored the start of the new [era](../../docs/protocol.md#eras), and before any entry shows that the era has committed;
+- a power cut after a disk has stored the start of the new [era](../eras.md), and before any entry shows that the era has committed;
 - a restart with the disk that holds those entries, which rightly undoes the resume;
 - a replica that recovers later, and whose last commit is among those entries.
 

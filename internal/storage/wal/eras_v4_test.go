@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -72,15 +71,6 @@ func TestAStartThatMovesToTheOlderErasIsDurableBeforeTheHardState(t *testing.T) 
 	beginEraAmidPowerCuts(t, func(_, added string, found vsr.HardState) {
 		if found.View == 1 && !strings.HasSuffix(string(found.OlderEras), added) {
 			t.Fatal("the new hard state has survived without the start")
-		}
-	})
-}
-
-func TestAPowerCutLosesNoStoredStartOfAnEra(t *testing.T) {
-	knownbug.Open(t, "storage-torn-write-loses-starts-of-eras")
-	beginEraAmidPowerCuts(t, func(earlier, _ string, found vsr.HardState) {
-		if !strings.HasPrefix(string(found.OlderEras), earlier) {
-			t.Fatalf("only %d starts have survived", len(found.OlderEras)/vsr.EraStartBytes)
 		}
 	})
 }

@@ -1,0 +1,54 @@
+# Generations replace eras, rivals and proofs
+
+**Status: current.** [The protocol](../docs/protocol.md#generations) has the rules, and [the page on the model](a-model-of-forks.md) says why these. This page is about building them.
+
+## The problem
+
+Up to version 4, a replica inferred a fork from [eras, their starts, two kinds of proof and a file of cold starts](eras.md). Twelve tests of those rules were marked as failing.
+Some forks went unnoticed, and lost the real cluster's writes. Others were seen where there was none, and halted a sound cluster. A replica had to guess, because no log said which cold starts it had been through.
+
+## What was built
+
+| Part | Where |
+|---|---|
+| The verdicts: a replaced disk, a list that admits a standing, the side that yields | `internal/lineage`, which is pure |
+| One screen for every message, and one verdict for each donor | `vsr/generation.go` |
+| Dropped tails | `vsr/dropped.go` |
+| Halting, and returning unaided | `vsr/meeting.go` |
+
+The earlier rules are in files named for version 4. `vsr/hooks_v4.go` turns them off once the log has been upgraded. Most tests of forks run at both versions.
+
+## Choices
+
+**A standing is taken when a peer is accepted, and not when its entries commit.** A pull stages entries for minutes, and a copy outlasts its donors. Had the standing followed the commits, staged entries of one branch could have been committed on the word of another.
+The cost is that a replica can depend on a commit which it never held. After a fork it then refuses the other side, although it would lose nothing.
+
+**An idle log records its last commit.** Only a later entry's header shows that a write has committed. So a cluster that took one write after the snapshots, and then lost power, would have heeded the copies, and kept that write only in a file.
+Version 4 caught some of these cases by a proof, which was also the source of its false alarms. Now each replica stores the index after an election timeout without commits. That is one sync for each idle spell, and none under load.
+We rejected an empty entry for the purpose, which would cost a round of replication.
+
+**The standing's view is always stored.** That adds one sync of the hard state to the first writes after an election. We could skip it when the log implies the standing, but a crash may keep any prefix of a write, and the argument was not worth one sync.
+
+**A side that yields keeps its primary.** If it resigned, two equal sides would each stop hearing a working primary, and both would serve again.
+
+**The generation stands for the log's id.** The standing first added about 16 bytes to every frame. Three tests of thin links then failed: on 30 kB/s, a former primary's acknowledgements no longer fitted.
+Shorter ids alone did not help. Now a frame omits the 18 bytes of the log's id, unless it carries the list, so frames are a few bytes shorter than in version 4. With 8 bytes of padding on top, two of the three tests failed again.
+
+**A tie goes to the side with writes.** The model's rule stops both sides if they restarted from the same entry. Three existing tests have an idle copy in that position, and the release lets the real cluster go on in two of them.
+So `Base` also records the last write, and a side that has taken none since the fork yields alone.
+
+## What failed
+
+- **The first rule for returning unaided** let a replica give way once too few of its members were left on its branch. It passed every existing test unchanged, and the model refuted it: a drill that answers in three slots takes the real disks one after another.
+  Now the other side must also have begun without this slot. The price is that a newer disk which returns to a cluster that was restored whole awaits `ledgerlog set-aside`. The release sets it aside by itself.
+- **Waiting for any disk that looks replaced** stalled a sound cluster in a prototype, because the watermark's half of an id can change. Only the lasting half is compared. Of the simulator's first 1,000 seeds, six reach the wait, each on a disk that had forgotten.
+- **A blank replica ignored a delayed roll call,** whose sender thought that the slot knew its generations. Two scripts no longer reached the race that they test. A roll call now always carries the list.
+- **A blank replica fell back to eras** while it pulled the entries from before an upgrade, and crashed (seed 488). The switch now goes one way.
+- **A decoder that reused the encoder's arithmetic** gave every sender the wrong generation. A rule that ignores the head of a log which lacks our commits then ignored a better log. That rule now needs the peer's list to be known.
+
+## What remains
+
+- A disk from before the upgrade takes a later checkpoint on the word of eras and hashes. The model would have it keep its old log aside, which we did not build. So version 4's known bugs remain for such a disk.
+- A replica that has missed more than 1,024 cold starts looks forked, and awaits an operator.
+- A disk with history that took the standing of a lost branch, but not its opening, never gives way by itself.
+- The simulator's seeds stop at the first lost write. Forks are tested in `internal/replica`, in the command's scripts and by the outside checker.
