@@ -3,7 +3,6 @@ package storage
 import (
 	"errors"
 	"slices"
-	"sort"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
@@ -55,9 +54,9 @@ func (s *Store) forgetOtherHistory(m *checkpoint.Manifest) error {
 
 // idsBefore returns the ids of a checkpoint's last few records before a position. It returns none if they are damaged.
 func (s *Store) idsBefore(m *checkpoint.Manifest, end Position) (ids [][16]byte, err error) {
-	holder := m.Segments[sort.Search(len(m.Segments), func(i int) bool { return m.Segments[i].End() >= end })]
+	holder := m.SealedFrom(end - 1)[0]
 	count := min(int(end-holder.First), sampleRecords)
-	err = s.segmentFile(holder.Span, holder.Ref).Read(end-Position(count), count, 2*count*segment.MaxRecordBytes, func(b segment.Block) ([]byte, bool) {
+	err = holder.File(s.blobs).Read(end-Position(count), count, 2*count*segment.MaxRecordBytes, func(b segment.Block) ([]byte, bool) {
 		block := make([][16]byte, b.Skip+b.Count)
 		rest, ok := s.format.DecodeIDs(block, b.Data)
 		ids = append(ids, block[b.Skip:]...)

@@ -41,7 +41,7 @@ func (s *Store) scanKept(listed checkpoint.Segment, contents io.Reader, visit fu
 }
 
 func (s *Store) keptFile(listed checkpoint.Segment) kept.File {
-	return listed.KeptFile(s.segmentFile(listed.Span, listed.Ref).Fetch)
+	return listed.KeptFile(listed.File(s.blobs).Fetch)
 }
 
 func (s *Store) markIfDamaged(listed checkpoint.Segment, err error) error {

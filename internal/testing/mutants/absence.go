@@ -13,7 +13,7 @@ func init() {
 			patch{"replica/absence.go", `position == 0 || position > q.answer.OperationsAt`, `true`}),
 		mutant{
 			name: "records-are-not-hashed", tests: []string{"./internal/statemachine", "-run=BeforeItIsRecorded"},
-			patches: []patch{{"statemachine/state.go", `s.hash.add(record)`, `_ = record`}},
+			patches: []patch{{"statemachine/decide.go", `s.hash.add(record)`, `_ = record`}},
 		},
 	)
 }

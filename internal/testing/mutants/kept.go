@@ -22,7 +22,7 @@ func init() {
 		machine("upgrade-closes-nothing", model,
 			patch{"statemachine/upgrade_v4.go", `history.Oldest() > 1 && last >= 0`, `false`}),
 		machine("prefetch-outlives-a-thinning", model,
-			patch{"statemachine/group.go", `case g.prefetched[i].firstRecord <= p && p < h.FirstRecord():`, `case false:`}),
+			patch{"statemachine/deduplicate.go", `case l.prefetched[i].firstRecord <= p && p < h.FirstRecord():`, `case false:`}),
 		machine("new-receipts-are-collected", model,
 			patch{"storage/checkpoints.go", `if h.thinning != nil {`, `if false {`}),
 		machine("merge-drops-dated-receipts", model,

@@ -1,40 +1,33 @@
 package statemachine
 
 import (
+	"errors"
 	"fmt"
-	"hash/maphash"
-	"math/bits"
 	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
-	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
+
+// Decoding is the first stage of execution: see apply.go.
 
 // groupBytes bounds the entries that are executed together, unless one entry alone is larger. Their
 // operations and accounts then stay in a core's own cache from one pass to the next. A reader of
 // balances waits for at most one group.
 const groupBytes = 96 << 10
 
-// A group is a batch of consecutive entries that Apply executes together. Each step is a pass over
+// A group is consecutive entries, decoded, that Apply executes together. Each later stage is a pass over
 // all their operations, so many small entries cost no more than one large entry. The next group
 // reuses the memory.
 type group struct {
-	entries    []groupEntry
-	prefetched []*prefetchedEntry // for every entry, or empty
-	accounts   ledger.Directory   // as they were before the first entry
+	entries  []groupEntry
+	accounts ledger.Directory // as they were before the first entry
 
 	// These have an element for each operation.
-	ops       []ledger.Op
-	ids       [][16]byte
-	named     []ledger.Parties // zero unless the operation has the short form
-	firstCopy []int32          // index of the group's first unanswered operation with the same id; usually its own
-	resolved  []ledger.Resolved
-	receipts  []ledger.Receipt // zero until the operation is found in history or executed
-
-	table     []int32 // findRepeats's hash table: an operation's index plus one, or zero
-	searches  [maxSearchWorkers]search
-	unindexed [][16]byte // ids that are in history, but not yet in the id index
+	ops   []ledger.Op
+	ids   [][16]byte
+	named []ledger.Parties // zero unless the operation has the short form
 }
 
 // A groupEntry is one entry of a group.
@@ -80,7 +73,6 @@ func (g *group) decode(entries []*vsr.Entry, applied *vsr.Base, release *Release
 			break // preparing later entries needs the log's id, which this entry sets
 		}
 	}
-	g.allocateResults()
 	return nil
 }
 
@@ -103,38 +95,6 @@ func (g *group) expanded(i int) *ledger.Op {
 	g.accounts.Expand(&g.ops[i], g.named[i])
 	return &g.ops[i]
 }
-
-// allocateResults makes room for the results of the operations that were added.
-func (g *group) allocateResults() {
-	g.firstCopy, g.receipts = resize(g.firstCopy, len(g.ops)), resize(g.receipts, len(g.ops))
-	g.resolved = resize(g.resolved, len(g.ops))
-	clear(g.receipts)
-}
-
-// adoptPrefetched takes over the prefetch's results, and returns the position from which history remains to be searched.
-// A duplicate whose id has been forgotten since is new. One that has been thinned since is searched for again.
-func (g *group) adoptPrefetched(h *storage.History) ledger.Position {
-	if len(g.prefetched) == 0 {
-		return h.FirstID()
-	}
-	searchedTo := g.prefetched[0].searchedTo
-	for i, e := range g.entries {
-		searchedTo = min(searchedTo, g.prefetched[i].searchedTo)
-		copy(g.resolved[e.from:e.to], g.prefetched[i].resolved)
-		for _, found := range g.prefetched[i].hits {
-			switch p := found.receipt.Position; {
-			case p < h.FirstID():
-			case g.prefetched[i].firstRecord <= p && p < h.FirstRecord():
-				searchedTo = min(searchedTo, p-1)
-			default:
-				g.receipts[e.from+found.op] = found.receipt
-			}
-		}
-	}
-	return max(searchedTo+1, h.FirstID())
-}
-
-func resize[T any](s []T, length int) []T { return slices.Grow(s[:0], length)[:length] }
 
 // add decodes an entry and appends it to the group.
 func (g *group) add(e *vsr.Entry) (err error) {
@@ -161,45 +121,19 @@ func (g *group) add(e *vsr.Entry) (err error) {
 	return err
 }
 
-// repeatSeed is secret, so that a client can't choose ids that collide. The result of findRepeats does
-// not depend on the seed.
-var repeatSeed = maphash.MakeSeed()
-
-// findRepeats sets firstCopy. It finds the duplicates within the group, which the id index can't know.
-func (g *group) findRepeats() {
-	g.table = resize(g.table, 4<<bits.Len(uint(len(g.ids))))
-	clear(g.table)
-	mask := uint64(len(g.table) - 1)
-	for i := range g.ids {
-		if g.receipts[i].Outcome != 0 {
-			continue // it will not run, although an opening with the same id may
-		}
-		at := maphash.Bytes(repeatSeed, g.ids[i][:]) & mask
-		for g.table[at] != 0 && g.ids[g.table[at]-1] != g.ids[i] {
-			at = (at + 1) & mask
-		}
-		if g.table[at] == 0 {
-			g.table[at] = int32(i + 1)
-		}
-		g.firstCopy[i] = g.table[at] - 1
-	}
-}
-
-// appendReceipts appends a copy of the receipts of each of the first count entries.
-func (g *group) appendReceipts(out [][]ledger.Receipt, count int) [][]ledger.Receipt {
-	all := slices.Clone(g.receipts[:g.entries[count-1].to])
-	for _, e := range g.entries[:count] {
-		out = append(out, all[e.from:e.to:e.to])
-	}
-	return out
-}
-
 // release empties the group, and lets go of the entries that it points into.
 func (g *group) release() {
 	clear(g.entries)
 	clear(g.ops)
-	clear(g.prefetched)
-	g.entries, g.ops, g.ids, g.prefetched = g.entries[:0], g.ops[:0], g.ids[:0], g.prefetched[:0]
-	g.named = g.named[:0]
+	g.entries, g.ops, g.ids, g.named = g.entries[:0], g.ops[:0], g.ids[:0], g.named[:0]
 	g.accounts = ledger.Directory{}
+}
+
+// unreadable returns the error for a committed entry that this release can't execute. Skipping the
+// entry would make this replica diverge from a release that can execute it.
+func unreadable(e *vsr.Entry, err error) error {
+	if !errors.Is(err, wire.ErrUnknownFormat) {
+		err = fmt.Errorf("%w: %w", err, wire.ErrUnknownFormat)
+	}
+	return fmt.Errorf("entry %v can't be executed: %w", e.Point, err)
 }

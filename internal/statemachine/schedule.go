@@ -1,0 +1,131 @@
+package statemachine
+
+import (
+	"encoding/binary"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// The schedule is the last stage of execution: see apply.go. It is driven by the log's time and size, and not by
+// operations, so it runs after every entry of any kind. It ends segments, lets history expire, and begins checkpoints.
+
+// finish ends an entry, and returns the state hash after it. checkpointed is what [replicatedState.checkpointDue] said before the entry.
+func (s *replicatedState) finish(e *groupEntry, checkpointed bool) (hash uint64) {
+	before := s.rules()
+	s.advance(e)
+	hash = uint64(s.hash)
+	if s.rules().KeepsIDs {
+		s.noteUpgradeToKeptIDs(e, before)
+		s.endEntry(e, checkpointed)
+	} else {
+		s.endEntryWithHold(e, checkpointed, before)
+	}
+	if checkpointed {
+		s.beginCheckpoint()
+	}
+	return hash
+}
+
+// endEntry seals the open segment if it is due, and then applies the entry's settings, and retention.
+func (s *replicatedState) endEntry(e *groupEntry, checkpointed bool) {
+	s.sealIfDue(checkpointed)
+	s.settings = e.settingsAfter(s.settings)
+	if checkpointed {
+		s.history.Expire(s.settings.actualRetention(s.rules()), s.applied.Age)
+		s.thin()
+	}
+}
+
+func (s *replicatedState) sealIfDue(checkpointed bool) {
+	if size := s.history.Open().Span().Size; size >= s.settings.SegmentBytes || checkpointed && size > 0 {
+		s.indexNewest()
+		s.history.Seal(s.chunkBytes())
+	}
+}
+
+// entryCost returns how many bytes an entry counts for toward the next checkpoint.
+// A transfer in short form counts at its full size, because it costs a restart just as much.
+// A small entry counts as a whole block, because it takes a whole block of the log's file.
+func (s *replicatedState) entryCost(e *groupEntry) int64 {
+	fullBytes := int64(len(e.Encoded()) + e.shortOps*ledger.ShortFormSavingBytes)
+	return max(fullBytes, min(vfs.BlockSize, s.settings.CheckpointBytes/vfs.BlockSize))
+}
+
+// advance ends the execution of an entry's operations.
+func (s *replicatedState) advance(e *groupEntry) {
+	s.applied.Advance(e.Entry)
+	s.hash.add(binary.LittleEndian.Uint64(e.Hash[:]))
+	s.entryBytes += s.entryCost(e)
+	s.hashSchedule()
+	s.accountsHash = s.accounts.Hash()
+	if s.rules().HashesAccounts {
+		s.hash.add(s.accountsHash)
+	}
+}
+
+// hashSchedule adds to the running hash the numbers that decide when segments end, checkpoints
+// fall and history expires. The comparison of checkpoints can't guard these numbers: a replica
+// whose checkpoints fall on other entries, or on none, has nothing to compare.
+func (s *replicatedState) hashSchedule() {
+	if s.settings.Version == 0 {
+		return // these are the release's defaults, and did not come from the log
+	}
+	for _, word := range s.schedule() {
+		s.hash.add(uint64(word))
+	}
+	if s.rules().KeepsIDs {
+		for _, word := range s.idSchedule() {
+			s.hash.add(uint64(word))
+		}
+	} else {
+		s.hashHold()
+	}
+}
+
+func (s *replicatedState) idSchedule() [4]int64 {
+	return [...]int64{int64(s.settings.RetainIDs), s.spent.thinningOwedBytes, int64(s.spent.forgottenThrough), int64(s.spent.closed.check)}
+}
+
+func (s *replicatedState) schedule() [10]int64 {
+	settings := &s.settings
+	return [...]int64{
+		s.entryBytes, int64(s.checkpointAge), s.history.SealedBytes(),
+		settings.SegmentBytes, settings.CheckpointBytes, settings.ChunkBytes,
+		settings.RetainBytes, int64(settings.RetainAge), settings.MaxAccounts, int64(settings.Version),
+	}
+}
+
+// scheduleCheckWord finds a flipped bit in the schedule before any entry is executed by it. Peers would
+// find it only afterwards, and meanwhile a primary could misjudge which ids are still retained.
+func (s *replicatedState) scheduleCheckWord() (check uint64) {
+	for _, word := range s.schedule() {
+		check ^= uint64(word)
+	}
+	for _, word := range s.idSchedule() {
+		check ^= uint64(word)
+	}
+	return check ^ uint64(s.spent.closed.last) ^ s.settings.hold.checkWord()
+}
+
+// checkpointDue reports whether a checkpoint falls on the next entry.
+func (s *replicatedState) checkpointDue(e *groupEntry) bool {
+	// A checkpoint at each upgrade means that no segment holds records of two versions.
+	requested := e.Kind == s.rules().CheckpointKind || e.Kind == vsr.KindSettings || e.Kind == vsr.KindUpgrade
+	// History expires only at checkpoints, so a log with little traffic needs them too.
+	aged := s.settings.RetainAge > 0 && e.Age-s.checkpointAge >= s.settings.RetainAge
+	return requested || aged || s.entryBytes+s.entryCost(e) >= s.settings.CheckpointBytes
+}
+
+// beginCheckpoint stages a checkpoint. The open segment must be empty.
+func (s *replicatedState) beginCheckpoint() {
+	s.lastCheckpoint = s.applied.Index
+	s.checkpointAge = s.applied.Age
+	s.entryBytes = 0
+	manifest := s.manifest()
+	if s.rules().KeepsIDs {
+		manifest.SpentIDs = s.spent.encode()
+	}
+	s.history.StageCheckpoint(manifest, tablesOf(s.accounts), s.chunkBytes())
+}
