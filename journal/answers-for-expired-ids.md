@@ -51,6 +51,8 @@ What stays in the core is one rule, which `after` needs: a write may name a posi
 **The upgrade, on real processes.** Five replicas with `retain_age` of 4 s went from 21020fdc to this build one at a time, and were finalised. One was then wiped.
 An old and a new Go client made 2.1 million transfers, about 23,000 a second, on four cores of a busy machine. No new write failed, the slowest took 75 ms, and the balances matched the count of ids.
 All 641 retries of expired ids got their receipt or an unknown outcome. A JSON client lost two connections to stopped replicas, and saw no refusal.
+That run had the prototype's store, stopped each replica with SIGTERM, and took the primary last. A second, at 43d3c706, used SIGKILL and took the primary first:
+2.2 million transfers, no failure, 99 ms at worst, and 683 late retries with the same result. There `upgrade finalize` asked for confirmation, which only the new command can give.
 
 ## The cost in disk
 
@@ -58,6 +60,9 @@ The outlook already forecast history. Kept receipts start to grow where history 
 Its warning comes 90 days ahead and not 7, because the good remedy is to change the clients.
 
 The pace of writes comes from retained history, and is unknown if that is under ten minutes. This forecast then uses the mean over the log's life, and counts a younger log as ten minutes old.
+
+When kept receipts crowd the disks, a replica refuses a batch that has any new undated id. The Go client merges its callers' operations, so it fails only the calls with such ids, and sends the rest again.
+Separate batches for the two kinds would have slowed every mixed load, for the sake of a rare state.
 
 `retain_ids` is a call of its own, and not a field of `SetRetention`: an old replica would ignore the field and report success, and an old client would clear it.
 It is refused before version 5, whose builds cannot decode it, and is not in the cluster file, so that nobody sets it without the question.
