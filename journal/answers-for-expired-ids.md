@@ -34,6 +34,9 @@ A shared minimum would have batched better, but one caller's old or false value 
 
 **What we could not mend.** The old Go client cannot decode a record without its operation, and making one up would be a wrong answer. So its look-up fails as `EXPIRED`, as do the look-ups in the same batch.
 It begins the error of every read with "refused, not committed". It exits with 1, and not with the 2 of "absent".
+In an independent check, one caller who looked up a kept id ten times a second failed 107 look-ups of others. A failure that the old client retries would fail the same calls later, with the same words, and move it from replica to replica.
+
+The same check opened an account with the id of an expired transfer, after which a look-up showed only the opening. Refusing such openings, or their look-ups, would hit every account that is named by an old UUIDv7, so the guarantees state the exception.
 
 ## The end of horizons
 
