@@ -19,7 +19,7 @@ type reader struct {
 	logID        string
 }
 
-// read goes on up to last. A replica's final log begins again where the replica says that its history does.
+// read goes on up to last. A replica's final log, and the slower reader of pages, begin again where a replica says that its history does.
 func (l *load) read(ctx context.Context, r *reader, last uint64) (err error) {
 	length := 3 * time.Second
 	if l.Retention > 0 {
@@ -37,7 +37,7 @@ func (l *load) read(ctx context.Context, r *reader, last uint64) (err error) {
 			err = l.tail(turn, r, client, name, last)
 		}
 		cancel()
-		if r.Final && failureOf(err).GetReason() == pb.Reason_REASON_EXPIRED {
+		if (r.Final || r.polls) && failureOf(err).GetReason() == pb.Reason_REASON_EXPIRED {
 			r.Oldest, r.Began, r.Entries, r.Digests = failureOf(err).Oldest, l.now(), nil, nil
 			r.next = r.Oldest
 		}

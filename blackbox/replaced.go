@@ -101,6 +101,15 @@ func (c *cluster) expectWait(replaced ...int) {
 	c.observe("replaced-disk", slices.Sorted(slices.Values(replaced)), c.namedAsReplaced(), "the replicas whose disks status names as replaced")
 }
 
+// withoutStandbys removes the standbys, which would take the place of a wiped member. It returns the function that adds them again.
+func (c *cluster) withoutStandbys() (restore func()) {
+	usual := c.shape.standbys
+	c.shape.standbys = 0
+	c.retire()
+	c.shape.standbys = usual
+	return func() { c.needStandbys(usual) }
+}
+
 // freshDisks gives members disks that have never been damaged, so that their images certainly have history.
 func (c *cluster) freshDisks(slots ...int) {
 	for _, slot := range slots {
@@ -113,7 +122,9 @@ func (c *cluster) freshDisks(slots ...int) {
 
 // oldSnapshot restores a member in two power cuts. A snapshot of its present disk must cause no wait.
 // A snapshot from before its last wipe must, until the operator empties the directory or runs `resume`.
-func (c *cluster) oldSnapshot(s []int) {
+func (c *cluster) oldSnapshot([]int) {
+	addStandbys := c.withoutStandbys()
+	s := c.drawMembers()
 	c.freshDisks(s[0])
 	c.takeImage(s[0])
 	c.kill(c.all()...)
@@ -125,9 +136,6 @@ func (c *cluster) oldSnapshot(s []int) {
 		c.takeImage(slot)
 		c.wipe(slot)
 		c.heal()
-		if !slices.Contains(c.members, slot) { // a standby has taken its place, and no cold start awaits a standby
-			continue
-		}
 		c.expect(able)
 		c.kill(c.all()...)
 		c.putBack(slot, c.watermarks)
@@ -141,17 +149,17 @@ func (c *cluster) oldSnapshot(s []int) {
 		}
 		c.heal()
 	}
+	addStandbys()
 }
 
 // replacedAnswers has one faulty member, a snapshot, in a power cut. The other two holders of the latest writes are away, and
 // the machines that they replaced answer for their slots. The cold start must wait until the right machines are back.
-func (c *cluster) replacedAnswers(s []int) {
+func (c *cluster) replacedAnswers([]int) {
+	addStandbys := c.withoutStandbys()
+	s := c.drawMembers()
 	c.freshDisks(s[:3]...)
 	c.replace(s[0])
 	c.replace(s[1])
-	if !slices.Equal(slices.Sorted(slices.Values(s)), slices.Sorted(slices.Values(c.members))) { // a standby was swapped in
-		return
-	}
 	c.takeImage(s[2])
 	c.strand(s)
 	c.kill(c.all()...)
@@ -164,4 +172,6 @@ func (c *cluster) replacedAnswers(s []int) {
 		c.changeMachines(slot)
 		must(errors.Join(os.RemoveAll(c.data(former(slot))), os.RemoveAll(c.file("watermark", former(slot)))))
 	}
+	c.heal()
+	addStandbys()
 }

@@ -41,3 +41,21 @@ The copy's payment has a memo that can be found in a file, so "loses no byte" is
 
 - The new reader of pages called an empty page at the end of an idle log short. `empty-page` judges those.
 - `late-retries` first shrank a disk to less than it held, which the kernel refuses.
+- The upgrade waited to see a payment retained that the earlier build had already expired, and it sent `accepts_expired` in JSON, which that build refuses.
+- With a standby, `replaced-answers` could end early and test nothing, because the standby took the wiped member's place. The two episodes now remove the standbys first.
+
+## Runs
+
+Each ran on two cores, at load averages of 50 to 140 on 32 processors. The builds were those of the hour, so all of this must be run again on the last one.
+
+| Server | Run | Time | Result |
+|---|---|---|---|
+| 21020fdc, as a control | `late-retries`, seed 6 | over 5 min | Fails, as it must: `id-twice` 6,973 times, `denied` 1,573, `invites` 882. |
+| With the wait, before generations | Four episodes on old disks, seed 4 | 79 s | `both-serve`, as it must. Also the false `short-page` above. |
+| The same, before the answers on ids | Seven episodes with power cuts, seed 9 | 159 s | `denied` and `expired`, as it must. Four waits, each ended by the operator's step. |
+| aeb99ce2 | The upgrade, `late-retries` and `late-copies`, seed 2 | 444 s | **`invites`: a bug of the server.** After the upgrade, a rebuilt replica refused a retry as `STALE` on a stream that was opened before its seat. b1016f9d fixed it. Also the false wait above. |
+| 59be7374 | `-every -seed 6`: 68 episodes, 205,564 writes | 846 s | Only `both-serve`, since that build has no generations. |
+| 8e83612d | `late-retries`, seed 7: 3,336 late retries, 688 kept receipts | 128 s | Passed. |
+| d0dc29c1 | The episodes on old disks, seeds 4 and 3 | 86 s, 60 s | Passed, `both-serve` included. |
+
+The promise check's planted `horizon-is-ignored` can break nothing in version 5. `expiry-frees-ids` takes its place, in the same scenario, with a server that drops kept receipts.

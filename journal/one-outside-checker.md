@@ -65,12 +65,30 @@ The old test falsified the record of a real run. The new one falsifies a record 
 | Every outcome; registers for Porcupine | `variety.go` | The lab's script has every outcome but the limit's |
 | Four kinds of intruder; a leaked certificate | `intruders.go` | |
 
-**What differs.** Replicas reach each other through the checker's proxy, which may also reset their connections after a fault. A tail that meets expiry fails the run, where the old one skipped ahead.
+**What differs.** Replicas reach each other through the checker's proxy, which may also reset their connections after a fault. A tail that meets expiry fails the run, where the old one skipped ahead. The reader of pages still may.
+The Go client refuses most of the lab's burst by itself, where the old checker raised `MaxPending`. Of the long histories, Porcupine may leave some undecided; the old checker gave it only short ones.
 The old checker's own Go client opened accounts in the midst of faults. In the lab, it only retries openings then.
 
 ## Planted bugs
 
-The four cases that plant a bug in the server keep their mutants, faults, sizes and the promises that they must break.
+The four cases that plant a bug in the server keep their mutants, faults, sizes and the promises that they must break. They ran on two cores of a busy machine.
+
+| Mutant | Must break | Result |
+|---|---|---|
+| `restart-keeps-its-seat` | P3 | Caught, in one run. |
+| `read-before-execution` | P2-reads | Caught, in one run. An attempt before it was stopped: Porcupine spent 2 s on each of very many long histories, so that time is now bounded. |
+| `no-roll-call` | P5-rebuild | Caught, in one run. |
+| `checkpoint-forgets-the-account-limit` | limit | Caught with each of five seeds, after the changes below. The old checker caught it with three of three. |
+
+**The first port of `limit` was weaker than the old rule,** and only this mutant showed it. A miss was a run that failed under other rules, except for one that passed.
+
+| Version | Caught under `limit` | What the misses showed |
+|---|---|---|
+| As first ported | 0 of 1 | One replica diverged, and the run ended. |
+| A change of the limit gives up in a power cut, and a later change replaces an unknown one | 1 of 3 | The same. |
+| The rule reads every final log, and a limit sometimes stays for 8 s | 3 of 4 | One run passed, because it wrote too little to reach a checkpoint. The old load had larger batches. |
+| The open-loop callers send mostly batches | 0 of 1, and stopped | One replica diverged, and the run ended. |
+| The drills go on after a replica has lost its seat | 5 of 5 | |
 
 ## Two further changes
 
