@@ -142,6 +142,28 @@ func TestUUIDv7TransfersLeaveNothingOnTheDisk(t *testing.T) {
 	}
 }
 
+// A disk that is low has room for one checkpoint interval, and frees nothing until a thinning has ended.
+func TestAThinningNeedsNoMoreRoomThanACheckpointInterval(t *testing.T) {
+	const interval = 32 << 10
+	l := newExpiringLog(t, Options{})
+	next := l.State().Settings.Successor(1)
+	next.CheckpointBytes = interval
+	l.apply(l.log.next(vsr.KindSettings, next.Encode()))
+	l.pay(10_000, false) // each record is as small as its receipt
+	l.checkpointAfter(0)
+	l.log.wait(2 * time.Minute)
+	_, _, err := l.Apply([]*vsr.Entry{l.log.next(vsr.KindCheckpoint, nil)}, false)
+	check(t, err)
+	history := &l.snapshot.Load().history
+	if bytes := history.ThinningBytes(); bytes < interval/2 || bytes > interval {
+		t.Errorf("the thinning may write %d bytes", bytes)
+	}
+	settle(t, l.Machine)
+	if !l.Reclaimable().Backlog {
+		t.Errorf("no further checkpoint is wanted: %+v", l.Reclaimable())
+	}
+}
+
 func TestAPinnedCheckpointKeepsReceiptsThatLaterOnesHaveMerged(t *testing.T) {
 	l := newExpiringLog(t, tiny)
 	l.thinAll()

@@ -29,10 +29,11 @@ const tinyKeptDivisor = 256
 // The result is a function of the plan and the inputs. Both are in every checkpoint until the thinning ends,
 // so a restart or a copy only repeats the work.
 type Thinning struct {
-	plan   checkpoint.Thinning
-	inputs []*sealedSegment // small files of kept receipts to merge, and then whole segments
-	taken  atomic.Int64     // how many of the inputs have been read to their ends
-	done   atomic.Bool
+	plan           checkpoint.Thinning
+	inputs         []*sealedSegment // small files of kept receipts to merge, and then whole segments
+	taken          atomic.Int64     // how many of the inputs have been read to their ends
+	done           atomic.Bool
+	unwrittenBytes atomic.Int64 // of the receipts that those inputs have left, and that are in no finished file yet
 
 	outputs []*sealedSegment // the files that are finished; Store.writing guards it until done is set
 
@@ -51,10 +52,11 @@ type Sieve func(span segment.Span, keep func(*kept.Receipt)) (done bool, err err
 
 // ThinningOptions decide what a thinning takes in, and what files it makes.
 type ThinningOptions struct {
-	MaxBytes     int64         // of whole segments, unless the first alone is larger
-	MaxLastAge   time.Duration // a later segment is left whole
-	SegmentBytes int64         // a file is ended once it has half this size
-	ChunkBytes   int
+	// MaxBytes bounds the whole segments that are read, and MaxReceiptBytes what they may leave. The first segment is always taken.
+	MaxBytes, MaxReceiptBytes int64
+	MaxLastAge                time.Duration // a later segment is left whole
+	SegmentBytes              int64         // a file is ended once it has half this size
+	ChunkBytes                int
 	// AgeStep, unless it is zero, keeps apart the receipts of different periods of this length.
 	// Then [Appender.DropKept] need not wait for newer receipts.
 	AgeStep time.Duration
@@ -63,9 +65,10 @@ type ThinningOptions struct {
 // BeginThinning starts to thin the oldest expired segments. It returns their size, which is zero if there
 // are none. No other thinning may be under way.
 func (a *Appender) BeginThinning(o ThinningOptions) (bytes int64) {
-	end := a.thinned
+	end, receiptBytes := a.thinned, int64(0)
 	for ; end < a.expired && a.held[end].LastAge <= o.MaxLastAge; end++ {
-		if bytes > 0 && bytes+a.held[end].Size > o.MaxBytes {
+		receiptBytes += a.held[end].receiptBytes()
+		if bytes > 0 && (bytes+a.held[end].Size > o.MaxBytes || receiptBytes > o.MaxReceiptBytes) {
 			break
 		}
 		bytes += a.held[end].Size
@@ -158,11 +161,17 @@ func (s *Store) ThinningDone(h *History) error {
 // ThinningBytes returns about how much a history's thinning may still write, if every record leaves a receipt.
 func (h *History) ThinningBytes() (bytes int64) {
 	if t := h.thinning; t != nil && !t.done.Load() {
-		for _, input := range t.inputs {
-			bytes += cmp.Or(input.kept.Bytes(), int64(input.Count)*(kept.MinReceiptBytes+2))
+		for _, input := range t.inputs[t.taken.Load():] {
+			bytes += input.receiptBytes()
 		}
+		bytes += t.unwrittenBytes.Load()
 	}
 	return bytes
+}
+
+// receiptBytes returns about how much a thinning writes for a segment, if every record leaves a receipt.
+func (s *sealedSegment) receiptBytes() int64 {
+	return cmp.Or(s.kept.Bytes(), int64(s.Count)*(kept.MinReceiptBytes+2))
 }
 
 // A thinner is what [Store.Thin] has open. It lasts longer than a [Thinning] that a rollback or an install has given up.
@@ -228,6 +237,7 @@ func (s *Store) takeInput(t *Thinning, number int, sieve Sieve) (err error) {
 	if err != nil || !done {
 		return err
 	}
+	t.unwrittenBytes.Store(t.builder.Bytes())
 	t.taken.Add(1)
 	t.next.Count = int(input.End() - t.next.First)
 	if ends := number == len(t.inputs)-1 || 2*t.builder.Bytes() >= t.plan.SegmentBytes; !ends || t.builder.Count() == 0 {
@@ -266,6 +276,7 @@ func (s *Store) writeKept(t *Thinning) error {
 	ref, err := s.thinner.output.Commit()
 	if err == nil {
 		s.thinner.output = nil
+		t.unwrittenBytes.Store(0)
 		t.outputs = append(t.outputs, writtenSegment(checkpoint.Segment{Span: t.next, Ref: ref, Kept: t.layout}))
 	}
 	return err

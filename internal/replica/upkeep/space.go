@@ -249,6 +249,7 @@ func (s *Space) expireWithoutWrites() {
 	gap := max(2*s.config.StallAfter, reclaimable.Pause)
 	switch age := stored.Settings.RetainAge; {
 	case reclaimable.Backlog:
+		gap = max(s.config.Heartbeat, reclaimable.Pause)
 	case !s.report.Refusing && !s.report.RefusingUndated:
 		return
 	case reclaimable.Now:

@@ -199,6 +199,11 @@ func TestKeptIDsCostANewRandomIDNoMoreReadsThanRetainedIDs(t *testing.T) {
 	}
 }
 
+func TestARunWhoseKeptIDsDoNotFitInMemoryIsThinnedInParts(t *testing.T) {
+	l := &thinnedLog{segmentIDs: 500, retainedSegments: 2, lateShare: 0.05, options: Options{MemoryBytes: 1 << 10, BlockBytes: 256}}
+	l.start(t, 1).run(10).requireAllFound()
+}
+
 func TestAHistoryThatIsNotThinnedYetGetsNoAnswerFromAThinnedRun(t *testing.T) {
 	l := &thinnedLog{segmentIDs: 200, retainedSegments: 2, options: Options{BlockBytes: 256}}
 	l.start(t, 1).run(6)

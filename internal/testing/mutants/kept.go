@@ -39,7 +39,7 @@ func init() {
 			patch{"statemachine/thinning.go", `s.applied.Age-s.settings.RetainIDs)`, `s.applied.Age-s.settings.RetainIDs/2)`}),
 		index("thinning-drops-kept-ids", "NeverLosesAKeptID",
 			patch{"storage/idindex/thinning.go", `if t.dirty.contains(position) {`, `if false {`}),
-		index("thinning-goes-past-what-it-has-read", "NeverLosesAKeptID",
+		index("thinning-goes-past-what-it-has-read", "ThinnedInParts",
 			patch{"storage/idindex/thinning.go", `min(t.dirty.end, t.next)`, `t.dirty.end`}),
 		index("wide-run-has-narrow-entries", "AnyNumberOfThinned",
 			patch{"storage/idindex/page.go", `size = wideEntryBytes`, ``}),
