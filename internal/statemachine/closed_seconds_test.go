@@ -8,6 +8,8 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
+const firstIDSecond = firstIDMillis / 1000
+
 func TestClosedSecondsAgainstASet(t *testing.T) {
 	for seed := range uint64(20) {
 		rng := rand.New(rand.NewPCG(seed, 0))

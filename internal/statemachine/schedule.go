@@ -84,8 +84,8 @@ func (s *replicatedState) hashSchedule() {
 	}
 }
 
-func (s *replicatedState) idSchedule() [4]int64 {
-	return [...]int64{int64(s.settings.RetainIDs), s.spent.thinningOwedBytes, int64(s.spent.forgottenThrough), int64(s.spent.closed.check)}
+func (s *replicatedState) idSchedule() [5]int64 {
+	return [...]int64{int64(s.settings.RetainIDs), s.spent.thinningOwedBytes, int64(s.spent.forgottenThrough), s.spent.lostThroughMillis, int64(s.spent.closed.check)}
 }
 
 func (s *replicatedState) schedule() [10]int64 {

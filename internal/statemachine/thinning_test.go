@@ -44,7 +44,8 @@ func (l *expiringLog) apply(e *vsr.Entry) []ledger.Receipt {
 func (l *expiringLog) pay(count int, dated bool) (ops []ledger.Op) {
 	for range count {
 		op := transfer(1, 0, 1)
-		if op.ID = randomID(l.rng); dated {
+		op.ID = randomID(l.rng)
+		if dated {
 			op.ID = datedID(l.rng, l.log.head.Time)
 		}
 		ops = append(ops, op)
@@ -372,7 +373,8 @@ func BenchmarkThinning(b *testing.B) {
 			for b.Loop() {
 				fill(records, func(uint64) ledger.Op {
 					op := transfer(l.rng.Uint64N(10_000), l.rng.Uint64N(accounts), l.rng.Uint64N(accounts))
-					if op.ID, op.Memo = randomID(l.rng), memo; ids == "dated" {
+					op.ID, op.Memo = randomID(l.rng), memo
+					if ids == "dated" {
 						op.ID = datedID(l.rng, l.log.head.Time)
 					}
 					return op

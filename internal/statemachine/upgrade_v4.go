@@ -1,11 +1,10 @@
 package statemachine
 
 import (
+	"time"
+
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
-
-// firstIDSecond is the start of 2026, which is before any log was founded.
-const firstIDSecond = 1_767_225_600
 
 // prepareUpgrade reads what [replicatedState.noteUpgradeToKeptIDs] needs, if a group begins with an upgrade.
 func (m *Machine) prepareUpgrade(snap *snapshot, e *groupEntry) (err error) {
@@ -17,7 +16,7 @@ func (m *Machine) prepareUpgrade(snap *snapshot, e *groupEntry) (err error) {
 }
 
 // noteUpgradeToKeptIDs runs after an entry with [Rules.KeepsIDs], and is given the rules from before that entry. At the upgrade
-// it closes the seconds of the history that earlier versions have expired. Of the other ids in that history, nothing is left to keep.
+// it closes the dates of the history that earlier versions have expired. Of the other ids in that history, nothing is left to keep.
 func (s *replicatedState) noteUpgradeToKeptIDs(e *groupEntry, before *Rules) {
 	if before.KeepsIDs || e.Kind != vsr.KindUpgrade {
 		return
@@ -26,7 +25,10 @@ func (s *replicatedState) noteUpgradeToKeptIDs(e *groupEntry, before *Rules) {
 	s.settings.hold = expiryHold{}
 	s.spent.forgottenThrough = history.Oldest() - 1
 	s.spent.upgrade = Upgrade{LostThrough: s.spent.forgottenThrough, Age: s.applied.Age}
-	if last := min(unixSecond(e.oldestTime, maxIDLead), unixSecond(e.Time, -maxIDLead)); history.Oldest() > 1 && last >= 0 {
-		s.spent.closed = s.spent.closed.with([]secondRange{{min(firstIDSecond, last), last}})
+	if history.Oldest() > 1 {
+		// The lost ids are from before the oldest record, and new ids are from after this entry. If history is too short
+		// to allow for the usual lead of a clock, fast clocks and slow requests share the time between the two.
+		lead := min(int64(maxIDLead), (e.Time-e.oldestTime)/2)
+		s.spent.lostThroughMillis = (e.oldestTime + lead) / int64(time.Millisecond)
 	}
 }

@@ -248,7 +248,7 @@ func (s *Space) expireWithoutWrites() {
 	stored, reclaimable := s.host.Stored(), s.store.Reclaimable()
 	gap := max(2*s.config.StallAfter, reclaimable.Pause)
 	switch age := stored.Settings.RetainAge; {
-	case reclaimable.Backlog:
+	case reclaimable.Backlog && !stored.Checkpointing:
 		gap = max(s.config.Heartbeat, reclaimable.Pause)
 	case !s.report.Refusing && !s.report.RefusingUndated:
 		return
