@@ -161,6 +161,7 @@ linters:
             - github.com/klauspost/reedsolomon
             - github.com/zeebo/xxh3
             - github.com/ledgerlog/ledgerlog/internal/lineage
+            - github.com/ledgerlog/ledgerlog/internal/storage/kept # the index and the receipts must agree on which ids are UUIDv7
             - github.com/ledgerlog/ledgerlog/internal/storage/repair
             - github.com/ledgerlog/ledgerlog/internal/storage/vfs
             - github.com/ledgerlog/ledgerlog/internal/vsr

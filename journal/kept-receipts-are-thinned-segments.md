@@ -1,0 +1,90 @@
+# Expiry thins a segment to its kept receipts, and one id index serves both
+
+**Status: current.**
+
+At 21020fdc, expiry freed an id, and an independent check made 23 of 27 payments run twice. Horizons, holds and a breaker each closed some cases and opened others.
+The last of those: raising `retain_age` after a 55 s outage suspended `retain_size`, and history grew from 74 to 123 MiB until writes stopped. It now stays at 76 MiB.
+
+Cluster version 5 has [one rule](../docs/storage.md#exactly-once) instead. This page is about that rule and its storage. [Another](answers-for-expired-ids.md) is about the answers.
+
+## Closed seconds, and not one cut-off
+
+"Refuse every UUIDv7 older than the retained history" pays once too, but refuses good payments. A prototype ran both for 4,000 s of log, with a window of 60 s.
+
+| Trial | One cut-off | Closed seconds |
+|---|---|---|
+| All clocks are an hour ahead for 20 s | refuses new UUIDv7 payments for 3,550 s | for 20 s, an hour later |
+| Ids are raw hashes; 20 million new ones | refuses 2,017 | refuses none |
+
+A log that mixes UUIDv7 with raw hashes still refuses one hash in 570,000 for each closed year.
+That prototype kept receipts in a map in memory, and paused execution for up to 595 ms to scan a segment.
+
+## Where the receipts go
+
+Only the last design was built. The others were rejected by argument.
+
+| Option | Why not |
+|---|---|
+| A second history with its own numbering, and a second index | The most reuse of code. But with little memory a new random id reads once in each index, and every kept id is indexed and compacted a second time. |
+| Receipts sorted by id, in replicated runs | Compactions would be replicated state, rewritten and copied by rebuilds. Without a secret hash, a client could choose where its ids go. |
+| Write an undated id's receipt when it is executed | It adds 40% to history even where nothing ever expires. |
+| Keep whole segments that have any receipt | One opening keeps a million UUIDv7 transfers. |
+| **A receipt stays at its record's position** | Chosen. |
+
+A file of receipts takes the place of its segments in the same list. So garbage collection, copies, repairs, the scrubber and `salvage` needed only to walk a longer list.
+The index needs no work at all for a random id. It may hold entries that no receipt answers, and those are harmless, so removing them is a local matter that no peer has to agree on.
+
+The design has three costs.
+
+- **An entry does not say whether its UUIDv7 was kept.** So a compaction drops all such entries of a range, and adds the kept ones back from the receipts, which have a section of their own for that.
+  A bitmap of kept positions would have needed up to 1.4 GB at 34 billion ids.
+- **A run can now span trillions of positions,** and an entry had 32 bits of offset, or ten hours at 120,000 a second. Such a run has entries of 14 bytes instead of 10.
+- **Thinned segments have no hash to compare at an install.** The index keeps their ids only if both histories list a later segment. So a replica that was away for longer than retention
+  indexes the receipts of its old positions again, after the copy and not during it.
+
+## When the scan is done
+
+| Option | Why not |
+|---|---|
+| Scan ahead what will probably expire | Nobody can foresee `set retention`. Lowering it by 1 TB would pause execution for over an hour, unless expiry itself were rationed. |
+| Count seconds as a segment is written | Segments of version 4 have no such counts, so the scan would be needed as well. |
+| The primary logs how far it has scanned | It adapts to the machine, but needs a new kind of entry, and slower followers wait all the same. |
+| **Expire as before, and thin at a later checkpoint** | Chosen. What is retained, and when, is exactly as in version 4. |
+
+The disk pays for that with one more checkpoint interval, and lowering a limit frees 32 MiB a second where it was immediate.
+
+## Measurements
+
+All were taken on a machine that ran three to six times as many busy threads as it has cores. Counts are reliable, and times are not.
+
+`BenchmarkThinning` scans segments among a million accounts, and includes the index's own work meanwhile. A UUIDv7 record takes 110 ns and leaves nothing. A random one takes 450 to 540 ns, and leaves 23.8 bytes.
+The longest step, which is on the compaction lane, took 8 to 21 ms.
+
+`BenchmarkThinningModel` runs the real index for ten million ids, of which nine tenths are thinned, with 1 MiB of memory. A late id is a UUIDv7 that is kept.
+
+| Ids | Reads for each new id | Bytes written for each id | Disk for each id held |
+|---|---|---|---|
+| UUIDv7 | 0 | 20 | 15.3 |
+| 0.1% random, 0.1% late | 0.003 | 84 | 18.7 |
+| 10% late | 0.047 | 193 | 14.6 |
+| 10% random | 0.016 | 83 | 14.4 |
+| 50% random, 1% late | 0.43 | 200 | 13.8 |
+| Random | 1.01 | 200 | 11.9 |
+
+## What failed
+
+- **Lowering retention could have stalled every replica.** A thinning writes before it frees, and a record without a memo is no larger than its receipt. Two intervals of those did not fit in the headroom.
+  Reading found this, and no test did. A thinning is now bounded by what it may write.
+- **The upgrade closed whole seconds, up to 5 s before itself.** With a shorter history, UUIDv7 ids that had expired since then paid again, as an independent check showed. It now closes to the millisecond, halfway through a short history.
+- **A full replica discarded its state needlessly,** because its peers' checkpoints still listed the backlog. It now waits while those are shrinking.
+- **The primary asked for a checkpoint five times a second** for segments that were too young to thin.
+- **Files of half a segment were too small** for the simulator's segments of 128 bytes, and a rebuild over a narrow link did not end in time. The size now has a floor.
+- **The simulator hung,** because it did not know that compaction now takes the store's lock on writing.
+- **Dropping the grace with the horizons** broke the simulator's rule on early expiry, so the grace stays.
+- A separate loop that overlapped the cache misses of the accounts' ids gained nothing that we could measure: 518 against 542 ns a record.
+
+## What is left
+
+- An id that one replica's index hides, after a wrong computation, stays hidden there until a look-up finds it at a peer. Each retry makes that replica diverge, and install a checkpoint. No client gets a wrong answer.
+- If every replica's copy of an expired segment is corrupt in the same chunk, execution stops at the checkpoint that needs it. Version 4 would have expired the damage.
+- Nothing was run for days, or with billions of receipts. The figures for those sizes come from the model.
