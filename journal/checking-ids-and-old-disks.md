@@ -57,5 +57,7 @@ Each ran on two cores, at load averages of 50 to 140 on 32 processors. The build
 | 59be7374 | `-every -seed 6`: 68 episodes, 205,564 writes | 846 s | Only `both-serve`, since that build has no generations. |
 | 8e83612d | `late-retries`, seed 7: 3,336 late retries, 688 kept receipts | 128 s | Passed. |
 | d0dc29c1 | The episodes on old disks, seeds 4 and 3 | 86 s, 60 s | Passed, `both-serve` included. |
+| d0dc29c1 | The upgrade from 21020fdc with retention, then `old-snapshot`, seed 4 | 148 s | Passed. |
+| d0dc29c1 | Drills of up to 17 s, with 12 s of history, on five members | 100 s | Passed. Porcupine left 16 of 696 histories undecided, all of them long. |
 
-The promise check's planted `horizon-is-ignored` can break nothing in version 5. `expiry-frees-ids` takes its place, in the same scenario, with a server that drops kept receipts.
+The promise check's planted `horizon-is-ignored` can break nothing in version 5. `expiry-frees-ids` takes its place, in the same scenario, with a server that drops kept receipts. Its one run was caught.
