@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/url"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -44,6 +45,23 @@ func TestTheWholeChainIsCheckedWhenItIsLoaded(t *testing.T) {
 	dir, _ = companyFiles(t, 1, "issuing", x509.ExtKeyUsageClientAuth)
 	if _, err := Load(dir, ReplicaName(0)); err == nil || !strings.Contains(err.Error(), "serverAuth") {
 		t.Errorf("a replica's certificate that cannot serve gave: %v", err)
+	}
+}
+
+func TestAByteOrderMarkHidesNoCertificate(t *testing.T) {
+	dir, _ := companyFiles(t, 1, "issuing")
+	own := dir + "/" + ReplicaName(0)
+	for _, name := range []string{own + certSuffix, own + keySuffix, dir + "/" + authorityName + certSuffix} {
+		text, err := os.ReadFile(name)
+		check(t, err)
+		check(t, os.WriteFile(name, []byte(strings.ReplaceAll(string(text), "-----BEGIN", "\ufeff-----BEGIN")), 0o600))
+	}
+	load(t, dir, ReplicaName(0))
+	if leaf, err := ReadCertificate(dir, ReplicaName(0)); err != nil || leaf.IsCA {
+		t.Errorf("the holder's certificate was not read: %v", err)
+	}
+	if authorities, err := ReadAuthorities(dir); len(authorities) != 1 {
+		t.Errorf("%d authorities were read: %v", len(authorities), err)
 	}
 }
 

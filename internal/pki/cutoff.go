@@ -3,7 +3,6 @@ package pki
 import (
 	"crypto/x509"
 	"encoding/pem"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -53,7 +52,7 @@ func IsOwn(cert *x509.Certificate) bool {
 
 // ReadAuthorities reads every certificate of ca.crt in dir.
 func ReadAuthorities(dir string) ([]*x509.Certificate, error) {
-	text, err := os.ReadFile(filepath.Join(dir, authorityName+certSuffix))
+	text, err := readPEM(filepath.Join(dir, authorityName+certSuffix))
 	return parseCertificates(text), err
 }
 
