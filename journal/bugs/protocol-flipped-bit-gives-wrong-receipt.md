@@ -199,6 +199,9 @@ These are three alternating runs of look-ups of unused ids, with five replicas a
 Saturated with transfers alone, the same cluster committed 248, 276 and 254 thousand a second before this section and the next, and 262, 285 and 253 after.
 With those look-ups beside the transfers, it committed 234 and 280 before, and 209 and 261 after. No look-up was refused.
 
+The requests share the connection that commits use, and at first [readers could fill it](../checks/check-of-the-wrong-answers.md#readers-could-stall-commits).
+So a replica has about 2,048 ids of each kind unanswered at most, and asks again only after twice the usual time for a reply.
+
 The local checks of absence stay while version 4 is supported. After that, the second search of a look-up and the second hash of an account can go.
 
 ## An operation before it is recorded

@@ -11,6 +11,12 @@ func init() {
 			patch{"replica/absence.go", `ordinal != 0 && int(ordinal) <= q.accountsOpened`, `false`}),
 		simulated("missed-payment-is-ignored", "HidesNoPayment",
 			patch{"replica/absence.go", `position == 0 || position > q.answer.OperationsAt`, `true`}),
+		simulated("absence-has-no-window", "StayWithinAWindow",
+			patch{"replica/integrity/absence.go", ` && w.sentIDs < windowIDs`, ``}),
+		simulated("absence-is-asked-too-late", "StayWithinAWindow",
+			patch{"replica/integrity/absence.go", `a.host.Now()-q.since > a.crossCheck.lifetime/2`, `false`}),
+		simulated("absence-is-asked-again-too-soon", "DoNotCongest",
+			patch{"replica/integrity/absence.go", `2*q.window.replyTime`, `0`}),
 		mutant{
 			name: "records-are-not-hashed", tests: []string{"./internal/statemachine", "-run=BeforeItIsRecorded"},
 			patches: []patch{{"statemachine/decide.go", `s.hash.add(record)`, `_ = record`}},

@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/replica/integrity"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfault"
 )
 
@@ -81,5 +83,76 @@ func TestAbsenceNeedsOnePeerAndNoMore(t *testing.T) {
 	}
 	if r := s.awaitRead("0", replica.Query{Operations: []ledger.ID{s.writes["w"].ID}}); r.err != nil {
 		t.Errorf("a look-up that finds its id needs no second search: %v", r.err)
+	}
+}
+
+// unusedIDs returns the ids of the largest read. They differ for each number.
+func unusedIDs(number int) (ids []ledger.ID) {
+	for i := range 1024 {
+		ids = append(ids, ledger.ID{0xfe, byte(number), byte(i >> 8), byte(i)})
+	}
+	return ids
+}
+
+// countAbsenceRequests counts the copies of each request that are sent from now on, by ticket.
+func (s *script) countAbsenceRequests() map[uint64]int {
+	copies := map[uint64]int{}
+	s.intercept(func(p *packet) bool {
+		if m, ok := p.message.(integrity.AbsenceRequest); ok {
+			copies[m.Ticket]++
+		}
+		return false
+	})
+	return copies
+}
+
+func TestUnansweredAbsenceRequestsStayWithinAWindow(t *testing.T) {
+	t.Parallel()
+	s := &script{t: t}
+	s.playLines("cluster 3", "write w at 0", "wait 1")
+	copies := s.countAbsenceRequests()
+	s.playLines("hold replies AbsenceReply all -> 0")
+	var reads []*request
+	for i := range 6 {
+		reads = append(reads, s.read(s.process("0"), replica.Query{Operations: unusedIDs(i)}))
+	}
+	for i := range 40 {
+		reads = append(reads, s.read(s.process("0"), replica.Query{Accounts: unusedIDs(i)}))
+	}
+	ended := func() bool { return !slices.ContainsFunc(reads, func(r *request) bool { return !r.ended }) }
+	s.runUntil(10*election, ended)
+	if !ended() {
+		t.Error("a read still waits")
+	}
+	if len(copies) != 4 {
+		t.Errorf("%d requests were sent, and each of the two windows holds two", len(copies))
+	}
+}
+
+func TestReadsOfUnusedIDsDoNotCongestThinLinks(t *testing.T) {
+	t.Parallel()
+	s := &script{t: t}
+	s.playLines("cluster 5", "write w at 0", "wait 1")
+	for _, peer := range []string{"0", "2", "3", "4"} {
+		s.thinLink(route{from: s.slots("1"), to: s.slots(peer), classes: allClasses}, 1<<20)
+	}
+	copies := s.countAbsenceRequests()
+	var reads []*request
+	for i := range 60 {
+		reads = append(reads, s.read(s.process("1"), replica.Query{Accounts: unusedIDs(i)}))
+		if i >= 3 {
+			r := reads[i-3]
+			s.runUntil(10*election, func() bool { return r.ended })
+			if !r.ended || r.err != nil {
+				t.Fatalf("read %d ended %v: %v", i-3, r.ended, r.err)
+			}
+		}
+	}
+	sent := 0
+	for _, count := range copies {
+		sent += count
+	}
+	if sent > 2*len(copies) {
+		t.Errorf("%d requests were sent %d times, and none was lost", len(copies), sent)
 	}
 }
