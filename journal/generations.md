@@ -51,4 +51,5 @@ So `Base` also records the last write, and a side that has taken none since the 
 - A disk from before the upgrade takes a later checkpoint on the word of eras and hashes. The model would have it keep its old log aside, which we did not build. So version 4's known bugs remain for such a disk.
 - A replica that has missed more than 1,024 cold starts looks forked, and awaits an operator.
 - A disk with history that took the standing of a lost branch, but not its opening, never gives way by itself.
+- A peer's word that a slot was removed names no generation. So a serving copy that has removed a slot can stop that slot's real process, while the process has no primary. Its data stays.
 - The simulator's seeds stop at the first lost write. Forks are tested in `internal/replica`, in the command's scripts and by the outside checker.

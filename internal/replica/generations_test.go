@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -216,5 +217,29 @@ func TestALostChangeOfSettingsIsListedToo(t *testing.T) {
 	c.runFor(2 * time.Second)
 	if !strings.Contains(droppedOperations(t, lost), `kind="settings" version=2 retain_bytes=123456`) {
 		t.Errorf("the replica has kept %q", droppedOperations(t, lost))
+	}
+}
+
+func TestACopyThatHasStoppedServingVouchesForNoRemoval(t *testing.T) {
+	t.Parallel()
+	c, _ := besideCopies(newRestartable(t), func(copies *restartable) {
+		shrink(copies)
+		primary := copies.primary()
+		next := primary.replica.machineState.Settings.Successor(1)
+		next.Directory = next.Directory.With(4, statemachine.Location{Removed: true})
+		removal := vsr.Change{Epoch: primary.replica.state.Roster.Epoch, Remove: vsr.SetOf(4)}
+		copies.mayExit = true
+		primary.after(0, func() { primary.replica.ChangeMembership(removal, func(error) {}) })
+		primary.after(time.Second, func() { primary.replica.Configure(next, func(error) {}) })
+		copies.runFor(2 * time.Second)
+	}, func() {})
+	copied := c.machines[0].replica
+	c.runFor(2 * time.Second)
+	if removals := copied.Removals(); len(removals) != 1 || !removals[0].Serving {
+		t.Fatalf("the copy has the evidence %+v", removals)
+	}
+	c.meet()
+	if copied.Removals()[0].Serving {
+		t.Error("the copy's word would stop the real replica 4 in any election")
 	}
 }
