@@ -37,6 +37,10 @@ Shorter ids alone did not help. Now a frame omits the 18 bytes of the log's id, 
 **A tie goes to the side with writes.** The model's rule stops both sides if they restarted from the same entry. Three existing tests have an idle copy in that position, and the release lets the real cluster go on in two of them.
 So `Base` also records the last write, and a side that has taken none since the fork yields alone.
 
+**A disk from before the upgrade keeps what it cannot compare.** Version 4 may have forked without a trace, and retention may have passed the disk's last record. We first left that case to eras, and the model showed the loss.
+Setting the whole disk aside would make it blank, and so cost one of the two faults for nothing. Instead it moves its checkpoints and segments, copies its log, and goes on as a full disk does once it has discarded its state.
+A voter that the checkpoint seats is exempt. The cost falls on a sound replica that misses the finalising and a whole retention period: it needs room for both states, until an operator deletes the old one.
+
 ## What failed
 
 - **The first rule for returning unaided** let a replica give way once too few of its members were left on its branch. It passed every existing test unchanged, and the model refuted it: a drill that answers in three slots takes the real disks one after another.
@@ -48,7 +52,6 @@ So `Base` also records the last write, and a side that has taken none since the 
 
 ## What remains
 
-- A disk from before the upgrade takes a later checkpoint on the word of eras and hashes. The model would have it keep its old log aside, which we did not build. So version 4's known bugs remain for such a disk.
 - A replica that has missed more than 1,024 cold starts looks forked, and awaits an operator.
 - A disk with history that took the standing of a lost branch, but not its opening, never gives way by itself.
 - A peer's word that a slot was removed names no generation. So a serving copy that has removed a slot can stop that slot's real process, while the process has no primary. Its data stays.

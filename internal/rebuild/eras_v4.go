@@ -20,7 +20,9 @@ type Eras struct {
 	HasPrimary bool       // see [vsr.State]
 	// AwaitsPrimary says that a poll has found the primary, but the primary has yet to send anything else.
 	AwaitsPrimary bool
-	// Replaying says that the store is executing the log up to a write which must be sought in a checkpoint: see [vsr.Replica.QuorumWrites].
+	// Voter is the replica's incarnation, if it has a vote.
+	Voter vsr.Incarnation
+	// Replaying says that the store is executing the log up to a write which must be sought in a checkpoint.
 	Replaying bool
 }
 
@@ -94,4 +96,13 @@ func checkComparable(c storage.Checkpoint, oldest storage.Position, local *Local
 		return nil
 	}
 	return fmt.Errorf("%w, %s: no peer remembers the first cold start after this disk's entry %d", storage.ErrReplaced, UncertainLoss, local.Commit)
+}
+
+// mustKeepOldState reports whether the copy's target is of version 5, and nothing shows that it continues this replica's
+// earlier log. The target's records would show that, and so would a seat for this voter.
+func (r *Receiver) mustKeepOldState(oldest storage.Position) bool {
+	own, target := &r.local, &r.copy.target.Base
+	hasRecords := own.Store.HasHistory || own.Replaying
+	comparable := oldest <= max(own.Store.Last, 1) || target.Roster.Has(r.config.Self, own.Voter)
+	return own.MeetsGenerations && target.Generations != "" && hasRecords && !comparable
 }

@@ -2,11 +2,14 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/rebuild"
 	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 	"github.com/ledgerlog/ledgerlog/internal/storage/datadir"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
@@ -14,15 +17,58 @@ import (
 // This file is the host's part in finding a fork before cluster version 5.
 
 func (r *Replica) eras(s *vsr.State) rebuild.Eras {
+	var voter vsr.Incarnation
+	if s.Voter {
+		voter = s.Incarnation
+	}
 	return rebuild.Eras{
 		EraState: s.EraState, CommitTime: r.protocol.CommittedBase().Time, ColdStarts: r.coldStarts, HeadView: s.Head.View,
 		Primary: s.Primary, HasPrimary: s.HasPrimary, AwaitsPrimary: s.HasPrimary && s.PrimaryIncarnation == 0,
-		Replaying: r.protocol.HoldsQuorumWrite() && r.executor.Replaying(),
+		Voter: voter, Replaying: (r.protocol.HoldsQuorumWrite() || s.MeetsGenerations) && r.executor.Replaying(),
 	}
 }
 
 func (h rebuildHost) Compare(donor vsr.Slot, committed *vsr.Entry) {
 	h.r.protocol.Compare(donor, committed)
+}
+
+// keepingReason says why a replica has set its state aside as a precaution.
+const keepingReason = "this disk is from before cluster version 5, and retention has left nothing that shows whether the cluster's log continues its own"
+
+// KeepOldState is like discarding the old state for want of space, but the state is moved and not deleted.
+// The disk keeps its history, its id and the end of its log.
+func (h rebuildHost) KeepOldState() {
+	r := h.r
+	r.probe("replica keeps its state from before version 5")
+	base := r.protocol.CommittedBase()
+	r.env.Go(work.Flush, func() func() {
+		err := datadir.BeginKeeping(r.config.FS, keepingReason)
+		if err == nil {
+			err = wal.StoreBase(r.config.FS, base)
+		}
+		return r.then("set aside the old state", err, func() { r.fail(fmt.Errorf("%w: %s", ErrMakingRoom, keepingReason)) })
+	})
+}
+
+// finishKeeping runs before the data is opened.
+func (r *Replica) finishKeeping() error {
+	base, err := wal.StoredBase(r.config.FS)
+	if err != nil {
+		return err
+	}
+	markers, err := checkpoint.Markers(r.config.FS)
+	if err != nil {
+		return err
+	}
+	superseded := slices.ContainsFunc(markers, func(m checkpoint.Marker) bool { return !m.Copying && m.Index > base.Index })
+	dir, err := datadir.FinishKeeping(r.config.FS, base.Index > 0 && !superseded, wal.BaseName)
+	if err != nil {
+		return fmt.Errorf("set aside the old state: %w", err)
+	}
+	if dir != "" {
+		r.logger.Warn(keepingReason+"; its data is now in this subdirectory, which you may delete unless a cold start has gone on from an old image", "subdirectory", dir)
+	}
+	return nil
 }
 
 // readColdStarts reads what rememberColdStart has stored. The file only helps to notice a loss, so a replica can do without it.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -435,5 +436,58 @@ func TestABranchThatWasLostBeforeTheUpgradeIsSetAside(t *testing.T) {
 			f.start(4, f.lost[4])
 			f.requireSetAside(4)
 		})
+	}
+}
+
+// Every machine was restored, so no era began, and no peer remembers the cold start. Only the disk's own precaution is left.
+func TestADiskFromBeforeTheUpgradeKeepsALogThatNothingCanCompare(t *testing.T) {
+	t.Parallel()
+	f := &forked{restartable: newRestartableOf(t, version4())}
+	f.old = f.images()
+	f.restart(f.images(), 0)
+	f.pay(3)
+	acknowledged, lost := f.primary().replica.state.Commit, f.disks[4].Clone()
+	f.restart(clones(f.old), 0)
+	f.pay(10)
+	f.upgrade()
+	expireAllWithout(f.restartable, 0)
+	f.restart(forgetColdStarts(t, f.images()), 0)
+	f.pay(0)
+
+	f.mayExit = true
+	f.start(4, lost)
+	before := f.machines[4].replica.state
+	if !f.within(5*time.Second, func() bool { return errors.Is(f.machines[4].replica.Err(), ErrMakingRoom) }) {
+		t.Fatalf("the replica has gone on to %v", f.machines[4].replica.state.Head)
+	}
+	f.start(4, lost.Clone())
+	if s := f.machines[4].replica.state; !s.EverSeated || s.Disk != before.Disk || s.Head != before.Head {
+		t.Errorf("the disk has forgotten its history, its id or the end of its log: %+v", s)
+	}
+	f.requireSetAside(4)
+
+	kept := memfs.New()
+	copyTree(t, f.disks[4], "set-aside-1", kept, ".")
+	f.cutOff = vsr.SetOf(4)
+	f.start(4, kept)
+	f.runFor(time.Second)
+	if r := f.machines[4].replica; !r.log.Has(acknowledged) || r.Position() < 5 {
+		t.Errorf("the subdirectory's log ends at %v, and gives position %d", r.state.Head, r.Position())
+	}
+}
+
+func copyTree(t *testing.T, from vfs.FS, name string, to vfs.FS, toName string) {
+	contents, err := vfs.ReadFile(from, name)
+	if err == nil {
+		err = vfs.WriteFileAtomic(to, toName, contents)
+	} else {
+		names, listErr := from.List(name)
+		err = errors.Join(listErr, to.MkdirAll(toName))
+		for _, child := range names {
+			copyTree(t, from, path.Join(name, child), to, path.Join(toName, child))
+		}
+	}
+	if err != nil {
+		t.Fatal(err)
 	}
 }

@@ -47,6 +47,8 @@ type eraMemory struct {
 type EraState struct {
 	// ErasEnded says that the log has reached version 5. The other fields are then zero.
 	ErasEnded bool
+	// MeetsGenerations says that this log may hide a fork, and is copying from a log of version 5.
+	MeetsGenerations bool
 	// Unchecked says that the replica has no vote, and that no primary has been seen to hold all that it has committed.
 	// Following the caller of a roll call is enough, since the caller has compared the answers, and a cold start must not wait.
 	Unchecked bool
@@ -75,7 +77,8 @@ func (r *Replica) eraState() EraState {
 	checked := r.voter || r.lead != nil || r.upstream.matched >= r.log.committed.Index || r.inRollCall() && r.inTouch()
 	b := &r.branches
 	return EraState{
-		Unchecked: !checked, DonorEra: r.donorEra(), ExcludedFrom: r.excludedFrom, UnprovenFrom: b.unproven,
+		MeetsGenerations: r.mayHideFork() && r.kin.source.Generation != 0,
+		Unchecked:        !checked, DonorEra: r.donorEra(), ExcludedFrom: r.excludedFrom, UnprovenFrom: b.unproven,
 		Contradicted: r.upstream.contradiction.cause != nil, ToCompare: r.entryToCompare(),
 		Shunned: b.shunned, Doubted: b.doubted, Disputing: b.shunned | b.withstands | b.objectors,
 	}

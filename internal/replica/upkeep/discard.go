@@ -2,6 +2,7 @@ package upkeep
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
@@ -10,7 +11,9 @@ import (
 )
 
 // ErrMakingRoom reports that a replica has stopped only to be opened again, when it will discard its old state.
-var ErrMakingRoom = errors.New("the disk has no room for a peer's checkpoint beside this replica's old log, checkpoints and index, which are of no more use")
+var ErrMakingRoom = errors.New("the replica must start again without its old state")
+
+var errNoRoom = fmt.Errorf("%w: the disk has no room for a peer's checkpoint beside this replica's old log, checkpoints and index, which are of no more use", ErrMakingRoom)
 
 // discardAfterStalls is for how many times Tuning.Stall a copy waits for space before the old state is
 // discarded. Files that were deleted for the copy take a moment to release their space.
@@ -56,6 +59,6 @@ func (d *Discarder) Tick() {
 	d.host.Probe("full replica discards its old state")
 	base := d.space.protocol.CommittedBase()
 	d.host.Go(work.Flush, func() func() {
-		return d.host.Then("store the base of the log", wal.StoreBase(d.space.config.FS, base), func() { d.host.Fail(ErrMakingRoom) })
+		return d.host.Then("store the base of the log", wal.StoreBase(d.space.config.FS, base), func() { d.host.Fail(errNoRoom) })
 	})
 }
