@@ -45,7 +45,7 @@ These were left:
 | Stored bytes at version 4 | Five replicas went from 21020fdc to the new build, back, and forward again, with kills. Each build was wiped and rebuilt from the other, with checkpoints every MiB. The Go client of 21020fdc got 274,717 receipts, with nine outcomes. Every replica's log matched them, and a replay matched the balances. `verify` of both builds agreed on 17 directories. |
 | The same, later | That run held again on e2a1094f with the fixes above. So did a mixed cluster of three with retention, at 20,000 transfers a second, which added the outcome `account-exists`. |
 | Look-ups | Throughout that run, and then at version 5 through a wipe, two pauses, a bare quorum and a kill of all, each replica was asked for recent, old and unused ids. No answer was wrong, and no call to a running replica failed. Nor was any wrong with a standby, reads of 1,024 ids and an overload of writes. |
-| The outside checker | Seed 7101 with `-earlier` and seven episodes passed. |
+| The outside checker | With `-earlier`, seed 7101 passed seven episodes on 35862d11, and seed 7103 passed nine on 065f3c86. |
 | An unread log | A full pipe, a closed pipe, a full socket, a stopped terminal and `/dev/full`, each through three kills, SIGHUP, SIGTERM and a failed start. |
 | Integers in JSON | 18 bad spellings in 8 content types, escaped keys, batches, and memos that look like fields. None paid. |
 | 64-bit numbers | Balances above 2^53 were exact in the new `--json`. Both commands read both builds' replicas. The bare numbers that remain in status are small. |
