@@ -76,6 +76,9 @@ The longest step, which is on the compaction lane, took 8 to 21 ms.
 - **Lowering retention could have stalled every replica.** A thinning writes before it frees, and a record without a memo is no larger than its receipt. Two intervals of those did not fit in the headroom.
   Reading found this, and no test did. A thinning is now bounded by what it may write.
 - **The upgrade closed whole seconds, up to 5 s before itself.** With a shorter history, UUIDv7 ids that had expired since then paid again, as an independent check showed. It now closes to the millisecond, halfway through a short history.
+- **The upgrade is one cut-off after all.** After all clocks had been an hour ahead for 3 s, it closed the next hour, and every new UUIDv7 was refused. Version 4 kept nothing that could tell the true dates, so the upgrade is now refused in that state.
+- **The advice for a full disk could destroy history for nothing.** With random ids and no memos, lowering retention deleted 98% of history and *raised* the files from 338 to 391 MB.
+  The confirmation now says what share would be freed, and status advises only more space.
 - **A full replica discarded its state needlessly,** because its peers' checkpoints still listed the backlog. It now waits while those are shrinking.
 - **The primary asked for a checkpoint five times a second** for segments that were too young to thin.
 - **Files of half a segment were too small** for the simulator's segments of 128 bytes, and a rebuild over a narrow link did not end in time. The size now has a floor.

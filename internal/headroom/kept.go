@@ -12,7 +12,7 @@ import (
 // ForecastKept extrapolates the receipts that expired history leaves, under the assumptions of [Forecast].
 // Retention stops the growth of history, but those receipts grow until RetainIDs drops them.
 func ForecastKept(h statemachine.Growth, roomBytes int64) status.KeptOutlook {
-	o := status.KeptOutlook{Count: h.Kept.Count, Bytes: h.Kept.Count * statemachine.KeptReceiptBytes}
+	o := status.KeptOutlook{Count: h.Kept.Count, Bytes: h.Kept.Count * statemachine.KeptReceiptBytes, LastingShare: h.LastingShare()}
 	if h.BytesPerSecond == 0 && h.IDs > 0 {
 		h.BytesPerSecond = h.MeanIDsPerSecond / idsPerByte(h)
 	}

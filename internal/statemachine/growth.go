@@ -43,6 +43,15 @@ type Growth struct {
 	IndexMemoryBytes int64         // 0 if it is left to the index's default
 }
 
+// LastingShare returns about what fraction of the disk that a record takes, with its entry in the id index, is
+// still taken after the record has expired. A small record takes less than its kept receipt, so this may exceed one.
+func (g Growth) LastingShare() float64 {
+	if !g.KeepsIDs || g.IDs == 0 {
+		return 0
+	}
+	return g.KeptShare * KeptReceiptBytes / (float64(g.Bytes)/float64(g.IDs) + KeptReceiptBytes - kept.MinReceiptBytes)
+}
+
 // Under returns the same history with the retention of other settings.
 func (g Growth) Under(s Settings) Growth {
 	if s.RetainAge != g.RetainAge {

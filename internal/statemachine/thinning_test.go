@@ -3,7 +3,9 @@ package statemachine
 import (
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -344,6 +346,55 @@ func TestAFlippedBitInTheClosedSecondsCallsNoIDAbsent(t *testing.T) {
 	l.state.spent.closed.pages[0].number ^= 1
 	if found, _, err := l.Lookup([]ledger.ID{paid[0].ID}); !errors.Is(err, storage.ErrDamaged) || l.State().Corruption == nil {
 		t.Errorf("a look-up gave %v and %v", found, err)
+	}
+}
+
+func TestAKeptReceiptThatTheIndexHidesIsFoundAfterAPeersHint(t *testing.T) {
+	l := newExpiringLog(t, tiny)
+	paid := l.pay(20, false)
+	l.thinAll()
+	check(t, l.Index().Truncate(0))
+	check(t, l.Index().ScanKept(0, 1, uint64(l.Last())+1, func(func(*[16]byte, uint64)) error { return nil }))
+	if record, err := l.MissedRecord(paid[0].ID, 3); record != nil || !errors.Is(err, storage.ErrBusy) {
+		t.Fatalf("the hint gave %v and %v", record, err)
+	}
+	settle(t, l.Machine)
+	l.requireDuplicates(paid)
+}
+
+// Each lane has a goroutine here, as in a server.
+func TestThinningBesideEveryOtherLane(t *testing.T) {
+	for seed := range uint64(4) {
+		truth := makeSpentTruth(t, rand.New(rand.NewPCG(seed, 0)), map[string]int{})
+		s, stop := open(t, memfs.New(), tiny), make(chan struct{})
+		var lanes sync.WaitGroup
+		for _, step := range []func() error{s.Flush, s.Compact, func() error {
+			_, _, _ = s.Footprint(), s.Reclaimable(), s.Growth()
+			_, _, err := s.Lookup([]ledger.ID{truth.sent[rand.IntN(len(truth.sent))].ID})
+			return err
+		}} {
+			lanes.Go(func() {
+				for ; !closed(stop); runtime.Gosched() {
+					if err := step(); err != nil {
+						t.Error(err)
+						return
+					}
+				}
+			})
+		}
+		for rest := truth.entries; len(rest) > 0 && !t.Failed(); runtime.Gosched() {
+			done, _, err := s.Apply(rest, false)
+			if err != nil {
+				t.Error(err)
+			}
+			rest = rest[done:]
+		}
+		close(stop)
+		lanes.Wait()
+		settle(t, s)
+		if got, want := s.State(), truth.states[len(truth.entries)]; got != want {
+			t.Fatalf("seed %d: ended as\n%+v, want\n%+v", seed, got, want)
+		}
 	}
 }
 

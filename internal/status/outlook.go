@@ -30,6 +30,8 @@ type KeptOutlook struct {
 	Count       int64 `json:"count"`
 	Bytes       int64 `json:"bytes"`         // on disk, with their part of the id index
 	BytesPerDay int64 `json:"bytes_per_day"` // that expiry adds, once history has reached its limit
+	// LastingShare is the fraction of history's disk space that its kept receipts would take, if it all expired.
+	LastingShare float64 `json:"lasting_share"`
 
 	// These are as in [Outlook], but without NeededBytes.
 	Memory Shortage `json:"memory"`

@@ -9,6 +9,9 @@ import (
 // fillingSoon is how long before a disk is full the status begins to warn.
 const fillingSoon = 3 * 24 * time.Hour
 
+// mostUsefulLastingShare is the [KeptOutlook.LastingShare] above which less history is no remedy for a full disk.
+const mostUsefulLastingShare = 0.75
+
 // StartAdvice tells an operator what to do about replicas that are not running. It does not
 // suggest an empty directory while any disk is short of space. The missing replica may have
 // stopped for the same reason, and its data is then intact and needed.
@@ -30,7 +33,10 @@ func (o *Overview) disks() (disks []Disk) {
 
 // adviseOnSpace says which disks are short of space, or soon will be.
 func (o *Overview) adviseOnSpace() {
-	const remedy = "Add space, or keep less history with `ledgerlog set retention`"
+	remedy := "Add space, or keep less history with `ledgerlog set retention`"
+	if slices.ContainsFunc(o.Replicas, func(r Report) bool { return r.Replica != nil && r.Outlook.Kept.LastingShare > mostUsefulLastingShare }) {
+		remedy = "Less history would free little or nothing, because its kept receipts are about as large. Add space"
+	}
 	var low, full, filling, tooSmall []int
 	for _, m := range o.Members {
 		switch {
