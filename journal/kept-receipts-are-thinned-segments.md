@@ -79,6 +79,8 @@ The longest step, which is on the compaction lane, took 8 to 21 ms.
 - **The upgrade is one cut-off after all.** After all clocks had been an hour ahead for 3 s, it closed the next hour, and every new UUIDv7 was refused. Version 4 kept nothing that could tell the true dates, so the upgrade is now refused in that state.
 - **The advice for a full disk could destroy history for nothing.** With random ids and no memos, lowering retention deleted 98% of history and *raised* the files from 338 to 391 MB.
   The confirmation now says what share would be freed, and status advises only more space.
+- **"UUIDv7 goes on" was false on tight disks.** We reserved no more than kept receipts had taken, but each new UUIDv7 pushes out a record that leaves one. All that history owes is now reserved, where the disk has it.
+  Reserving it from the first write would refuse random ids on a nearly empty disk, and from the first expiry would turn an upgrade into an outage. So a disk that never had that room still fills.
 - **A full replica discarded its state needlessly,** because its peers' checkpoints still listed the backlog. It now waits while those are shrinking.
 - **The primary asked for a checkpoint five times a second** for segments that were too young to thin.
 - **Files of half a segment were too small** for the simulator's segments of 128 bytes, and a rebuild over a narrow link did not end in time. The size now has a floor.

@@ -78,11 +78,19 @@ func (n Needs) headroomBytes() int64 {
 	return n.floorBytes() + n.ballastBytes() + 2*n.MarginBytes + n.LogFileBytes + n.CompactionBytes
 }
 
-// crowdedBytes is the free space below which a replica asks for no more undated ids. It leaves room for the
-// receipts that history will still leave, and for a second headroom. But it leaves no more than kept receipts have
-// taken so far, because a cluster that has only begun to keep receipts must not refuse at once.
-func (n Needs) crowdedBytes() int64 {
-	return n.headroomBytes() + min(n.KeptBytes, n.FutureKeptBytes+n.headroomBytes())
+// crowds reports whether a replica with so much free space should ask for no more undated ids. That is so once
+// its room is down to the receipts that history still owes, and a second headroom. UUIDv7 ids can then go on for ever.
+//
+// A disk may have far less room than that from the start, as after an upgrade. No refusal can save such a disk, and
+// one without notice would be an outage. So it is crowded only once kept receipts have taken half of its room.
+func (n Needs) crowds(freeBytes int64, was bool) bool {
+	room, slack := freeBytes-n.headroomBytes(), n.headroomBytes()
+	if was {
+		room -= 2 * n.LogBytes // the log and the expired history come and go with each checkpoint
+	}
+	canBeSaved := room >= n.FutureKeptBytes-slack
+	tight := room < n.FutureKeptBytes+min(slack, n.KeptBytes)
+	return n.KeptBytes > 0 && tight && (canBeSaved || was || room < n.KeptBytes)
 }
 
 // Ballast returns the size that the ballast should have. The ballast shrinks as far as necessary to
@@ -137,11 +145,7 @@ func (g *Gauge) Measure(now time.Duration, space vfs.Space, needs Needs) {
 	g.levelBytes = max(g.levelBytes, usable)
 	g.space, g.needs = space, needs
 	g.low = g.below(g.low, usable, needs.headroomBytes())
-	line := needs.crowdedBytes()
-	if g.crowded {
-		line += 2 * needs.LogBytes // the log and the expired history come and go with each checkpoint
-	}
-	g.crowded = needs.KeptBytes > 0 && g.below(g.crowded, usable, line)
+	g.crowded = needs.crowds(usable, g.crowded)
 }
 
 // FellSince reports whether free space has fallen noticeably since the given time.

@@ -41,3 +41,17 @@ func TestKeptReceiptsOfRandomIDsOutgrowTheIndexAlthoughHistoryDoesNot(t *testing
 		t.Errorf("got %+v, and the same ids in history would last %v", o, withoutRetention.In)
 	}
 }
+
+func TestUndatedIDsAreRefusedWhileUUIDv7CanStillGoOn(t *testing.T) {
+	const owed = 1000 << 20
+	for room, wantKept := range map[int64]int64{3 * owed: 2 * owed, owed * 3 / 2: owed / 2, owed / 2: owed / 4} {
+		needs := Needs{MarginBytes: 1 << 20}
+		needs.FutureKeptBytes = owed
+		for !needs.crowds(needs.headroomBytes()+room-needs.KeptBytes, false) && needs.KeptBytes < room {
+			needs.KeptBytes += 1 << 20
+		}
+		if miss := wantKept - needs.KeptBytes; miss > 8<<20 || miss < -1<<20 {
+			t.Errorf("with room for %d MiB, ids are refused at %d MiB of receipts, not %d", room>>20, needs.KeptBytes>>20, wantKept>>20)
+		}
+	}
+}

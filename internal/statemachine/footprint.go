@@ -49,7 +49,9 @@ func (m *Machine) Footprint() Footprint {
 		f.CompactionBytes = ids.CompactionBytes
 		if receipts := snap.history.Kept(); snap.settings.RetainBytes != 0 || snap.settings.RetainAge != 0 {
 			f.KeptBytes = int64(receipts.Count()) * KeptReceiptBytes
-			f.FutureKeptBytes = max(ids.RandomIDs-int64(receipts[kept.Undated].Count), 0) * KeptReceiptBytes
+			if snap.settings.RetainIDs == 0 { // or else old receipts make way for those
+				f.FutureKeptBytes = max(ids.RandomIDs-int64(receipts[kept.Undated].Count), 0) * KeptReceiptBytes
+			}
 		}
 	}
 	return f

@@ -56,7 +56,7 @@ func (o *Overview) adviseOnSpace() {
 		low = nil
 	} else if slices.ContainsFunc(o.Replicas, func(r Report) bool { return r.Replica != nil && r.Ready && r.NoSpaceForUndated }) {
 		o.advise("Kept receipts are crowding out history, so new ids are refused unless they are UUIDv7. Have clients use UUIDv7. " +
-			"Or else add space, keep less history with `ledgerlog set retention`, or drop old receipts with `ledgerlog set retain-ids`.")
+			"Receipts go on growing until the present history has expired. If they will not fit, add space, keep less history with `ledgerlog set retention`, or drop old receipts with `ledgerlog set retain-ids`.")
 	}
 	for _, group := range []struct {
 		slots   []int

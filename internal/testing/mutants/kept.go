@@ -45,7 +45,7 @@ func init() {
 			patch{"storage/idindex/page.go", `size = wideEntryBytes`, ``}),
 		mutant{
 			name: "kept-receipts-fill-the-disks", tests: []string{"./internal/testing/sim", "-run=KeptReceiptsStop"},
-			patches: []patch{{"headroom/headroom.go", `min(n.KeptBytes, n.FutureKeptBytes+n.headroomBytes())`, `0`}},
+			patches: []patch{{"headroom/headroom.go", `return n.KeptBytes > 0 && tight`, `return false && tight`}},
 		},
 	)
 }

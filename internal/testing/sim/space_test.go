@@ -421,6 +421,7 @@ func TestKeptReceiptsStopUndatedIDsBeforeTheyFillTheDisks(t *testing.T) {
 		}
 		return refusing() && !c.runUntil(3*time.Second, func() bool { return !refusing() })
 	})
+	c.offer(0, 100*time.Millisecond) // so that the last undated ids are not counted below
 	c.wantAdvice("Have clients use UUIDv7")
 	undated := c.next()
 	c.plan.timedIDs = 1
