@@ -17,7 +17,6 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/api"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
 	"github.com/ledgerlog/ledgerlog/internal/status"
-	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
 )
 
 // A Process reports what the replica's own status does not.
@@ -36,9 +35,10 @@ func Mount(apiServer *api.Server, describe func() status.Replica, process Proces
 	handle("GET /livez", api.Anyone, healthCheck(alive))
 	ready := readiness(apiServer.Ready, describe)
 	handle("GET /readyz", api.Anyone, healthCheck(ready))
-	prefix, handler := grpchealth.NewHandler(health{alive: alive, ready: ready}, connect.WithReadMaxBytes(1<<10),
+	prefix, handler := grpchealth.NewHandler(&health{alive: alive, ready: ready}, connect.WithReadMaxBytes(1<<10),
 		connect.WithCompression("gzip", nil, nil)) // a compressor takes most of a megabyte
 	handle(prefix, api.Anyone, handler)
+	apiServer.HandleStream(prefix+"Watch", api.Anyone, handler)
 
 	handle("GET /metrics", pki.RoleRead, metrics(describe, apiServer.Usage, process))
 	page := Page(func(context.Context) status.Overview { return assess(describe()) })
@@ -79,25 +79,4 @@ func (p healthCheck) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 	} else {
 		http.Error(w, "not ready", http.StatusServiceUnavailable)
 	}
-}
-
-// health implements gRPC's health checking protocol. It reports liveness for "liveness" and
-// AdminService, and readiness for "" and LedgerService.
-type health struct{ alive, ready func() bool }
-
-func (h health) Check(_ context.Context, r *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
-	answer := &grpchealth.CheckResponse{Status: grpchealth.StatusServing}
-	switch r.Service {
-	case "liveness", rpc.AdminServiceName:
-		if !h.alive() {
-			answer.Status = grpchealth.StatusNotServing
-		}
-	case "", rpc.LedgerServiceName:
-		if !h.ready() {
-			answer.Status = grpchealth.StatusNotServing
-		}
-	default:
-		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf(`there is no service %q: ask for "" or "liveness"`, r.Service))
-	}
-	return answer, nil
 }

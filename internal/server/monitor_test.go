@@ -14,8 +14,10 @@ import (
 	"connectrpc.com/connect"
 	"connectrpc.com/grpchealth"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	reflection "google.golang.org/grpc/reflection/grpc_reflection_v1"
 
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/config"
@@ -75,6 +77,54 @@ func TestAStockGRPCProbeNeedsNoCertificate(t *testing.T) {
 	answer, err := grpc_health_v1.NewHealthClient(conn).Check(t.Context(), &grpc_health_v1.HealthCheckRequest{Service: "liveness"}, grpc.WaitForReady(true))
 	if answer.GetStatus() != grpc_health_v1.HealthCheckResponse_SERVING {
 		t.Errorf("got %v, %v", answer, err)
+	}
+}
+
+func (c *cluster) stockGRPC(role string) *grpc.ClientConn {
+	conn, err := grpc.NewClient(c.config.Replicas[0].Client, grpc.WithTransportCredentials(credentials.NewTLS(c.holding(c.config.Certs, role))))
+	c.must(err)
+	c.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+func TestAWatcherIsToldWhenAReplicaStopsServingAndServesAgain(t *testing.T) {
+	c := found(t)
+	stream, err := grpc_health_v1.NewHealthClient(c.stockGRPC("read")).Watch(t.Context(), &grpc_health_v1.HealthCheckRequest{})
+	c.must(err)
+	await := func(want grpc_health_v1.HealthCheckResponse_ServingStatus) {
+		for answer := new(grpc_health_v1.HealthCheckResponse); answer.GetStatus() != want; {
+			answer, err = stream.Recv()
+			c.must(err)
+		}
+	}
+	await(grpc_health_v1.HealthCheckResponse_SERVING)
+	c.stops[1]()
+	c.stops[2]()
+	await(grpc_health_v1.HealthCheckResponse_NOT_SERVING)
+	c.start(1)
+	c.start(2)
+	await(grpc_health_v1.HealthCheckResponse_SERVING)
+}
+
+func TestReflectionDescribesEveryServiceThatItLists(t *testing.T) {
+	c := found(t)
+	stream, err := reflection.NewServerReflectionClient(c.stockGRPC("read")).ServerReflectionInfo(t.Context())
+	c.must(err)
+	ask := func(request *reflection.ServerReflectionRequest) *reflection.ServerReflectionResponse {
+		c.must(stream.Send(request))
+		answer, err := stream.Recv()
+		c.must(err)
+		return answer
+	}
+	services := ask(&reflection.ServerReflectionRequest{MessageRequest: &reflection.ServerReflectionRequest_ListServices{}}).GetListServicesResponse().GetService()
+	if len(services) != 3 {
+		t.Errorf("the services are %v", services)
+	}
+	for _, service := range services {
+		symbol := &reflection.ServerReflectionRequest_FileContainingSymbol{FileContainingSymbol: service.GetName()}
+		if answer := ask(&reflection.ServerReflectionRequest{MessageRequest: symbol}); answer.GetFileDescriptorResponse() == nil {
+			t.Errorf("%s: %v", service.GetName(), answer)
+		}
 	}
 }
 

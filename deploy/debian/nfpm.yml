@@ -1,0 +1,18 @@
+# The Debian package, which scripts/release builds. It starts and restarts no replica: an operator does that, one at a time.
+name: ledgerlog
+version: ${VERSION}
+arch: ${ARCH}
+section: database
+maintainer: ledgerlog maintainers
+description: A replicated ledger whose replicas can be wiped and rebuilt without losing a write
+license: Apache-2.0
+depends: [passwd]
+contents:
+  - { src: ledgerlog, dst: /usr/bin/ledgerlog }
+  - { src: deploy/ledgerlog@.service, dst: /lib/systemd/system/ledgerlog@.service }
+  - { src: LICENSE, dst: /usr/share/doc/ledgerlog/copyright }
+  - { src: CHANGELOG.md, dst: /usr/share/doc/ledgerlog/CHANGELOG.md }
+  - { src: deploy/cluster.toml, dst: /usr/share/doc/ledgerlog/examples/cluster.toml }
+  - { src: deploy/*.yml, dst: /usr/share/doc/ledgerlog/examples/ }
+scripts:
+  postinstall: deploy/debian/postinst

@@ -1,0 +1,25 @@
+package api
+
+import (
+	"connectrpc.com/connect"
+	"connectrpc.com/grpchealth"
+	"connectrpc.com/grpcreflect"
+
+	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
+)
+
+const (
+	reflectionV1      = "/" + grpcreflect.ReflectV1ServiceName + "/ServerReflectionInfo"
+	reflectionV1Alpha = "/" + grpcreflect.ReflectV1AlphaServiceName + "/ServerReflectionInfo"
+
+	// maxReflectionBytes bounds a request, which holds one name.
+	maxReflectionBytes = 1 << 10
+)
+
+// serveReflection lets tools such as grpcurl fetch the schema. Many still use the alpha version of that protocol.
+func (s *Server) serveReflection(handling connect.HandlerOption) {
+	reflector := grpcreflect.NewStaticReflector(rpc.LedgerServiceName, rpc.AdminServiceName, grpchealth.HealthV1ServiceName)
+	small := connect.WithReadMaxBytes(maxReflectionBytes)
+	s.handleService(grpcreflect.NewHandlerV1(reflector, handling, small))
+	s.handleService(grpcreflect.NewHandlerV1Alpha(reflector, handling, small))
+}
