@@ -148,34 +148,8 @@ func (c *Client) SetLocation(ctx context.Context, base Membership, move Move) er
 
 // Survey is [Client.Status] for the whole cluster. After the reports of [Options.Addresses] come those
 // of replicas that have been added or moved, if no report so far has come from their slots.
-// Survey also tests the id index of each voter that runs the first release; see [ReplicaStatus.Unindexed].
 func (c *Client) Survey(ctx context.Context) []Report {
-	reports := c.addAnnounced(ctx, c.Status(ctx))
-	c.probeIndexes(ctx, reports)
-	return reports
-}
-
-// probeIndexes looks up a new id at each voter that runs the first release. That build votes while it
-// indexes its history again, and its status does not show it. But a look-up needs the whole index.
-func (c *Client) probeIndexes(ctx context.Context, reports []Report) {
-	// The reports may have used all of the caller's time on a replica that is frozen.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), adminTimeout*2/3)
-	defer cancel()
-	var group sync.WaitGroup
-	for _, report := range reports {
-		s := report.Status
-		if s == nil || s.Build.Newest != 1 {
-			continue
-		}
-		if s.Role.Votes() && s.Primary >= 0 {
-			group.Go(func() {
-				ledger := rpc.NewLedgerServiceClient(c.http(), "http://"+report.Address, connect.WithReadMaxBytes(MaxBatchBytes))
-				_, err := ledger.Lookup(ctx, connect.NewRequest(&pb.LookupRequest{Id: NewID().String()}))
-				s.Unindexed = err != nil
-			})
-		}
-	}
-	group.Wait()
+	return c.addAnnounced(ctx, c.Status(ctx))
 }
 
 // addAnnounced appends the reports of the replicas that have been added or moved.

@@ -9,7 +9,7 @@ import pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 // has succeeded there. A replica whose log lacks the evidence refuses those requests, and the client
 // then looks for another replica. What a link's own responses add needs no check on that link.
 type evidence struct {
-	position uint64 // the highest of any receipt, record, balance or look-up
+	position uint64 // the highest that a response has shown; a second replica has confirmed each of those
 	// The latest receipt or record. It exposes a log that has filled the same positions anew.
 	recordPosition uint64
 	recordTime     int64
@@ -30,12 +30,7 @@ func (e *evidence) message() *pb.Seen {
 
 // observe takes in the successful answer to a batch on a stream.
 func (q *batcher) observe(s *stream, b *batch, a *answer) {
-	var shown evidence
-	// An earlier build has a second replica confirm only a read's position. One replica's wrong position would
-	// make the client refuse a sound cluster, until others had made the log that long.
-	if b.verb == pb.Verb_VERB_BALANCES || b.verb == pb.Verb_VERB_LOOKUPS {
-		shown.position = a.position
-	}
+	shown := evidence{position: a.position}
 	for i := range a.receipts {
 		shown.addRecord(a.receipts[i].Position, a.receipts[i].Time)
 	}

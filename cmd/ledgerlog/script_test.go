@@ -41,7 +41,7 @@ func scriptParams() testscript.Params {
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"await": await, "exits": exits, "ports": ports, "addresses": addresses, "post": post, "killpid": killPID, "corrupt": corrupt,
-			"capture": capture, "knownbug": knownBug, "mute": mute, "dialled": dialled,
+			"capture": capture, "knownbug": knownBug, "mute": mute, "dialled": dialled, "unpack": unpack,
 		},
 	}
 }

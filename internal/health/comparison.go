@@ -2,7 +2,6 @@ package health
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
@@ -21,23 +20,10 @@ type HashSample struct {
 	Branch uint64
 }
 
-// unknownEra stands for the era of a sample from a build that names none. Such a sample is always compared.
-const unknownEra uint64 = math.MaxUint64
-
 // HashSamples are what a replica tells its peers about one series of hashes.
 type HashSamples struct {
 	Latest    HashSample
 	Confirmed HashSample // the latest that another replica has computed too
-}
-
-// WithoutEras returns the samples of a peer whose build names no eras, marked as such.
-func (s HashSamples) WithoutEras() HashSamples {
-	for _, sample := range []*HashSample{&s.Latest, &s.Confirmed} {
-		if sample.Index != 0 {
-			sample.Branch = unknownEra
-		}
-	}
-	return s
 }
 
 // A Comparison checks a series of state hashes against the peers', as in modular redundancy.
@@ -120,9 +106,6 @@ func (c *Comparison) check(waiting *HashSample, differs *vsr.Index) {
 	}
 	*waiting = HashSample{}
 	i, found := slices.BinarySearchFunc(c.own, theirs.Index, func(s HashSample, index vsr.Index) int { return cmp.Compare(s.Index, index) })
-	if found && theirs.Branch == unknownEra {
-		theirs.Branch = c.own[i].Branch
-	}
 	switch {
 	case !found || c.own[i].Branch != theirs.Branch:
 	case c.own[i] == theirs:

@@ -24,8 +24,6 @@ func TestComparison(t *testing.T) {
 		{"two that are differently wrong outvote nobody", []HashSample{right}, []HashSamples{{Latest: wrong}, {Latest: HashSample{Index: 32, Hash: 9}}}, Disputed, HashSample{}},
 		{"a confirmed sample outvotes", []HashSample{wrong}, []HashSamples{{Latest: later, Confirmed: right}}, Outvoted, HashSample{}},
 		{"another branch outvotes nobody", []HashSample{ofLaterEra}, []HashSamples{{right, right}}, Unchallenged, HashSample{}},
-		{"a build that names no era outvotes", []HashSample{ofLaterEra}, []HashSamples{HashSamples{right, right}.WithoutEras()}, Outvoted, HashSample{}},
-		{"and confirms", []HashSample{ofLaterEra}, []HashSamples{HashSamples{Latest: HashSample{Index: 32, Hash: 4}}.WithoutEras()}, Unchallenged, ofLaterEra},
 		{
 			"no number of peers outvotes a confirmed state",
 			[]HashSample{right},

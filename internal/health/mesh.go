@@ -97,7 +97,7 @@ func (m *Monitor) BrokenLinks(now time.Duration) vsr.SlotSet {
 	return m.otherMembers().Where(func(slot vsr.Slot) bool {
 		p := &m.peers[slot]
 		delivers := m.exchangesBeacons(now, slot) && p.streamWorks(now)
-		dropsLarge := p.SendsLargePings && now >= p.largeHeardUntil
+		dropsLarge := now >= p.largeHeardUntil
 		return !delivers || dropsLarge || m.usualRTT(slot)+m.config.Heartbeat >= m.config.Election
 	})
 }

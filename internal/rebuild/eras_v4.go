@@ -45,7 +45,7 @@ func (r *Receiver) onEntryToCompare(donor vsr.Slot, m logReply) {
 // hashes, so the donor may still serve those. A replica that has a primary does without an unchecked donor too, unless it is starved.
 func (m inventory) usableBy(local *Local, donor vsr.Slot, starved bool) inventory {
 	suspect := local.Shunned.Has(donor) || m.Unchecked && local.HasPrimary && !starved
-	if local.ErasEnded || !suspect && (m.HeadView == 0 || m.HeadView.Era() >= local.DonorEra) {
+	if local.ErasEnded || !suspect && m.HeadView.Era() >= local.DonorEra {
 		return m
 	}
 	return m.withoutHistory()

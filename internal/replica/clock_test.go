@@ -18,10 +18,9 @@ func TestLateBeaconsForADeadProcessDoNotSetTheTimeBack(t *testing.T) {
 		echoLead    time.Duration
 		echoOf      health.Fingerprint
 	}{
-		"the senders have restarted too":             {sendersDied: true, echoLead: time.Hour, echoOf: health.FingerprintOf(dead)},
-		"the echo is in the future":                  {echoLead: time.Hour, echoOf: health.FingerprintOf(dead)},
-		"the echo looks recent":                      {echoLead: -ms, echoOf: health.FingerprintOf(dead)},
-		"an older build's echo is in the future too": {echoLead: time.Hour},
+		"the senders have restarted too": {sendersDied: true, echoLead: time.Hour, echoOf: health.FingerprintOf(dead)},
+		"the echo is in the future":      {echoLead: time.Hour, echoOf: health.FingerprintOf(dead)},
+		"the echo looks recent":          {echoLead: -ms, echoOf: health.FingerprintOf(dead)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, evenDistances)
@@ -35,7 +34,7 @@ func TestLateBeaconsForADeadProcessDoNotSetTheTimeBack(t *testing.T) {
 					from.Incarnation = dead
 				}
 				frame := timedFrame(beaconChannel, from, reading)
-				beacon := health.Beacon{Sent: reading.Monotonic, Echo: c.now + late.echoLead, EchoOf: late.echoOf}
+				beacon := health.Beacon{Echo: c.now + late.echoLead, EchoOf: late.echoOf}
 				beacon.Walk(frame)
 				m.after(0, func() { m.replica.Receive(peer.slot, frame.Encoded(), nil) })
 			}

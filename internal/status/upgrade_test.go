@@ -36,6 +36,16 @@ func TestSafeToStop(t *testing.T) {
 	}
 }
 
+func TestNoReplicaIsSafeToStopBesideABuildThatIsTooOld(t *testing.T) {
+	for newest, safe := range map[uint32]bool{OldestPeerVersion - 1: false, OldestPeerVersion: true} {
+		reports := cluster("PFFFF")
+		reports[3].Build = Build{Oldest: 1, Newest: newest}
+		if m := Assess(reports...).Members[1]; m.SafeToStop != safe || strings.Contains(m.WhyNotStop, "replica 3, which is older") == safe {
+			t.Errorf("beside a build for version %d, replica 1 is safe to stop: %t (%s)", newest, m.SafeToStop, m.WhyNotStop)
+		}
+	}
+}
+
 // A build from before cluster versions reports no quorum.
 func TestAReportWithNoQuorumMakesNothingSafeToStop(t *testing.T) {
 	reports := cluster("PFFFF")

@@ -9,7 +9,7 @@ import (
 
 // Removing a replica revokes its certificate, so it can exchange no frames, and cannot learn of its
 // removal from the protocol. A listener therefore gives the removal as its reason for refusing the hello.
-// An older build only logs that reason. This build also parses it, so its wording must never change.
+// The dialler parses that reason, so its wording must never change.
 const removalFormat = "slot %d is not in epoch %d of log %x, because it has been removed"
 
 // servingSuffix follows that reason if [vsr.Removal.Serving] is set.

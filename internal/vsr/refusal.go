@@ -36,7 +36,7 @@ const (
 	NotVoting
 	Lagging
 	ShortOfSpace
-	WouldMiss // only an earlier build gives this reason
+	_ // no longer in use
 	OldSnapshots
 	RestsOnStandby
 )
@@ -66,8 +66,6 @@ var explanations = map[Reason]string{
 	NotVoting:    "a replica that is down or rebuilding can afterwards run only the new build: wait for SLOTS, or give --allow-absent",
 	Lagging:      "after the change, writes would stop until a member that is behind had caught up: wait for SLOTS",
 	ShortOfSpace: "after the change, too few members would have disk space for new writes: first free some on SLOTS",
-	WouldMiss: "a member that is down would miss this change, and its disk could later help to restart the cluster as it was: " +
-		"bring back SLOTS, or make sure that no such disk ever runs again, and give --allow-old-disks",
 	OldSnapshots: "snapshots and old disks that miss this change could later restart the cluster as it was, and lose writes: " +
 		"make sure that none of them ever runs again, and give --allow-old-disks",
 	RestsOnStandby: "the cluster would stall if a standby failed while it was being promoted: first bring back or swap out SLOTS",
@@ -97,6 +95,6 @@ func (r Refusal) MayPass() bool {
 func (r Refusal) Unsafe() bool {
 	return slices.Contains([]Reason{
 		NotCaughtUp, NoQuorum, SiteMajority, NoWatermark, Uninformed, OldBuild, UnknownBuild, NotVoting, Lagging, ShortOfSpace,
-		WouldMiss, OldSnapshots, RestsOnStandby,
+		OldSnapshots, RestsOnStandby,
 	}, r.Reason)
 }

@@ -122,12 +122,8 @@ func (d *Divergence) Agreement() health.Agreement {
 
 // OnBeacon takes in a peer's samples.
 func (d *Divergence) OnBeacon(from vsr.Slot, m *health.Beacon) {
-	hashes, checkpoints := m.Hashes, m.Checkpoints
-	if !m.CrossChecks {
-		hashes, checkpoints = hashes.WithoutEras(), checkpoints.WithoutEras()
-	}
-	d.hashes.Receive(from, hashes)
-	d.checkpoints.Receive(from, checkpoints)
+	d.hashes.Receive(from, m.Hashes)
+	d.checkpoints.Receive(from, m.Checkpoints)
 }
 
 // FillBeacon puts this replica's hash samples in a beacon.
@@ -172,7 +168,7 @@ func (d *Divergence) Compare(stored *statemachine.State) {
 	d.hashes.Compare()
 	d.checkpoints.Compare()
 	d.confirmedPosition.Store(uint64(max(d.hashes.Confirmed().Position, d.checkpoints.Confirmed().Position)))
-	d.crossCheck.confirm(d.hashes.Confirmed().Index) // a peer on an older build confirms only in its beacons
+	d.crossCheck.confirm(d.hashes.Confirmed().Index) // beacons confirm answers too, if requests are being lost
 	if confirmed := d.checkpoints.Confirmed().Index; confirmed > stored.Checkpoint.Base.Index && !d.host.State().StandingUnstored {
 		d.store.Confirm(confirmed)
 	}
