@@ -39,11 +39,13 @@ Each row adds to the rows above it. All ran in the simulator, on the 45 tests of
 | A link in slow start holds the others to its size | Before, the larger of two canaries had the end of a shared link to itself, and status overstated. The first version also let a link that wanted only a small canary hold the others, for ever. |
 | The primary's stream counts toward a canary that keeps pace with it | A canary had shown half of a full link, where the backlog needs 43%. With this, spares on links at 25% of the capacity count steadily. A canary that is much slower than the stream has a bottleneck of its own, and gets no credit. |
 | Long canaries to a follower that is fetching the log | Canaries of 196 KB made the fetch back off, and commits fell from 73% of the capacity to 56%. That is probably what sank the earlier preambles. **Dropped.** |
-| The fetch is the evidence instead | The sender's other frames between the probes count, and a link that already carries traffic has no burst left. Returning followers count again after 18 s, against 16 s before. |
+| The fetch is the evidence instead | The sender's other frames between the probes count, and a link that already carries traffic has no burst left. |
 | The floor of 1.3 Mbit/s goes by the canary's whole delay | The time between the probes misses the first packets, and a link of 128 KiB/s had passed. |
 | A canary whose first receipt is missing is judged by its whole delay | On networks that reorder frames, sound links had been unproven, and the seeds tested a failover in 48 runs of 500. They now do in 91 of 200. The trains allowed 312 of 500, since they counted slow followers under a light load. |
 | No canaries for a follower that lags, and no long one for a backlog that a short one covers | In the full sweep, canaries had taken 12 kB/s of links of 205 kB/s, and pushed those spares under the least pace. They now count, but one of the two hovers at the edge of lagging. |
 | Each follower has its own interval for long canaries | Four at once had put a slow processor 0.2 s further behind, and the rate of writes swung between 36 and 56%. It now stays between 47 and 54%. |
+| Beside a fetch, a short canary's time is the mean of its whole delay and the time between its probes | A new test limits each donor's link by itself. The trains overstated there at two rates of three, and the first canaries at one, because they showed 25% too much. Writes now stop for at most 4.1 s. The whole delay alone was too strict for the test of returning spares. |
+| The fetch is credited with the time of the election | That test failed again: writes stop for about 0.7 s longer than the backlog takes. **Dropped.** |
 
 Two options were rejected on paper. To add a link's average traffic to a canary's rate counts the same capacity twice on a link that serves frames in order. To run a synthetic job as evidence for execution would test only the scheduler.
 
@@ -63,5 +65,8 @@ The machine was shared and very busy, so none of these says anything about laten
 
 No probe shorter than the backlog can see through every burst. Larger canaries would move that limit in proportion to their cost. A cluster with no writes gives execution nothing to time.
 Only a window that is always earned by confirmed answers would make that harmless, and it would put every burst of a healthy cluster through a slow start.
+
+A follower that fetches from several donors over one full link looks much like one whose donors' links are each limited, and only the first is a spare. So it counts only once it is about 1.5 s behind,
+where the trains counted it at 2 s. That is two to four seconds later, and `TestSparesThatReturnFarBehindCauseNoCliff` has little margin left: with its start shifted, earlier variants were too late for it in two to three runs of seven to twelve.
 
 The primary's own links get no canary, since one would wait behind entries and delay them. They are proven only for the load that they are carrying.

@@ -437,3 +437,31 @@ func TestThreeVotersKeepAPrimaryOverAVeryThinLink(t *testing.T) {
 	t.Parallel()
 	requireElectionOverThinLink(t, 8<<10)
 }
+
+// Two followers return far behind, and fetch the log from all the others over links that are limited one by one.
+// So only a part of their pace outlasts a failover. Status is taken at its word as soon as it allows two failures.
+func TestStatusKeepsItsWordBesideFollowersThatAreFetching(t *testing.T) {
+	t.Parallel()
+	for _, percent := range []int64{35, 50, 70} {
+		t.Run(fmt.Sprint(percent), func(t *testing.T) {
+			t.Parallel()
+			c := newCreditCluster(t, 5, flow.DefaultMaxFollowerLag)
+			pair := only(c.follower(3).slot) | only(c.follower(4).slot)
+			reconnect := c.isolate(pair)
+			for to := range pair.each {
+				for from := range (c.everyone() &^ pair).each {
+					c.thinLink(route{only(from), only(to), allClasses}, linkBytes*percent/100)
+				}
+			}
+			c.offer(2*linkCapacity, 5*time.Second)
+			reconnect()
+			for began := c.now; c.askStatus().Spare < 2; c.offer(2*linkCapacity, 100*time.Millisecond) {
+				if c.now-began > time.Minute {
+					t.Fatalf("status never allows two failures: %q", c.askStatus().Advice)
+				}
+			}
+			_, stoppedFor := c.failAsStatusAllows(t, 2*linkCapacity, false)
+			t.Logf("writes stopped for %v", stoppedFor)
+		})
+	}
+}
