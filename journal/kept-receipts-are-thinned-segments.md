@@ -55,10 +55,24 @@ The disk pays for that with one more checkpoint interval, and lowering a limit f
 
 ## Measurements
 
-All were taken on a machine that ran three to six times as many busy threads as it has cores. Counts are reliable, and times are not.
+All were taken on a machine that ran three to eight times as many busy threads as it has cores. Counts are reliable, and times are not.
 
 `BenchmarkThinning` scans segments among a million accounts, and includes the index's own work meanwhile. A UUIDv7 record takes 110 ns and leaves nothing. A random one takes 450 to 540 ns, and leaves 23.8 bytes.
 The longest step, which is on the compaction lane, took 8 to 21 ms.
+
+`BenchmarkExpiringLog` makes three million new transfers after nine million, of which two thirds have expired. It has segments of 4 MiB, and 9 MB for the index. Each build ran three times, in turn.
+Times are the range in ns a transfer.
+
+| Ids | Build | Reads for each id | Search | Execution | Background |
+|---|---|---|---|---|---|
+| UUIDv7 | 21020fdc | 0.00002 | 200 to 380 | 250 to 450 | 640 to 800 |
+| | version 5 | 0.00002 | 280 to 350 | 370 to 450 | 1,010 to 1,220 |
+| Random | 21020fdc, which forgets | 0.007 | 1,240 to 1,470 | 400 to 410 | 1,610 to 2,040 |
+| | 21020fdc, without expiry | 0.1715 | 10,100 to 13,300 | 620 to 670 | 2,440 to 2,830 |
+| | version 5 | 0.1715 | 10,600 to 12,400 | 650 to 690 | 3,180 to 3,640 |
+
+**A kept id costs a search exactly what a retained id does.** That is not free: ids that 21020fdc forgot now compete for the index's memory, until a new random id costs about one read.
+The background time of UUIDv7 rose by more than the scan explains. We suspect the syncs of the index's thinning, which are 16 times rarer with the default sizes, but did not check.
 
 `BenchmarkThinningModel` runs the real index for ten million ids, of which nine tenths are thinned, with 1 MiB of memory. A late id is a UUIDv7 that is kept.
 
@@ -81,6 +95,7 @@ The longest step, which is on the compaction lane, took 8 to 21 ms.
   The confirmation now says what share would be freed, and status advises only more space.
 - **"UUIDv7 goes on" was false on tight disks.** We reserved no more than kept receipts had taken, but each new UUIDv7 pushes out a record that leaves one. All that history owes is now reserved, where the disk has it.
   Reserving it from the first write would refuse random ids on a nearly empty disk, and from the first expiry would turn an upgrade into an outage. So a disk that never had that room still fills.
+- **A UUIDv7 from a clock an hour ahead passed the refusal,** although it leaves a receipt. The refusal now uses the same test of the date as thinning does.
 - **A full replica discarded its state needlessly,** because its peers' checkpoints still listed the backlog. It now waits while those are shrinking.
 - **The primary asked for a checkpoint five times a second** for segments that were too young to thin.
 - **Files of half a segment were too small** for the simulator's segments of 128 bytes, and a rebuild over a narrow link did not end in time. The size now has a floor.
@@ -92,4 +107,5 @@ The longest step, which is on the compaction lane, took 8 to 21 ms.
 
 - An id that one replica's index hides, after a wrong computation, stays hidden there until a look-up finds it at a peer. Each retry makes that replica diverge, and install a checkpoint. No client gets a wrong answer.
 - If every replica's copy of an expired segment is corrupt in the same chunk, execution stops at the checkpoint that needs it. Version 4 would have expired the damage.
-- Nothing was run for days, or with billions of receipts. The figures for those sizes come from the model.
+- Fewer than 8 UUIDv7 ids in a second leave receipts too, and nothing refuses those. Nor does the upgrade's forecast know of fast clocks.
+- Nothing was run for days, or with more than 26 million receipts. The figures for those sizes come from the model.

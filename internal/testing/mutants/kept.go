@@ -16,7 +16,7 @@ func init() {
 		machine("stragglers-leave-no-receipt", model,
 			patch{"statemachine/sieve.go", ` || s.counts[secondOf(r.ID)] < minIDsToClose`, ``}),
 		machine("fast-clock-closes-the-future", model,
-			patch{"statemachine/sieve.go", ` && second <= unixSecond(r.Time, maxIDLead)`, ``}),
+			patch{"statemachine/sieve.go", ` && second <= unixSecond(at, maxIDLead)`, ``}),
 		machine("closed-second-gives-a-conflict", model,
 			patch{"statemachine/spent.go", `!receipt.Duplicate {`, `receipt.Outcome == 0 {`}),
 		machine("upgrade-closes-nothing", model,

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"strings"
@@ -428,6 +429,11 @@ func TestKeptReceiptsStopUndatedIDsBeforeTheyFillTheDisks(t *testing.T) {
 	for p := range c.running {
 		if err := c.answer(c.write(p, c.next(), undated)); !errors.Is(err, replica.ErrNoSpaceForUndated) || !errors.Is(err, replica.ErrNoSpace) {
 			t.Fatalf("at %v, a new undated id got %v", p, err)
+		}
+		ahead := c.next().Op
+		binary.BigEndian.PutUint32(ahead.ID[:], binary.BigEndian.Uint32(ahead.ID[:])+55) // an hour
+		if err := c.answer(c.write(p, c.clients.operation(ahead))); !errors.Is(err, replica.ErrNoSpaceForUndated) {
+			t.Fatalf("at %v, a UUIDv7 from a fast clock got %v", p, err)
 		}
 		if r := c.write(p, oldest, c.next()); c.answer(r) != nil || !r.receipts[0].Duplicate || r.receipts[0].Position != 1 {
 			t.Fatalf("at %v, an expired retry beside a UUIDv7 got %v and %v", p, r.receipts, r.err)
