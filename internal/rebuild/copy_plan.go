@@ -23,23 +23,23 @@ type copyPlan struct {
 	missing       []blob.Ref // the segments that are not known to be on the disk, newest first
 	queued        int        // how many of missing, from the first, belong in the download queue
 	unqueuedBytes int64      // the size of the rest
-	newMissing    int        // when the plan was made, how many of missing were newer than the earlier plan
+	// overdue is those of missing that the earlier plan had too. The others are new, though
+	// they need not be the newest: each checkpoint may have new files of kept receipts.
+	overdue []blob.Ref
 }
 
 // newCopyPlan compares a checkpoint's segments with the disk. earlier is the last plan's segments.
-func newCopyPlan(listed storage.Plan, earlier []blob.Ref, blobs *blob.Store) copyPlan {
+func newCopyPlan(listed storage.Plan, earlier map[blob.Ref]bool, blobs *blob.Store) copyPlan {
 	p := copyPlan{Plan: listed, segments: make(map[blob.Ref]bool, len(listed.Segments))}
-	isNew := true
 	for _, ref := range listed.Segments {
 		p.segments[ref] = true
-		isNew = isNew && (len(earlier) == 0 || ref != earlier[0])
 		if blobs.Has(ref) {
 			continue
 		}
 		p.missing = append(p.missing, ref)
 		p.unqueuedBytes += ref.Size
-		if isNew {
-			p.newMissing++
+		if earlier[ref] {
+			p.overdue = append(p.overdue, ref)
 		}
 	}
 	p.queueMore(0)
