@@ -1,12 +1,10 @@
 package health
 
-import (
-	"time"
-
-	"github.com/ledgerlog/ledgerlog/internal/flow"
-)
+import "time"
 
 const (
+	// minSparePace is flow.MinSparePace, in bytes a second.
+	minSparePace = 160 << 10
 	// jobOverhead is the time that a job of execution may take whatever its size.
 	jobOverhead = 5 * time.Millisecond
 	// slowJobsInARow is how many jobs must be slow. One or two may meet a checkpoint or a busy processor.
@@ -15,7 +13,7 @@ const (
 	slowJobsCountFor = 30 * time.Second
 )
 
-// An ExecutionProof says whether a replica has shown that it executes at [flow.MinSparePace].
+// An ExecutionProof says whether a replica has shown that it executes at minSparePace.
 //
 // An answer waits until a second replica has executed its entry. A very slow follower keeps up with a
 // trickle, and so shows no lag. But if it became that second replica, a surge would go unanswered for long.
@@ -35,7 +33,7 @@ func (e *ExecutionProof) Executed(queuedAt, now time.Duration, bytes int) {
 }
 
 func timeAtSparePace(bytes int) time.Duration {
-	return time.Duration(bytes) * time.Second / flow.MinSparePace
+	return time.Duration(bytes) * time.Second / minSparePace
 }
 
 // Unproven reports whether none of the latest jobs was fast enough.
