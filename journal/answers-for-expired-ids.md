@@ -76,4 +76,6 @@ It is refused before version 5, whose builds cannot decode it, and is not in the
   only 12 of its 20 writes entered the log. With all 20, the followers were as stuck as the primary, and rightly did not replace it.
 - We took the first writes on a connection to a blank replica for a negligible case. That connection gets horizon 1, and an independent check saw 17 writes refused as stale after two of eight rebuilds,
   minutes after the upgrade. A process that is younger than the upgrade, by the log's age, and has never served at version 4, now gives all its connections the last horizon.
+- The Go client explains a timeout by the last failure that it has seen. An independent check found one call's "will never run" in the error of another call, which could still commit.
+  A failure that concerns only its own request now explains no other.
 - Once clusters began at version 5, two mutants of the old mechanisms survived thousands of seeds. A quarter of the seeds now begin at version 4, and the old scripts run there unchanged.

@@ -56,6 +56,11 @@ func (s *Server) keepsIDs() bool {
 	return final != 0
 }
 
+// neverExpires reports whether a horizon cannot be the reason why a write is stale.
+func (s *Server) neverExpires(horizon ledger.Position) bool {
+	return s.keepsIDs() && !s.backend.HorizonExpired(horizon)
+}
+
 // An origin is the connection that a request came on, and a horizon from before the request was sent.
 type origin struct {
 	socket  *clientConn
