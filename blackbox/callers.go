@@ -92,7 +92,7 @@ func (c *cluster) oldRetries(s []int) {
 	c.kill(s[0])
 	c.settle()
 	for _, via := range everyVia {
-		if c.retainAge > 0 && c.now() > began+c.retainAge/3 { // the batch has UUIDv7s, which may expire
+		if c.retainAge > 0 && c.now() > began+c.retainAge/3 { // the batch may have UUIDv7s, which may expire
 			return
 		}
 		call := c.insist(c.endpoints[s[0]], r, via, s[0])

@@ -432,7 +432,7 @@ func (k *checker) linearize() {
 		limit := 2 * time.Second
 		if isBrief(name) {
 			limit = time.Minute
-		} else if k.undecided >= 20 { // hundreds of open-loop calls may wait at a frozen replica, and the check must end
+		} else if k.undecided >= 20 && *drillList != "" { // hundreds of open-loop calls may wait at a frozen replica, and the check must end
 			limit = 20 * time.Millisecond
 		}
 		switch result := porcupine.CheckOperationsTimeout(model, history, limit); {

@@ -12,8 +12,13 @@ import (
 // This file has the kinds of id, and the rules on ids whose records have expired. The promise is: an id runs at most
 // once, for ever. A retry gets the original receipt, or for a transfer's old UUIDv7 the answer "unknown, expired".
 
-// newID returns a UUIDv7, a random UUID or a name.
-func newID() string { return pick(func() string { return datedID(time.Now()) }, randomID, textID)() }
+// newID returns a random UUID or a random name. With -dated-ids, half of the ids are UUIDv7s.
+func newID() string {
+	if *datedIDs && rand.N(2) == 0 {
+		return datedID(time.Now())
+	}
+	return pick(randomID, textID)()
+}
 
 func uuidOf(high uint64, version int) string {
 	return fmt.Sprintf("%08x-%04x-%d%03x-8%03x-%012x", high>>16, high&0xffff, version, rand.N(1<<12), rand.N(1<<12), rand.N[int64](1<<48))

@@ -55,6 +55,12 @@ var (
 	rate       = flag.Int("rate", 500, "drills: the calls a second that are added to the usual load, and wait for no earlier call")
 	retain     = flag.Duration("retain", 0, "local: retain_age, in place of what the seed draws; in drills nothing expires by default")
 	processors = flag.Int("processors", 0, "drills: GOMAXPROCS for each replica")
+	// -dated-ids makes half of the load's ids UUIDv7s.
+	// Gain: expiry closes seconds under every fault, and not only in the episodes that pay with each kind of id.
+	// Off because random ids cost a replica more, and each leaves a kept receipt.
+	// Turn it on in a run with retention, as the whole check in blackbox/README.md does.
+	// Journal: journal/checks/review-of-the-tests-for-version-5.md.
+	datedIDs = flag.Bool("dated-ids", false, "make half of the load's ids UUIDv7s")
 	// -move-limit changes max_accounts about once a second.
 	// Gain: the rule `limit` is tested, and catches a checkpoint that forgets the limit.
 	// Off because many openings are then declined, and transfers between their accounts test little.

@@ -578,7 +578,7 @@ func (s shape) fits(name string) bool {
 		return s.watermarks
 	case upgradeEpisode:
 		return *earlierPath != ""
-	case "old-snapshot", "replaced-answers":
+	case "replaced-answers":
 		return !s.coldWait // which ends the wait
 	case "late-copies", "late-retries":
 		return s.retainAge > 0

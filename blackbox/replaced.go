@@ -121,7 +121,7 @@ func (c *cluster) freshDisks(slots ...int) {
 }
 
 // oldSnapshot restores a member in two power cuts. A snapshot of its present disk must cause no wait.
-// A snapshot from before its last wipe must, until the operator empties the directory or runs `resume`.
+// A snapshot from before its last wipe must, until the operator empties the directory or runs `resume`, or cold_start_wait ends.
 func (c *cluster) oldSnapshot([]int) {
 	addStandbys := c.withoutStandbys()
 	s := c.drawMembers()
@@ -139,8 +139,12 @@ func (c *cluster) oldSnapshot([]int) {
 		c.expect(able)
 		c.kill(c.all()...)
 		c.putBack(slot, c.watermarks)
+		c.lineages[slot].restored = false // the wait must end by the steps below alone
+		if c.coldWait {
+			c.heal()
+			continue
+		}
 		c.expectWait(slot)
-		c.lineages[slot].restored = false // the wait must now end by the step below alone
 		if byResume {
 			c.resume([]int{slot})
 		} else {

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
@@ -117,117 +116,14 @@ func TestInVersion4(t *testing.T) {
 		TestAColdStartUsesTheDiskOfAReplicaThatHasMissedManyResumes,
 		TestAColdStartEndsAlthoughAQuorumHasMissedManyResumes,
 		TestAReplicaThatHasMissedManyResumesReturnsAfterRetentionHasPassedIt,
+		TestARepairInstallsNoCheckpointOverALostBranch,
+		TestARepairKeepsALostBranchThatTheClusterHasTrimmedPast,
+		TestABlankReplicaCopiesNoLostBranchFromAPeerThatIsStillCopying,
+		TestTwoReplicasDoNotPassALostBranchBackAndForth,
+		TestNoWriteOutlivesTheBranchThatNamedItsAccounts,
 	} {
 		t.Run(strings.TrimPrefix(path.Ext(runtime.FuncForPC(reflect.ValueOf(test).Pointer()).Name()), ".Test"), test)
 	}
-}
-
-// Retention has left nothing in the other branch's checkpoint to contradict the follower. Once it has installed that
-// checkpoint, its log is a prefix of the primary's, but the transfer still has the ordinals of the old branch.
-func TestInVersion4NoWriteOutlivesTheBranchThatNamedItsAccounts(t *testing.T) {
-	for _, waits := range []string{"for the loop", "in a batch"} {
-		t.Run(waits, func(t *testing.T) {
-			one, other := newRestartable(t), newRestartable(t)
-			other.restart(other.images(), 0)
-			other.pay(1)
-			sent := ledger.Op{Kind: ledger.Transfer, ID: ledger.ID{9}, Debit: ledger.ID{10}, Credit: ledger.ID{11}, Amount: 1}
-			one.openAccounts(sent.Debit, sent.Credit)
-			other.openAccounts(ledger.ID{20}, ledger.ID{21})
-			other.retainBytes(2000)
-			other.pay(100)
-			checkpoints(other)
-			other.restart(other.images(), 0) // the log leaves the primary's memory
-			checkpoints(other)
-			one.runFor(other.now - one.now)
-
-			stranger := one.machines[4]
-			other.machines[4].distance = away
-			stranger.c, other.machines[4], stranger.losesForwards = &other.cluster, stranger, true
-			stranger.tick()
-			primary := other.primary()
-			before := primary.replica.Position()
-			prepared := stranger.replica.Prepare(Write{Ops: sent.Append(nil), Count: 1, Since: before})
-			submit := func() { stranger.replica.Submit(prepared, func([]ledger.Receipt, error) {}) }
-			if waits == "in a batch" {
-				stranger.after(0, submit)
-			}
-			if !other.within(time.Second, func() bool { return stranger.replica.Position() == before && stranger.replica.Ready() }) {
-				t.Fatal("the follower has not joined the other branch")
-			}
-
-			stranger.losesForwards = false
-			stranger.after(0, func() { stranger.replica.PeerUp(primary.slot) })
-			if waits == "for the loop" {
-				stranger.after(0, submit)
-			}
-			other.runFor(time.Second)
-			records, _ := primary.replica.Records(before+1, 1<<20)
-			for _, r := range records {
-				if r.Op.Debit != sent.Debit || r.Op.Credit != sent.Credit {
-					t.Errorf("a transfer from %v to %v was executed as one from %v to %v", sent.Debit, sent.Credit, r.Op.Debit, r.Op.Credit)
-				}
-			}
-		})
-	}
-}
-
-// The replica is outvoted on its state, and is offered a checkpoint before the primary can contradict it.
-func TestInVersion4ARepairInstallsNoCheckpointOverALostBranch(t *testing.T) {
-	t.Parallel()
-	f := newRestored(t, payments)
-	f.pay(1)
-	f.primary().losesReports = true
-	f.start(4, f.lost[4])
-	f.supervise(2 * time.Second)
-	if !strings.Contains(f.logs.String(), "state is in doubt") {
-		t.Fatal("the replica has begun no repair")
-	}
-	f.primary().losesReports = false
-	f.requireSetAside(4)
-}
-
-// The repair has emptied the replica's store, and the cluster trims its log before the primary reaches that replica.
-func TestInVersion4ARepairKeepsALostBranchThatTheClusterHasTrimmedPast(t *testing.T) {
-	t.Parallel()
-	f := newRestored(t, payments)
-	f.pay(1)
-	f.hubs = vsr.SetOf(1) | vsr.SetOf(2) | vsr.SetOf(3)
-	f.start(4, f.lost[4])
-	if !f.within(time.Second, func() bool { return f.machines[4].replica.divergence.AwaitsCopy() }) {
-		t.Fatal("the replica awaits no checkpoint")
-	}
-	f.hubs, f.cutOff = 0, vsr.SetOf(4)
-	f.pay(30)
-	for range 3 {
-		f.primary().after(0, f.primary().replica.askForCheckpoint)
-		f.runFor(time.Second)
-	}
-	f.cutOff = 0
-	f.requireSetAside(4)
-}
-
-// The returning replica has found the primary, but nothing contradicts it until its slow copy ends.
-func TestInVersion4ABlankReplicaCopiesNoLostBranchFromAPeerThatIsStillCopying(t *testing.T) {
-	t.Parallel()
-	f := newRestored(t, payments)
-	f.pay(30)
-	f.restart(f.images(), 0)
-	checkpoints(f.restartable)
-	f.restart(forgetColdStarts(t, f.images()), 0)
-	f.pay(0)
-	f.start(4, f.lost[4])
-	f.machines[4].losesBulk = true
-	f.runFor(time.Second)
-	if returning := f.machines[4].replica; !returning.state.HasPrimary || returning.state.Contradicted || !returning.agent.Copying() {
-		t.Fatal("the returning replica is not copying a checkpoint")
-	}
-	f.start(3, memfs.New())
-	if !f.within(3*time.Second, func() bool { return f.machines[3].replica.state.Voter }) {
-		t.Errorf("the blank replica has no vote, and has committed through %v", f.machines[3].replica.state.Commit)
-	}
-	f.machines[4].losesBulk = false
-	f.supervise(10 * time.Second)
-	f.requireSetAside(4)
 }
 
 // Two disks hold each branch, and the fifth is from before the fork.
@@ -328,28 +224,6 @@ func TestInVersion4AReplicaThatReturnsToARestoredClusterReportsTheLostWrites(t *
 	f.supervise(10 * time.Second)
 	if !strings.Contains(f.logs.String(), "the cluster has lost acknowledged writes") {
 		t.Errorf("the replica has set no data aside (voter: %v)", f.machines[4].replica.state.Voter)
-	}
-}
-
-func TestInVersion4TwoReplicasDoNotPassALostBranchBackAndForth(t *testing.T) {
-	t.Parallel()
-	f := newRestored(t, payments)
-	checkpoints(f.restartable)
-	f.start(3, f.lost[3])
-	f.runFor(500 * ms)
-	f.start(2, memfs.New())
-	setAside := 0
-	seated := f.within(30*time.Second, func() bool {
-		for _, m := range f.machines {
-			if m.replica.Err() != nil {
-				setAside++
-				f.start(m.slot, memfs.New())
-			}
-		}
-		return f.machines[2].replica.state.Voter && f.machines[3].replica.state.Voter
-	})
-	if !seated {
-		t.Errorf("the replicas have no seats, and have set their data aside %d times", setAside)
 	}
 }
 

@@ -1,7 +1,6 @@
 package checkpoint
 
 import (
-	"bytes"
 	"reflect"
 	"testing"
 
@@ -28,8 +27,8 @@ func FuzzDecode(f *testing.F) {
 		if version == namedTablesVersion {
 			m.Tables = append(m.Tables, Table{"third", false, []Part{{1, ref}, {2, ref}}})
 		}
-		if !reflect.DeepEqual(must(Decode(m.Encode())).Tables, m.Tables) || !bytes.Equal(must(Decode(m.Encode())).Encode(), m.Encode()) {
-			f.Fatal("a manifest did not survive encoding")
+		if got := must(Decode(m.Encode())); !reflect.DeepEqual(got, &m) {
+			f.Fatalf("a manifest changed in encoding, from\n%+v to\n%+v", &m, got)
 		}
 		f.Add(m.Encode())
 	}

@@ -39,7 +39,7 @@ func payFromAfar(t *testing.T, size config.SizeWithUnit, age time.Duration) {
 	distant := c.Client(client.Options{Addresses: []string{address}})
 
 	for range 5 {
-		if _, err := distant.Submit(c.Within(time.Minute), testcluster.Payments(1)); err != nil {
+		if _, err := distant.Submit(c.Within(10*time.Second), testcluster.Payments(1)); err != nil {
 			t.Fatalf("a sound cluster did not take a new transfer: %v", err)
 		}
 	}

@@ -28,7 +28,10 @@ type finiteCluster struct {
 }
 
 func newFiniteCluster(t *testing.T, retainAge time.Duration) *finiteCluster {
-	p := steadyPlan(5)
+	return newFiniteClusterOf(t, steadyPlan(5), retainAge)
+}
+
+func newFiniteClusterOf(t *testing.T, p plan, retainAge time.Duration) *finiteCluster {
 	p.auditing, p.bookmarking, p.replica.SpaceMarginBytes = 0, 0.05, 2*spaceMarginBytes
 	p.settings = statemachine.Settings{SegmentBytes: 128 << 10, CheckpointBytes: 256 << 10, ChunkBytes: 16 << 10, RetainAge: retainAge}
 	c := &finiteCluster{overloadCluster: &overloadCluster{world: newTestWorld(t, p, nil)}, t: t}

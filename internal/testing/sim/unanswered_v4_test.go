@@ -44,20 +44,9 @@ func TestLargeBatchesUseLittleHistoryInAStallThatStillEndsPromptly(t *testing.T)
 	}
 }
 
-// Each write is in time by itself, but not if it first waits for an empty entry.
-func TestAStallEndsForALoneClientWhoseWritesTakeOverHalfOfTheirTime(t *testing.T) {
+func TestAStallEndsForALoneClientInVersion4(t *testing.T) {
 	t.Parallel()
-	for delay := 900 * time.Millisecond; delay <= 1300*time.Millisecond; delay += 100 * time.Millisecond {
-		c, primary, follower := newForgetfulPair(t, lastForgetfulVersion, 2<<20, 0)
-		follower.machine.slowness[work.Apply] = 2500 * time.Millisecond
-		if c.writeUntilAnswered(15*time.Second, primary, 1) {
-			t.Fatal("a write was answered during the outage")
-		}
-		follower.machine.slowness[work.Apply] = delay
-		if !c.writeUntilAnswered(15*time.Second, primary, 1) {
-			t.Errorf("with a delay of %v, the stall outlasted its cause", delay)
-		}
-	}
+	requireStallEndsForALoneClient(t, lastForgetfulVersion)
 }
 
 // Even empty entries fill the disks, and lengthen the follower's way back.
