@@ -54,7 +54,7 @@ func survivor(t *testing.T) *memfs.FS {
 	must(t, errors.Join(log.Write(vsr.Write{HardState: vsr.HardState{View: 17, EverSeated: true, Vouched: true}, Entries: entries}), log.Close()))
 	machine, err := statemachine.Open(disk, options)
 	must(t, err)
-	must(t, errors.Join(execute(machine, entries[:accounts/2]), machine.Close()))
+	must(t, errors.Join(Execute(machine, entries[:accounts/2]), machine.Close()))
 	return disk
 }
 

@@ -60,7 +60,7 @@ func Claim(disk vfs.FS, cluster string, slot vsr.Slot, build vsr.Versions, repai
 	} else if err != nil {
 		return nil, fmt.Errorf("locking the data directory: %w", err)
 	}
-	if err := CheckNotSalvaging(disk); err != nil {
+	if err := errors.Join(CheckNotSalvaging(disk), checkNotMigrating(disk)); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	if err := label(disk, Label{Format: Format, Cluster: cluster, Slot: slot, Version: build.Oldest}, build, repairs); err != nil {
@@ -124,6 +124,8 @@ func label(disk vfs.FS, want Label, build vsr.Versions, repairs *repair.Recorder
 // checkMatches returns an error for the operator if l differs from want.
 func (l Label) checkMatches(want Label) error {
 	switch {
+	case l.Format == 1:
+		return ErrNeedsMigration
 	case l.Format != want.Format:
 		return fmt.Errorf("the data directory has format version %d, and this release reads only version %d; "+
 			"run the release that wrote it, and do not wipe the directory", l.Format, want.Format)
