@@ -20,8 +20,4 @@ An independent check replayed other projects' bug reports, and stock tools, agai
 | `RequiresMountsFor` guards only a mount that systemd knows of. | `AssertPathIsMountPoint`. | Not run under systemd. |
 | Free space was counted in `Bsize`, ZFS's ballast was sparse, and `EINTR` was fatal. | `Frsize`, a check of the allocated blocks, and a retry. | Not run on virtiofs, ZFS, FUSE or CIFS. ZFS gets a warning, and still no ballast. |
 | The status page gave a donor the wrong site after a move, a warning named an empty site, and `salvage` kept old addresses silently. | Each names the right thing. | The page's fix has no test. |
-
-## Left open
-
-A rebuild's estimate of the log that remains multiplies entries by their recent mean size. After large batches followed by many single transfers, it said 1.33 GiB for 60 MiB.
-The donor's inventory would have to carry bytes.
+| A rebuild said that 1.33 GiB of log were left, for 60 MiB: it multiplied entries by their recent mean size, and single transfers followed large batches. | A donor's reply gives the mean size of its later entries. The field is left out below 1 MiB, so small simulated runs keep their timing. | Bytes in the inventory, which would change every poll. Until the first reply, an entry is still guessed at 4 KiB. |

@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -63,7 +64,7 @@ func (r *Receiver) reportedPhase() status.Phase {
 func (r *Receiver) blobBytesLeft() int64 { return r.downloads.bytesLeft() + r.copy.plan.unqueuedBytes }
 
 // bytesLeft estimates how much is still to be fetched. It counts blobs exactly, and the log by
-// the average size of an entry.
+// the mean size of the entries that are still to come.
 func (r *Receiver) bytesLeft() int64 {
 	c := &r.copy
 	left := r.blobBytesLeft()
@@ -83,7 +84,7 @@ func (r *Receiver) bytesLeft() int64 {
 		for _, p := range r.peers.all {
 			last = max(last, have, p.inventory.Last)
 		}
-		left += int64(last-have) * int64(r.pull.ranges.entryBytes)
+		left += int64(last-have) * cmp.Or(r.pull.ranges.laterEntryBytes, int64(r.pull.ranges.entryBytes))
 	}
 	return left
 }

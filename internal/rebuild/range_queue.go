@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -26,7 +27,9 @@ type entryRange struct {
 	assignment
 	entries []*vsr.Entry // nil until they have come
 	bytes   int          // the entries' size, which is an estimate until they have come
-	endsLog bool         // no donor had later entries when the range was made
+	// laterEntryBytes is the [logReply.LaterEntryBytes] that came with the entries.
+	laterEntryBytes int64
+	endsLog         bool // no donor had later entries when the range was made
 }
 
 // A rangeQueue is a reorder buffer. It divides the log into ranges, so that many can be requested
@@ -44,6 +47,9 @@ type rangeQueue struct {
 	// donors' queues for seconds. The requests would look overdue, and each donor would then be
 	// asked for what the others had yet to send.
 	peakEntryBytes int
+	// laterEntryBytes is the mean size of the entries after the last range that was popped, or zero until a donor has
+	// given it. entryBytes says little about those: large batches may be followed by thousands of single transfers.
+	laterEntryBytes int64
 }
 
 // restart drops every range, and continues after the given entry.
@@ -169,7 +175,7 @@ func (q *rangeQueue) unassign(first vsr.Index, donor vsr.Slot) {
 }
 
 // fill stores a donor's entries, which are consecutive, in the range that they start.
-func (q *rangeQueue) fill(donor vsr.Slot, entries []*vsr.Entry) {
+func (q *rangeQueue) fill(donor vsr.Slot, entries []*vsr.Entry, laterEntryBytes int64) {
 	i := q.findMissing(entries[0].Index)
 	if i < 0 {
 		return
@@ -177,7 +183,7 @@ func (q *rangeQueue) fill(donor vsr.Slot, entries []*vsr.Entry) {
 	r := &q.list[i]
 	r.entries = entries[:min(len(entries), int(r.last-r.first+1))]
 	r.bytes = sizeOf(r.entries)
-	r.donor, r.arrived = donor, true
+	r.donor, r.arrived, r.laterEntryBytes = donor, true, laterEntryBytes
 
 	meanBytes := r.bytes / len(r.entries)
 	q.entryBytes += (meanBytes - q.entryBytes) / 2
@@ -194,6 +200,7 @@ func (q *rangeQueue) pop() (r entryRange, ok bool) {
 	}
 	r = q.list[0]
 	q.list = slices.Delete(q.list, 0, 1)
+	q.laterEntryBytes = cmp.Or(r.laterEntryBytes, min(q.laterEntryBytes, int64(r.bytes/len(r.entries))))
 	return r, true
 }
 

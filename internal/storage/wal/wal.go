@@ -96,6 +96,7 @@ type location struct {
 	offset int64    // where the frame starts in the file, in bytes
 	size   int      // bytes in the entry, without the frame's header and padding
 	hash   vsr.Hash // the entry's hash
+	total  int64    // a running sum of size through this entry, from an arbitrary start
 }
 
 func (p location) end() int64 { return p.offset + int64(frameBytes(p.size)) }
@@ -112,6 +113,26 @@ func (l *Log) Last() vsr.Index {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.next() - 1
+}
+
+// After returns the number of entries held after an index, and their total size.
+func (l *Log) After(i vsr.Index) (entries, bytes int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	from := max(i+1, l.first)
+	if from >= l.next() {
+		return 0, 0
+	}
+	first, last := l.locations[from-l.first], l.locations[len(l.locations)-1]
+	return int64(l.next() - from), last.total - first.total + int64(first.size)
+}
+
+func (l *Log) addLocation(p location) {
+	p.total = int64(p.size)
+	if n := len(l.locations); n > 0 {
+		p.total += l.locations[n-1].total
+	}
+	l.locations = append(l.locations, p)
 }
 
 // Has reports whether the log holds an entry with p's index and hash.
@@ -269,7 +290,7 @@ func (l *Log) publish(entries []*vsr.Entry, file *logFile, offset int64) {
 	l.locations = l.locations[:entries[0].Index-l.first]
 	for _, e := range entries {
 		p := location{file: file, offset: offset, size: len(e.Encoded()), hash: e.Hash}
-		l.locations = append(l.locations, p)
+		l.addLocation(p)
 		offset = p.end()
 	}
 }
