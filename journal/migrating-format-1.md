@@ -16,7 +16,7 @@ Segments, the accounts' parts and operations still have the same bytes at cluste
 | Question | Chosen | Rejected |
 |---|---|---|
 | History | Copy each blob, checked against its hash. A second run keeps what the first copied. | Executing every record again cannot work once history has expired. Hard links would save the space, but tie the new directory to the only way back. |
-| Which directory | The operator carries each log's end, as a short text, to one machine. The command applies the rule of a view change: the best log of a quorum. | "Any directory after a clean stop" loses writes without a word: in the run below, the five logs ended at three different entries. Reading all five directories needs them on one machine. |
+| Which directory | The operator carries each log's end, as a short text, to one machine. The command applies the rule of a view change: the best log of a quorum. | "Any directory after a clean stop" loses writes without a word: in one run, the five logs ended at three different entries. Reading all five directories needs them on one machine. |
 | The uncommitted tail | Keep it. An entry's commit is recorded only in later entries, so the last acknowledged writes always look uncommitted. | |
 | The log's id | A new one, with the old as its predecessor, as in [a salvage](salvage-begins-a-new-log.md). | With the old id, a rehearsal and the real migration would be two ledgers that no client could tell apart. |
 | The cluster version | The newest. Retention is lifted during the four upgrades. | At version 1, the migration's own checkpoints would expire history and free its ids. Without the lifting they still did: the test with expired history fails. |
@@ -30,7 +30,16 @@ Two things were easy to miss.
 
 ## The run by hand
 
-Five replicas of cf594d3 took 3.5 million operations on 300,000 accounts, and were all killed under load. After the migration, `tail` printed the same bytes as the old release did on a restarted copy.
+Five replicas of cf594d3 took 3.5 million operations on 300,000 accounts. One was killed and restarted on the way, another was killed 3 s before the end, and then all were killed under load.
+The old release then restarted a copy of the five directories, to give the expected answers. The migration was itself killed, and run again. The machine was overloaded, so the times are rough.
+
+| | No retention | `retain_size = "60MB"` |
+|---|---|---|
+| `tail` | The same 3,545,343 lines | The same last 1,204,976 lines. The 146,342 before those were past their retention, and had only awaited a checkpoint. They expired at version 5, so their ids stay used. |
+| Balances | The same 242,479 | The same 173,429 |
+| The last run of the command | 1.3 s and 150 MB of memory, with the 193 MB of history already copied | Under 1 s |
+
+The old directories' sizes and times did not change, and a revoked certificate was still refused. The first comparison of balances was of two empty files, because the script asked for too many accounts in one call.
 
 ## Limits
 
