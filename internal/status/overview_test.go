@@ -49,7 +49,9 @@ func TestADesertedViewDoesNotMakeTheClusterAvailable(t *testing.T) {
 		available bool
 	}{
 		{"three of five have left", func(*Replica, []Report) {}, false},
-		{"only two have left", func(last *Replica, _ []Report) { last.View = 1 }, true},
+		{"only two have left", func(last *Replica, _ []Report) { last.View, last.Role, last.Primary = 1, Follower, 0 }, true},
+		{"the third has lost the primary of the same view", func(last *Replica, _ []Report) { last.View = 1 }, false},
+		{"the third is in an earlier view", func(last *Replica, _ []Report) { last.View = 0 }, true},
 		{"the third has another log", func(last *Replica, _ []Report) { last.LogID = "other" }, true},
 		{"the third has no vote", func(last *Replica, _ []Report) { last.Role = Recovering }, true},
 		{"one replica has answered twice", func(last *Replica, _ []Report) { last.Slot = 3 }, true},
@@ -70,6 +72,27 @@ func TestADesertedViewDoesNotMakeTheClusterAvailable(t *testing.T) {
 				t.Errorf("got %+v", o)
 			}
 		})
+	}
+}
+
+// The followers are held up, and still report that 0 leads. No election has begun, so all are in one view.
+func TestFollowersThatHaveNotNoticedTheLossOfTheirPrimaryDoNotMakeTheClusterAvailable(t *testing.T) {
+	for letters, available := range map[string]bool{"EFEEE": false, "-FEEE": false, "EFFFF": false, "PFEEE": false, "PFFEE": true, "-FFEE": true} {
+		for _, followersHead := range []uint64{0, 2} { // the longest log decides among reports that are otherwise equal
+			reports, stale := cluster(letters), cluster("PFFFF")
+			for slot, letter := range letters {
+				switch letter {
+				case 'P', 'F':
+					reports[slot] = stale[slot]
+					reports[slot].Head = followersHead
+				case 'E':
+					reports[slot].Head, reports[slot].Primary = 1, -1
+				}
+			}
+			if o := Assess(reports...); o.Available != available {
+				t.Errorf("%s, with the followers' head at %d: available is %v", letters, followersHead, o.Available)
+			}
+		}
 	}
 }
 
