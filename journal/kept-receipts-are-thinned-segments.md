@@ -96,6 +96,10 @@ The background time of UUIDv7 rose by more than the scan explains. We suspect th
 - **"UUIDv7 goes on" was false on tight disks.** We reserved no more than kept receipts had taken, but each new UUIDv7 pushes out a record that leaves one. All that history owes is now reserved, where the disk has it.
   Reserving it from the first write would refuse random ids on a nearly empty disk, and from the first expiry would turn an upgrade into an outage. So a disk that never had that room still fills.
 - **A UUIDv7 from a clock an hour ahead passed the refusal,** although it leaves a receipt. The refusal now uses the same test of the date as thinning does.
+- **Setting `retain_ids` cancelled the reserve,** months before anything was due to be dropped. It now does so once receipts are being dropped.
+- **The refusal came too soon on tiny disks.** In the scenario `full-disks`, writes did not resume with 8 MB of room beside 7 MB of receipts. The slack is now at most half of what receipts take.
+- **Two scenarios' disks no longer hold what they write.** `barely-enough-disk` and `no-ballast` have 60% undated ids, and a checkpoint of 28 MB of history now has 60 MB.
+  Both failed with their 80 MB, and with 115. The small disk now grows to 135 and 128 MB when retention is lowered.
 - **A full replica discarded its state needlessly,** because its peers' checkpoints still listed the backlog. It now waits while those are shrinking.
 - **The primary asked for a checkpoint five times a second** for segments that were too young to thin.
 - **Files of half a segment were too small** for the simulator's segments of 128 bytes, and a rebuild over a narrow link did not end in time. The size now has a floor.
@@ -108,4 +112,5 @@ The background time of UUIDv7 rose by more than the scan explains. We suspect th
 - An id that one replica's index hides, after a wrong computation, stays hidden there until a look-up finds it at a peer. Each retry makes that replica diverge, and install a checkpoint. No client gets a wrong answer.
 - If every replica's copy of an expired segment is corrupt in the same chunk, execution stops at the checkpoint that needs it. Version 4 would have expired the damage.
 - Fewer than 8 UUIDv7 ids in a second leave receipts too, and nothing refuses those. Nor does the upgrade's forecast know of fast clocks.
+- Tests show that execution goes on beside a thinning, but its effect on latency was not measured on a quiet machine.
 - Nothing was run for days, or with more than 26 million receipts. The figures for those sizes come from the model.

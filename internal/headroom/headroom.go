@@ -79,17 +79,17 @@ func (n Needs) headroomBytes() int64 {
 }
 
 // crowds reports whether a replica with so much free space should ask for no more undated ids. That is so once
-// its room is down to the receipts that history still owes, and a second headroom. UUIDv7 ids can then go on for ever.
+// its room is down to the receipts that history still owes, and some slack. UUIDv7 ids can then go on for ever.
 //
 // A disk may have far less room than that from the start, as after an upgrade. No refusal can save such a disk, and
 // one without notice would be an outage. So it is crowded only once kept receipts have taken half of its room.
 func (n Needs) crowds(freeBytes int64, was bool) bool {
-	room, slack := freeBytes-n.headroomBytes(), n.headroomBytes()
+	room, slack := freeBytes-n.headroomBytes(), min(n.headroomBytes(), n.KeptBytes/2)
 	if was {
-		room -= 2 * n.LogBytes // the log and the expired history come and go with each checkpoint
+		slack += min(2*n.LogBytes, slack/2) // the log and the expired history come and go with each checkpoint
 	}
-	canBeSaved := room >= n.FutureKeptBytes-slack
-	tight := room < n.FutureKeptBytes+min(slack, n.KeptBytes)
+	canBeSaved := room >= n.FutureKeptBytes-n.headroomBytes()
+	tight := room < n.FutureKeptBytes+slack
 	return n.KeptBytes > 0 && tight && (canBeSaved || was || room < n.KeptBytes)
 }
 
@@ -144,8 +144,9 @@ func (g *Gauge) Measure(now time.Duration, space vfs.Space, needs Needs) {
 	}
 	g.levelBytes = max(g.levelBytes, usable)
 	g.space, g.needs = space, needs
+	wasLow := g.low
 	g.low = g.below(g.low, usable, needs.headroomBytes())
-	g.crowded = needs.crowds(usable, g.crowded)
+	g.crowded = needs.crowds(usable, g.crowded && !wasLow)
 }
 
 // FellSince reports whether free space has fallen noticeably since the given time.

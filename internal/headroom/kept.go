@@ -37,9 +37,9 @@ func ForecastKept(h statemachine.Growth, roomBytes int64) status.KeptOutlook {
 		return status.Shortage{Expected: true, In: timeFor(max(capacity+toGrow*perByte, 0), pace)}
 	}
 	capacity := (float64(max(roomBytes, 0)) - toGrow*diskPerByte(h)) / statemachine.KeptReceiptBytes
-	if owed := finalBytes * idsPerByte(h) * h.RandomShare; h.RetainIDs == 0 && capacity >= owed { // see [Needs.crowds]
+	if owed := finalBytes * idsPerByte(h) * h.RandomShare; capacity >= owed { // see [Needs.crowds]
 		capacity -= owed
-	} else if h.RetainIDs == 0 && capacity > 0 {
+	} else if capacity > 0 {
 		capacity = max(capacity-float64(h.Kept.Count), 0) / 2
 	}
 	o.Disk = shortage(capacity)

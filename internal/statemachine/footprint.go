@@ -49,7 +49,8 @@ func (m *Machine) Footprint() Footprint {
 		f.CompactionBytes = ids.CompactionBytes
 		if receipts := snap.history.Kept(); snap.settings.RetainBytes != 0 || snap.settings.RetainAge != 0 {
 			f.KeptBytes = int64(receipts.Count()) * KeptReceiptBytes
-			if snap.settings.RetainIDs == 0 { // or else old receipts make way for those
+			dropping := snap.settings.RetainIDs != 0 && snap.spent.forgottenThrough > snap.spent.upgrade.LostThrough
+			if !dropping { // or else old receipts make way for the new
 				f.FutureKeptBytes = max(ids.RandomIDs-int64(receipts[kept.Undated].Count), 0) * KeptReceiptBytes
 			}
 		}
