@@ -24,4 +24,16 @@ With those settings, six seconds of that load beforehand and no fault at all, th
 
 **Review.** [A further review](../checks/review-of-the-last-fixes.md#a-last-review) ran 495 such plans. The condition touched four, and three of those, all outside CI's seeds, had passed without it.
 
-**What remains.** Other plans could outgrow their disks in the same way, given enough accounts. None of CI's 9,600 does.
+**It came back,** as seed 1898 at d0dc29c1, with eight rows to a part. The primary's disk wrote 512 KiB/s, and it refused writes as late. It stayed, because the sound replicas were
+80 to 99% busy themselves, and the guarantee needs execution that is three times as fast.
+
+- *Wrong guess: thinning.* Of that phase's 2,401 flush steps, 2,064 wrote parts of checkpoints. Thinning runs on another lane.
+  But it adds to the load. Of 360 runs with such plans forced (4, 8 or 16 rows, 150 accounts, then a mildly slow primary), 58 missed the bound with no faster flushes at version 5, and 38 at version 4.
+- *The first fix did not suffice even for four rows.* With it, 7 of 90 such runs failed, four of them with four rows.
+- *Second fix, which replaces the first.* The check measures the guarantee's premise. It always begins with the plan's own speeds. If the bound is missed, the plan has tiny parts and the slowest flushes,
+  and every sound replica's execution was busy for over a third of the time, then all jobs get the fastest planned speed, and the same is demanded again, once. Any other miss is a violation, as before.
+- *What failed.* Giving only flushes the second slowest speed left 14 of the 360 failing, because the load goes on opening accounts.
+- *Tests.* `TestTheCheckOfProgressSuppliesAMarginOnlyWhereThereIsNone`, and seed 1898 at d0dc29c1, which reaches the second round and passes.
+
+**What remains.** Two of the 360 forced runs still fail. In one, a sound replica was catching up, and so was only 31% busy. In the other, a sound primary still refused writes in the second round, with two slow followers
+about 300 entries behind. Neither was traced further. About one seed in a hundred draws such a plan, and few of those meet such a primary.

@@ -19,3 +19,7 @@ Only the assessment of reports has changed. Replicas do and send what they did b
 
 **Cost.** None for writes. During an election, status may say that the cluster is unavailable a little sooner than it did.
 The rule needs the reports of the members that have left. If only a held-up replica answers, its report still stands until its watchdog replaces it.
+
+**It came back,** as seed 2834 at aa991ea7. The primary had stepped down, and six of seven members had no primary. Their links were too poor for a poll to succeed, so all stayed in the same view, and none counted as having left it.
+The seventh, whose processor handled 2 KB/s, still followed. Now a member that is electing has left the view too, a view whose own primary has left is deserted, and a deserted report never makes the cluster available,
+even if it is the best that there is. The test is `TestFollowersThatHaveNotNoticedTheLossOfTheirPrimaryDoNotMakeTheClusterAvailable`. Seed 2834 passes at aa991ea7 with this change alone.
