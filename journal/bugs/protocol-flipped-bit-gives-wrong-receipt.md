@@ -201,6 +201,9 @@ With those look-ups beside the transfers, it committed 234 and 280 before, and 2
 
 The requests share the connection that commits use, and at first [readers could fill it](../checks/check-of-the-wrong-answers.md#readers-could-stall-commits).
 So a replica has about 2,048 ids of each kind unanswered at most, and asks again only after twice the usual time for a reply.
+A review then showed that this was not enough on one shared link of 1 MiB/s: the window counted ids but not copies, and 5 requests went out 43 times.
+Asking only the members that had no copy yet still failed, on the first burst to all of them. Now a request goes to the nearest member, and is hedged to one more at a time. 58 requests then take 58 copies.
+At 512 KiB/s the first hedges still came too soon, so the wait also grows with a request's size.
 
 The local checks of absence stay while version 4 is supported. After that, the second search of a look-up and the second hash of an account can go.
 

@@ -16,7 +16,7 @@ func init() {
 		simulated("absence-is-asked-too-late", "StayWithinAWindow",
 			patch{"replica/integrity/absence.go", `a.host.Now()-q.since > a.crossCheck.lifetime/2`, `false`}),
 		simulated("absence-is-asked-again-too-soon", "DoNotCongest",
-			patch{"replica/integrity/absence.go", `2*q.window.replyTime`, `0`}),
+			patch{"replica/integrity/absence.go", `2*q.window.replyTime, time.Duration(q.ids())*timePerID`, `0`}),
 		mutant{
 			name: "records-are-not-hashed", tests: []string{"./internal/statemachine", "-run=BeforeItIsRecorded"},
 			patches: []patch{{"statemachine/decide.go", `s.hash.add(record)`, `_ = record`}},

@@ -131,10 +131,21 @@ func TestUnansweredAbsenceRequestsStayWithinAWindow(t *testing.T) {
 
 func TestReadsOfUnusedIDsDoNotCongestThinLinks(t *testing.T) {
 	t.Parallel()
+	readUnusedIDsOverThinLinks(t, 1<<20, "0", "2", "3", "4")
+}
+
+func TestReadsOfUnusedIDsDoNotCongestOneSharedLink(t *testing.T) {
+	t.Parallel()
+	readUnusedIDsOverThinLinks(t, 1<<20, "0,2,3,4")
+	readUnusedIDsOverThinLinks(t, 512<<10, "0,2,3,4")
+}
+
+// readUnusedIDsOverThinLinks gives replica 1 a thin link to each group of peers.
+func readUnusedIDsOverThinLinks(t *testing.T, bytesPerSecond int64, groups ...string) {
 	s := &script{t: t}
 	s.playLines("cluster 5", "write w at 0", "wait 1")
-	for _, peer := range []string{"0", "2", "3", "4"} {
-		s.thinLink(route{from: s.slots("1"), to: s.slots(peer), classes: allClasses}, 1<<20)
+	for _, peers := range groups {
+		s.thinLink(route{from: s.slots("1"), to: s.slots(peers), classes: allClasses}, bytesPerSecond)
 	}
 	copies := s.countAbsenceRequests()
 	var reads []*request
@@ -152,6 +163,7 @@ func TestReadsOfUnusedIDsDoNotCongestThinLinks(t *testing.T) {
 	for _, count := range copies {
 		sent += count
 	}
+	t.Logf("%d requests, %d copies", len(copies), sent)
 	if sent > 2*len(copies) {
 		t.Errorf("%d requests were sent %d times, and none was lost", len(copies), sent)
 	}
