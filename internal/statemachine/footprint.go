@@ -21,8 +21,8 @@ type Footprint struct {
 	// CompactionBytes is what compactions of the id index may need for a while.
 	CompactionBytes int64
 
-	// KeptBytes is what kept receipts take now, with their part of the id index. FutureKeptBytes is what the undated
-	// ids of the records that are held will add to that. Both are zero unless retention has a limit.
+	// KeptBytes is what kept receipts take now, with their part of the id index. FutureKeptBytes is about what
+	// the records that are held will add to that. Both are zero unless retention has a limit.
 	KeptBytes, FutureKeptBytes int64
 }
 
@@ -51,7 +51,9 @@ func (m *Machine) Footprint() Footprint {
 			f.KeptBytes = int64(receipts.Count()) * KeptReceiptBytes
 			dropping := snap.settings.RetainIDs != 0 && snap.spent.forgottenThrough > snap.spent.upgrade.LostThrough
 			if !dropping { // or else old receipts make way for the new
-				f.FutureKeptBytes = max(ids.RandomIDs-int64(receipts[kept.Undated].Count), 0) * KeptReceiptBytes
+				undated := max(ids.RandomIDs-int64(receipts[kept.Undated].Count), 0)
+				dated := snap.datedKeptShare() * float64(snap.history.End()-snap.history.FirstRecord())
+				f.FutureKeptBytes = (undated + int64(dated)) * KeptReceiptBytes
 			}
 		}
 	}

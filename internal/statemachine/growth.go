@@ -82,11 +82,15 @@ func (m *Machine) Growth() Growth {
 		// The index also has the ids of kept receipts, which say nothing of the present mix.
 		random := m.IndexStats().RandomIDs - int64(h.Kept()[kept.Undated].Count)
 		g.RandomShare = min(max(float64(random)/float64(max(h.End()-h.FirstRecord(), 1)), 0), 1)
-		newest := h.NewestThinned()
-		g.KeptShare = float64(newest.Kept[kept.Dated].Count) / float64(newest.Count)
 	}
-	g.KeptShare = min(g.KeptShare+g.RandomShare, 1)
+	g.KeptShare = min(snap.datedKeptShare()+g.RandomShare, 1)
 	return g
+}
+
+// datedKeptShare returns the fraction of the latest thinned records that have left a receipt although they had a UUIDv7.
+func (s *snapshot) datedKeptShare() float64 {
+	newest := s.history.NewestThinned()
+	return float64(newest.Kept[kept.Dated].Count) / float64(max(newest.Count, 1))
 }
 
 func (s *snapshot) kept() KeptReceipts {

@@ -167,6 +167,26 @@ func TestAThinningNeedsNoMoreRoomThanACheckpointInterval(t *testing.T) {
 	}
 }
 
+func TestHistoryOwesReceiptsForAFastClocksIDsAndUntilSomeAreDropped(t *testing.T) {
+	l := newExpiringLog(t, tiny)
+	next := l.State().Settings.Successor(1)
+	next.RetainIDs = MinRetainIDs
+	l.apply(l.log.next(vsr.KindSettings, next.Encode()))
+	payAhead := func() {
+		ops := slices.Repeat([]ledger.Op{transfer(1, 0, 1)}, 1000)
+		for i := range ops {
+			ops[i].ID = datedID(l.rng, l.log.head.Time+int64(time.Hour))
+		}
+		l.apply(l.log.operations(ops...))
+	}
+	payAhead()
+	l.thinAll()
+	payAhead()
+	if owed := l.Footprint().FutureKeptBytes / KeptReceiptBytes; owed < 990 || owed > 1000 {
+		t.Errorf("history owes %d receipts", owed)
+	}
+}
+
 func TestAPinnedCheckpointKeepsReceiptsThatLaterOnesHaveMerged(t *testing.T) {
 	l := newExpiringLog(t, tiny)
 	l.thinAll()
