@@ -50,8 +50,17 @@ A voter that the checkpoint seats is exempt. The cost falls on a sound replica t
 - **A blank replica fell back to eras** while it pulled the entries from before an upgrade, and crashed (seed 488). The switch now goes one way.
 - **A decoder that reused the encoder's arithmetic** gave every sender the wrong generation. A rule that ignores the head of a log which lacks our commits then ignored a better log. That rule now needs the peer's list to be known.
 
+An independent check on real processes then found three more faults, none of which lost a byte. Each now has a test.
+
+- **A copy that only dialled the real addresses changed the real primary about once a second.** The protocol ignored it, but the failure detector took its beacons for those of the real peer in its slot.
+  Now only the protocol sees a stranger's frames. Status also named those slots as the other branch, which invited setting real disks aside. It now says that second machines run there.
+- **Replicas of a lost branch blocked the next restart,** if they were more than f, because they counted as silent. A forked slot that answers no longer does, unless its side serves or has a quorum.
+- **An upgrade that was rehearsed on a copy took a version 4 cluster over.** One real replica joined the copy, and at the next cold start the others set their state aside on its word, again and again.
+  Now a quorum of disks from before the upgrade keeps its log, unless a later log is serving, and the cold start waits for an operator. So does a sound cluster whose snapshots and absent members make up such a quorum.
+
 ## What remains
 
+- A replica at version 4 that reaches only an upgraded copy joins it, and its directory can then no longer be rolled back.
 - A replica that has missed more than 1,024 cold starts looks forked, and awaits an operator.
 - A disk with history that took the standing of a lost branch, but not its opening, never gives way by itself.
 - A peer's word that a slot was removed names no generation. So a serving copy that has removed a slot can stop that slot's real process, while the process has no primary. Its data stays.

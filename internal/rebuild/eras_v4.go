@@ -91,7 +91,12 @@ const UncertainLoss = "or else it has lost nothing"
 
 // checkComparable returns [storage.ErrReplaced] if nothing can show that a checkpoint continues this replica's history.
 // That is so if it retains none of this replica's records, and no peer remembers where this replica's era ended.
-func checkComparable(c storage.Checkpoint, oldest storage.Position, local *Local) error {
+// Nor does a quorum of disks from before version 5 give up its log for a later one that it cannot compare.
+func (r *Receiver) checkComparable(oldest storage.Position) error {
+	c, local := r.copy.target, &r.local
+	if local.OutnumbersUpgrade && r.mustKeepOldState(oldest) {
+		return fmt.Errorf("%w, %s: a quorum of the disks lack the upgrade that the cluster's checkpoint follows", storage.ErrReplaced, UncertainLoss)
+	}
 	if local.UnprovenFrom == 0 || c.Base.View.Era() < local.UnprovenFrom || oldest <= max(local.Store.Last, 1) {
 		return nil
 	}

@@ -24,7 +24,7 @@ func (r *Replica) eras(s *vsr.State) rebuild.Eras {
 	return rebuild.Eras{
 		EraState: s.EraState, CommitTime: r.protocol.CommittedBase().Time, ColdStarts: r.coldStarts, HeadView: s.Head.View,
 		Primary: s.Primary, HasPrimary: s.HasPrimary, AwaitsPrimary: s.HasPrimary && s.PrimaryIncarnation == 0,
-		Voter: voter, Replaying: (r.protocol.HoldsQuorumWrite() || s.MeetsGenerations) && r.executor.Replaying(),
+		Voter: voter, Replaying: (r.protocol.HoldsQuorumWrite() || s.MeetsGenerations) && r.executor.Replaying() && !r.awaitsCheckpoint(),
 	}
 }
 
@@ -66,7 +66,7 @@ func (r *Replica) finishKeeping() error {
 		return fmt.Errorf("set aside the old state: %w", err)
 	}
 	if dir != "" {
-		r.logger.Warn(keepingReason+"; its data is now in this subdirectory, which you may delete unless a cold start has gone on from an old image", "subdirectory", dir)
+		r.logger.Warn(keepingReason+"; its data is now in this subdirectory, which you may delete only if no snapshot or copy of this cluster has ever been started", "subdirectory", dir)
 	}
 	return nil
 }
@@ -101,6 +101,8 @@ func (r *Replica) erasNotice() string {
 		return doubtedNotice(s.Doubted.Ints())
 	case s.Disputing != 0:
 		return twoBranchesNotice(s.Disputing.Ints())
+	case s.Contradicted:
+		return twoBranchesNotice([]int{int(s.Primary)})
 	}
 	return ""
 }

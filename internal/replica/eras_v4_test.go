@@ -365,3 +365,41 @@ func copyTree(t *testing.T, from vfs.FS, name string, to vfs.FS, toName string) 
 		t.Fatal(err)
 	}
 }
+
+// upgradedAndExpired returns the disks of a cluster at version 4, and those that it has after an upgrade and a retention period.
+func upgradedAndExpired(t *testing.T) (f *forked, upgraded []*memfs.FS) {
+	f = &forked{restartable: newRestartableOf(t, version4())}
+	f.old = f.images()
+	f.upgrade()
+	expireAllWithout(f.restartable, 0)
+	return f, f.images()
+}
+
+func TestAColdStartUsesADiskFromBeforeTheUpgradeAndKeepsItsStateOnce(t *testing.T) {
+	t.Parallel()
+	f, disks := upgradedAndExpired(t)
+	disks[0], disks[1], disks[2] = f.old[0], memfs.New(), memfs.New()
+	f.restart(disks, 0)
+	f.supervise(10 * time.Second)
+	f.requireSetAside(0)
+	if _, err := f.disks[0].List("set-aside-2"); err == nil {
+		t.Error("the replica has set its state aside twice")
+	}
+}
+
+// The upgraded disks may be those of a rehearsal on copies.
+func TestAQuorumOfDisksFromBeforeTheUpgradeKeepsItsLog(t *testing.T) {
+	t.Parallel()
+	f, disks := upgradedAndExpired(t)
+	copy(disks, f.old[:3])
+	f.restart(disks, 0)
+	f.supervise(10 * time.Second)
+	for _, m := range f.machines[:3] {
+		if _, err := f.disks[m.slot].List("set-aside-1"); err == nil || m.replica.state.Version != 4 {
+			t.Errorf("replica %d has given up its log", m.slot)
+		}
+	}
+	if o := f.overview(); o.Available || !strings.Contains(o.Members[0].Remark, "two branches") {
+		t.Errorf("available: %v; replica 0 says %q", o.Available, o.Members[0].Remark)
+	}
+}

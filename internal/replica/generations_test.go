@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"strings"
 	"testing"
 	"time"
@@ -242,4 +243,78 @@ func TestACopyThatHasStoppedServingVouchesForNoRemoval(t *testing.T) {
 	if copied.Removals()[0].Serving {
 		t.Error("the copy's word would stop the real replica 4 in any election")
 	}
+}
+
+// A dialsOut is a machine of a copy whose frames also reach the real cluster. Only replies come back.
+type dialsOut struct {
+	*machine
+	real *restartable
+}
+
+func (m dialsOut) Now() time.Duration { return m.machine.Now() + time.Hour } // its process began at another time
+
+func (m dialsOut) SendUrgent(to vsr.Slot, parts ...[]byte) { m.Send(to, parts...) }
+
+func (m dialsOut) Send(to vsr.Slot, parts ...[]byte) {
+	m.machine.Send(to, parts...)
+	frame, peer := bytes.Join(parts, nil), m.real.machines[to]
+	back := func(parts ...[]byte) {
+		reply := bytes.Join(parts, nil)
+		m.after(ms, func() { m.replica.Receive(to, reply, nil) })
+	}
+	if m.real.bridges != 0 {
+		peer.after(ms, func() { peer.replica.Receive(m.slot, frame, back) })
+	}
+}
+
+// Every real replica hears two machines in every other slot.
+func TestACopyThatDialsTheRealAddressesDisturbsNothing(t *testing.T) {
+	t.Parallel()
+	c := newRestartable(t)
+	copies := &restartable{cluster: cluster{t: t, now: c.now}, env: func(m *machine) Env { return dialsOut{m, c} }}
+	copies.restart(c.images(), 0)
+	copies.pay(3)
+	c.pay(3)
+	c.runFor(time.Second)
+	copies.runFor(c.now - copies.now)
+	view := c.primary().replica.state.View
+
+	c.bridges = vsr.FirstSlots(5)
+	for range 5000 {
+		c.runFor(ms)
+		copies.runFor(ms)
+		if s := c.machines[4].replica.state; c.serving() != vsr.FirstSlots(5) || s.View != view || !s.InTouch {
+			t.Fatalf("replicas %v serve, and replica 4 is in view %d, with a primary: %v", c.serving(), s.View, s.InTouch)
+		}
+	}
+	if copies.serving() != 0 {
+		t.Errorf("the copies %v serve", copies.serving())
+	}
+	if o := c.overview(); o.Voters != 5 || !strings.Contains(o.Advice[0], "did not answer at these addresses") || !strings.Contains(o.Members[0].Remark, "second machines") {
+		t.Errorf("%d voters; the advice is %q, and %q", o.Voters, o.Advice, o.Members[0].Remark)
+	}
+
+	c.machines[4].distance = away
+	for range 2000 {
+		c.runFor(ms)
+		copies.runFor(ms)
+	}
+	if c.machines[0].replica.Status().Peers[4].Reachable {
+		t.Error("the copy of replica 4 passes for the real one, which is away")
+	}
+}
+
+// The replicas of the lost branch are standbys now, and more than the one member that may be silent.
+func TestReplicasThatReturnFromALostBranchDoNotBlockARestart(t *testing.T) {
+	t.Parallel()
+	f := newForked(t, vsr.SetOf(3)|vsr.SetOf(4), 1, payments)
+	primary := f.primary()
+	primary.after(0, func() {
+		primary.replica.ChangeMembership(vsr.Change{Demote: f.absent, AllowOldDisks: true}, func(error) {})
+	})
+	f.pay(1)
+	f.restart(f.withLost(f.images()), 0)
+	f.supervise(3 * time.Second)
+	f.requireSetAside(3)
+	f.requireSetAside(4)
 }

@@ -49,6 +49,9 @@ type EraState struct {
 	ErasEnded bool
 	// MeetsGenerations says that this log may hide a fork, and is copying from a log of version 5.
 	MeetsGenerations bool
+	// OutnumbersUpgrade says that a quorum of the members have disks from before version 5, and that no later log is serving.
+	// The upgrade may then have been made on copies.
+	OutnumbersUpgrade bool
 	// Unchecked says that the replica has no vote, and that no primary has been seen to hold all that it has committed.
 	// Following the caller of a roll call is enough, since the caller has compared the answers, and a cold start must not wait.
 	Unchecked bool
@@ -77,11 +80,18 @@ func (r *Replica) eraState() EraState {
 	checked := r.voter || r.lead != nil || r.upstream.matched >= r.log.committed.Index || r.inRollCall() && r.inTouch()
 	b := &r.branches
 	return EraState{
-		MeetsGenerations: r.mayHideFork() && r.kin.source.Generation != 0,
-		Unchecked:        !checked, DonorEra: r.donorEra(), ExcludedFrom: r.excludedFrom, UnprovenFrom: b.unproven,
+		OutnumbersUpgrade: r.kin.source.Generation != 0 && r.outnumbersUpgrade(),
+		MeetsGenerations:  r.mayHideFork() && r.kin.source.Generation != 0,
+		Unchecked:         !checked, DonorEra: r.donorEra(), ExcludedFrom: r.excludedFrom, UnprovenFrom: b.unproven,
 		Contradicted: r.upstream.contradiction.cause != nil, ToCompare: r.entryToCompare(),
 		Shunned: b.shunned, Doubted: b.doubted, Disputing: b.shunned | b.withstands | b.objectors,
 	}
+}
+
+func (r *Replica) outnumbersUpgrade() bool {
+	serving := r.reported(func(peer *branchReport) bool { return peer.serving && peer.Standing.Generation != 0 })
+	earlier := r.reported(func(peer *branchReport) bool { return peer.history && peer.List == "" })
+	return r.hardState.EverSeated && serving == 0 && r.Membership().HasQuorum(earlier|SetOf(r.slot))
 }
 
 // openEras runs when the process starts.
