@@ -40,6 +40,7 @@ So `Base` also records the last write, and a side that has taken none since the 
 **A disk from before the upgrade keeps what it cannot compare.** Version 4 may have forked without a trace, and retention may have passed the disk's last record. We first left that case to eras, and the model showed the loss.
 Setting the whole disk aside would make it blank, and so cost one of the two faults for nothing. Instead it moves its checkpoints and segments, copies its log, and goes on as a full disk does once it has discarded its state.
 A voter that the checkpoint seats is exempt. The cost falls on a sound replica that misses the finalising and a whole retention period: it needs room for both states, until an operator deletes the old one.
+On a disk that is over half full the rebuild then waits, and status says why. We chose that over deleting what may be the only copy. We found no sure sign that a version 4 log had never forked: views repeat, and a snapshot of a whole machine keeps its disk's id.
 
 ## What failed
 
