@@ -278,6 +278,46 @@ func (l *expiringLog) install(peer *expiringLog, release bool) (indexed int) {
 	return indexed
 }
 
+// A copy releases what the peer has thinned or merged since, and then the log overtakes that copy.
+func TestExpiredSegmentsThatAnAbandonedCopyReleasedAreMissedAndRunNoIDAgain(t *testing.T) {
+	for _, thinned := range []bool{false, true} {
+		own, peer := newExpiringLog(t, tiny), newExpiringLog(t, tiny)
+		var paid []ledger.Op
+		for _, l := range []*expiringLog{own, peer} {
+			paid = l.pay(300, false)
+			l.checkpointAfter(2 * time.Minute)
+			if thinned {
+				l.thinAll()
+			}
+		}
+		for range 3 {
+			peer.pay(400, false)
+			peer.thinAll()
+		}
+		expired := own.store.Newest().Contents.Expired[0]
+		check(t, (&fork{t: t, own: own.Machine}).copyFrom(peer.Machine))
+		own.ReleaseBefore(peer.State().Oldest)
+		settle(t, own.Machine)
+		own.AbortInstall()
+		settle(t, own.Machine)
+		if expired.Thinned() != thinned || own.Blobs().Has(expired.Ref) {
+			t.Fatalf("thinned %v: %+v was not released in that form", thinned, expired)
+		}
+		retry := own.log.operations(paid[0])
+		for when, m := range map[string]*Machine{"at once": own.Machine, "after a restart": open(t, own.fs.Clone(), tiny)} {
+			settle(t, m)
+			if !slices.Contains(m.Damaged(), expired.Ref) {
+				t.Errorf("thinned %v, %s: only %v await repair", thinned, when, m.Damaged())
+			}
+			if done, out, err := m.Apply([]*vsr.Entry{retry}, true); done != 0 || !errors.Is(err, storage.ErrDamaged) {
+				t.Errorf("thinned %v, %s: the retry gave %v and %v", thinned, when, out, err)
+			}
+		}
+		own.install(peer, false)
+		own.requireDuplicates(paid)
+	}
+}
+
 // Once both histories are thinned, no hash shows that they differ.
 func TestNoIDOfAnotherHistoryHidesAKeptReceipt(t *testing.T) {
 	for name, test := range map[string]struct{ copied, release bool }{
