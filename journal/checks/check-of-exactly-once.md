@@ -2,7 +2,7 @@
 
 **Status: current.**
 
-An independent check listed what the documents promise about ids in cluster version 5, and tried to break each promise, at commits from 461b68d4 to eb0da0b4.
+An independent check listed what the documents promise about ids in cluster version 5, and tried to break each promise, at commits from 461b68d4 to 6d1923a4.
 In a cluster that was founded at version 5, no money moved twice, no receipt changed, and no look-up called a payment absent.
 Finalising an upgrade could pay twice, or refuse every new payment. Both are fixed. Kept receipts can still fill a disk so that UUIDv7 ids are refused too, until space is added.
 
@@ -42,11 +42,11 @@ and 80 open files. A wiped replica was back in 8 s, and a restart of all took un
 | 5 | After clocks had been an hour ahead for 3 s, `finalize` closed the coming hour, so every new UUIDv7 got "id expired". | `finalize` now refuses. Checked again. |
 | 6 | After random ids were refused, UUIDv7 ids filled the disk for good: each pushed out a record that left a receipt. | **Open.** At 7930cb2d a reserve cured it, but for 0.6% of writes. With the smaller slack of 4976d1ba it is back: see below. |
 | 7 | The Go client put one call's "will never run, do not retry" into the error of another call, which was still in doubt. | Fixed, and checked again. |
-| 8 | UUIDv7 ids from a clock that is an hour ahead all leave receipts, but passed the refusal, and `finalize` asked nothing. | **Partly open.** They are now refused, but too late, so find 6 follows. |
+| 8 | UUIDv7 ids from a clock that is an hour ahead all leave receipts, but passed the refusal, and `finalize` asked nothing. | They are now refused, and counted in the reserve. One run passed, with about as little margin as find 6. `finalize` was not tried again. |
 | 9 | Any `retain_ids` cancelled that reserve, even if no receipt was due to be dropped for 90 days. | The reserve now stays, and the run ends as in find 6. |
 
 To see find 6, give three replicas 400 MiB each, `retain_size` 60 MB, segments of 1 MiB and checkpoints of 4 MiB. Send random ids until they are refused, and then only UUIDv7, at 150,000 a second.
-At 7930cb2d the refusal came after 4.7 million ids, and 10 million UUIDv7 followed. At eb0da0b4 it came after 5.2 million, and all writes stopped after 4 million UUIDv7.
+At 7930cb2d the refusal came after 4.7 million ids, and 10 million UUIDv7 followed. At eb0da0b4 it came after 5.2 million, and all writes stopped after 4 million UUIDv7. At 6d1923a4 they stopped after 5 million.
 The reserve seems to omit the growth of the headroom, and the expired records that await thinning. A disk of 130 MiB that filled in about 9 s, before anything could be thinned, got no such refusal in time.
 
 Finalising also closes every date from 2026 on, even from before the log was founded. The guarantees now say so.
