@@ -524,11 +524,6 @@ begin return rep[p].present & Within(Latest(), rep[p].head) & Within(rep[p].logI
 function HoldsStanding(p: Slot): boolean; -- its log has reached the generation and the view of its standing
 begin return log[rep[p].commit].generation = rep[p].generation & log[rep[p].commit].view = rep[p].commitView; end;
 
-function Settled(p: Slot): boolean; -- it is a working primary, and its followers know what it has committed
-begin
-  return Working(p) & forall m: Slot do !Follows(m, p) | rep[m].commit = rep[p].commit & rep[m].generation = rep[p].generation end;
-end;
-
 -- Ghost: m's branch began with a cold start that lost a write, and p holds that write. So p's is the real cluster.
 function CopyOf(m: Slot; p: Slot): boolean;
 begin
@@ -549,7 +544,7 @@ invariant "REFUSED: a replica cannot rejoin although the log has not forked"
   end end;
 
 invariant "SILENCED: an answer to a roll call does not count although the log has not forked"
-  Forked() | forall p: Slot do !Current(p) | log[rep[p].head].generation != log[Latest()].generation | forall m: Slot do
+  Forked() | forall p: Slot do !Current(p) | forall m: Slot do
     !Peers(p, m) | Answers(m, p)
   end end;
 
@@ -566,7 +561,7 @@ invariant "HALTED: a copy stops the real cluster"
   forall p: Slot do !Working(p) | forall m: Slot do !CopyOf(m, p) | UpgradedApart(m, p) | !StopsFor(p, m) end end;
 
 invariant "SPLIT: two primaries whose commits contradict each other both go on"
-  forall p: Slot do !Settled(p) | forall q: Slot do
-    !Settled(q) | Agree(rep[p].commit, rep[q].commit) | rep[p].logId != rep[q].logId
+  forall p: Slot do !Working(p) | forall q: Slot do
+    !Working(q) | Agree(rep[p].commit, rep[q].commit) | rep[p].logId != rep[q].logId
     | Version4(rep[p].generation) & Version4(rep[q].generation) | StopsForSideOf(p, q) | StopsForSideOf(q, p)
   end end;

@@ -29,6 +29,7 @@ Each mended test passes.
 | Porcupine's 20 ms | It applied to every run, but only the drills have open-loop calls. | Episodes keep 2 s. The drills' short histories must be decided, as in the deleted checker. |
 | The outside checker's excuse for a replaced disk | It also applies with `cold_start_wait`, which must end that wait unaided. No episode demanded that. | `old-snapshot` demands it, with no excuse. |
 | The Go client's burst | The lab's clients refuse most of it: 175,000 writes were acknowledged, against 420,000 with the deleted checker. The cause cannot be `MaxPending`, which allows its eight clients a million. | `TestEveryAnswerHoldsIfThePrimaryDiesInABurst` gives four clients all 240 batches at once. In three runs, 67 to 198 got receipts. It has three replicas with two processors each, where the old case had up to seven with one. |
+| `SPLIT` and `SILENCED` in `meeting.m` | The first excused a primary whose followers did not yet know its commit, and the second a caller from an earlier generation. | Neither excuse is there. All 22 runs that must hold still do, up to 76 million states. |
 
 ## As strict as before
 
