@@ -2,13 +2,14 @@
 
 **Status: current.**
 
-A fault test may be replaced only by one as strict. So an independent check read what had changed in the tests, scripts, scenarios, oracles, checker rules, mutants and models between 21020fdc and 7930cb2d.
+A fault test may be replaced only by one as strict. So an independent check read what had changed in the tests, scripts, scenarios, oracles, checker rules, mutants and models between 21020fdc and 2398933c.
 It went by the diff, and not by the authors' list. It ran only what a doubt needed, on a machine with a load of 100 to 270.
 
 ## One change hid a bug
 
 `TestReadsOfUnusedIDsDoNotCongestThinLinks` first gave a replica 1 MiB/s for all its peers together. It failed, and was changed to 1 MiB/s for each peer. The first form was right.
 With no loss and four reads at a time, five requests went out 43 times, and a read failed. Version 4 passes even at 512 KiB/s.
+8febed5c mended the system, and brought back the shared link at both rates.
 
 ## Weaker without need, and mended
 
@@ -42,6 +43,9 @@ Each mended test passes.
 | The limit | No oracle or checker has a new excuse for it. The simulator's budget of faults is unchanged. |
 | No id runs twice | The simulator's model deduplicates by itself, and a second run moves the machine's position away from the model's. Its one exception, for openings, is in the guarantees. The lab's checker and the outside checker now fail any second run. |
 | The late conflict of seed 4211 | It relaxes a check that 21020fdc did not have, and only for a forgotten id whose receipt the log itself gave. |
+| The check of checkpoints, after seed 2874 | Its allowance for a segment that an abandoned copy released now covers expired ones, but only if the replica has marked the file as damaged. |
+| A row of `TestADesertedViewDoesNotMakeTheClusterAvailable` | It had expected the lie of seed 2834. Its case remains, and expects "not available". |
+| Tests of peers older than 21020fdc | They went with the code. Such a peer is now turned away, which is tested. |
 | The other tests of horizons, the hold and the breaker | They are unchanged at version 4. Four fail at version 5, as they should: they demand that the log does not age or grow in a stall, which is no longer promised. |
 | The other tests that run only with eras | They test records that version 5 does not read, or a replica giving way where it now awaits an operator, as the guarantees say. |
 | Known-bug marks | Most tests lost only the mark. The rest moved to version 5, or to a cluster where only a peer can notice the fault. |
@@ -54,6 +58,10 @@ Each mended test passes.
 
 ## What stays weaker
 
+- **`barely-enough-disk` and `no-ballast` enlarge their disk,** from 80 MB to 135 and 128 MB, which were found by trial. The old size cannot hold at version 5: it failed even with UUIDv7 ids, which the scenarios' comment does not explain.
+  A build that keeps its old index passed the first scenario at 135 MB, with a peak of 109 MB. But such a build also passed at 21020fdc, in one run, so no catch was shown to be lost. Only unit tests and the simulator guard that rule.
+- **The check of progress gives a second 5 s** to plans with costly checkpoints, if every sound replica was over a third busy. That is the guarantee's margin for a primary that *executes* slowly.
+  The check does not ask what the primary's fault is, so it would also excuse a late handover for a thin link. That concerns about one plan in a hundred. In exchange, those plans now keep their slow flushes at first.
 - **Bugs that remain at version 4 have no marked test.** Their pages say "fixed", which is true only once the upgrade is finalised. One test, of a torn list of eras, is gone.
 - **The lab runs nothing at version 4.** Horizons are left to the simulator, and to the outside checker's upgrade.
 - **The phase "as many fail as status allows"** fires in 45% of the seeds that force it, and did in 62%, by its author's count. Status now claims fewer spares.
