@@ -78,6 +78,10 @@ func (n Needs) headroomBytes() int64 {
 	return n.floorBytes() + n.ballastBytes() + 2*n.MarginBytes + n.LogFileBytes + n.CompactionBytes
 }
 
+// owedCostFactor allows for what grows along with the receipts that history owes: the id index's entries of expired
+// UUIDv7 ids, until they are compacted, and the headroom for those compactions. Without it, a disk of 400 MB filled.
+const owedCostFactor = 1.5
+
 // crowds reports whether a replica with so much free space should ask for no more undated ids. That is so once
 // its room is down to the receipts that history still owes, and some slack. UUIDv7 ids can then go on for ever.
 //
@@ -89,7 +93,8 @@ func (n Needs) crowds(freeBytes int64, was bool) bool {
 		slack += min(2*n.LogBytes, slack/2) // the log and the expired history come and go with each checkpoint
 	}
 	canBeSaved := room >= n.FutureKeptBytes-n.headroomBytes()
-	tight := room < n.FutureKeptBytes+slack
+	slack += int64((owedCostFactor - 1) * float64(n.FutureKeptBytes))
+	tight := room < n.FutureKeptBytes+max(slack-n.MarginBytes, 0) // the headroom has a margin already
 	return n.KeptBytes > 0 && tight && (canBeSaved || was || room < n.KeptBytes)
 }
 

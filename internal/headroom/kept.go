@@ -38,7 +38,7 @@ func ForecastKept(h statemachine.Growth, roomBytes int64) status.KeptOutlook {
 	}
 	capacity := (float64(max(roomBytes, 0)) - toGrow*diskPerByte(h)) / statemachine.KeptReceiptBytes
 	if owed := finalBytes * idsPerByte(h) * h.RandomShare; capacity >= owed { // see [Needs.crowds]
-		capacity -= owed
+		capacity = max(capacity-owedCostFactor*owed, 0)
 	} else if capacity > 0 {
 		capacity = max(capacity-float64(h.Kept.Count), 0) / 2
 	}

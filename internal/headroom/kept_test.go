@@ -44,7 +44,7 @@ func TestKeptReceiptsOfRandomIDsOutgrowTheIndexAlthoughHistoryDoesNot(t *testing
 
 func TestUndatedIDsAreRefusedWhileUUIDv7CanStillGoOn(t *testing.T) {
 	const owed = 1000 << 20
-	for room, wantKept := range map[int64]int64{3 * owed: 2 * owed, owed * 3 / 2: owed / 2, owed / 2: owed / 4} {
+	for room, wantKept := range map[int64]int64{3 * owed: owed * 3 / 2, 2 * owed: owed / 2, owed / 2: owed / 4} {
 		needs := Needs{MarginBytes: 1 << 20}
 		needs.FutureKeptBytes = owed
 		for !needs.crowds(needs.headroomBytes()+room-needs.KeptBytes, false) && needs.KeptBytes < room {
