@@ -99,6 +99,7 @@ The background time of UUIDv7 rose by more than the scan explains. We suspect th
 - **Setting `retain_ids` cancelled the reserve,** months before anything was due to be dropped. It now does so once receipts are being dropped.
 - **The refusal came too soon on tiny disks.** In the scenario `full-disks`, writes did not resume with 8 MB of room beside 7 MB of receipts. The slack is now at most half of what receipts take.
   That let UUIDv7 ids fill a disk of 400 MB again, because the slack had also covered the growth of the index. Half as much again as history owes is now reserved for that. A quarter in place of the half made the refusal flap.
+  `full-disks` still failed one run in three, until the headroom's own margin was counted toward that slack. These constants come from two small disks, and not from a model.
 - **Two scenarios' disks no longer hold what they write.** `barely-enough-disk` and `no-ballast` have 60% undated ids, and a checkpoint of 28 MB of history now has 60 MB.
   Both failed with their 80 MB, and with 115. The small disk now grows to 135 and 128 MB when retention is lowered.
 - **A full replica discarded its state needlessly,** because its peers' checkpoints still listed the backlog. It now waits while those are shrinking.

@@ -47,6 +47,7 @@ and 80 open files. A wiped replica was back in 8 s, and a restart of all took un
 
 To see find 6, give three replicas 400 MiB each, `retain_size` 60 MB, segments of 1 MiB and checkpoints of 4 MiB. Send random ids until they are refused, and then only UUIDv7, at 150,000 a second.
 At 7930cb2d the refusal came after 4.7 million ids, and 10 million UUIDv7 followed. At eb0da0b4 it came after 5.2 million, and all writes stopped after 4 million UUIDv7. At 6d1923a4 they stopped after 5 million.
+The reserve was then [enlarged](../kept-receipts-are-thinned-segments.md#what-failed). In one run by its author, the refusal came after 4.2 million ids, and 9 million UUIDv7 followed with none refused. The case with `retain_ids` was not run again.
 The reserve seems to omit the growth of the headroom, and the expired records that await thinning. A disk of 130 MiB that filled in about 9 s, before anything could be thinned, got no such refusal in time.
 
 Finalising also closes every date from 2026 on, even from before the log was founded. The guarantees now say so.
