@@ -40,7 +40,7 @@ and 80 open files. A wiped replica was back in 8 s, and a restart of all took un
 | 3 | When one caller of the old Go client looks up an expired id, the look-ups merged with it fail too: 107 of 21,708. The old command's error for a paid transfer begins "refused, not committed". | A server cannot mend it. It is an upgrade step. |
 | 4 | On full disks `status` advised less history. With random ids that deleted 98% of history and halved the free space, since a receipt is larger than a small record. | The advice and the confirmation now say so. Checked again. |
 | 5 | After clocks had been an hour ahead for 3 s, `finalize` closed the coming hour, so every new UUIDv7 got "id expired". | `finalize` now refuses. Checked again. |
-| 6 | After random ids were refused, UUIDv7 ids filled the disk for good: each pushed out a record that left a receipt. | **Open.** At 7930cb2d a reserve cured it, but for 0.6% of writes. With the smaller slack of 4976d1ba it is back: see below. |
+| 6 | After random ids were refused, UUIDv7 ids filled the disk for good: each pushed out a record that left a receipt. | A reserve cured it at 7930cb2d, and a smaller slack brought it back at 4976d1ba. It is larger at 379a57f8, which no independent check has tried: see below. |
 | 7 | The Go client put one call's "will never run, do not retry" into the error of another call, which was still in doubt. | Fixed, and checked again. |
 | 8 | UUIDv7 ids from a clock that is an hour ahead all leave receipts, but passed the refusal, and `finalize` asked nothing. | They are now refused, and counted in the reserve. One run passed, with about as little margin as find 6. `finalize` was not tried again. |
 | 9 | Any `retain_ids` cancelled that reserve, even if no receipt was due to be dropped for 90 days. | The reserve now stays, and the run ends as in find 6. |
