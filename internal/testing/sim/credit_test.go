@@ -241,8 +241,13 @@ func TestSparesThatReturnFarBehindCauseNoCliff(t *testing.T) {
 	c.offer(2*linkCapacity, 5*time.Second)
 	reconnect()
 	commits := c.commitsBySecond(2*linkCapacity, 20)
+	if o := c.askStatus(); slices.Min(commits) < 65 || o.Spare+o.UnprovenSpare != 2 {
+		t.Errorf("%d spares have caught up; commits by second: %v", o.Spare+o.UnprovenSpare, commits)
+	}
+	// A spare counts only on evidence, and no canary goes to one that lags. Two rounds of canaries take 3 s.
+	commits = c.commitsBySecond(2*linkCapacity, 3)
 	if spare := c.askStatus().Spare; slices.Min(commits) < 65 || spare != 2 {
-		t.Errorf("%d may fail; commits by second: %v", spare, commits)
+		t.Errorf("%d may fail; commits by second after catching up: %v", spare, commits)
 	}
 }
 
