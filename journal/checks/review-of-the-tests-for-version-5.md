@@ -67,3 +67,40 @@ Each mended test passes.
 - **The phase "as many fail as status allows"** fires in 45% of the seeds that force it, and did in 62%, by its author's count. Status now claims fewer spares.
 - **The lab's checker** allows "id expired" after one expired transfer of that second, and the outside checker for any UUIDv7 within 6 s of expired history. Only the simulator and the state machine's model demand eight.
 - **No seed sets `retain_ids`.** Only the state machine's tests do.
+
+## The changes up to ab0cc9ff
+
+A second independent check read what changed after 2398933c, and read e30950f7 again.
+
+### `TestSparesThatReturnFarBehindCauseNoCliff` (2b775104) is not as strict
+
+The old test demanded two spares 20 s after they return. The new test demands that they have caught up at 20 s, and that status counts them at 23 s.
+
+**For the cliff and for catching up, it is as strict.** `Spare+UnprovenSpare` uses the voters and the bound on lag that `Spare` used at 21020fdc. One difference is that the sum also counts a link that is
+both broken and unproven, which only the second assertion catches. Three planted bugs fail both the old test at 21020fdc and the new test's first assertion: a `catchUpShare` of 0.85, one of 0.5, and no limit from followers.
+Canaries that never resume after a lag fail the second assertion.
+
+**For when status counts the spares, it moves the limit by 3 s, and the old limit was not shown to be wrong.** No document promises 20 s, and the old test's result turns on small changes of timing.
+But counting only on evidence does not rule out 20 s, and the failure reports a real delay. These are the first seconds at which status showed two spares:
+
+| The start is shifted by | 21020fdc | ab0cc9ff, with the unproven | ab0cc9ff |
+|---|---|---|---|
+| 0 ms, as in the test | 16 | 18 | 21 |
+| 130 ms | 17 | 17 | 19 |
+| 370 ms | 16 | 16 | 19 |
+| 610 ms | 17 | 17 | 19 |
+
+With the system of a8b090cb, the old test fails with one spare at 20 s. A planted bug that demands proof of 1.5 times the backlog leaves none at 20 s, and passes the new test.
+The new test's comment explains its 3 s by two rounds of canaries. [An earlier trace](../bugs/known-quiet-links-of-the-primary-need-no-evidence.md) found another cause: the backlog must shrink to a canary's share of the full link.
+So either the proof must come sooner, or the old assertion must stay, marked as a known bug. The delay errs on the safe side, since status claims too few spares. The guarantees and the changelog did not mention the delay, and now do.
+
+**The floor of 65% holds only for some starts.** With shifts of 130 and 370 ms, the worst second has 52 or 53% of the links' capacity, both at 21020fdc and now. The cause was not sought.
+
+### The others hold
+
+- **The excuse for released expired segments (e30950f7) cannot hide an id that runs twice.** It covers only a missing file that the replica has marked as damaged, and a retry that needs such a file waits.
+  The model's own deduplication is unchanged, and so is the final verification, which allows no missing or released file.
+  But the excuse is wider than its comment says. A restart marks every missing file, and `disk.copied` stays set. So on a disk that has ever begun a copy, a file that garbage collection lost is excused after a restart, if a peer then repairs it.
+  Other disks still show such a bug. This verdict rests on reading and on the commit's unit test; seed 2874 was not run again.
+- **`SPLIT` and `SILENCED` in `meeting.m` (4d7321ca) are stricter.** Each only lost an exemption. The model was not run again.
+- No other test, scenario or checker changed.
