@@ -15,4 +15,4 @@ The sweep tries each point with one start, so any change of timing can show anot
 
 `TestSparesThatReturnFarBehindCauseNoCliff` expected two spares 20 s after two followers returned. With its start shifted in eight steps, they stopped lagging after 18 to 22 s, and were [proven](spares-need-evidence.md#limits) two to four seconds later.
 Sending canaries during the last half second of lag gained nothing that eight runs could show: a fetching follower's link is shared by its donors, so no canary can show more than one share. **Dropped.**
-The test now asks at 20 s whether both have caught up, and 3 s later whether both are proven. [An independent check](checks/review-of-the-tests-for-version-5.md) judged that change.
+The delay remains, as [a known bug](bugs/known-returning-spares-count-late.md).

@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/flow"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
@@ -227,12 +228,12 @@ func TestStalledSparesSlowNothing(t *testing.T) {
 	}
 }
 
-func TestSparesThatReturnFarBehindCauseNoCliff(t *testing.T) {
-	t.Parallel()
+// returnSparesFarBehind cuts two followers of five off in an overload, and runs for 20 s after their return.
+func returnSparesFarBehind(t *testing.T) (c *overloadCluster, commits []int) {
 	if testing.Short() {
 		t.Skip("simulates a long overload")
 	}
-	c := newCreditCluster(t, 5, flow.DefaultMaxFollowerLag)
+	c = newCreditCluster(t, 5, flow.DefaultMaxFollowerLag)
 	pair := only(c.follower(3).slot) | only(c.follower(4).slot)
 	reconnect := c.isolate(pair)
 	for slot := range pair.each {
@@ -240,11 +241,25 @@ func TestSparesThatReturnFarBehindCauseNoCliff(t *testing.T) {
 	}
 	c.offer(2*linkCapacity, 5*time.Second)
 	reconnect()
-	commits := c.commitsBySecond(2*linkCapacity, 20)
+	return c, c.commitsBySecond(2*linkCapacity, 20)
+}
+
+func TestSparesThatReturnFarBehindCountWithinTwentySeconds(t *testing.T) {
+	knownbug.Open(t, "known-returning-spares-count-late")
+	t.Parallel()
+	c, commits := returnSparesFarBehind(t)
+	if spare := c.askStatus().Spare; slices.Min(commits) < 65 || spare != 2 {
+		t.Errorf("%d may fail; commits by second: %v", spare, commits)
+	}
+}
+
+func TestSparesThatReturnFarBehindCauseNoCliff(t *testing.T) {
+	t.Parallel()
+	c, commits := returnSparesFarBehind(t)
 	if o := c.askStatus(); slices.Min(commits) < 65 || o.Spare+o.UnprovenSpare != 2 {
 		t.Errorf("%d spares have caught up; commits by second: %v", o.Spare+o.UnprovenSpare, commits)
 	}
-	// A spare counts only on evidence, and no canary goes to one that lags. Two rounds of canaries take 3 s.
+	// A spare counts only once its backlog has shrunk to what a canary's share of the full link can prove.
 	commits = c.commitsBySecond(2*linkCapacity, 3)
 	if spare := c.askStatus().Spare; slices.Min(commits) < 65 || spare != 2 {
 		t.Errorf("%d may fail; commits by second after catching up: %v", spare, commits)

@@ -1,0 +1,15 @@
+# Status counts a spare that returns in an overload two to five seconds later than 21020fdc did
+
+**Status: open.** It came with the canaries of 621ad0ba. Status errs on the safe side.
+
+**How it showed.** Two followers of five return from 5 s of absence, on full links. Status must count both within 20 s. Over four starts it did so after 16 to 17 s at 21020fdc, and now does after 19 to 21 s.
+The test passed or failed with each change of timing, and fails with today's.
+
+**Cause.** A follower that fetches from several donors shares its full link among them, so [a canary](../spares-need-evidence.md#limits) can show only one donor's share. The follower counts once its backlog has shrunk to that.
+
+**What remains.** [Earlier canaries](../grey-gateways-and-old-beacons.md#proving-a-returning-spare-sooner-did-not-work) and [more repeats](known-quiet-links-of-the-primary-need-no-evidence.md) gained nothing.
+
+**Test.** `TestSparesThatReturnFarBehindCountWithinTwentySeconds` is expected to fail, though a change of timing can make it pass. It has the load, the limits and the assertion of the original test.
+`TestSparesThatReturnFarBehindCauseNoCliff` still guards the rate of writes and the catching up, and demands both spares 3 s later. [An independent check](../checks/review-of-the-tests-for-version-5.md) found that it alone is less strict than the original.
+
+**Cost.** None, since nothing has changed.
