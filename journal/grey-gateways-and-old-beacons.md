@@ -1,5 +1,7 @@
 # Two ways in which a grey gateway kept its clients
 
+**Status: current.**
+
 The canaries and the frames of cluster version 5 shifted the simulator's timing, and two points of the grey sweep began to fail. Both causes were older than those changes.
 
 | Point | Writes failed for | Cause | Change | Now |
