@@ -20,7 +20,7 @@ func init() {
 			{"health/progress.go", `provingRate: clearlyMore(bytesPerSecond)`, `provingRate: 0`},
 		}},
 		{name: "grey-gateway-keeps-its-clients", tests: sim("GreyFollower"), patches: []patch{
-			{"health/progress.go", `case following && blamed && !p.slowGateway.holds:`, `case blamed && false:`},
+			{"health/progress.go", `case blamed && !p.slowGateway.holds:`, `case blamed && false:`},
 		}},
 		{name: "spare-behind-a-thin-link-is-no-reason", tests: sim("ThinLinksToTwoFollowers"), patches: []patch{
 			{"health/checks.go", `return c.lateNow || c.slowSpare`, `return c.lateNow`},
