@@ -24,7 +24,10 @@ Other work kept the machine's load between 25 and 170 during these measurements.
 | Lanes | The sum of the steps | See below. |
 
 The steps add up to about 340 core-minutes: mutants 88, race detector 57, seeds 57, grey sweep 45, credit sweep 42, and an estimated 50 for the rest.
-That is 11 minutes of 32 cores that are never idle. **No whole run on a quiet machine had been timed when this page was written.**
+That is 11 minutes of 32 cores that are never idle.
+
+**One whole run on a quiet machine of 32 cores took 16.8 minutes, at 20ba65ae,** and 435 core-minutes. In it, 37 mutants had no recorded killer that still worked.
+The tests of `replica` had grown to about 90 core-minutes and 28 GB under the race detector, against 4 core-minutes without it. That factor is not explained, and is the next thing to cut.
 
 Builds are now most of the mutants' cost, at 14 core-seconds each. Only 43 mutants need a seed, and finding them all again took 5,000 seeds.
 A mutant that survives costs 50,000 seeds, or eight minutes of the whole machine. Pass `-seeds 2000` to learn of one sooner.
