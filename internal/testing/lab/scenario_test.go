@@ -5,6 +5,7 @@ package lab
 import (
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -31,17 +32,19 @@ func mustRead(t *testing.T, name string, overrides ...string) *Scenario {
 func TestEveryScenarioReadsAndItsTargetsHaveFigures(t *testing.T) {
 	paths, _ := filepath.Glob(scenarioPath("*"))
 	hostile, _ := filepath.Glob(scenarioPath("hostile/*"))
-	if len(paths) == 0 || len(hostile) == 0 {
+	targets, _ := filepath.Glob(scenarioPath("targets/*"))
+	targets = slices.DeleteFunc(targets, func(path string) bool { return path == scenarioPath("targets/profile") })
+	if len(paths) == 0 || len(hostile) == 0 || len(targets) == 0 {
 		t.Fatal("found no scenarios")
 	}
-	for _, path := range append(paths, hostile...) {
+	for _, path := range slices.Concat(paths, hostile, targets) {
 		s, err := ReadScenario(path)
 		if err != nil {
 			t.Fatal(err)
 		}
-		r := &Report{Phases: map[string]*Phase{}, Rebuilds: []*Rebuild{{}, {}, {}}, Restarts: []Restart{{}}, Replicas: []Replica{{}}, Capacity: 1}
+		r := &Report{Phases: map[string]*Phase{}, Rebuilds: []*Rebuild{{Seconds: 1}, {}, {}}, Restarts: []Restart{{}}, Replicas: []Replica{{}}, Capacity: 1}
 		for _, step := range s.Steps {
-			r.Phases[step.Phase] = &Phase{PrimarySite: "east", Sites: map[string]load.Summary{"east": {}}}
+			r.Phases[step.Phase] = &Phase{PrimarySite: "east", Sites: map[string]load.Summary{"east": {}, "west": {}, "south": {}}}
 			for _, neighbour := range s.Load.Neighbours {
 				r.Phases[step.Phase].Sites[neighbour.Certificate] = load.Summary{}
 			}
