@@ -443,7 +443,9 @@ type GetSettingsResponse struct {
 	// The revocation list, sorted by name.
 	Revocations []*Revocation `protobuf:"bytes,5,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	// The limit on the age of kept receipts. Zero means no limit.
-	RetainIds     *durationpb.Duration `protobuf:"bytes,6,opt,name=retain_ids,json=retainIds,proto3" json:"retain_ids,omitempty"`
+	RetainIds *durationpb.Duration `protobuf:"bytes,6,opt,name=retain_ids,json=retainIds,proto3" json:"retain_ids,omitempty"`
+	// The limit on the number of open holds.
+	MaxHolds      int64 `protobuf:"varint,7,opt,name=max_holds,json=maxHolds,proto3" json:"max_holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -518,6 +520,13 @@ func (x *GetSettingsResponse) GetRetainIds() *durationpb.Duration {
 		return x.RetainIds
 	}
 	return nil
+}
+
+func (x *GetSettingsResponse) GetMaxHolds() int64 {
+	if x != nil {
+		return x.MaxHolds
+	}
+	return 0
 }
 
 // A Revocation makes replicas refuse every certificate of one name whose validity began before
@@ -880,6 +889,96 @@ func (*SetMaxAccountsResponse) Descriptor() ([]byte, []int) {
 	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
+type SetMaxHoldsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The new limit. It must be positive.
+	MaxHolds int64 `protobuf:"varint,1,opt,name=max_holds,json=maxHolds,proto3" json:"max_holds,omitempty"`
+	// The version that GetSettings returned.
+	SettingsVersion uint64 `protobuf:"varint,2,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SetMaxHoldsRequest) Reset() {
+	*x = SetMaxHoldsRequest{}
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetMaxHoldsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetMaxHoldsRequest) ProtoMessage() {}
+
+func (x *SetMaxHoldsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetMaxHoldsRequest.ProtoReflect.Descriptor instead.
+func (*SetMaxHoldsRequest) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *SetMaxHoldsRequest) GetMaxHolds() int64 {
+	if x != nil {
+		return x.MaxHolds
+	}
+	return 0
+}
+
+func (x *SetMaxHoldsRequest) GetSettingsVersion() uint64 {
+	if x != nil {
+		return x.SettingsVersion
+	}
+	return 0
+}
+
+type SetMaxHoldsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetMaxHoldsResponse) Reset() {
+	*x = SetMaxHoldsResponse{}
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetMaxHoldsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetMaxHoldsResponse) ProtoMessage() {}
+
+func (x *SetMaxHoldsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetMaxHoldsResponse.ProtoReflect.Descriptor instead.
+func (*SetMaxHoldsResponse) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{17}
+}
+
 type RevokeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If the name is already on the list, the later of the two cutoffs applies.
@@ -892,7 +991,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[16]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +1003,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[16]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +1016,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RevokeRequest) GetRevocation() *Revocation {
@@ -942,7 +1041,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[17]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1053,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[17]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1066,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 type UnrevokeRequest struct {
@@ -982,7 +1081,7 @@ type UnrevokeRequest struct {
 
 func (x *UnrevokeRequest) Reset() {
 	*x = UnrevokeRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[18]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1093,7 @@ func (x *UnrevokeRequest) String() string {
 func (*UnrevokeRequest) ProtoMessage() {}
 
 func (x *UnrevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[18]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1106,7 @@ func (x *UnrevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnrevokeRequest.ProtoReflect.Descriptor instead.
 func (*UnrevokeRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *UnrevokeRequest) GetName() string {
@@ -1032,7 +1131,7 @@ type UnrevokeResponse struct {
 
 func (x *UnrevokeResponse) Reset() {
 	*x = UnrevokeResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[19]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1143,7 @@ func (x *UnrevokeResponse) String() string {
 func (*UnrevokeResponse) ProtoMessage() {}
 
 func (x *UnrevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[19]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1156,7 @@ func (x *UnrevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnrevokeResponse.ProtoReflect.Descriptor instead.
 func (*UnrevokeResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 type FinalizeUpgradeRequest struct {
@@ -1079,7 +1178,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[20]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1190,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[20]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1203,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FinalizeUpgradeRequest) GetClusterVersion() uint32 {
@@ -1143,7 +1242,7 @@ type FinalizeUpgradeResponse struct {
 
 func (x *FinalizeUpgradeResponse) Reset() {
 	*x = FinalizeUpgradeResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[21]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1254,7 @@ func (x *FinalizeUpgradeResponse) String() string {
 func (*FinalizeUpgradeResponse) ProtoMessage() {}
 
 func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[21]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1267,7 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 type SetRebuildMaxRateRequest struct {
@@ -1182,7 +1281,7 @@ type SetRebuildMaxRateRequest struct {
 
 func (x *SetRebuildMaxRateRequest) Reset() {
 	*x = SetRebuildMaxRateRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[22]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1293,7 @@ func (x *SetRebuildMaxRateRequest) String() string {
 func (*SetRebuildMaxRateRequest) ProtoMessage() {}
 
 func (x *SetRebuildMaxRateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[22]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1306,7 @@ func (x *SetRebuildMaxRateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRebuildMaxRateRequest.ProtoReflect.Descriptor instead.
 func (*SetRebuildMaxRateRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetRebuildMaxRateRequest) GetBytesPerSecond() int64 {
@@ -1225,7 +1324,7 @@ type SetRebuildMaxRateResponse struct {
 
 func (x *SetRebuildMaxRateResponse) Reset() {
 	*x = SetRebuildMaxRateResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[23]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1336,7 @@ func (x *SetRebuildMaxRateResponse) String() string {
 func (*SetRebuildMaxRateResponse) ProtoMessage() {}
 
 func (x *SetRebuildMaxRateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[23]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1349,7 @@ func (x *SetRebuildMaxRateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRebuildMaxRateResponse.ProtoReflect.Descriptor instead.
 func (*SetRebuildMaxRateResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 var File_ledgerlog_v1_admin_proto protoreflect.FileDescriptor
@@ -1280,7 +1379,7 @@ const file_ledgerlog_v1_admin_proto_rawDesc = "" +
 	"head_index\x18\x03 \x01(\x04R\theadIndex\x12\x1b\n" +
 	"\thead_view\x18\x04 \x01(\x04R\bheadView\x127\n" +
 	"\thead_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\bheadTime\"\x14\n" +
-	"\x12GetSettingsRequest\"\xb6\x02\n" +
+	"\x12GetSettingsRequest\"\xd3\x02\n" +
 	"\x13GetSettingsResponse\x12)\n" +
 	"\x10settings_version\x18\x01 \x01(\x04R\x0fsettingsVersion\x12!\n" +
 	"\fretain_bytes\x18\x02 \x01(\x03R\vretainBytes\x128\n" +
@@ -1289,7 +1388,8 @@ const file_ledgerlog_v1_admin_proto_rawDesc = "" +
 	"\fmax_accounts\x18\x04 \x01(\x03R\vmaxAccounts\x12:\n" +
 	"\vrevocations\x18\x05 \x03(\v2\x18.ledgerlog.v1.RevocationR\vrevocations\x128\n" +
 	"\n" +
-	"retain_ids\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\tretainIds\"T\n" +
+	"retain_ids\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\tretainIds\x12\x1b\n" +
+	"\tmax_holds\x18\a \x01(\x03R\bmaxHolds\"T\n" +
 	"\n" +
 	"Revocation\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x122\n" +
@@ -1310,7 +1410,11 @@ const file_ledgerlog_v1_admin_proto_rawDesc = "" +
 	"\x15SetMaxAccountsRequest\x12!\n" +
 	"\fmax_accounts\x18\x01 \x01(\x03R\vmaxAccounts\x12)\n" +
 	"\x10settings_version\x18\x02 \x01(\x04R\x0fsettingsVersion\"\x18\n" +
-	"\x16SetMaxAccountsResponse\"t\n" +
+	"\x16SetMaxAccountsResponse\"\\\n" +
+	"\x12SetMaxHoldsRequest\x12\x1b\n" +
+	"\tmax_holds\x18\x01 \x01(\x03R\bmaxHolds\x12)\n" +
+	"\x10settings_version\x18\x02 \x01(\x04R\x0fsettingsVersion\"\x15\n" +
+	"\x13SetMaxHoldsResponse\"t\n" +
 	"\rRevokeRequest\x128\n" +
 	"\n" +
 	"revocation\x18\x01 \x01(\v2\x18.ledgerlog.v1.RevocationR\n" +
@@ -1329,7 +1433,7 @@ const file_ledgerlog_v1_admin_proto_rawDesc = "" +
 	"\x17FinalizeUpgradeResponse\"D\n" +
 	"\x18SetRebuildMaxRateRequest\x12(\n" +
 	"\x10bytes_per_second\x18\x01 \x01(\x03R\x0ebytesPerSecond\"\x1b\n" +
-	"\x19SetRebuildMaxRateResponse2\xa6\t\n" +
+	"\x19SetRebuildMaxRateResponse2\xfa\t\n" +
 	"\fAdminService\x12L\n" +
 	"\tGetStatus\x12\x1e.ledgerlog.v1.GetStatusRequest\x1a\x1f.ledgerlog.v1.GetStatusResponse\x12=\n" +
 	"\x04Init\x12\x19.ledgerlog.v1.InitRequest\x1a\x1a.ledgerlog.v1.InitResponse\x12C\n" +
@@ -1337,7 +1441,8 @@ const file_ledgerlog_v1_admin_proto_rawDesc = "" +
 	"\vGetSettings\x12 .ledgerlog.v1.GetSettingsRequest\x1a!.ledgerlog.v1.GetSettingsResponse\x12U\n" +
 	"\fSetRetention\x12!.ledgerlog.v1.SetRetentionRequest\x1a\".ledgerlog.v1.SetRetentionResponse\x12U\n" +
 	"\fSetRetainIds\x12!.ledgerlog.v1.SetRetainIdsRequest\x1a\".ledgerlog.v1.SetRetainIdsResponse\x12[\n" +
-	"\x0eSetMaxAccounts\x12#.ledgerlog.v1.SetMaxAccountsRequest\x1a$.ledgerlog.v1.SetMaxAccountsResponse\x12C\n" +
+	"\x0eSetMaxAccounts\x12#.ledgerlog.v1.SetMaxAccountsRequest\x1a$.ledgerlog.v1.SetMaxAccountsResponse\x12R\n" +
+	"\vSetMaxHolds\x12 .ledgerlog.v1.SetMaxHoldsRequest\x1a!.ledgerlog.v1.SetMaxHoldsResponse\x12C\n" +
 	"\x06Revoke\x12\x1b.ledgerlog.v1.RevokeRequest\x1a\x1c.ledgerlog.v1.RevokeResponse\x12I\n" +
 	"\bUnrevoke\x12\x1d.ledgerlog.v1.UnrevokeRequest\x1a\x1e.ledgerlog.v1.UnrevokeResponse\x12X\n" +
 	"\rGetMembership\x12\".ledgerlog.v1.GetMembershipRequest\x1a#.ledgerlog.v1.GetMembershipResponse\x12a\n" +
@@ -1358,7 +1463,7 @@ func file_ledgerlog_v1_admin_proto_rawDescGZIP() []byte {
 	return file_ledgerlog_v1_admin_proto_rawDescData
 }
 
-var file_ledgerlog_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_ledgerlog_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_ledgerlog_v1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),          // 0: ledgerlog.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),         // 1: ledgerlog.v1.GetStatusResponse
@@ -1376,34 +1481,36 @@ var file_ledgerlog_v1_admin_proto_goTypes = []any{
 	(*SetRetainIdsResponse)(nil),      // 13: ledgerlog.v1.SetRetainIdsResponse
 	(*SetMaxAccountsRequest)(nil),     // 14: ledgerlog.v1.SetMaxAccountsRequest
 	(*SetMaxAccountsResponse)(nil),    // 15: ledgerlog.v1.SetMaxAccountsResponse
-	(*RevokeRequest)(nil),             // 16: ledgerlog.v1.RevokeRequest
-	(*RevokeResponse)(nil),            // 17: ledgerlog.v1.RevokeResponse
-	(*UnrevokeRequest)(nil),           // 18: ledgerlog.v1.UnrevokeRequest
-	(*UnrevokeResponse)(nil),          // 19: ledgerlog.v1.UnrevokeResponse
-	(*FinalizeUpgradeRequest)(nil),    // 20: ledgerlog.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil),   // 21: ledgerlog.v1.FinalizeUpgradeResponse
-	(*SetRebuildMaxRateRequest)(nil),  // 22: ledgerlog.v1.SetRebuildMaxRateRequest
-	(*SetRebuildMaxRateResponse)(nil), // 23: ledgerlog.v1.SetRebuildMaxRateResponse
-	(*structpb.Struct)(nil),           // 24: google.protobuf.Struct
-	(*timestamppb.Timestamp)(nil),     // 25: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),       // 26: google.protobuf.Duration
-	(*GetMembershipRequest)(nil),      // 27: ledgerlog.v1.GetMembershipRequest
-	(*ChangeMembershipRequest)(nil),   // 28: ledgerlog.v1.ChangeMembershipRequest
-	(*SetLocationRequest)(nil),        // 29: ledgerlog.v1.SetLocationRequest
-	(*GetMembershipResponse)(nil),     // 30: ledgerlog.v1.GetMembershipResponse
-	(*ChangeMembershipResponse)(nil),  // 31: ledgerlog.v1.ChangeMembershipResponse
-	(*SetLocationResponse)(nil),       // 32: ledgerlog.v1.SetLocationResponse
+	(*SetMaxHoldsRequest)(nil),        // 16: ledgerlog.v1.SetMaxHoldsRequest
+	(*SetMaxHoldsResponse)(nil),       // 17: ledgerlog.v1.SetMaxHoldsResponse
+	(*RevokeRequest)(nil),             // 18: ledgerlog.v1.RevokeRequest
+	(*RevokeResponse)(nil),            // 19: ledgerlog.v1.RevokeResponse
+	(*UnrevokeRequest)(nil),           // 20: ledgerlog.v1.UnrevokeRequest
+	(*UnrevokeResponse)(nil),          // 21: ledgerlog.v1.UnrevokeResponse
+	(*FinalizeUpgradeRequest)(nil),    // 22: ledgerlog.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil),   // 23: ledgerlog.v1.FinalizeUpgradeResponse
+	(*SetRebuildMaxRateRequest)(nil),  // 24: ledgerlog.v1.SetRebuildMaxRateRequest
+	(*SetRebuildMaxRateResponse)(nil), // 25: ledgerlog.v1.SetRebuildMaxRateResponse
+	(*structpb.Struct)(nil),           // 26: google.protobuf.Struct
+	(*timestamppb.Timestamp)(nil),     // 27: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),       // 28: google.protobuf.Duration
+	(*GetMembershipRequest)(nil),      // 29: ledgerlog.v1.GetMembershipRequest
+	(*ChangeMembershipRequest)(nil),   // 30: ledgerlog.v1.ChangeMembershipRequest
+	(*SetLocationRequest)(nil),        // 31: ledgerlog.v1.SetLocationRequest
+	(*GetMembershipResponse)(nil),     // 32: ledgerlog.v1.GetMembershipResponse
+	(*ChangeMembershipResponse)(nil),  // 33: ledgerlog.v1.ChangeMembershipResponse
+	(*SetLocationResponse)(nil),       // 34: ledgerlog.v1.SetLocationResponse
 }
 var file_ledgerlog_v1_admin_proto_depIdxs = []int32{
-	24, // 0: ledgerlog.v1.GetStatusResponse.status:type_name -> google.protobuf.Struct
+	26, // 0: ledgerlog.v1.GetStatusResponse.status:type_name -> google.protobuf.Struct
 	6,  // 1: ledgerlog.v1.ResumeResponse.disks:type_name -> ledgerlog.v1.Disk
-	25, // 2: ledgerlog.v1.Disk.head_time:type_name -> google.protobuf.Timestamp
-	26, // 3: ledgerlog.v1.GetSettingsResponse.retain_age:type_name -> google.protobuf.Duration
+	27, // 2: ledgerlog.v1.Disk.head_time:type_name -> google.protobuf.Timestamp
+	28, // 3: ledgerlog.v1.GetSettingsResponse.retain_age:type_name -> google.protobuf.Duration
 	9,  // 4: ledgerlog.v1.GetSettingsResponse.revocations:type_name -> ledgerlog.v1.Revocation
-	26, // 5: ledgerlog.v1.GetSettingsResponse.retain_ids:type_name -> google.protobuf.Duration
-	25, // 6: ledgerlog.v1.Revocation.cutoff:type_name -> google.protobuf.Timestamp
-	26, // 7: ledgerlog.v1.SetRetentionRequest.retain_age:type_name -> google.protobuf.Duration
-	26, // 8: ledgerlog.v1.SetRetainIdsRequest.retain_ids:type_name -> google.protobuf.Duration
+	28, // 5: ledgerlog.v1.GetSettingsResponse.retain_ids:type_name -> google.protobuf.Duration
+	27, // 6: ledgerlog.v1.Revocation.cutoff:type_name -> google.protobuf.Timestamp
+	28, // 7: ledgerlog.v1.SetRetentionRequest.retain_age:type_name -> google.protobuf.Duration
+	28, // 8: ledgerlog.v1.SetRetainIdsRequest.retain_ids:type_name -> google.protobuf.Duration
 	9,  // 9: ledgerlog.v1.RevokeRequest.revocation:type_name -> ledgerlog.v1.Revocation
 	0,  // 10: ledgerlog.v1.AdminService.GetStatus:input_type -> ledgerlog.v1.GetStatusRequest
 	2,  // 11: ledgerlog.v1.AdminService.Init:input_type -> ledgerlog.v1.InitRequest
@@ -1412,29 +1519,31 @@ var file_ledgerlog_v1_admin_proto_depIdxs = []int32{
 	10, // 14: ledgerlog.v1.AdminService.SetRetention:input_type -> ledgerlog.v1.SetRetentionRequest
 	12, // 15: ledgerlog.v1.AdminService.SetRetainIds:input_type -> ledgerlog.v1.SetRetainIdsRequest
 	14, // 16: ledgerlog.v1.AdminService.SetMaxAccounts:input_type -> ledgerlog.v1.SetMaxAccountsRequest
-	16, // 17: ledgerlog.v1.AdminService.Revoke:input_type -> ledgerlog.v1.RevokeRequest
-	18, // 18: ledgerlog.v1.AdminService.Unrevoke:input_type -> ledgerlog.v1.UnrevokeRequest
-	27, // 19: ledgerlog.v1.AdminService.GetMembership:input_type -> ledgerlog.v1.GetMembershipRequest
-	28, // 20: ledgerlog.v1.AdminService.ChangeMembership:input_type -> ledgerlog.v1.ChangeMembershipRequest
-	29, // 21: ledgerlog.v1.AdminService.SetLocation:input_type -> ledgerlog.v1.SetLocationRequest
-	20, // 22: ledgerlog.v1.AdminService.FinalizeUpgrade:input_type -> ledgerlog.v1.FinalizeUpgradeRequest
-	22, // 23: ledgerlog.v1.AdminService.SetRebuildMaxRate:input_type -> ledgerlog.v1.SetRebuildMaxRateRequest
-	1,  // 24: ledgerlog.v1.AdminService.GetStatus:output_type -> ledgerlog.v1.GetStatusResponse
-	3,  // 25: ledgerlog.v1.AdminService.Init:output_type -> ledgerlog.v1.InitResponse
-	5,  // 26: ledgerlog.v1.AdminService.Resume:output_type -> ledgerlog.v1.ResumeResponse
-	8,  // 27: ledgerlog.v1.AdminService.GetSettings:output_type -> ledgerlog.v1.GetSettingsResponse
-	11, // 28: ledgerlog.v1.AdminService.SetRetention:output_type -> ledgerlog.v1.SetRetentionResponse
-	13, // 29: ledgerlog.v1.AdminService.SetRetainIds:output_type -> ledgerlog.v1.SetRetainIdsResponse
-	15, // 30: ledgerlog.v1.AdminService.SetMaxAccounts:output_type -> ledgerlog.v1.SetMaxAccountsResponse
-	17, // 31: ledgerlog.v1.AdminService.Revoke:output_type -> ledgerlog.v1.RevokeResponse
-	19, // 32: ledgerlog.v1.AdminService.Unrevoke:output_type -> ledgerlog.v1.UnrevokeResponse
-	30, // 33: ledgerlog.v1.AdminService.GetMembership:output_type -> ledgerlog.v1.GetMembershipResponse
-	31, // 34: ledgerlog.v1.AdminService.ChangeMembership:output_type -> ledgerlog.v1.ChangeMembershipResponse
-	32, // 35: ledgerlog.v1.AdminService.SetLocation:output_type -> ledgerlog.v1.SetLocationResponse
-	21, // 36: ledgerlog.v1.AdminService.FinalizeUpgrade:output_type -> ledgerlog.v1.FinalizeUpgradeResponse
-	23, // 37: ledgerlog.v1.AdminService.SetRebuildMaxRate:output_type -> ledgerlog.v1.SetRebuildMaxRateResponse
-	24, // [24:38] is the sub-list for method output_type
-	10, // [10:24] is the sub-list for method input_type
+	16, // 17: ledgerlog.v1.AdminService.SetMaxHolds:input_type -> ledgerlog.v1.SetMaxHoldsRequest
+	18, // 18: ledgerlog.v1.AdminService.Revoke:input_type -> ledgerlog.v1.RevokeRequest
+	20, // 19: ledgerlog.v1.AdminService.Unrevoke:input_type -> ledgerlog.v1.UnrevokeRequest
+	29, // 20: ledgerlog.v1.AdminService.GetMembership:input_type -> ledgerlog.v1.GetMembershipRequest
+	30, // 21: ledgerlog.v1.AdminService.ChangeMembership:input_type -> ledgerlog.v1.ChangeMembershipRequest
+	31, // 22: ledgerlog.v1.AdminService.SetLocation:input_type -> ledgerlog.v1.SetLocationRequest
+	22, // 23: ledgerlog.v1.AdminService.FinalizeUpgrade:input_type -> ledgerlog.v1.FinalizeUpgradeRequest
+	24, // 24: ledgerlog.v1.AdminService.SetRebuildMaxRate:input_type -> ledgerlog.v1.SetRebuildMaxRateRequest
+	1,  // 25: ledgerlog.v1.AdminService.GetStatus:output_type -> ledgerlog.v1.GetStatusResponse
+	3,  // 26: ledgerlog.v1.AdminService.Init:output_type -> ledgerlog.v1.InitResponse
+	5,  // 27: ledgerlog.v1.AdminService.Resume:output_type -> ledgerlog.v1.ResumeResponse
+	8,  // 28: ledgerlog.v1.AdminService.GetSettings:output_type -> ledgerlog.v1.GetSettingsResponse
+	11, // 29: ledgerlog.v1.AdminService.SetRetention:output_type -> ledgerlog.v1.SetRetentionResponse
+	13, // 30: ledgerlog.v1.AdminService.SetRetainIds:output_type -> ledgerlog.v1.SetRetainIdsResponse
+	15, // 31: ledgerlog.v1.AdminService.SetMaxAccounts:output_type -> ledgerlog.v1.SetMaxAccountsResponse
+	17, // 32: ledgerlog.v1.AdminService.SetMaxHolds:output_type -> ledgerlog.v1.SetMaxHoldsResponse
+	19, // 33: ledgerlog.v1.AdminService.Revoke:output_type -> ledgerlog.v1.RevokeResponse
+	21, // 34: ledgerlog.v1.AdminService.Unrevoke:output_type -> ledgerlog.v1.UnrevokeResponse
+	32, // 35: ledgerlog.v1.AdminService.GetMembership:output_type -> ledgerlog.v1.GetMembershipResponse
+	33, // 36: ledgerlog.v1.AdminService.ChangeMembership:output_type -> ledgerlog.v1.ChangeMembershipResponse
+	34, // 37: ledgerlog.v1.AdminService.SetLocation:output_type -> ledgerlog.v1.SetLocationResponse
+	23, // 38: ledgerlog.v1.AdminService.FinalizeUpgrade:output_type -> ledgerlog.v1.FinalizeUpgradeResponse
+	25, // 39: ledgerlog.v1.AdminService.SetRebuildMaxRate:output_type -> ledgerlog.v1.SetRebuildMaxRateResponse
+	25, // [25:40] is the sub-list for method output_type
+	10, // [10:25] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -1452,7 +1561,7 @@ func file_ledgerlog_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerlog_v1_admin_proto_rawDesc), len(file_ledgerlog_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -54,6 +54,9 @@ const (
 	// AdminServiceSetMaxAccountsProcedure is the fully-qualified name of the AdminService's
 	// SetMaxAccounts RPC.
 	AdminServiceSetMaxAccountsProcedure = "/ledgerlog.v1.AdminService/SetMaxAccounts"
+	// AdminServiceSetMaxHoldsProcedure is the fully-qualified name of the AdminService's SetMaxHolds
+	// RPC.
+	AdminServiceSetMaxHoldsProcedure = "/ledgerlog.v1.AdminService/SetMaxHolds"
 	// AdminServiceRevokeProcedure is the fully-qualified name of the AdminService's Revoke RPC.
 	AdminServiceRevokeProcedure = "/ledgerlog.v1.AdminService/Revoke"
 	// AdminServiceUnrevokeProcedure is the fully-qualified name of the AdminService's Unrevoke RPC.
@@ -97,6 +100,9 @@ type AdminServiceClient interface {
 	SetRetainIds(context.Context, *connect.Request[v1.SetRetainIdsRequest]) (*connect.Response[v1.SetRetainIdsResponse], error)
 	// Changes the limit on the number of accounts. Lowering it closes no account.
 	SetMaxAccounts(context.Context, *connect.Request[v1.SetMaxAccountsRequest]) (*connect.Response[v1.SetMaxAccountsResponse], error)
+	// Changes the limit on the number of open holds. Lowering it ends no hold. It fails with
+	// REASON_NOT_FINALIZED before cluster version 5.
+	SetMaxHolds(context.Context, *connect.Request[v1.SetMaxHoldsRequest]) (*connect.Response[v1.SetMaxHoldsResponse], error)
 	// Revokes the certificates of one client or replica. Every replica closes their open
 	// connections, and refuses new ones.
 	Revoke(context.Context, *connect.Request[v1.RevokeRequest]) (*connect.Response[v1.RevokeResponse], error)
@@ -174,6 +180,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("SetMaxAccounts")),
 			connect.WithClientOptions(opts...),
 		),
+		setMaxHolds: connect.NewClient[v1.SetMaxHoldsRequest, v1.SetMaxHoldsResponse](
+			httpClient,
+			baseURL+AdminServiceSetMaxHoldsProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("SetMaxHolds")),
+			connect.WithClientOptions(opts...),
+		),
 		revoke: connect.NewClient[v1.RevokeRequest, v1.RevokeResponse](
 			httpClient,
 			baseURL+AdminServiceRevokeProcedure,
@@ -228,6 +240,7 @@ type adminServiceClient struct {
 	setRetention      *connect.Client[v1.SetRetentionRequest, v1.SetRetentionResponse]
 	setRetainIds      *connect.Client[v1.SetRetainIdsRequest, v1.SetRetainIdsResponse]
 	setMaxAccounts    *connect.Client[v1.SetMaxAccountsRequest, v1.SetMaxAccountsResponse]
+	setMaxHolds       *connect.Client[v1.SetMaxHoldsRequest, v1.SetMaxHoldsResponse]
 	revoke            *connect.Client[v1.RevokeRequest, v1.RevokeResponse]
 	unrevoke          *connect.Client[v1.UnrevokeRequest, v1.UnrevokeResponse]
 	getMembership     *connect.Client[v1.GetMembershipRequest, v1.GetMembershipResponse]
@@ -270,6 +283,11 @@ func (c *adminServiceClient) SetRetainIds(ctx context.Context, req *connect.Requ
 // SetMaxAccounts calls ledgerlog.v1.AdminService.SetMaxAccounts.
 func (c *adminServiceClient) SetMaxAccounts(ctx context.Context, req *connect.Request[v1.SetMaxAccountsRequest]) (*connect.Response[v1.SetMaxAccountsResponse], error) {
 	return c.setMaxAccounts.CallUnary(ctx, req)
+}
+
+// SetMaxHolds calls ledgerlog.v1.AdminService.SetMaxHolds.
+func (c *adminServiceClient) SetMaxHolds(ctx context.Context, req *connect.Request[v1.SetMaxHoldsRequest]) (*connect.Response[v1.SetMaxHoldsResponse], error) {
+	return c.setMaxHolds.CallUnary(ctx, req)
 }
 
 // Revoke calls ledgerlog.v1.AdminService.Revoke.
@@ -329,6 +347,9 @@ type AdminServiceHandler interface {
 	SetRetainIds(context.Context, *connect.Request[v1.SetRetainIdsRequest]) (*connect.Response[v1.SetRetainIdsResponse], error)
 	// Changes the limit on the number of accounts. Lowering it closes no account.
 	SetMaxAccounts(context.Context, *connect.Request[v1.SetMaxAccountsRequest]) (*connect.Response[v1.SetMaxAccountsResponse], error)
+	// Changes the limit on the number of open holds. Lowering it ends no hold. It fails with
+	// REASON_NOT_FINALIZED before cluster version 5.
+	SetMaxHolds(context.Context, *connect.Request[v1.SetMaxHoldsRequest]) (*connect.Response[v1.SetMaxHoldsResponse], error)
 	// Revokes the certificates of one client or replica. Every replica closes their open
 	// connections, and refuses new ones.
 	Revoke(context.Context, *connect.Request[v1.RevokeRequest]) (*connect.Response[v1.RevokeResponse], error)
@@ -402,6 +423,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("SetMaxAccounts")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceSetMaxHoldsHandler := connect.NewUnaryHandler(
+		AdminServiceSetMaxHoldsProcedure,
+		svc.SetMaxHolds,
+		connect.WithSchema(adminServiceMethods.ByName("SetMaxHolds")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceRevokeHandler := connect.NewUnaryHandler(
 		AdminServiceRevokeProcedure,
 		svc.Revoke,
@@ -460,6 +487,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceSetRetainIdsHandler.ServeHTTP(w, r)
 		case AdminServiceSetMaxAccountsProcedure:
 			adminServiceSetMaxAccountsHandler.ServeHTTP(w, r)
+		case AdminServiceSetMaxHoldsProcedure:
+			adminServiceSetMaxHoldsHandler.ServeHTTP(w, r)
 		case AdminServiceRevokeProcedure:
 			adminServiceRevokeHandler.ServeHTTP(w, r)
 		case AdminServiceUnrevokeProcedure:
@@ -509,6 +538,10 @@ func (UnimplementedAdminServiceHandler) SetRetainIds(context.Context, *connect.R
 
 func (UnimplementedAdminServiceHandler) SetMaxAccounts(context.Context, *connect.Request[v1.SetMaxAccountsRequest]) (*connect.Response[v1.SetMaxAccountsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.AdminService.SetMaxAccounts is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) SetMaxHolds(context.Context, *connect.Request[v1.SetMaxHoldsRequest]) (*connect.Response[v1.SetMaxHoldsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.AdminService.SetMaxHolds is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) Revoke(context.Context, *connect.Request[v1.RevokeRequest]) (*connect.Response[v1.RevokeResponse], error) {

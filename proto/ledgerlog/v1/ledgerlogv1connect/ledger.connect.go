@@ -4,7 +4,7 @@
 //   curl localhost:7400/ledgerlog.v1.LedgerService/GetBalance --json '{"id": "alice"}'
 //
 // An id has 128 bits, and is not zero. Write it as a UUID, or as a name of 1 to 16 letters,
-// digits and ".:_-". A name stands for its own bytes, padded with zeros. Accounts and transfers
+// digits and ".:_-". A name stands for its own bytes, padded with zeros. Accounts and operations
 // share one space of ids.
 //
 // An operation's id is its idempotency key. An id runs at most once, and a retry gets the original
@@ -63,6 +63,10 @@ const (
 	LedgerServiceGetBalanceProcedure = "/ledgerlog.v1.LedgerService/GetBalance"
 	// LedgerServiceLookupProcedure is the fully-qualified name of the LedgerService's Lookup RPC.
 	LedgerServiceLookupProcedure = "/ledgerlog.v1.LedgerService/Lookup"
+	// LedgerServiceGetHoldProcedure is the fully-qualified name of the LedgerService's GetHold RPC.
+	LedgerServiceGetHoldProcedure = "/ledgerlog.v1.LedgerService/GetHold"
+	// LedgerServiceReadCutProcedure is the fully-qualified name of the LedgerService's ReadCut RPC.
+	LedgerServiceReadCutProcedure = "/ledgerlog.v1.LedgerService/ReadCut"
 	// LedgerServiceReadLogProcedure is the fully-qualified name of the LedgerService's ReadLog RPC.
 	LedgerServiceReadLogProcedure = "/ledgerlog.v1.LedgerService/ReadLog"
 	// LedgerServiceTailProcedure is the fully-qualified name of the LedgerService's Tail RPC.
@@ -81,7 +85,9 @@ type LedgerServiceClient interface {
 	// body, the call fails with ALREADY_EXISTS and REASON_ID_CONFLICT.
 	Transfer(context.Context, *connect.Request[v1.TransferRequest]) (*connect.Response[v1.TransferResponse], error)
 	// Commits a batch of up to 8,192 operations, of at most 1 MiB in total, in the order given. The
-	// batch is not all-or-nothing: each operation has its own outcome.
+	// batch is not all-or-nothing: each operation has its own outcome. A Transaction, a Resolve, an
+	// Amend and a Cut are sent this way. Before cluster version 5, a batch that has one of those fails with
+	// REASON_NOT_FINALIZED.
 	Submit(context.Context, *connect.Request[v1.SubmitRequest]) (*connect.Response[v1.SubmitResponse], error)
 	// Reads an account. The result reflects every write that was acknowledged before the call
 	// began.
@@ -90,10 +96,17 @@ type LedgerServiceClient interface {
 	// call began. If the cluster no longer knows whether the id ran, the call fails with OUT_OF_RANGE,
 	// REASON_EXPIRED and Failure.id_expired.
 	Lookup(context.Context, *connect.Request[v1.LookupRequest]) (*connect.Response[v1.LookupResponse], error)
+	// Finds a hold, and the record that ended it, if any. The result reflects every write that was
+	// acknowledged before the call began. An open hold is found even after its record has expired from history.
+	GetHold(context.Context, *connect.Request[v1.GetHoldRequest]) (*connect.Response[v1.GetHoldResponse], error)
+	// Returns one page of the accounts and open holds that a Cut has fixed. It finds every cut that was
+	// acknowledged before the call began. Replicas keep only the latest few cuts: for an older one, the call
+	// fails with OUT_OF_RANGE and REASON_EXPIRED.
+	ReadCut(context.Context, *connect.Request[v1.ReadCutRequest]) (*connect.Response[v1.ReadCutResponse], error)
 	// Returns one page of committed history. The page is full, or has every write that was
-	// acknowledged before the call began. Only an empty page means the end of the log: there the call
-	// first waits a second for more records. If the position has expired, the call fails with
-	// OUT_OF_RANGE and REASON_EXPIRED.
+	// acknowledged before the call began. Without a filter, only an empty page means the end of the log:
+	// there the call first waits a second for more records. If the position has expired, the call fails
+	// with OUT_OF_RANGE and REASON_EXPIRED.
 	ReadLog(context.Context, *connect.Request[v1.ReadLogRequest]) (*connect.Response[v1.ReadLogResponse], error)
 	// Streams committed history, in order and without gaps, and keeps waiting for more. If the
 	// stream breaks, resume at any replica from the position after the last one received.
@@ -144,6 +157,18 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("Lookup")),
 			connect.WithClientOptions(opts...),
 		),
+		getHold: connect.NewClient[v1.GetHoldRequest, v1.GetHoldResponse](
+			httpClient,
+			baseURL+LedgerServiceGetHoldProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetHold")),
+			connect.WithClientOptions(opts...),
+		),
+		readCut: connect.NewClient[v1.ReadCutRequest, v1.ReadCutResponse](
+			httpClient,
+			baseURL+LedgerServiceReadCutProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("ReadCut")),
+			connect.WithClientOptions(opts...),
+		),
 		readLog: connect.NewClient[v1.ReadLogRequest, v1.ReadLogResponse](
 			httpClient,
 			baseURL+LedgerServiceReadLogProcedure,
@@ -172,6 +197,8 @@ type ledgerServiceClient struct {
 	submit      *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
 	getBalance  *connect.Client[v1.GetBalanceRequest, v1.GetBalanceResponse]
 	lookup      *connect.Client[v1.LookupRequest, v1.LookupResponse]
+	getHold     *connect.Client[v1.GetHoldRequest, v1.GetHoldResponse]
+	readCut     *connect.Client[v1.ReadCutRequest, v1.ReadCutResponse]
 	readLog     *connect.Client[v1.ReadLogRequest, v1.ReadLogResponse]
 	tail        *connect.Client[v1.TailRequest, v1.TailResponse]
 	stream      *connect.Client[v1.StreamRequest, v1.StreamResponse]
@@ -202,6 +229,16 @@ func (c *ledgerServiceClient) Lookup(ctx context.Context, req *connect.Request[v
 	return c.lookup.CallUnary(ctx, req)
 }
 
+// GetHold calls ledgerlog.v1.LedgerService.GetHold.
+func (c *ledgerServiceClient) GetHold(ctx context.Context, req *connect.Request[v1.GetHoldRequest]) (*connect.Response[v1.GetHoldResponse], error) {
+	return c.getHold.CallUnary(ctx, req)
+}
+
+// ReadCut calls ledgerlog.v1.LedgerService.ReadCut.
+func (c *ledgerServiceClient) ReadCut(ctx context.Context, req *connect.Request[v1.ReadCutRequest]) (*connect.Response[v1.ReadCutResponse], error) {
+	return c.readCut.CallUnary(ctx, req)
+}
+
 // ReadLog calls ledgerlog.v1.LedgerService.ReadLog.
 func (c *ledgerServiceClient) ReadLog(ctx context.Context, req *connect.Request[v1.ReadLogRequest]) (*connect.Response[v1.ReadLogResponse], error) {
 	return c.readLog.CallUnary(ctx, req)
@@ -227,7 +264,9 @@ type LedgerServiceHandler interface {
 	// body, the call fails with ALREADY_EXISTS and REASON_ID_CONFLICT.
 	Transfer(context.Context, *connect.Request[v1.TransferRequest]) (*connect.Response[v1.TransferResponse], error)
 	// Commits a batch of up to 8,192 operations, of at most 1 MiB in total, in the order given. The
-	// batch is not all-or-nothing: each operation has its own outcome.
+	// batch is not all-or-nothing: each operation has its own outcome. A Transaction, a Resolve, an
+	// Amend and a Cut are sent this way. Before cluster version 5, a batch that has one of those fails with
+	// REASON_NOT_FINALIZED.
 	Submit(context.Context, *connect.Request[v1.SubmitRequest]) (*connect.Response[v1.SubmitResponse], error)
 	// Reads an account. The result reflects every write that was acknowledged before the call
 	// began.
@@ -236,10 +275,17 @@ type LedgerServiceHandler interface {
 	// call began. If the cluster no longer knows whether the id ran, the call fails with OUT_OF_RANGE,
 	// REASON_EXPIRED and Failure.id_expired.
 	Lookup(context.Context, *connect.Request[v1.LookupRequest]) (*connect.Response[v1.LookupResponse], error)
+	// Finds a hold, and the record that ended it, if any. The result reflects every write that was
+	// acknowledged before the call began. An open hold is found even after its record has expired from history.
+	GetHold(context.Context, *connect.Request[v1.GetHoldRequest]) (*connect.Response[v1.GetHoldResponse], error)
+	// Returns one page of the accounts and open holds that a Cut has fixed. It finds every cut that was
+	// acknowledged before the call began. Replicas keep only the latest few cuts: for an older one, the call
+	// fails with OUT_OF_RANGE and REASON_EXPIRED.
+	ReadCut(context.Context, *connect.Request[v1.ReadCutRequest]) (*connect.Response[v1.ReadCutResponse], error)
 	// Returns one page of committed history. The page is full, or has every write that was
-	// acknowledged before the call began. Only an empty page means the end of the log: there the call
-	// first waits a second for more records. If the position has expired, the call fails with
-	// OUT_OF_RANGE and REASON_EXPIRED.
+	// acknowledged before the call began. Without a filter, only an empty page means the end of the log:
+	// there the call first waits a second for more records. If the position has expired, the call fails
+	// with OUT_OF_RANGE and REASON_EXPIRED.
 	ReadLog(context.Context, *connect.Request[v1.ReadLogRequest]) (*connect.Response[v1.ReadLogResponse], error)
 	// Streams committed history, in order and without gaps, and keeps waiting for more. If the
 	// stream breaks, resume at any replica from the position after the last one received.
@@ -286,6 +332,18 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("Lookup")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceGetHoldHandler := connect.NewUnaryHandler(
+		LedgerServiceGetHoldProcedure,
+		svc.GetHold,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetHold")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceReadCutHandler := connect.NewUnaryHandler(
+		LedgerServiceReadCutProcedure,
+		svc.ReadCut,
+		connect.WithSchema(ledgerServiceMethods.ByName("ReadCut")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceReadLogHandler := connect.NewUnaryHandler(
 		LedgerServiceReadLogProcedure,
 		svc.ReadLog,
@@ -316,6 +374,10 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetBalanceHandler.ServeHTTP(w, r)
 		case LedgerServiceLookupProcedure:
 			ledgerServiceLookupHandler.ServeHTTP(w, r)
+		case LedgerServiceGetHoldProcedure:
+			ledgerServiceGetHoldHandler.ServeHTTP(w, r)
+		case LedgerServiceReadCutProcedure:
+			ledgerServiceReadCutHandler.ServeHTTP(w, r)
 		case LedgerServiceReadLogProcedure:
 			ledgerServiceReadLogHandler.ServeHTTP(w, r)
 		case LedgerServiceTailProcedure:
@@ -349,6 +411,14 @@ func (UnimplementedLedgerServiceHandler) GetBalance(context.Context, *connect.Re
 
 func (UnimplementedLedgerServiceHandler) Lookup(context.Context, *connect.Request[v1.LookupRequest]) (*connect.Response[v1.LookupResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.LedgerService.Lookup is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetHold(context.Context, *connect.Request[v1.GetHoldRequest]) (*connect.Response[v1.GetHoldResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.LedgerService.GetHold is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) ReadCut(context.Context, *connect.Request[v1.ReadCutRequest]) (*connect.Response[v1.ReadCutResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.LedgerService.ReadCut is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) ReadLog(context.Context, *connect.Request[v1.ReadLogRequest]) (*connect.Response[v1.ReadLogResponse], error) {
