@@ -30,15 +30,15 @@ func TestJSON(t *testing.T) {
 		want         string
 	}{
 		{"OpenAccount", `{"id":"alice","currency":"EUR","overdraft":-1}`, 200, `{"receipt":{"position":"1",` + epoch + `,"outcome":"OUTCOME_APPLIED","duplicate":false}}`},
-		{"GetBalance", `{"id":"alice"}`, 200, `{"account":{"id":"alice","currency":"EUR","overdraft":"-1","balance":"0"},"position":"1"}`},
+		{"GetBalance", `{"id":"alice"}`, 200, `{"account":{"id":"alice","currency":"EUR","overdraft":"-1","balance":"0","held":"0","version":"0","debitsBlocked":false,"creditsBlocked":false,"closed":false},"position":"1"}`},
 		{"GetBalance", `{"id":"bob"}`, 200, `{"position":"1"}`},
 		{"Transfer", rent, 200, `"position":"2"`},
 		{"Transfer", rent, 200, `"position":"2",` + epoch + `,"outcome":"OUTCOME_APPLIED","duplicate":true`},
 		{"Transfer", strings.Replace(rent, "250", "251", 1), 409, "another body, at position 2"},
-		{"Lookup", `{"id":"` + uuid + `"}`, 200, `"operation":{"transfer":` + rent + `}},"position":"2"`},
+		{"Lookup", `{"id":"` + uuid + `"}`, 200, `"operation":{"transfer":` + rent + `},"writer":"","holdLegs":[]},"position":"2"`},
 		{"Submit", `{"operations":[{"transfer":{"id":"t","debit":"a","credit":"b","amount":1,"memoBytes":"/w=="}},{"openAccount":{"id":"t","currency":"EUR"}}]}`, 200, "OUTCOME_ID_CONFLICT"},
 		{"ReadLog", `{"from":3}`, 200, `"memoBytes":"/w=="`},
-		{"ReadLog", `{"limit":1}`, 200, `"overdraft":"-1"}}}],"logId":"01000000000000000000000000000000"}`},
+		{"ReadLog", `{"limit":1}`, 200, `"overdraft":"-1"}},"writer":"","holdLegs":[]}],"logId":"01000000000000000000000000000000",`},
 
 		{"OpenAccount", `{"id":"carol","currency":"EUR","overdraught":5}`, 400, `unknown field \"overdraught\"`},
 		{"OpenAccount", `{"id":"carol","currency":"euro"}`, 400, "use a code such as USD"},
