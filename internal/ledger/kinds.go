@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 )
@@ -15,10 +16,20 @@ import (
 // A Kind says what an operation does.
 type Kind uint8
 
-// The kinds of operation. Their numbers are stored on disk. Number 3 is [shortTransfer].
+// The kinds of operation. Their numbers are stored on disk. Numbers 3 and 10 are short forms: see short.go.
 const (
-	OpenAccount Kind = iota + 1
-	Transfer
+	OpenAccount Kind = 1
+	Transfer    Kind = 2
+
+	// These need cluster version 5.
+	Transaction Kind = 4
+	Resolve     Kind = 5
+	Amend       Kind = 6
+	Cut         Kind = 7
+
+	// Only the ledger writes these, and their id is that of a hold. See ending.go.
+	Expiry  Kind = 8 // the hold has reached its deadline
+	HoldEnd Kind = 9 // the Resolve at the position before has ended the hold; this record changes nothing
 )
 
 func (k Kind) String() string {
@@ -27,6 +38,18 @@ func (k Kind) String() string {
 		return "open-account"
 	case Transfer:
 		return "transfer"
+	case Transaction:
+		return "transaction"
+	case Resolve:
+		return "resolve"
+	case Amend:
+		return "amend"
+	case Cut:
+		return "cut"
+	case Expiry:
+		return "expiry"
+	case HoldEnd:
+		return "hold-end"
 	}
 	return fmt.Sprintf("kind-%d", uint8(k))
 }
@@ -36,10 +59,13 @@ func (k Kind) IDNamesAccount() bool {
 	switch k {
 	case OpenAccount:
 		return true
-	case Transfer:
+	case Transfer, Transaction, Resolve, Amend, Cut, Expiry, HoldEnd:
 	}
 	return false
 }
+
+// EndsHold reports whether this is a kind of record that the ledger writes itself when a hold ends. No client may send one.
+func (k Kind) EndsHold() bool { return k == Expiry || k == HoldEnd }
 
 // validateTerms checks an operation's terms, which are all its fields but the kind and the id.
 func (op *Op) validateTerms() error {
@@ -48,8 +74,20 @@ func (op *Op) validateTerms() error {
 		return op.validateOpening()
 	case Transfer:
 		return op.validateTransfer()
+	case Transaction, Resolve, Amend: // their constructors have checked the rest
+		if len(op.terms) == 0 {
+			return fmt.Errorf("the %v has no terms", op.Kind)
+		}
+		return op.validateMemo()
+	case Cut:
+		if len(op.Memo) > 0 {
+			return errors.New("a cut takes no memo")
+		}
+		return nil
+	case Expiry, HoldEnd:
+		return fmt.Errorf("only the cluster writes a record of the kind %v: to end a hold, resolve it", op.Kind)
 	}
-	return errors.New("an operation must either open an account or be a transfer")
+	return errors.New("an operation must open an account, or be a transfer, transaction, resolve, amend or cut")
 }
 
 // sameTerms compares two valid operations of one kind.
@@ -59,6 +97,8 @@ func (op *Op) sameTerms(other *Op) bool {
 		return op.sameOpening(other)
 	case Transfer:
 		return op.sameTransfer(other)
+	case Transaction, Resolve, Amend, Cut, Expiry, HoldEnd:
+		return bytes.Equal(op.terms, other.terms) && bytes.Equal(op.Memo, other.Memo)
 	}
 	return false
 }
@@ -70,6 +110,9 @@ func (op *Op) appendTerms(b []byte) []byte {
 		return op.appendOpening(b)
 	case Transfer:
 		return op.appendTransfer(b)
+	case Transaction, Resolve, Amend:
+		return op.appendMemo(append(b, op.terms...))
+	case Cut, Expiry, HoldEnd:
 	}
 	return b
 }
@@ -81,6 +124,15 @@ func (op *Op) decodeTerms(b []byte) (rest []byte, ok bool) {
 		return op.decodeOpening(b)
 	case Transfer:
 		return op.decodeTransfer(b)
+	case Transaction:
+		_, rest, ok = op.decodeTransaction(b)
+		return rest, ok
+	case Resolve:
+		return op.decodeResolve(b)
+	case Amend:
+		return op.decodeAmend(b)
+	case Cut, Expiry, HoldEnd:
+		return b, true
 	}
 	return nil, false
 }
@@ -92,6 +144,13 @@ func (d Directory) DescribeTerms(op *Op, named Parties) string {
 		return op.describeOpening()
 	case Transfer:
 		return d.describeTransfer(op, named)
+	case Transaction:
+		return d.describeTransaction(op, named)
+	case Resolve:
+		return op.describeResolve()
+	case Amend:
+		return op.describeAmend()
+	case Cut, Expiry, HoldEnd:
 	}
 	return ""
 }
@@ -108,6 +167,7 @@ func (a *Accounts) Decide(d *Decision, op *Op, resolved *Resolved, maxAccounts i
 		d.Outcome = a.decideOpening(d, op, maxAccounts)
 	case Transfer:
 		d.Outcome = a.decideTransfer(d, op, resolved)
+	default: // gateways refuse the other kinds
 	}
 }
 
@@ -120,6 +180,7 @@ func (a *Accounts) recall(d *Decision, r *StoredRecord) {
 		d.Outcome = a.decideOpening(d, &r.Op, NoAccountLimit)
 	case Transfer:
 		d.Outcome = a.recallTransfer(d, r)
+	default:
 	}
 }
 
@@ -131,6 +192,7 @@ func (a *Accounts) warm(op *Op, parties Parties) int64 {
 		return a.warmOpening(op)
 	case Transfer:
 		return a.warmTransfer(parties)
+	default:
 	}
 	return 0
 }

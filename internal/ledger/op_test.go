@@ -42,14 +42,14 @@ func TestOpsSurviveEncoding(t *testing.T) {
 
 func TestValidateSaysWhatIsWrong(t *testing.T) {
 	for want, op := range map[string]Op{
-		"all zeros":      {Kind: Transfer, Amount: 1},
-		"either open":    {ID: ID{1}},
-		"such as USD":    {Kind: OpenAccount, ID: ID{1}, Currency: Currency{'e', 'u', 'r'}},
-		"is negative":    {Kind: OpenAccount, ID: ID{1}, Currency: euro, Overdraft: -2},
-		"takes no debit": {Kind: OpenAccount, ID: ID{1}, Currency: euro, Amount: 1},
-		"not positive":   {Kind: Transfer, ID: ID{1}},
-		"shorten":        {Kind: Transfer, ID: ID{1}, Amount: 1, Memo: make([]byte, MaxMemoBytes+1)},
-		"no currency":    {Kind: Transfer, ID: ID{1}, Amount: 1, Currency: euro},
+		"all zeros":            {Kind: Transfer, Amount: 1},
+		"must open an account": {ID: ID{1}},
+		"such as USD":          {Kind: OpenAccount, ID: ID{1}, Currency: Currency{'e', 'u', 'r'}},
+		"is negative":          {Kind: OpenAccount, ID: ID{1}, Currency: euro, Overdraft: -2},
+		"takes no debit":       {Kind: OpenAccount, ID: ID{1}, Currency: euro, Amount: 1},
+		"not positive":         {Kind: Transfer, ID: ID{1}},
+		"shorten":              {Kind: Transfer, ID: ID{1}, Amount: 1, Memo: make([]byte, MaxMemoBytes+1)},
+		"no currency":          {Kind: Transfer, ID: ID{1}, Amount: 1, Currency: euro},
 	} {
 		if err := op.Validate(); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%+v: got %v, want %q", op, err, want)

@@ -27,11 +27,15 @@ func (op *Op) validateOpening() error {
 	case !op.Currency.valid():
 		return fmt.Errorf("currency %q is not three capital letters or digits: use a code such as USD", string(op.Currency[:]))
 	case op.Overdraft < Unlimited:
-		return fmt.Errorf("overdraft %d is negative: give how far below zero the balance may go", op.Overdraft)
+		return negativeOverdraft(op.Overdraft)
 	case op.Debit != ID{} || op.Credit != ID{} || op.Amount != 0 || len(op.Memo) != 0:
 		return errors.New("opening an account takes no debit, credit, amount or memo")
 	}
 	return nil
+}
+
+func negativeOverdraft(overdraft int64) error {
+	return fmt.Errorf("overdraft %d is negative: give how far below zero the balance may go", overdraft)
 }
 
 func (op *Op) sameOpening(other *Op) bool {

@@ -11,15 +11,11 @@ import (
 //
 //	terms: debit, credit, uvarint(amount), uvarint(len(memo)), memo
 //
-// Nearly every operation is a transfer, so transfers alone also have short forms (short.go and
-// record.go) and a prefetch of their accounts (resolve.go).
+// Nearly every operation is a transfer, so transfers alone also have a form of record of their
+// own (record.go) and a prefetch of their accounts (prefetch.go).
 
-const (
-	// MaxMemoBytes bounds a transfer's memo.
-	MaxMemoBytes = 1024
-
-	maxTransferBytes = 2*idBytes + 9 + 2 + MaxMemoBytes
-)
+// MaxMemoBytes bounds an operation's memo.
+const MaxMemoBytes = 1024
 
 // Parties are the accounts that a transfer names.
 type Parties struct{ Debit, Credit Ordinal }
@@ -30,13 +26,15 @@ func (p Parties) Known() bool { return p.Debit != 0 && p.Credit != 0 }
 func (op *Op) validateTransfer() error {
 	switch {
 	case op.Amount <= 0:
-		return fmt.Errorf("amount %d is not positive: to move money the other way, swap debit and credit", op.Amount)
-	case len(op.Memo) > MaxMemoBytes:
-		return fmt.Errorf("the memo has %d bytes: shorten it to %d", len(op.Memo), MaxMemoBytes)
+		return notPositive(op.Amount)
 	case op.Currency != Currency{} || op.Overdraft != 0:
 		return errors.New("a transfer takes no currency or overdraft: those belong to its accounts")
 	}
-	return nil
+	return op.validateMemo()
+}
+
+func notPositive(amount int64) error {
+	return fmt.Errorf("amount %d is not positive: to move money the other way, swap debit and credit", amount)
 }
 
 func (op *Op) sameTransfer(other *Op) bool {
@@ -48,8 +46,7 @@ func (op *Op) appendTransfer(b []byte) []byte {
 }
 
 func (op *Op) appendAmountAndMemo(b []byte) []byte {
-	b = binary.AppendUvarint(b, uint64(op.Amount))
-	return append(binary.AppendUvarint(b, uint64(len(op.Memo))), op.Memo...)
+	return op.appendMemo(binary.AppendUvarint(b, uint64(op.Amount)))
 }
 
 func (op *Op) decodeTransfer(b []byte) (rest []byte, ok bool) {
@@ -62,15 +59,9 @@ func (op *Op) decodeTransfer(b []byte) (rest []byte, ok bool) {
 
 func (op *Op) decodeAmountAndMemo(b []byte) (rest []byte, ok bool) {
 	amount, rest, _ := uvarint(b)
-	size, rest, ok := uvarint(rest)
 	op.Amount = int64(amount)
-	if !ok || op.Amount <= 0 || size > uint64(min(len(rest), MaxMemoBytes)) {
-		return nil, false
-	}
-	if size > 0 {
-		op.Memo = rest[:size:size]
-	}
-	return rest[size:], true
+	rest, ok = op.decodeMemo(rest)
+	return rest, ok && op.Amount > 0
 }
 
 // describeTransfer names an account by its ordinal if this directory does not have the account yet.

@@ -27,3 +27,13 @@ func (r *Replica) Records(from ledger.Position, maxBytes int) ([]ledger.Record, 
 	}
 	return records, err
 }
+
+// ReadCut is [statemachine.Machine.ReadCut]. It reads the disk, so it must be called from outside the loop.
+func (r *Replica) ReadCut(id ledger.ID, from uint64, maxBytes int) (ledger.CutPage, error) {
+	epoch := r.divergence.Epoch().Current()
+	page, err := r.machine.ReadCut(id, from, maxBytes)
+	if !r.divergence.Epoch().SoundSince(epoch) {
+		return ledger.CutPage{}, ErrNotReady
+	}
+	return page, err
+}

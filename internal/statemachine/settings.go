@@ -40,6 +40,9 @@ type Settings struct {
 	// MaxAccounts limits the number of accounts, all of which are in memory. Zero means
 	// [ledger.DefaultMaxAccounts].
 	MaxAccounts int64
+	// MaxHolds limits the number of open holds, all of which are in memory. Zero means [ledger.DefaultMaxHolds].
+	// Like RetainIDs, it must be zero before cluster version 5.
+	MaxHolds int64
 	// Revoked lists the certificates that replicas refuse.
 	Revoked Revocations
 	// Directory says where the replicas are that operators have added or moved.
@@ -72,6 +75,11 @@ func (s Settings) AccountLimit() int64 { return accountLimit(s.MaxAccounts) }
 
 func accountLimit(setting int64) int64 { return cmp.Or(setting, ledger.DefaultMaxAccounts) }
 
+// HoldLimit returns how many holds may be open.
+func (s Settings) HoldLimit() int64 { return holdLimit(s.MaxHolds) }
+
+func holdLimit(setting int64) int64 { return cmp.Or(setting, ledger.DefaultMaxHolds) }
+
 // DefaultSettings keep everything for ever.
 func DefaultSettings() Settings {
 	return Settings{SegmentBytes: 64 << 20, CheckpointBytes: 256 << 20, ChunkBytes: 256 << 10}
@@ -81,6 +89,9 @@ func DefaultSettings() Settings {
 func (s Settings) Validate() error {
 	if s.MaxAccounts < 0 || s.MaxAccounts > math.MaxUint32 {
 		return fmt.Errorf("the limit of %d accounts is out of range: choose one from 1 to %d", s.MaxAccounts, uint32(math.MaxUint32))
+	}
+	if s.MaxHolds < 0 || s.MaxHolds > math.MaxUint32 {
+		return fmt.Errorf("the limit of %d open holds is out of range: choose one from 1 to %d", s.MaxHolds, uint32(math.MaxUint32))
 	}
 	for _, limit := range [...]struct {
 		name               string
@@ -118,7 +129,8 @@ func (s Settings) Encode() []byte {
 		b = binary.AppendUvarint(b, uint64(id))
 	}
 	// The remaining fields were added later. Each is left out if it and all that follow it are zero.
-	hasRetainIDs := s.RetainIDs != 0
+	hasMaxHolds := s.MaxHolds != 0
+	hasRetainIDs := hasMaxHolds || s.RetainIDs != 0
 	hasHold := hasRetainIDs || s.hold != expiryHold{}
 	if hasHold || s.Predecessor != (Predecessor{}) {
 		b = binary.AppendUvarint(append(b, s.Predecessor.Log[:]...), uint64(s.Predecessor.Position))
@@ -128,6 +140,9 @@ func (s Settings) Encode() []byte {
 	}
 	if hasRetainIDs {
 		b = binary.AppendVarint(b, int64(s.RetainIDs))
+	}
+	if hasMaxHolds {
+		b = binary.AppendVarint(b, s.MaxHolds)
 	}
 	return b
 }
@@ -155,6 +170,9 @@ func DecodeSettings(b []byte) (Settings, error) {
 	}
 	if r.Len() > 0 {
 		s.RetainIDs = time.Duration(r.Varint())
+	}
+	if r.Len() > 0 {
+		s.MaxHolds = r.Varint()
 	}
 	if err := r.Finish(); err != nil {
 		return Settings{}, fmt.Errorf("settings: %w", err)
