@@ -58,7 +58,7 @@ func (c *lookupCache) get(op *ledger.Op) (receipt ledger.Receipt, found bool) {
 	if !found {
 		cached, found = c.previous[digest]
 	}
-	return cached.Receipt, found && cached.check == checkWordOf(cached.Receipt)
+	return cached.Receipt, found && cached.check == checkWordOf(cached.Receipt) && cached.Intact()
 }
 
 // age begins a new generation if one is due, and so forgets the one before the current.

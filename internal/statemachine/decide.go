@@ -34,6 +34,9 @@ func (s *replicatedState) decide(fresh []int32, g *group, l *lookups, e *groupEn
 			fresh = append(fresh, int32(i))
 			next++
 		}
+		if l.sealed && rules.HashesRecords {
+			receipt.Seal() // before the running hash, so that no moment is uncovered
+		}
 		s.hash.addReceipt(receipt, rules)
 	}
 	return fresh

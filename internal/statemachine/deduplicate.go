@@ -14,6 +14,8 @@ import (
 
 // lookups are all that can be known of a group's operations before any is executed.
 type lookups struct {
+	sealed bool // receipts get check words, since they will wait in memory for a peer
+
 	// These have an element for each operation.
 	receipts  []ledger.Receipt // zero if the operation may be new; the third stage fills those in
 	firstCopy []int32          // index of the group's first unanswered operation with the same id; usually its own

@@ -213,10 +213,38 @@ An operation could be corrupted before either encoding of its record. If the out
 From version 5 the running hash takes in the bytes of each record, and each receipt's time and its mark as a duplicate. `TestABitThatFlipsInAnOperationBeforeItIsRecordedReachesNoReader` now passes.
 By the median of eight runs on a busy machine, `BenchmarkAppendRecord` went from 103 to 109 ns. `BenchmarkApply` varied too much to show a change.
 
+## A request or an answer in passing
+
+This page used to say that only a client which asks two replicas could close this case. That was wrong, and the case was serious. One flipped bit did each of these:
+
+- *In the id of a retry,* anywhere between the socket and the primary's entry, it made a valid new payment. The money moved twice.
+- *In the id of a look-up,* it made two replicas agree that the payment did not exist.
+- *In an outcome* that was waiting for a peer's hash or for a slow client, it turned "applied" into a decline.
+
+**The fix** is the end-to-end argument (`internal/ledger/transit.go`). Each stage computes its output's checksum before it verifies its input's, so the checks overlap.
+
+| From | To | Covered by | After a flip |
+|---|---|---|---|
+| The Go client's batch, or another client's decoded call | The entry's hash | A CRC-32C, carried through the short form, the pre-check and the gateway's batch | The batch is refused. A primary whose own queue has changed crashes, before it sends the entry. |
+| A receipt, before the running hash takes it in | The packed response | A check word in each receipt | The outcome is unknown, and the client retries. |
+| The ids of a read | The packed response | The request's CRC, verified after the search | The read is refused. |
+| An account or a record that has been read | The packed response | A digest. A declined record of a look-up is also read again, after the digest. | The read is refused. |
+| The packed response | The Go client | A CRC-32C of the request's payload and the response's, from a separate packing | The client drops the connection, and retries. |
+
+**The tests** are `transit_test.go` in `internal/replica` and in `internal/api`. The first flips each bit of a retry's id at four stages, at the primary and at a follower. Four mutants undo parts of the fix.
+
+**The cost** is about 30 ns for each operation, at its gateway and off the loop, to check the short form (`BenchmarkChecksumOfLongForm`: 33, 31 and 30 ns on a busy machine). The other checks were not timed by themselves. A receipt is no larger, because its check word takes the place of padding.
+
 ## What remains
 
-- **A request before its first comparison, and an answer after its last.** Whatever replicas compare, the bytes of a call pass through one machine's memory before and after. An id that flips on
-  the way in is a valid request for another id, and every replica agrees on its answer. A replica cannot tell that from a client's own choice, so only the client can close this, by asking two replicas.
+A checksum protects bytes only from the moment at which it is computed until the moment at which it is verified. What is left lies outside those moments.
+
+- **The client's own memory.** An id that flips there is the client's choice, as far as anybody else can tell.
+- **Stock gRPC and JSON calls, while they are decoded and encoded.** Such a call brings no checksum but that of TLS, which ends inside the TLS library. Any checksum that a replica adds is computed from bytes that
+  may already have flipped, so only the caller can close this gap. An id that flips there can still pay twice, or be called absent. The Go client and the command line send and verify checksums, and any gRPC client can, on the batch stream.
+- **A few words of bookkeeping for each call,** such as the flag by which a gateway remembers that an attempt is in doubt. They describe one process's own past, so no peer can compute them again, and a check of them would end in one more such flag.
+  At worst a write that has committed is reported as refused. A retry with the same id still pays once, and a look-up still finds the payment.
+- **The microseconds between the check of an account or a block and the digest of its copy.** A flip there can give one wrong balance, or one wrong field of a record. It cannot make a look-up call a payment absent or declined.
 - **Earlier cluster versions.** A peer on an earlier build computes its own state hash, and searches for nobody. While it may be the only other member that works, asking more of it would stop all answers.
   So the last three sections need version 5, and the hash tree's comparison needs version 3. Once no such build runs, `upgrade finalize` closes both.
   `TestAStrayTransferGivesNoWrongBalanceAtTheFirstClusterVersion` shows the limit, and is expected to fail.

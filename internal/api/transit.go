@@ -1,0 +1,53 @@
+package api
+
+import (
+	"errors"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+)
+
+// This file has the API's ends of the checksums that guard a call against failing memory. See [ledger.Checksum].
+
+// errCorruptResult leaves a write's outcome unknown, and sends a read to another replica.
+var errCorruptResult = errors.New("the result was corrupted in this replica's memory: try another replica, and tell an operator")
+
+// checkPayload verifies the checksum of a request, or gives the request one.
+func checkPayload(request *pb.StreamRequest) *pb.Failure {
+	sum := uint32(ledger.ChecksumOf(request.GetPayload()))
+	if claimed := request.GetChecksum(); claimed != 0 && claimed != sum {
+		return failf(pb.Reason_REASON_NOT_READY, "the payload's CRC-32C is %08x, and the request says %08x, so the request may be corrupt: send it again", sum, claimed)
+	}
+	request.Checksum = sum
+	return nil
+}
+
+// checkReceipts returns [errCorruptResult] if a receipt has changed since it was computed.
+func checkReceipts(receipts []ledger.Receipt) error {
+	for i := range receipts {
+		if !receipts[i].Intact() {
+			return errCorruptResult
+		}
+	}
+	return nil
+}
+
+// digestOfPage returns a hash of a page of the log.
+func digestOfPage(records []ledger.Record) (digest uint64) {
+	for i := range records {
+		digest += records[i].Digest()
+	}
+	return digest
+}
+
+// intact reports whether a reply's results, and the ids that were read, are as they were.
+func (r *reply) intact() bool {
+	if r.answer == nil {
+		return checkReceipts(r.receipts) == nil && digestOfPage(r.records) == r.pageDigest
+	}
+	var sum ledger.Checksum
+	for i := range r.ids {
+		sum = sum.Extend(r.ids[i][:])
+	}
+	return sum == r.checksum && r.answer.Intact()
+}

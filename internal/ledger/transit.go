@@ -1,0 +1,95 @@
+package ledger
+
+import (
+	"hash/crc32"
+	"hash/maphash"
+)
+
+// This file has the end-to-end checksums of requests and answers. Replicas compare what they compute, but a
+// call's bytes also wait in one machine's memory, before the log and after the comparison. An id that flipped
+// there would be a valid request for another payment. So a checksum goes with the bytes all the way.
+
+// A Checksum is the CRC-32C of some bytes in transit. Zero means that none was computed.
+type Checksum uint32
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// ChecksumOf returns the checksum of b.
+func ChecksumOf(b []byte) Checksum { return Checksum(0).Extend(b) }
+
+// Extend returns the checksum of the bytes that c covers, followed by b.
+func (c Checksum) Extend(b []byte) Checksum { return Checksum(crc32.Update(uint32(c), castagnoli, b)) }
+
+// Syndrome returns zero unless b has changed since c was computed.
+//
+// Code that converts bytes to another form computes the new form's checksum first, and then XORs the old form's
+// syndrome into that. So some checksum covers every moment, and one check at the end finds any corruption on the way.
+func (c Checksum) Syndrome(b []byte) Checksum {
+	if c == 0 {
+		return 0
+	}
+	return c ^ ChecksumOf(b)
+}
+
+// ChecksumOfLongForm returns the checksum that a result of [Directory.Shorten] had before it was shortened.
+func (d Directory) ChecksumOfLongForm(short []byte) (sum Checksum) {
+	const chunkBytes = 1024 // enough for the processor's CRC instruction to run at full speed
+	long := make([]byte, 0, min(3*len(short), 2*chunkBytes))
+	var op Op
+	for len(short) > 0 {
+		named, rest, err := DecodeLogged(short, &op)
+		if err != nil {
+			break
+		}
+		d.Expand(&op, named)
+		long, short = op.Append(long), rest
+		if len(long) >= chunkBytes {
+			sum, long = sum.Extend(long), long[:0]
+		}
+	}
+	return sum.Extend(long)
+}
+
+// Seal gives a receipt its check word, which is never zero or one flipped bit away from zero.
+func (r *Receipt) Seal() { r.Check = r.checkWord() }
+
+// Intact reports whether a receipt is as it was when it was sealed. A receipt that was never sealed counts as intact.
+func (r *Receipt) Intact() bool { return r.Check == 0 || r.Check == r.checkWord() }
+
+// Unsealed returns a receipt without its check word.
+func (r Receipt) Unsealed() Receipt {
+	r.Check = 0
+	return r
+}
+
+// checkWord is a longitudinal parity of 30 bits over the position, time, outcome and mark, so every flip of a single bit changes the word.
+func (r *Receipt) checkWord() uint32 {
+	word := uint64(r.Position) ^ uint64(r.Time) ^ uint64(r.Outcome)<<20
+	if r.Duplicate {
+		word ^= 1 << 29
+	}
+	return uint32(word^word>>30^word>>60) | 3<<30
+}
+
+// digestSeed differs between processes, so a digest never leaves its process.
+var digestSeed = maphash.MakeSeed()
+
+// Digest returns a hash of an account, or zero for nil.
+func (a *Account) Digest() uint64 {
+	if a == nil {
+		return 0
+	}
+	return maphash.Comparable(digestSeed, *a)
+}
+
+// Digest returns a hash of a record's receipt and operation, or zero for nil.
+func (r *Record) Digest() uint64 {
+	if r == nil {
+		return 0
+	}
+	body := r.Op.ID[:]
+	if !r.Expired() {
+		body = r.Op.Append(make([]byte, 0, 128))
+	}
+	return maphash.Comparable(digestSeed, [...]uint64{uint64(r.Position), uint64(r.Time), uint64(r.Outcome), maphash.Bytes(digestSeed, body)})
+}
