@@ -55,7 +55,20 @@ known certificate. Nothing that is stored or sent changes, so replicas of earlie
 | Put the time of issue in an extension | An earlier build's `certs revoke` would miss such certificates. |
 | Replicas date other authorities' certificates a day earlier | A stored `--keep-latest` would then revoke the certificate that it spared. |
 
-What remains is a name that is served by both `ledgerlog certs` and another tool with the same `ca.key`: nothing that the operator holds shows the second tool.
+## No date can do it
+
+That still missed a certificate that was dated in the future, by a fast clock or by an authority that issues renewals ahead, and one that a second tool signed with the same `ca.key`.
+A certificate that was issued before a revocation and dated after it is byte for byte what its replacement could be. So no rule about dates can tell them apart.
+
+From cluster version 5, a revocation makes up a random token, and refuses every certificate of the name that lacks it (`internal/pki/token.go`). `--keep-latest` spares one fingerprint.
+An authority that `ledgerlog certs` makes later is exempt, so replacing the authority still needs neither a quorum nor old files. The price is one more URI for those who use their own authority,
+and a list of about 1,000 to 1,600 names in place of 3,000.
+
+| Option not taken | Why |
+|---|---|
+| A cutoff further ahead | Any margin can be exceeded, and the replacement is refused for as long. |
+| Each replacement is enrolled by fingerprint | Every later renewal would need a quorum, also a replica's that the quorum waits for. |
+| A new field in `Revoke` | An old server would ignore it, and report success. So `RevokeAll` is a method of its own. |
 
 ## Locking yourself out
 

@@ -40,14 +40,29 @@ func (certsCreateVerb) Run(parent *certsVerb) error {
 	return nil
 }
 
+type tokenFlag struct {
+	Token string `help:"The token that 'certs revoked' lists for this name. Needed once, if the name was revoked from another directory."`
+}
+
+func (f tokenFlag) save(dir, name string) error {
+	if f.Token == "" {
+		return nil
+	}
+	return pki.SaveToken(dir, name, f.Token)
+}
+
 type certsClientVerb struct {
 	Name string   `arg:"" help:"Names the files, and the client in --as."`
 	Role pki.Role `required:"" enum:"read,write,admin" help:"One of read, write and admin. Each includes those before it."`
+	tokenFlag
 }
 
 func (v *certsClientVerb) Run(parent *certsVerb) error {
 	cluster, err := findCluster(parent.Config)
 	if err != nil {
+		return err
+	}
+	if err := v.save(cluster.Certs, v.Name); err != nil {
 		return err
 	}
 	if err := pki.IssueClient(cluster.Certs, v.Name, v.Role); err != nil {
@@ -59,6 +74,7 @@ func (v *certsClientVerb) Run(parent *certsVerb) error {
 
 type certsReplicaVerb struct {
 	Slot vsr.Slot `arg:"" help:"The replica's slot, from 0."`
+	tokenFlag
 }
 
 func (v *certsReplicaVerb) Run(parent *certsVerb) error {
@@ -67,6 +83,9 @@ func (v *certsReplicaVerb) Run(parent *certsVerb) error {
 		return err
 	}
 	if err := cluster.CheckSlot(v.Slot); err != nil {
+		return err
+	}
+	if err := v.save(cluster.Certs, pki.ReplicaName(int(v.Slot))); err != nil {
 		return err
 	}
 	if err := pki.IssueReplica(cluster.Certs, int(v.Slot), cluster.Hosts()[v.Slot]); err != nil {

@@ -30,9 +30,9 @@ func (r *revoker) follow(store *statemachine.Machine) {
 	r.index = known.Index
 	if known.List != r.enforced {
 		r.enforced = known.List
-		cutoffs := known.List.Cutoffs()
-		r.credentials.Enforce(cutoffs)
-		r.logger.Info("refusing revoked certificates", "names", len(cutoffs), "settings_version", known.SettingsVersion)
+		list := pki.DecodeRevocations(known.List)
+		r.credentials.Enforce(list)
+		r.logger.Info("refusing revoked certificates", "names", len(list), "settings_version", known.SettingsVersion)
 	}
 }
 
@@ -63,14 +63,15 @@ func (n *Node) readRevocations(ctx context.Context, get func() (statemachine.Rev
 type certificates struct{ credentials *pki.Credentials }
 
 func (c certificates) Spared(list statemachine.Revocations) vsr.SlotSet {
-	spared := c.credentials.SparedReplicas(list.Cutoffs())
+	spared := c.credentials.SparedReplicas(pki.DecodeRevocations(list))
 	return vsr.FirstSlots(vsr.MaxSlots).Where(func(slot vsr.Slot) bool { return slices.Contains(spared, int(slot)) })
 }
 
 func (certificates) Named(before, after statemachine.Revocations) vsr.SlotSet {
-	was, is := before.Cutoffs(), after.Cutoffs()
+	was, is := pki.DecodeRevocations(before), pki.DecodeRevocations(after)
 	return vsr.FirstSlots(vsr.MaxSlots).Where(func(slot vsr.Slot) bool {
 		name := pki.ReplicaName(int(slot))
-		return is[name].After(was[name])
+		hasNewToken := is[name].Token != "" && is[name].Token != was[name].Token
+		return hasNewToken || is[name].Cutoff.After(was[name].Cutoff)
 	})
 }

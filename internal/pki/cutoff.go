@@ -8,8 +8,12 @@ import (
 	"time"
 )
 
-// A certificate does not say when it was issued, only from when it is valid. So one rule dates both new
+// Before cluster version 5 a revocation has no [Exemptions], and goes by dates alone. One rule dates both new
 // certificates and the cutoffs of revocations: a cutoff is the date that a certificate made now would get.
+
+// MaxCutoffLead is how far in the future a cutoff may be, to allow for the caller's clock. A
+// later cutoff would also refuse the certificates that are made to replace the revoked ones.
+const MaxCutoffLead = time.Minute
 
 // clockSkew is how far a certificate may be backdated, so that machines with slow clocks accept it.
 const clockSkew = 24 * time.Hour
@@ -34,11 +38,12 @@ func (c *Credentials) Cutoff() time.Time {
 // another issuer, whose certificates of the last day a backdated cutoff would spare.
 func validFrom(now time.Time, replaced *x509.Certificate, trusted []*x509.Certificate) time.Time {
 	now = now.Truncate(time.Second)
+	lastCutoff := now.Add(MaxCutoffLead)
 	foreign := func(cert *x509.Certificate) bool { return cert != nil && !IsOwn(cert) }
 	if !foreign(replaced) && !slices.ContainsFunc(trusted, foreign) {
 		now = now.Add(-clockSkew)
 	}
-	if replaced != nil && !replaced.NotBefore.Before(now) {
+	if replaced != nil && !replaced.NotBefore.Before(now) && replaced.NotBefore.Before(lastCutoff) {
 		return replaced.NotBefore.Add(time.Second)
 	}
 	return now

@@ -51,7 +51,7 @@ func TestACutoffRevokesWhatAnyIssuerHasMadeAndSparesTheReplacement(t *testing.T)
 					"member remove": replica.Cutoff,
 				} {
 					made := []*x509.Certificate{known, issue(time.Hour).Leaf, issue(0).Leaf}
-					list := Revocations{ReplicaName(0): cutoff()}
+					list := Revocations{ReplicaName(0): {Cutoff: cutoff()}}
 					for _, cert := range made {
 						if list.Check(cert) == nil {
 							t.Errorf("%s spared a certificate that is valid from %v", command, cert.NotBefore)

@@ -196,7 +196,7 @@ func TestRevocation(t *testing.T) {
 	revoke := func(at *Credentials, name string) {
 		latest, err := ReadCertificate(dir, name)
 		check(t, err)
-		at.Enforce(Revocations{name: CutoffAfter(latest)})
+		at.Enforce(Revocations{name: {Cutoff: CutoffAfter(latest)}})
 	}
 	revoke(server, "a shop")
 	guard("late", leaked)
@@ -233,7 +233,7 @@ func TestACutoffCanSpareARenewalMadeInTheSameSecond(t *testing.T) {
 	check(t, IssueClient(dir, "write", RoleWrite))
 	renewed, err := ReadCertificate(dir, "write")
 	check(t, err)
-	list := Revocations{"write": renewed.NotBefore}
+	list := Revocations{"write": {Cutoff: renewed.NotBefore}}
 	if list.Check(old) == nil || list.Check(renewed) != nil {
 		t.Errorf("got %v for the old certificate, and %v for its renewal", list.Check(old), list.Check(renewed))
 	}

@@ -530,14 +530,17 @@ func (x *GetSettingsResponse) GetMaxHolds() int64 {
 }
 
 // A Revocation makes replicas refuse every certificate of one name whose validity began before
-// the cutoff.
+// the cutoff, or that lacks the token.
 type Revocation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A client's name, or "replica-N".
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The cutoff, in whole seconds. Note that `ledgerlog certs` makes a certificate valid from one
 	// day before it is made.
-	Cutoff        *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
+	Cutoff *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
+	// Output only, and set by RevokeAll or by a replica's removal. A new certificate of this name
+	// must hold the URI ledgerlog-token://identity/TOKEN, which shows that it was issued afterwards.
+	Token         string `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -584,6 +587,13 @@ func (x *Revocation) GetCutoff() *timestamppb.Timestamp {
 		return x.Cutoff
 	}
 	return nil
+}
+
+func (x *Revocation) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
 }
 
 // Sets both limits on history. History expires when it passes either one.
@@ -979,6 +989,105 @@ func (*SetMaxHoldsResponse) Descriptor() ([]byte, []int) {
 	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
+type RevokeAllRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A client's name, or "replica-N".
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// One certificate of that name that stays valid, in DER. Optional.
+	SparedCertificate []byte `protobuf:"bytes,2,opt,name=spared_certificate,json=sparedCertificate,proto3" json:"spared_certificate,omitempty"`
+	// The version that GetSettings returned.
+	SettingsVersion uint64 `protobuf:"varint,3,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RevokeAllRequest) Reset() {
+	*x = RevokeAllRequest{}
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeAllRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeAllRequest) ProtoMessage() {}
+
+func (x *RevokeAllRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeAllRequest.ProtoReflect.Descriptor instead.
+func (*RevokeAllRequest) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RevokeAllRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RevokeAllRequest) GetSparedCertificate() []byte {
+	if x != nil {
+		return x.SparedCertificate
+	}
+	return nil
+}
+
+func (x *RevokeAllRequest) GetSettingsVersion() uint64 {
+	if x != nil {
+		return x.SettingsVersion
+	}
+	return 0
+}
+
+type RevokeAllResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeAllResponse) Reset() {
+	*x = RevokeAllResponse{}
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeAllResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeAllResponse) ProtoMessage() {}
+
+func (x *RevokeAllResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeAllResponse.ProtoReflect.Descriptor instead.
+func (*RevokeAllResponse) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{19}
+}
+
 type RevokeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If the name is already on the list, the later of the two cutoffs applies.
@@ -991,7 +1100,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[18]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1112,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[18]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1125,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RevokeRequest) GetRevocation() *Revocation {
@@ -1041,7 +1150,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[19]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1162,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[19]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1175,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 type UnrevokeRequest struct {
@@ -1081,7 +1190,7 @@ type UnrevokeRequest struct {
 
 func (x *UnrevokeRequest) Reset() {
 	*x = UnrevokeRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[20]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1202,7 @@ func (x *UnrevokeRequest) String() string {
 func (*UnrevokeRequest) ProtoMessage() {}
 
 func (x *UnrevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[20]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1215,7 @@ func (x *UnrevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnrevokeRequest.ProtoReflect.Descriptor instead.
 func (*UnrevokeRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UnrevokeRequest) GetName() string {
@@ -1131,7 +1240,7 @@ type UnrevokeResponse struct {
 
 func (x *UnrevokeResponse) Reset() {
 	*x = UnrevokeResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[21]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1252,7 @@ func (x *UnrevokeResponse) String() string {
 func (*UnrevokeResponse) ProtoMessage() {}
 
 func (x *UnrevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[21]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1265,7 @@ func (x *UnrevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnrevokeResponse.ProtoReflect.Descriptor instead.
 func (*UnrevokeResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 type FinalizeUpgradeRequest struct {
@@ -1178,7 +1287,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[22]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1299,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[22]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1312,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FinalizeUpgradeRequest) GetClusterVersion() uint32 {
@@ -1242,7 +1351,7 @@ type FinalizeUpgradeResponse struct {
 
 func (x *FinalizeUpgradeResponse) Reset() {
 	*x = FinalizeUpgradeResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[23]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1363,7 @@ func (x *FinalizeUpgradeResponse) String() string {
 func (*FinalizeUpgradeResponse) ProtoMessage() {}
 
 func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[23]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1376,7 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 type SetRebuildMaxRateRequest struct {
@@ -1281,7 +1390,7 @@ type SetRebuildMaxRateRequest struct {
 
 func (x *SetRebuildMaxRateRequest) Reset() {
 	*x = SetRebuildMaxRateRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[24]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1402,7 @@ func (x *SetRebuildMaxRateRequest) String() string {
 func (*SetRebuildMaxRateRequest) ProtoMessage() {}
 
 func (x *SetRebuildMaxRateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[24]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1415,7 @@ func (x *SetRebuildMaxRateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRebuildMaxRateRequest.ProtoReflect.Descriptor instead.
 func (*SetRebuildMaxRateRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetRebuildMaxRateRequest) GetBytesPerSecond() int64 {
@@ -1324,7 +1433,7 @@ type SetRebuildMaxRateResponse struct {
 
 func (x *SetRebuildMaxRateResponse) Reset() {
 	*x = SetRebuildMaxRateResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[25]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1445,7 @@ func (x *SetRebuildMaxRateResponse) String() string {
 func (*SetRebuildMaxRateResponse) ProtoMessage() {}
 
 func (x *SetRebuildMaxRateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[25]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1458,7 @@ func (x *SetRebuildMaxRateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRebuildMaxRateResponse.ProtoReflect.Descriptor instead.
 func (*SetRebuildMaxRateResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 var File_ledgerlog_v1_admin_proto protoreflect.FileDescriptor
@@ -1389,11 +1498,12 @@ const file_ledgerlog_v1_admin_proto_rawDesc = "" +
 	"\vrevocations\x18\x05 \x03(\v2\x18.ledgerlog.v1.RevocationR\vrevocations\x128\n" +
 	"\n" +
 	"retain_ids\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\tretainIds\x12\x1b\n" +
-	"\tmax_holds\x18\a \x01(\x03R\bmaxHolds\"T\n" +
+	"\tmax_holds\x18\a \x01(\x03R\bmaxHolds\"j\n" +
 	"\n" +
 	"Revocation\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x122\n" +
-	"\x06cutoff\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x06cutoff\"\xcc\x01\n" +
+	"\x06cutoff\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x06cutoff\x12\x14\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\"\xcc\x01\n" +
 	"\x13SetRetentionRequest\x12!\n" +
 	"\fretain_bytes\x18\x01 \x01(\x03R\vretainBytes\x128\n" +
 	"\n" +
@@ -1414,7 +1524,12 @@ const file_ledgerlog_v1_admin_proto_rawDesc = "" +
 	"\x12SetMaxHoldsRequest\x12\x1b\n" +
 	"\tmax_holds\x18\x01 \x01(\x03R\bmaxHolds\x12)\n" +
 	"\x10settings_version\x18\x02 \x01(\x04R\x0fsettingsVersion\"\x15\n" +
-	"\x13SetMaxHoldsResponse\"t\n" +
+	"\x13SetMaxHoldsResponse\"\x80\x01\n" +
+	"\x10RevokeAllRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
+	"\x12spared_certificate\x18\x02 \x01(\fR\x11sparedCertificate\x12)\n" +
+	"\x10settings_version\x18\x03 \x01(\x04R\x0fsettingsVersion\"\x13\n" +
+	"\x11RevokeAllResponse\"t\n" +
 	"\rRevokeRequest\x128\n" +
 	"\n" +
 	"revocation\x18\x01 \x01(\v2\x18.ledgerlog.v1.RevocationR\n" +
@@ -1433,7 +1548,8 @@ const file_ledgerlog_v1_admin_proto_rawDesc = "" +
 	"\x17FinalizeUpgradeResponse\"D\n" +
 	"\x18SetRebuildMaxRateRequest\x12(\n" +
 	"\x10bytes_per_second\x18\x01 \x01(\x03R\x0ebytesPerSecond\"\x1b\n" +
-	"\x19SetRebuildMaxRateResponse2\xfa\t\n" +
+	"\x19SetRebuildMaxRateResponse2\xc8\n" +
+	"\n" +
 	"\fAdminService\x12L\n" +
 	"\tGetStatus\x12\x1e.ledgerlog.v1.GetStatusRequest\x1a\x1f.ledgerlog.v1.GetStatusResponse\x12=\n" +
 	"\x04Init\x12\x19.ledgerlog.v1.InitRequest\x1a\x1a.ledgerlog.v1.InitResponse\x12C\n" +
@@ -1442,7 +1558,8 @@ const file_ledgerlog_v1_admin_proto_rawDesc = "" +
 	"\fSetRetention\x12!.ledgerlog.v1.SetRetentionRequest\x1a\".ledgerlog.v1.SetRetentionResponse\x12U\n" +
 	"\fSetRetainIds\x12!.ledgerlog.v1.SetRetainIdsRequest\x1a\".ledgerlog.v1.SetRetainIdsResponse\x12[\n" +
 	"\x0eSetMaxAccounts\x12#.ledgerlog.v1.SetMaxAccountsRequest\x1a$.ledgerlog.v1.SetMaxAccountsResponse\x12R\n" +
-	"\vSetMaxHolds\x12 .ledgerlog.v1.SetMaxHoldsRequest\x1a!.ledgerlog.v1.SetMaxHoldsResponse\x12C\n" +
+	"\vSetMaxHolds\x12 .ledgerlog.v1.SetMaxHoldsRequest\x1a!.ledgerlog.v1.SetMaxHoldsResponse\x12L\n" +
+	"\tRevokeAll\x12\x1e.ledgerlog.v1.RevokeAllRequest\x1a\x1f.ledgerlog.v1.RevokeAllResponse\x12C\n" +
 	"\x06Revoke\x12\x1b.ledgerlog.v1.RevokeRequest\x1a\x1c.ledgerlog.v1.RevokeResponse\x12I\n" +
 	"\bUnrevoke\x12\x1d.ledgerlog.v1.UnrevokeRequest\x1a\x1e.ledgerlog.v1.UnrevokeResponse\x12X\n" +
 	"\rGetMembership\x12\".ledgerlog.v1.GetMembershipRequest\x1a#.ledgerlog.v1.GetMembershipResponse\x12a\n" +
@@ -1463,7 +1580,7 @@ func file_ledgerlog_v1_admin_proto_rawDescGZIP() []byte {
 	return file_ledgerlog_v1_admin_proto_rawDescData
 }
 
-var file_ledgerlog_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_ledgerlog_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_ledgerlog_v1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),          // 0: ledgerlog.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),         // 1: ledgerlog.v1.GetStatusResponse
@@ -1483,34 +1600,36 @@ var file_ledgerlog_v1_admin_proto_goTypes = []any{
 	(*SetMaxAccountsResponse)(nil),    // 15: ledgerlog.v1.SetMaxAccountsResponse
 	(*SetMaxHoldsRequest)(nil),        // 16: ledgerlog.v1.SetMaxHoldsRequest
 	(*SetMaxHoldsResponse)(nil),       // 17: ledgerlog.v1.SetMaxHoldsResponse
-	(*RevokeRequest)(nil),             // 18: ledgerlog.v1.RevokeRequest
-	(*RevokeResponse)(nil),            // 19: ledgerlog.v1.RevokeResponse
-	(*UnrevokeRequest)(nil),           // 20: ledgerlog.v1.UnrevokeRequest
-	(*UnrevokeResponse)(nil),          // 21: ledgerlog.v1.UnrevokeResponse
-	(*FinalizeUpgradeRequest)(nil),    // 22: ledgerlog.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil),   // 23: ledgerlog.v1.FinalizeUpgradeResponse
-	(*SetRebuildMaxRateRequest)(nil),  // 24: ledgerlog.v1.SetRebuildMaxRateRequest
-	(*SetRebuildMaxRateResponse)(nil), // 25: ledgerlog.v1.SetRebuildMaxRateResponse
-	(*structpb.Struct)(nil),           // 26: google.protobuf.Struct
-	(*timestamppb.Timestamp)(nil),     // 27: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),       // 28: google.protobuf.Duration
-	(*GetMembershipRequest)(nil),      // 29: ledgerlog.v1.GetMembershipRequest
-	(*ChangeMembershipRequest)(nil),   // 30: ledgerlog.v1.ChangeMembershipRequest
-	(*SetLocationRequest)(nil),        // 31: ledgerlog.v1.SetLocationRequest
-	(*GetMembershipResponse)(nil),     // 32: ledgerlog.v1.GetMembershipResponse
-	(*ChangeMembershipResponse)(nil),  // 33: ledgerlog.v1.ChangeMembershipResponse
-	(*SetLocationResponse)(nil),       // 34: ledgerlog.v1.SetLocationResponse
+	(*RevokeAllRequest)(nil),          // 18: ledgerlog.v1.RevokeAllRequest
+	(*RevokeAllResponse)(nil),         // 19: ledgerlog.v1.RevokeAllResponse
+	(*RevokeRequest)(nil),             // 20: ledgerlog.v1.RevokeRequest
+	(*RevokeResponse)(nil),            // 21: ledgerlog.v1.RevokeResponse
+	(*UnrevokeRequest)(nil),           // 22: ledgerlog.v1.UnrevokeRequest
+	(*UnrevokeResponse)(nil),          // 23: ledgerlog.v1.UnrevokeResponse
+	(*FinalizeUpgradeRequest)(nil),    // 24: ledgerlog.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil),   // 25: ledgerlog.v1.FinalizeUpgradeResponse
+	(*SetRebuildMaxRateRequest)(nil),  // 26: ledgerlog.v1.SetRebuildMaxRateRequest
+	(*SetRebuildMaxRateResponse)(nil), // 27: ledgerlog.v1.SetRebuildMaxRateResponse
+	(*structpb.Struct)(nil),           // 28: google.protobuf.Struct
+	(*timestamppb.Timestamp)(nil),     // 29: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),       // 30: google.protobuf.Duration
+	(*GetMembershipRequest)(nil),      // 31: ledgerlog.v1.GetMembershipRequest
+	(*ChangeMembershipRequest)(nil),   // 32: ledgerlog.v1.ChangeMembershipRequest
+	(*SetLocationRequest)(nil),        // 33: ledgerlog.v1.SetLocationRequest
+	(*GetMembershipResponse)(nil),     // 34: ledgerlog.v1.GetMembershipResponse
+	(*ChangeMembershipResponse)(nil),  // 35: ledgerlog.v1.ChangeMembershipResponse
+	(*SetLocationResponse)(nil),       // 36: ledgerlog.v1.SetLocationResponse
 }
 var file_ledgerlog_v1_admin_proto_depIdxs = []int32{
-	26, // 0: ledgerlog.v1.GetStatusResponse.status:type_name -> google.protobuf.Struct
+	28, // 0: ledgerlog.v1.GetStatusResponse.status:type_name -> google.protobuf.Struct
 	6,  // 1: ledgerlog.v1.ResumeResponse.disks:type_name -> ledgerlog.v1.Disk
-	27, // 2: ledgerlog.v1.Disk.head_time:type_name -> google.protobuf.Timestamp
-	28, // 3: ledgerlog.v1.GetSettingsResponse.retain_age:type_name -> google.protobuf.Duration
+	29, // 2: ledgerlog.v1.Disk.head_time:type_name -> google.protobuf.Timestamp
+	30, // 3: ledgerlog.v1.GetSettingsResponse.retain_age:type_name -> google.protobuf.Duration
 	9,  // 4: ledgerlog.v1.GetSettingsResponse.revocations:type_name -> ledgerlog.v1.Revocation
-	28, // 5: ledgerlog.v1.GetSettingsResponse.retain_ids:type_name -> google.protobuf.Duration
-	27, // 6: ledgerlog.v1.Revocation.cutoff:type_name -> google.protobuf.Timestamp
-	28, // 7: ledgerlog.v1.SetRetentionRequest.retain_age:type_name -> google.protobuf.Duration
-	28, // 8: ledgerlog.v1.SetRetainIdsRequest.retain_ids:type_name -> google.protobuf.Duration
+	30, // 5: ledgerlog.v1.GetSettingsResponse.retain_ids:type_name -> google.protobuf.Duration
+	29, // 6: ledgerlog.v1.Revocation.cutoff:type_name -> google.protobuf.Timestamp
+	30, // 7: ledgerlog.v1.SetRetentionRequest.retain_age:type_name -> google.protobuf.Duration
+	30, // 8: ledgerlog.v1.SetRetainIdsRequest.retain_ids:type_name -> google.protobuf.Duration
 	9,  // 9: ledgerlog.v1.RevokeRequest.revocation:type_name -> ledgerlog.v1.Revocation
 	0,  // 10: ledgerlog.v1.AdminService.GetStatus:input_type -> ledgerlog.v1.GetStatusRequest
 	2,  // 11: ledgerlog.v1.AdminService.Init:input_type -> ledgerlog.v1.InitRequest
@@ -1520,30 +1639,32 @@ var file_ledgerlog_v1_admin_proto_depIdxs = []int32{
 	12, // 15: ledgerlog.v1.AdminService.SetRetainIds:input_type -> ledgerlog.v1.SetRetainIdsRequest
 	14, // 16: ledgerlog.v1.AdminService.SetMaxAccounts:input_type -> ledgerlog.v1.SetMaxAccountsRequest
 	16, // 17: ledgerlog.v1.AdminService.SetMaxHolds:input_type -> ledgerlog.v1.SetMaxHoldsRequest
-	18, // 18: ledgerlog.v1.AdminService.Revoke:input_type -> ledgerlog.v1.RevokeRequest
-	20, // 19: ledgerlog.v1.AdminService.Unrevoke:input_type -> ledgerlog.v1.UnrevokeRequest
-	29, // 20: ledgerlog.v1.AdminService.GetMembership:input_type -> ledgerlog.v1.GetMembershipRequest
-	30, // 21: ledgerlog.v1.AdminService.ChangeMembership:input_type -> ledgerlog.v1.ChangeMembershipRequest
-	31, // 22: ledgerlog.v1.AdminService.SetLocation:input_type -> ledgerlog.v1.SetLocationRequest
-	22, // 23: ledgerlog.v1.AdminService.FinalizeUpgrade:input_type -> ledgerlog.v1.FinalizeUpgradeRequest
-	24, // 24: ledgerlog.v1.AdminService.SetRebuildMaxRate:input_type -> ledgerlog.v1.SetRebuildMaxRateRequest
-	1,  // 25: ledgerlog.v1.AdminService.GetStatus:output_type -> ledgerlog.v1.GetStatusResponse
-	3,  // 26: ledgerlog.v1.AdminService.Init:output_type -> ledgerlog.v1.InitResponse
-	5,  // 27: ledgerlog.v1.AdminService.Resume:output_type -> ledgerlog.v1.ResumeResponse
-	8,  // 28: ledgerlog.v1.AdminService.GetSettings:output_type -> ledgerlog.v1.GetSettingsResponse
-	11, // 29: ledgerlog.v1.AdminService.SetRetention:output_type -> ledgerlog.v1.SetRetentionResponse
-	13, // 30: ledgerlog.v1.AdminService.SetRetainIds:output_type -> ledgerlog.v1.SetRetainIdsResponse
-	15, // 31: ledgerlog.v1.AdminService.SetMaxAccounts:output_type -> ledgerlog.v1.SetMaxAccountsResponse
-	17, // 32: ledgerlog.v1.AdminService.SetMaxHolds:output_type -> ledgerlog.v1.SetMaxHoldsResponse
-	19, // 33: ledgerlog.v1.AdminService.Revoke:output_type -> ledgerlog.v1.RevokeResponse
-	21, // 34: ledgerlog.v1.AdminService.Unrevoke:output_type -> ledgerlog.v1.UnrevokeResponse
-	32, // 35: ledgerlog.v1.AdminService.GetMembership:output_type -> ledgerlog.v1.GetMembershipResponse
-	33, // 36: ledgerlog.v1.AdminService.ChangeMembership:output_type -> ledgerlog.v1.ChangeMembershipResponse
-	34, // 37: ledgerlog.v1.AdminService.SetLocation:output_type -> ledgerlog.v1.SetLocationResponse
-	23, // 38: ledgerlog.v1.AdminService.FinalizeUpgrade:output_type -> ledgerlog.v1.FinalizeUpgradeResponse
-	25, // 39: ledgerlog.v1.AdminService.SetRebuildMaxRate:output_type -> ledgerlog.v1.SetRebuildMaxRateResponse
-	25, // [25:40] is the sub-list for method output_type
-	10, // [10:25] is the sub-list for method input_type
+	18, // 18: ledgerlog.v1.AdminService.RevokeAll:input_type -> ledgerlog.v1.RevokeAllRequest
+	20, // 19: ledgerlog.v1.AdminService.Revoke:input_type -> ledgerlog.v1.RevokeRequest
+	22, // 20: ledgerlog.v1.AdminService.Unrevoke:input_type -> ledgerlog.v1.UnrevokeRequest
+	31, // 21: ledgerlog.v1.AdminService.GetMembership:input_type -> ledgerlog.v1.GetMembershipRequest
+	32, // 22: ledgerlog.v1.AdminService.ChangeMembership:input_type -> ledgerlog.v1.ChangeMembershipRequest
+	33, // 23: ledgerlog.v1.AdminService.SetLocation:input_type -> ledgerlog.v1.SetLocationRequest
+	24, // 24: ledgerlog.v1.AdminService.FinalizeUpgrade:input_type -> ledgerlog.v1.FinalizeUpgradeRequest
+	26, // 25: ledgerlog.v1.AdminService.SetRebuildMaxRate:input_type -> ledgerlog.v1.SetRebuildMaxRateRequest
+	1,  // 26: ledgerlog.v1.AdminService.GetStatus:output_type -> ledgerlog.v1.GetStatusResponse
+	3,  // 27: ledgerlog.v1.AdminService.Init:output_type -> ledgerlog.v1.InitResponse
+	5,  // 28: ledgerlog.v1.AdminService.Resume:output_type -> ledgerlog.v1.ResumeResponse
+	8,  // 29: ledgerlog.v1.AdminService.GetSettings:output_type -> ledgerlog.v1.GetSettingsResponse
+	11, // 30: ledgerlog.v1.AdminService.SetRetention:output_type -> ledgerlog.v1.SetRetentionResponse
+	13, // 31: ledgerlog.v1.AdminService.SetRetainIds:output_type -> ledgerlog.v1.SetRetainIdsResponse
+	15, // 32: ledgerlog.v1.AdminService.SetMaxAccounts:output_type -> ledgerlog.v1.SetMaxAccountsResponse
+	17, // 33: ledgerlog.v1.AdminService.SetMaxHolds:output_type -> ledgerlog.v1.SetMaxHoldsResponse
+	19, // 34: ledgerlog.v1.AdminService.RevokeAll:output_type -> ledgerlog.v1.RevokeAllResponse
+	21, // 35: ledgerlog.v1.AdminService.Revoke:output_type -> ledgerlog.v1.RevokeResponse
+	23, // 36: ledgerlog.v1.AdminService.Unrevoke:output_type -> ledgerlog.v1.UnrevokeResponse
+	34, // 37: ledgerlog.v1.AdminService.GetMembership:output_type -> ledgerlog.v1.GetMembershipResponse
+	35, // 38: ledgerlog.v1.AdminService.ChangeMembership:output_type -> ledgerlog.v1.ChangeMembershipResponse
+	36, // 39: ledgerlog.v1.AdminService.SetLocation:output_type -> ledgerlog.v1.SetLocationResponse
+	25, // 40: ledgerlog.v1.AdminService.FinalizeUpgrade:output_type -> ledgerlog.v1.FinalizeUpgradeResponse
+	27, // 41: ledgerlog.v1.AdminService.SetRebuildMaxRate:output_type -> ledgerlog.v1.SetRebuildMaxRateResponse
+	26, // [26:42] is the sub-list for method output_type
+	10, // [10:26] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -1561,7 +1682,7 @@ func file_ledgerlog_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerlog_v1_admin_proto_rawDesc), len(file_ledgerlog_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

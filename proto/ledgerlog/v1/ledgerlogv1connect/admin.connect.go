@@ -57,6 +57,8 @@ const (
 	// AdminServiceSetMaxHoldsProcedure is the fully-qualified name of the AdminService's SetMaxHolds
 	// RPC.
 	AdminServiceSetMaxHoldsProcedure = "/ledgerlog.v1.AdminService/SetMaxHolds"
+	// AdminServiceRevokeAllProcedure is the fully-qualified name of the AdminService's RevokeAll RPC.
+	AdminServiceRevokeAllProcedure = "/ledgerlog.v1.AdminService/RevokeAll"
 	// AdminServiceRevokeProcedure is the fully-qualified name of the AdminService's Revoke RPC.
 	AdminServiceRevokeProcedure = "/ledgerlog.v1.AdminService/Revoke"
 	// AdminServiceUnrevokeProcedure is the fully-qualified name of the AdminService's Unrevoke RPC.
@@ -105,6 +107,9 @@ type AdminServiceClient interface {
 	SetMaxHolds(context.Context, *connect.Request[v1.SetMaxHoldsRequest]) (*connect.Response[v1.SetMaxHoldsResponse], error)
 	// Revokes the certificates of one client or replica. Every replica closes their open
 	// connections, and refuses new ones.
+	// It covers every certificate issued so far, whatever its dates. It needs cluster version 5.
+	RevokeAll(context.Context, *connect.Request[v1.RevokeAllRequest]) (*connect.Response[v1.RevokeAllResponse], error)
+	// Like RevokeAll, but covers only the certificates that are valid from before a cutoff.
 	Revoke(context.Context, *connect.Request[v1.RevokeRequest]) (*connect.Response[v1.RevokeResponse], error)
 	// Removes a name from the revocation list, so that its old certificates are valid again.
 	Unrevoke(context.Context, *connect.Request[v1.UnrevokeRequest]) (*connect.Response[v1.UnrevokeResponse], error)
@@ -186,6 +191,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("SetMaxHolds")),
 			connect.WithClientOptions(opts...),
 		),
+		revokeAll: connect.NewClient[v1.RevokeAllRequest, v1.RevokeAllResponse](
+			httpClient,
+			baseURL+AdminServiceRevokeAllProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("RevokeAll")),
+			connect.WithClientOptions(opts...),
+		),
 		revoke: connect.NewClient[v1.RevokeRequest, v1.RevokeResponse](
 			httpClient,
 			baseURL+AdminServiceRevokeProcedure,
@@ -241,6 +252,7 @@ type adminServiceClient struct {
 	setRetainIds      *connect.Client[v1.SetRetainIdsRequest, v1.SetRetainIdsResponse]
 	setMaxAccounts    *connect.Client[v1.SetMaxAccountsRequest, v1.SetMaxAccountsResponse]
 	setMaxHolds       *connect.Client[v1.SetMaxHoldsRequest, v1.SetMaxHoldsResponse]
+	revokeAll         *connect.Client[v1.RevokeAllRequest, v1.RevokeAllResponse]
 	revoke            *connect.Client[v1.RevokeRequest, v1.RevokeResponse]
 	unrevoke          *connect.Client[v1.UnrevokeRequest, v1.UnrevokeResponse]
 	getMembership     *connect.Client[v1.GetMembershipRequest, v1.GetMembershipResponse]
@@ -288,6 +300,11 @@ func (c *adminServiceClient) SetMaxAccounts(ctx context.Context, req *connect.Re
 // SetMaxHolds calls ledgerlog.v1.AdminService.SetMaxHolds.
 func (c *adminServiceClient) SetMaxHolds(ctx context.Context, req *connect.Request[v1.SetMaxHoldsRequest]) (*connect.Response[v1.SetMaxHoldsResponse], error) {
 	return c.setMaxHolds.CallUnary(ctx, req)
+}
+
+// RevokeAll calls ledgerlog.v1.AdminService.RevokeAll.
+func (c *adminServiceClient) RevokeAll(ctx context.Context, req *connect.Request[v1.RevokeAllRequest]) (*connect.Response[v1.RevokeAllResponse], error) {
+	return c.revokeAll.CallUnary(ctx, req)
 }
 
 // Revoke calls ledgerlog.v1.AdminService.Revoke.
@@ -352,6 +369,9 @@ type AdminServiceHandler interface {
 	SetMaxHolds(context.Context, *connect.Request[v1.SetMaxHoldsRequest]) (*connect.Response[v1.SetMaxHoldsResponse], error)
 	// Revokes the certificates of one client or replica. Every replica closes their open
 	// connections, and refuses new ones.
+	// It covers every certificate issued so far, whatever its dates. It needs cluster version 5.
+	RevokeAll(context.Context, *connect.Request[v1.RevokeAllRequest]) (*connect.Response[v1.RevokeAllResponse], error)
+	// Like RevokeAll, but covers only the certificates that are valid from before a cutoff.
 	Revoke(context.Context, *connect.Request[v1.RevokeRequest]) (*connect.Response[v1.RevokeResponse], error)
 	// Removes a name from the revocation list, so that its old certificates are valid again.
 	Unrevoke(context.Context, *connect.Request[v1.UnrevokeRequest]) (*connect.Response[v1.UnrevokeResponse], error)
@@ -429,6 +449,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("SetMaxHolds")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceRevokeAllHandler := connect.NewUnaryHandler(
+		AdminServiceRevokeAllProcedure,
+		svc.RevokeAll,
+		connect.WithSchema(adminServiceMethods.ByName("RevokeAll")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceRevokeHandler := connect.NewUnaryHandler(
 		AdminServiceRevokeProcedure,
 		svc.Revoke,
@@ -489,6 +515,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceSetMaxAccountsHandler.ServeHTTP(w, r)
 		case AdminServiceSetMaxHoldsProcedure:
 			adminServiceSetMaxHoldsHandler.ServeHTTP(w, r)
+		case AdminServiceRevokeAllProcedure:
+			adminServiceRevokeAllHandler.ServeHTTP(w, r)
 		case AdminServiceRevokeProcedure:
 			adminServiceRevokeHandler.ServeHTTP(w, r)
 		case AdminServiceUnrevokeProcedure:
@@ -542,6 +570,10 @@ func (UnimplementedAdminServiceHandler) SetMaxAccounts(context.Context, *connect
 
 func (UnimplementedAdminServiceHandler) SetMaxHolds(context.Context, *connect.Request[v1.SetMaxHoldsRequest]) (*connect.Response[v1.SetMaxHoldsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.AdminService.SetMaxHolds is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) RevokeAll(context.Context, *connect.Request[v1.RevokeAllRequest]) (*connect.Response[v1.RevokeAllResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.AdminService.RevokeAll is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) Revoke(context.Context, *connect.Request[v1.RevokeRequest]) (*connect.Response[v1.RevokeResponse], error) {

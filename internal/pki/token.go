@@ -1,0 +1,109 @@
+package pki
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// A certificate does not say when it was issued: an authority may date it in the past or in the
+// future. So a revocation makes up a random token, which no earlier certificate can hold, and a
+// later certificate of that name holds the token as a second URI. A token is no secret.
+const (
+	tokenURIPrefix = "ledgerlog-token://identity/"
+	tokenSuffix    = ".token" // NAME.token has the token for the next certificates of NAME
+	tokenLength    = 10
+)
+
+var tokenPattern = regexp.MustCompile(fmt.Sprintf("^[a-z2-7]{%d}$", tokenLength))
+
+// TokenURI returns the URI by which a certificate holds a token.
+func TokenURI(token string) string { return tokenURIPrefix + token }
+
+// Exemptions say which certificates of a revoked name are still accepted, whatever their dates.
+// The zero value accepts all.
+type Exemptions struct {
+	Token  string // a certificate that holds this token is exempt
+	Spared string // the fingerprint of one more exempt certificate, or empty
+	// Authorities are the key ids of the authorities that existed at the revocation. What another
+	// authority of `ledgerlog certs` issues is exempt, so a new authority needs no tokens.
+	Authorities []string
+}
+
+func (e Exemptions) cover(h Holder) bool {
+	ofLaterAuthority := h.ownAuthority != "" && !slices.Contains(e.Authorities, h.ownAuthority)
+	return e.Token == "" || slices.Contains(h.tokens, e.Token) || h.fingerprint == e.Spared || ofLaterAuthority
+}
+
+// Encode returns the form that the log stores.
+func (e Exemptions) Encode() string {
+	return strings.Join(append([]string{e.Token, e.Spared}, e.Authorities...), " ")
+}
+
+func decodeExemptions(encoded string) (e Exemptions) {
+	e.Token, encoded, _ = strings.Cut(encoded, " ")
+	e.Spared, encoded, _ = strings.Cut(encoded, " ")
+	e.Authorities = strings.Fields(encoded)
+	return e
+}
+
+// NextExemptions returns exemptions that cover no certificate that exists, except spared, which may be nil.
+func (c *Credentials) NextExemptions(previous Exemptions, spared *x509.Certificate) Exemptions {
+	next := Exemptions{Token: strings.ToLower(rand.Text()[:tokenLength]), Authorities: slices.Clone(previous.Authorities)}
+	if spared != nil {
+		next.Spared = fingerprint(spared)
+	}
+	for _, root := range parseCertificates(c.current().files[2]) {
+		if id := keyID(root.SubjectKeyId); root.Subject.CommonName == authorityCommonName && !slices.Contains(next.Authorities, id) {
+			next.Authorities = append(next.Authorities, id)
+		}
+	}
+	return next
+}
+
+// fingerprint leaves out the signature, which a holder can alter without making it invalid.
+func fingerprint(cert *x509.Certificate) string {
+	sum := sha256.Sum256(cert.RawTBSCertificate)
+	return base64.RawURLEncoding.EncodeToString(sum[:16])
+}
+
+// keyID shortens an authority's key identifier. A collision would only withhold an exemption.
+func keyID(full []byte) string { return base64.RawURLEncoding.EncodeToString(full[:min(len(full), 6)]) }
+
+func tokensOf(cert *x509.Certificate) (tokens []string) {
+	for _, uri := range cert.URIs {
+		if token, ok := strings.CutPrefix(uri.String(), tokenURIPrefix); ok {
+			tokens = append(tokens, token)
+		}
+	}
+	return tokens
+}
+
+// SaveToken makes every certificate of a name that is issued in dir from now on hold a token.
+func SaveToken(dir, name, token string) error {
+	if !tokenPattern.MatchString(token) {
+		return fmt.Errorf("%q is not a token; `ledgerlog certs revoked` lists them", token)
+	}
+	if strings.ContainsAny(name, `/\`) {
+		return fmt.Errorf("%q cannot name a file", name)
+	}
+	return writeFile(filepath.Join(dir, name+tokenSuffix), 0o644, []byte(token+"\n"))
+}
+
+// savedToken returns the empty string if dir has no token for the name.
+func savedToken(dir, name string) (string, error) {
+	text, err := os.ReadFile(filepath.Join(dir, name+tokenSuffix))
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	}
+	return strings.TrimSpace(string(text)), err
+}
