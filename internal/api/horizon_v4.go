@@ -167,15 +167,12 @@ func (s *session) horizonFor(request *pb.StreamRequest) replica.Horizon {
 	return s.server.horizonFrom(s.horizon)
 }
 
-// refuseOutlivedHorizon refuses a write that relies on the session's horizon, if that has expired. The session must then
-// end: the requests behind that write may be just as old, and nothing on this stream can show otherwise.
-func (s *session) refuseOutlivedHorizon(request *pb.StreamRequest) (refused bool) {
-	if request.GetVerb() != pb.Verb_VERB_SUBMIT || request.GetHorizon() != 0 || !s.server.outlived(s.horizon) {
-		return false
-	}
-	s.post(reply{tag: request.GetTag(), failure: failf(pb.Reason_REASON_STALE,
-		"this write names no horizon, and history has expired since the stream was opened: name one, or open a new stream")})
-	return true
+// reliesOnOutlivedHorizon reports whether a write relies on the session's horizon, and that horizon has expired. The session
+// must then end with the replica's answer: the requests behind that write may be just as old, and nothing on this stream can show otherwise.
+//
+// Only the replica refuses a write as stale, because only its loop knows whether it is ready to judge.
+func (s *session) reliesOnOutlivedHorizon(request *pb.StreamRequest) bool {
+	return request.GetVerb() == pb.Verb_VERB_SUBMIT && request.GetHorizon() == 0 && s.server.outlived(s.horizon)
 }
 
 // tellHorizons completes the response to a request with some verb.

@@ -211,3 +211,29 @@ func TestAStreamToABlankReplicaIsStaleOnlyIfItMayBeOlderThanTheUpgrade(t *testin
 		}
 	}
 }
+
+// The replica has installed a checkpoint, and has yet to learn how long ago the upgrade was.
+func TestAReplicaThatIsNotReadyCallsNoWriteStale(t *testing.T) {
+	for name, connect := range streamKinds {
+		t.Run(name, func(t *testing.T) {
+			blank := &apitest.Replica{Log: apitest.NewLog(1).AtVersion4()}
+			blank.Set(apitest.Recovering)
+			d := open(t, api.Options{Plaintext: true, Backend: blank})
+			stream := connect(d)
+			d.ask(stream, &pb.StreamRequest{Tag: 1, Verb: pb.Verb_VERB_PING})
+
+			blank.Log.Commit(transfers(1, 0))
+			blank.Log.Expire(1)
+			blank.Log.Finalize()
+			response := d.ask(stream, &pb.StreamRequest{Tag: 2, Verb: pb.Verb_VERB_SUBMIT, Payload: transfers(1, 0)})
+			for response.GetTag() != 2 { // an announcement
+				var err error
+				response, err = stream.Receive()
+				d.must(err)
+			}
+			if got := response.GetFailure().GetReason(); got != pb.Reason_REASON_NOT_READY {
+				t.Errorf("got %v, want a refusal as not ready", got)
+			}
+		})
+	}
+}

@@ -2,6 +2,8 @@ package replica
 
 import (
 	"cmp"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/gateway"
@@ -23,10 +25,16 @@ type Horizons struct{ r *Replica }
 func (r *Replica) Horizons() Horizons { return Horizons{r} }
 
 // Recommended returns the position that requests should name now.
-func (h Horizons) Recommended() ledger.Position { return h.r.gateway.Horizon() }
+func (h Horizons) Recommended() ledger.Position {
+	final, _ := h.Final()
+	return cmp.Or(final, h.r.gateway.Horizon())
+}
 
 // Local returns [Horizons.Recommended] by this replica's history alone.
-func (h Horizons) Local() ledger.Position { return h.r.gateway.LocalHorizon() }
+func (h Horizons) Local() ledger.Position {
+	final, _ := h.Final()
+	return cmp.Or(final, h.r.gateway.LocalHorizon())
+}
 
 // Expired reports whether a write that names a horizon is sure to be refused as stale.
 func (h Horizons) Expired(horizon ledger.Position) bool {
@@ -43,20 +51,46 @@ func (h Horizons) Final() (ledger.Position, time.Duration) {
 	if !keepsIDs {
 		return 0, 0
 	}
-	return upgrade.LostThrough + 1, max(h.r.logAge.load()-upgrade.Age, 0)
+	return upgrade.LostThrough + 1, max(h.r.logAge.load(), h.r.machine.AppliedAge()) - upgrade.Age
 }
 
-// obeyHorizon lowers a write's Since to its horizon, if the horizon still matters.
+// obeyHorizon lowers a write's Since to its horizon, if the horizon still matters. Otherwise it clears the horizon.
 func (r *Replica) obeyHorizon(w *Write) {
 	horizon := w.Horizon.Position
 	upgrade, keepsIDs := r.machine.Upgrade()
 	if horizon == 0 || keepsIDs && horizon > upgrade.LostThrough {
+		w.Horizon = Horizon{}
 		return
 	}
 	if w.Horizon.Renewable && !keepsIDs && (w.Since == 0 || horizon < w.Since) {
 		horizon = r.machine.RenewHorizon(horizon, w.Ops)
 	}
 	w.Since = min(cmp.Or(w.Since, horizon), horizon)
+}
+
+// spareRetries wraps the done of a write whose horizon matters. From version 5 on, a retry of a remembered operation
+// must not be called stale, and its horizon may be early only because the replica was blank or lagging when the
+// client connected. So the ids of a stale write are looked up. Nothing runs, whatever the look-up finds.
+func (r *Replica) spareRetries(w gateway.PreparedWrite, done func([]ledger.Receipt, error)) func([]ledger.Receipt, error) {
+	return func(receipts []ledger.Receipt, refusal error) {
+		if !errors.Is(refusal, ErrStale) || !r.config.Release.At(r.state.Roster.Version).KeepsIDs {
+			done(receipts, refusal)
+			return
+		}
+		r.lookUpRetries(w, func(_ []ledger.Op, receipts []ledger.Receipt, err error) {
+			someKnown := slices.ContainsFunc(receipts, func(receipt ledger.Receipt) bool { return receipt != ledger.Receipt{} })
+			switch {
+			case err != nil:
+				done(nil, ErrNotReady)
+			case !slices.Contains(receipts, ledger.Receipt{}):
+				done(receipts, nil)
+			case someKnown && w.Horizon.Renewable:
+				done(nil, ErrNotReady) // the client port gives the next attempt the final horizon
+			default:
+				done(nil, refusal)
+			}
+		})
+	}
 }
 
 // LocalHorizon goes by the settings that this replica has executed. It stops at the age at which a later entry

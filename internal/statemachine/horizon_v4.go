@@ -15,6 +15,9 @@ func (m *Machine) Horizon(age time.Duration) ledger.Position {
 	return snap.history.FirstRetained(snap.settings.promisedRetention(), 0, max(age, snap.applied.Age))
 }
 
+// AppliedAge returns the log's age at the last entry executed.
+func (m *Machine) AppliedAge() time.Duration { return m.snapshot.Load().applied.Age }
+
 // DueToExpire reports whether a position has expired, or would expire if a checkpoint fell now.
 func (m *Machine) DueToExpire(p ledger.Position) bool {
 	snap := m.snapshot.Load()

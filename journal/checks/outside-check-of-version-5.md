@@ -29,7 +29,5 @@ After a power cut, members 2 and 6 and the standby stayed down, and no write was
 
 ## A retry of a committed write was refused as stale (8103)
 
-Nearly four minutes after finalising, a wiped replica installed a checkpoint and regained its vote. Within milliseconds, a retry on its batch stream got `REASON_STALE`. The write had committed 69 s earlier, and the retry set no `after`.
-No money moved twice, but at version 5 that retry must get its receipt.
-
-The cause is not proved. The likely one is `obeyHorizon` in `horizon_v4.go`, with a horizon that the replica had handed out or read while its state was still blank, and so at an older cluster version. The case has no marked test yet.
+Nearly four minutes after finalising, a wiped replica installed a checkpoint. Within milliseconds, a retry on its batch stream got `REASON_STALE`. The write had committed 69 s earlier, and the retry set no `after`.
+No money moved twice, but at version 5 that retry must get its receipt. [This is fixed.](../bugs/client-rebuilt-replica-calls-a-retry-stale.md)
