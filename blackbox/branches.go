@@ -59,6 +59,11 @@ func (c *cluster) lostBranch(r *Record, way string) (played bool) {
 	c.use(c.all()...)
 	time.Sleep(forkTime)
 	c.lull.Store(false)
+	c.expect(able)
+	for _, slot := range holders {
+		c.observe("set-aside", false, c.endpoints[slot].ready(), "replica %d has left its branch by itself", slot)
+		c.setAside(slot)
+	}
 	c.heal()
 	c.observe("branch-kept", had, c.holdersOf(lost, had...), "the replicas whose files still have a write of the lost branch")
 	for _, slot := range holders {
@@ -106,6 +111,14 @@ func (c *cluster) loseWrites(s []int) (lost Op) {
 	c.Calls = nil
 	c.Notes = slices.DeleteFunc(c.Notes, func(n Note) bool { return n.Kind == prompt })
 	return lost
+}
+
+// setAside follows the runbook for a replica on the wrong branch.
+func (c *cluster) setAside(slot int) {
+	c.kill(slot)
+	code, text := c.command(context.Background(), "set-aside", "--dir", c.data(slot))
+	c.observe("set-aside", 0, code, "the exit code of set-aside on replica %d: %s", slot, text)
+	must(os.RemoveAll(c.file("watermark", slot)))
 }
 
 // expectSetAside checks that a replica has kept the writes that the cluster lost, and then takes them away as an operator would.

@@ -12,11 +12,26 @@ import (
 // copyMeets starts snapshots of the members on other machines, two of them perhaps blank. Those five can't tell that they are
 // not the cluster after a power cut, so they must go on: that is the one limit of the promises. When they then meet
 // the real cluster, it must go on and lose nothing, and the copy must keep its payment.
+//
+// The first meeting is drawn. The second is the worst: it looks to two real members like their return after a `resume`.
 func (c *cluster) copyMeets(s []int) {
 	c.swappable = true
 	c.freshDisks(s...)
 	s = c.shuffled(c.members)
-	snapshots, bothWays := s[:3+2*c.draw.IntN(2)], c.draw.IntN(2) == 0
+	c.playMeeting(s, meeting{snapshots: 3 + 2*c.draw.IntN(2), bothWays: c.draw.IntN(2) == 0})
+	c.heal()
+	c.playMeeting(c.shuffled(c.members), meeting{snapshots: 3, bothWays: true, absent: true})
+}
+
+// A meeting is one way in which three machines of a copy meet the other two real members.
+type meeting struct {
+	snapshots int  // how many of the copy's disks are not blank
+	bothWays  bool // the two members also reach the copy, in place of the other three members
+	absent    bool // they are down from before the copy starts until the meeting, and the real cluster then cannot reach them
+}
+
+func (c *cluster) playMeeting(s []int, m meeting) {
+	snapshots := s[:m.snapshots]
 	for _, slot := range s {
 		must(os.RemoveAll(c.data(former(slot))))
 		must(os.RemoveAll(c.file("watermark", former(slot))))
@@ -29,6 +44,10 @@ func (c *cluster) copyMeets(s []int) {
 	c.note(fault, "copy the cluster, from snapshots of %v", snapshots)
 	c.note(steady, "")
 	defer c.note(unsteady, "")
+	if m.absent {
+		c.outliveImages() // or the two would hold nothing that the copy lacks
+		c.kill(s[3:]...)
+	}
 	c.startCopy(s)
 	paid := c.askCopy(single(write, markedTransfer()), s[:3], resumeLimit)
 	c.observe("copy-starts", answered, paid.Answer, "a write to five machines that seem to have had a power cut: %s", paid.Error)
@@ -38,11 +57,11 @@ func (c *cluster) copyMeets(s []int) {
 	time.Sleep(time.Second)
 	holders := c.holdersOf(paid.Op, former(s[0]), former(s[1]), former(s[2]))
 
-	c.meet(s, bothWays)
+	c.meet(s, m)
 	c.expect(unhalted)
 	time.Sleep(forkTime)
 	c.expect(unhalted)
-	if bothWays {
+	if m.bothWays {
 		late := c.askCopy(single(write, markedTransfer()), s[:3], patience)
 		c.observe("both-serve", false, late.Answer == answered, "the copy took a write, %v after it began to hear the real cluster", forkTime)
 	}
@@ -60,14 +79,17 @@ func (c *cluster) startCopy(s []int) {
 }
 
 // meet switches off two of the copy's machines, so that the other three reach the real members in those slots.
-// With bothWays those two members also reach the copy, in place of the other three members.
-func (c *cluster) meet(s []int, bothWays bool) {
-	c.note(fault, "join the copies of %v to the real %v, both ways: %v", s[:3], s[3:], bothWays)
+func (c *cluster) meet(s []int, m meeting) {
+	c.note(fault, "join the copies of %v to the real %v, as %+v", s[:3], s[3:], m)
 	c.end(former(s[3]), former(s[4]))
 	c.alter(s[:3], s[3:], func(l *link) { l.crosses = true })
-	if bothWays {
+	if m.bothWays {
 		c.alter(s[3:], s[:3], func(l *link) { l.toFormer = true })
 		c.reset()
+	}
+	if m.absent {
+		c.alter(c.others(s[3:]...), s[3:], func(l *link) { l.cut = true })
+		c.start(s[3:]...)
 	}
 }
 

@@ -39,9 +39,9 @@ so a real replica that restarts and hears only the drill sees just what a return
 | Give way once too few of one's own members seem left for a quorum | It cascades. The first replica to leave is blank, or joins the copy, and so counts against the rest (`g5-outnumbered`). |
 | Give way only if the opening left this slot out | Safe for fixed members. After a swap, the slots left out may be a majority (`g5-any-members`). |
 | Also demand that it seated a majority of the last committed roster | A replica may not know that the swap has committed (`g5-committed-members`). |
-| **Demand that of every listed roster (G5)** | Holds. One cold start takes at most a minority, and deletes nothing. |
+| Demand that of every listed roster | Holds. One cold start takes at most a minority, and deletes nothing. |
 
-G5 rests on what the opening recorded, which never changes, and not on who answers now. Two separate drills can still take a minority each.
+We built the last option. But a minority that serves a copy at real addresses is enough to lose writes, so [the rule was deleted](no-replica-changes-branch.md). These mutants, and the runs `giving-way-*`, are at d13fc58e.
 
 ## The limit
 

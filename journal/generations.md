@@ -14,7 +14,7 @@ Some forks went unnoticed, and lost the real cluster's writes. Others were seen 
 | The verdicts: a replaced disk, a list that admits a standing, the side that yields | `internal/lineage`, which is pure |
 | One screen for every message, and one verdict for each donor | `vsr/generation.go` |
 | Dropped tails | `vsr/dropped.go` |
-| Halting, and returning unaided | `vsr/meeting.go` |
+| Halting | `vsr/meeting.go` |
 
 The earlier rules are in files named for version 4. `vsr/hooks_v4.go` turns them off once the log has been upgraded. Most tests of forks run at both versions.
 
@@ -45,7 +45,7 @@ On a disk that is over half full the rebuild then waits, and status says why. We
 ## What failed
 
 - **The first rule for returning unaided** let a replica give way once too few of its members were left on its branch. It passed every existing test unchanged, and the model refuted it: a drill that answers in three slots takes the real disks one after another.
-  Now the other side must also have begun without this slot. The price is that a newer disk which returns to a cluster that was restored whole awaits `ledgerlog set-aside`. The release sets it aside by itself.
+  The second rule also demanded that the other side had begun without this slot. [That failed too](no-replica-changes-branch.md), and now an operator decides.
 - **Waiting for any disk that looks replaced** stalled a sound cluster in a prototype, because the watermark's half of an id can change. Only the lasting half is compared. Of the simulator's first 1,000 seeds, six reach the wait, each on a disk that had forgotten.
 - **A blank replica ignored a delayed roll call,** whose sender thought that the slot knew its generations. Two scripts no longer reached the race that they test. A roll call now always carries the list.
 - **A blank replica fell back to eras** while it pulled the entries from before an upgrade, and crashed (seed 488). The switch now goes one way.
@@ -63,6 +63,5 @@ An independent check on real processes then found three more faults, none of whi
 
 - A replica at version 4 that reaches only an upgraded copy joins it, and its directory can then no longer be rolled back.
 - A replica that has missed more than 1,024 cold starts looks forked, and awaits an operator.
-- A disk with history that took the standing of a lost branch, but not its opening, never gives way by itself.
 - A peer's word that a slot was removed names no generation. So a serving copy that has removed a slot can stop that slot's real process, while the process has no primary. Its data stays.
 - The simulator's seeds stop at the first lost write. Forks are tested in `internal/replica`, in the command's scripts and by the outside checker.

@@ -24,7 +24,6 @@ const
   STANDBYS: 0;         -- 1 adds a fourth slot, which may be swapped for a member
   WIPES: false;
   HEARSAY: false;      -- a standing may take a primary's or a donor's word for a commit that the log does not hold yet
-  GIVING_WAY: false;   -- every cold start is a short call, so a replica that it left out may set its data aside
   FAILED_CALLS: false; -- a roll call may raise its caller's view and go no further
   UPGRADE: false;      -- the log is founded at version 4, where a cold start begins no generation
   SALVAGE: false;      -- needs WIPES, for the blank replicas
@@ -51,12 +50,9 @@ const
   M_TIE_GOES_ON: false;        -- G4: both sides go on if they left at the same point
   M_STALE_LIST: false;         -- G4: it stops for a peer whose list lacks that peer's own generation
   M_PRIMARIES_ONLY: false;     -- G4: only a primary speaks for its side, and only a primary listens
-  M_SEATED_GIVES_WAY: false;   -- G5: a replica gives way to an opening that seated its slot
-  M_ANY_MEMBERS: false;        -- G5: or to one that seated no majority of its own members
-  M_COMMITTED_MEMBERS: false;  -- G5: it checks only its last committed roster
-  M_OUTNUMBERED: false;        -- G5: in place of those tests, it gives way once its other members seem blank or forked
-  M_VOTER_GIVES_WAY: false;    -- G5: a voter with a working primary gives way
-  M_HISTORY_STARTS_OVER: false; -- G5: a disk with history deletes its log, as one that was never seated does
+  M_LEFT_OUT_GIVES_WAY: false; -- G5: a replica sets its data aside for a cold start that went without its slot
+  M_ABSENT_GIVES_WAY: false;   -- G5: the same, but only if it has heard no primary of its own since that cold start
+  M_UNSEATED_GIVES_WAY: false; -- G5: a disk that was never seated starts its copy again, from another branch
   M_UPGRADE_IS_COLD: false;    -- version 4: G2 takes the upgrade for a cold start
   M_EARLY_HEARSAY: false;      -- version 4: a replica from before the upgrade takes a standing by hearsay
   M_TRUSTS_VERSION_4: false;   -- version 4: a replica from before the upgrade relies on G1, and keeps no replaced log
@@ -75,7 +71,7 @@ var
   log: array [Id] of record
     parent, index, generation: Id; view: View; kind: Kind;
     standby: Place;                       -- the slot that is not a member
-    seated: array [Place] of boolean;     -- by this cold start
+    seated: array [Place] of boolean;     -- by this cold start; only for the mutants of G5
     start: Id;                            -- ghost: the last cold start, even one of version 4
     committed: boolean;                   -- ghost: by a primary of that cold start
   end;
@@ -87,7 +83,8 @@ var
     voter, leads: boolean;                                 -- its memory
     seat: Id;                                              -- its memory: the opening that seats it, until that commits
     counted: Id;                                           -- ghost: a commit rested on its copy of this log
-    left: Id;                                              -- ghost: the opening to which it has given way
+    left: Id;                                              -- ghost: the commit that it has given up by itself
+    heard: Id;                                             -- only for M_ABSENT_GIVES_WAY: `last`, when it last heard a primary
   end;
 
 ------------------------------------------------------------------------------ logs
@@ -249,34 +246,24 @@ begin
   end end;
 end;
 
-function Outnumbered(m: Slot): boolean; -- not a rule: see M_OUTNUMBERED
-begin
-  return forall s: Place do s = 3 | s = rep[m].slot | exists x: Slot do
-    rep[x].present & rep[x].slot = s & (!rep[x].history | !Admits(m, rep[x].head))
-  end end;
-end;
-
-function Fork(m: Slot; h: Id): Id; -- the opening with which log h left the last generation that it shares with m
-begin return Successor(h, Shared(rep[m].head, h)); end;
-
--- G5. Whether a replica that does not admit a working primary's log h sets its data aside by itself.
-function MayGiveWay(m: Slot; h: Id): boolean;
+-- G5. No replica leaves its branch by itself. An operator's `ledgerlog set-aside` is a wipe here.
+-- The mutants are rules that were tried, by which a replica gives way to a working primary's log h.
+function GivesWay(m: Slot; h: Id): boolean;
 var opening: Id;
 begin
-  opening := Fork(m, h);
-  if M_OUTNUMBERED then return opening > 0 & !InTouch(m) & Outnumbered(m); end;
-  return log[opening].kind = ColdStart & Admits(m, rep[m].head) & (!InTouch(m) | M_VOTER_GIVES_WAY)
-    & (!log[opening].seated[rep[m].slot] | M_SEATED_GIVES_WAY)
-    & (M_ANY_MEMBERS | forall e: Id do -- two slots are seated, so they are a majority unless one is the standby
-         !ListsRoster(m, e) | !log[opening].seated[log[e].standby] | M_COMMITTED_MEMBERS & e != rep[m].commit
-       end);
+  if !rep[m].history then return M_UNSEATED_GIVES_WAY; end;
+  opening := Successor(h, Shared(rep[m].head, h));
+  return (M_LEFT_OUT_GIVES_WAY | M_ABSENT_GIVES_WAY & !rep[m].voter & rep[m].heard < opening)
+    & log[opening].kind = ColdStart & !log[opening].seated[rep[m].slot] & Admits(m, rep[m].head) & !InTouch(m);
 end;
 
 ------------------------------------------------------------------------------ one machine
 
 procedure StepDown(m: Slot); begin rep[m].leads := false; rep[m].seat := 0; end;
 
-procedure Restart(m: Slot); begin StepDown(m); rep[m].voter := false; end;
+procedure Hear(m: Slot); begin if M_ABSENT_GIVES_WAY then rep[m].heard := last; end; end;
+
+procedure Restart(m: Slot); begin if rep[m].voter then Hear(m); end; StepDown(m); rep[m].voter := false; end;
 
 procedure EnterView(m: Slot; v: View); begin if v > rep[m].view then StepDown(m); rep[m].view := v; end; end;
 
@@ -312,7 +299,7 @@ procedure CloseRollCall(p: Slot; q: Slot);
 begin
   Restart(p); Restart(q); Lead(p, q, ColdStart);
   rep[p].seat := last; rep[q].seat := last;
-  if GIVING_WAY then log[last].seated[rep[p].slot] := true; log[last].seated[rep[q].slot] := true; end;
+  if M_LEFT_OUT_GIVES_WAY | M_ABSENT_GIVES_WAY then log[last].seated[rep[p].slot] := true; log[last].seated[rep[q].slot] := true; end;
 end;
 
 -- G2. To join another generation ends a roll call, and to join another cold start ends a vote.
@@ -355,7 +342,7 @@ end;
 -- Machine m takes log e from peer p, whose list is that of log h. It stores p's standing, up to what it was given.
 procedure Take(m: Slot; p: Slot; e: Id; h: Id);
 begin
-  Join(m, h);
+  Join(m, h); Hear(m);
   if !Within(e, rep[m].head) then Replace(m, e, h); end;
   rep[m].logId := rep[p].logId;
   if Within(e, rep[p].commit) then Learn(m, e, rep[p].generation, rep[p].commitView);
@@ -375,18 +362,6 @@ begin
   Learn(p, h, log[h].generation, log[h].view); rep[p].counted := h; rep[q].counted := h;
 end;
 
--- Ghost: whether a majority of the members of m's branch have given way to an opening.
-function TookMajority(opening: Id; m: Slot): boolean;
-var e: Id; c: 0..4;
-begin
-  e := last; c := 0;
-  while e > rep[m].commit & !(log[e].committed & Within(rep[m].commit, e) & !Within(opening, e)) do e := e - 1; end;
-  for s: Place do
-    if s != log[e].standby & exists x: Slot do rep[x].slot = s & rep[x].left = opening end then c := c + 1; end;
-  end;
-  return c >= 2;
-end;
-
 ------------------------------------------------------------------------------ steps
 
 startstate "founded"
@@ -399,8 +374,8 @@ begin
     for s: Place do log[e].seated[s] := false; end;
   end;
   for m: Slot do
-    Wipe(m);
-    rep[m].slot := i % (3 + STANDBYS); rep[m].present := i < 3 + STANDBYS; rep[m].left := 0;
+    rep[m].voter := false; Wipe(m);
+    rep[m].slot := i % (3 + STANDBYS); rep[m].present := i < 3 + STANDBYS; rep[m].left := 0; rep[m].heard := 0;
     rep[m].history := rep[m].present; rep[m].voter := rep[m].present; rep[m].leads := i = 0;
     i := i + 1;
   end;
@@ -463,10 +438,7 @@ ruleset r: Slot do
     rule "seats"
       ANY_TIME & Working(r) & Peers(r, q) & rep[q].view = rep[r].view & rep[q].head = rep[r].head
       & rep[q].generation = rep[r].generation & !exists m: Slot do rep[m].slot = rep[q].slot & Together(m, r) end ==>
-    begin
-      StepDown(q); rep[q].voter := true; rep[q].history := true;
-      if !Within(rep[q].left, rep[q].head) then rep[q].left := 0; end;
-    end;
+    begin StepDown(q); rep[q].voter := true; rep[q].history := true; end;
 
     rule "swaps for the standby"
       STANDBYS > 0 & rep[r].leads & rep[r].commit = rep[r].head & last < ENTRIES & Peers(r, q)
@@ -489,21 +461,9 @@ ruleset r: Slot do
       rep[r].voter := true; rep[q].voter := true; rep[q].history := true; rep[r].seat := 0; rep[q].seat := 0;
     end;
 
-    rule "gives way to" -- G5: its data is set aside, and none is deleted
-      GIVING_WAY & rep[r].history & Working(q) & Peers(q, r) & !Admits(r, rep[q].head) & MayGiveWay(r, rep[q].head) ==>
-    begin
-      assert !InTouch(r) "DISPLACED: a voter with a working primary gave way";
-      rep[r].left := Fork(r, rep[q].head);
-      assert !TookMajority(rep[r].left, r) "DRAINED: a majority of a branch gave way to one cold start";
-      Wipe(r);
-    end;
-
-    rule "starts its copy again for" -- G5: a disk that was never seated has promised nothing
-      (!rep[r].history | M_HISTORY_STARTS_OVER) & Working(q) & Peers(q, r) & !Admits(r, rep[q].head) ==>
-    begin
-      assert rep[r].counted = 0 "DROPPED: an acknowledged entry was deleted";
-      Wipe(r);
-    end;
+    rule "gives way to"
+      rep[q].leads & GivesWay(r, rep[q].head) & Working(q) & Peers(q, r) & !Admits(r, rep[q].head) & !Admits(q, rep[r].head) ==>
+    begin rep[r].left := rep[r].commit; Wipe(r); end;
 
     rule "is salvaged and founded with" -- all of its log counts as committed, under a new log id
       SALVAGE & last < ENTRIES & rep[r].view < VIEWS & rep[r].history & Empty(q) & Quorum(r, q) ==>
@@ -559,6 +519,11 @@ invariant "HALTED: a primary stops although the log has not forked"
 
 invariant "HALTED: a copy stops the real cluster"
   forall p: Slot do !Working(p) | forall m: Slot do !CopyOf(m, p) | UpgradedApart(m, p) | !StopsFor(p, m) end end;
+
+invariant "DEFECTED: a replica serves a copy, while the branch that it has left goes on"
+  forall m: Slot do rep[m].left = 0 | !InTouch(m) | Within(rep[m].left, rep[m].head) | forall p: Slot do
+    !Working(p) | !Within(rep[m].left, rep[p].commit) | !CopyOf(m, p)
+  end end;
 
 invariant "SPLIT: two primaries whose commits contradict each other both go on"
   forall p: Slot do !Working(p) | forall q: Slot do

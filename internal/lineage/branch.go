@@ -43,13 +43,6 @@ func (b Branch) YieldsTo(other Branch) bool {
 	return other.List.Admits(b.LastWrite) || !b.List.Admits(other.LastWrite)
 }
 
-// SeatedAtFork returns the slots with which another log went on, when it left the last generation that it shares
-// with this one. It is empty if the other log has not left that generation.
-func (b Branch) SeatedAtFork(other Branch) uint16 {
-	next, _ := other.List.end(b.List.lastCommon(other.List))
-	return next.Seated
-}
-
 // lastCommon returns the last generation that two logs have both had.
 func (l List) lastCommon(other List) Generation {
 	for ; l != ""; l = l[:len(l)-openingBytes] {

@@ -179,8 +179,7 @@ func TestOnlyTheBranchWhoseSeatedMembersAnswerRestarts(t *testing.T) {
 	disks := f.withLost(f.images())
 	disks[2] = f.old[2].Clone()
 	f.restart(disks, 0)
-	f.requireSetAside(3)
-	f.requireSetAside(4)
+	f.requireKeptForOperator(3, 4)
 	if !f.primary().replica.log.Has(acknowledged) {
 		t.Error("the cluster has restarted without the acknowledged write")
 	}
@@ -315,6 +314,5 @@ func TestReplicasThatReturnFromALostBranchDoNotBlockARestart(t *testing.T) {
 	f.pay(1)
 	f.restart(f.withLost(f.images()), 0)
 	f.supervise(3 * time.Second)
-	f.requireSetAside(3)
-	f.requireSetAside(4)
+	f.requireKeptForOperator(3, 4)
 }

@@ -64,11 +64,7 @@ func TestTheLimitOfAColdStartFromBothSides(t *testing.T) {
 				f.pay(1)
 				f.runFor(3 * time.Second)
 				f.start(0, holder)
-				if chosen[0] == "snapshot" {
-					f.requireKeptForOperator(0)
-				} else {
-					f.requireSetAside(0)
-				}
+				f.requireKeptForOperator(0)
 			}
 		})
 	}

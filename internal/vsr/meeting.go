@@ -2,35 +2,29 @@ package vsr
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/lineage"
 )
 
-// Two branches of a log ignore each other: see generation.go. This file has what they do besides, once they meet.
+// Two branches of a log ignore each other: see generation.go. This file has what they do besides, once they meet:
+// a side stops serving while it hears another side to which it yields. It keeps its votes and its data.
+// All evidence is a recent report, so it ends when the other side is stopped.
 //
-//   - A side stops serving while it hears another side to which it yields. It keeps its votes and its data.
-//   - A replica that a cold start went without, and whose branch has no quorum left, sets its data aside and is rebuilt.
-//
-// Every other case awaits an operator. All evidence is a recent report, so it ends when the other side is stopped.
+// Only an operator moves a replica to another branch. The replica cannot tell a branch that has ended from one
+// that it cannot reach, and would serve a copy's ledger at a real address.
 
 // ErrReplaced reports that this disk holds committed entries which the cluster's log lacks.
 var ErrReplaced = errors.New("the cluster has lost writes that this disk holds as committed")
 
-const (
-	// evidenceTimeouts is for how many election timeouts a report counts. A stranger is asked twice in each.
-	evidenceTimeouts = 2
-	// lostAfterTimeouts is for how many election timeouts a branch must seem lost. That outlasts an election on it.
-	lostAfterTimeouts = 4
-)
+// evidenceTimeouts is for how many election timeouts a report counts. A stranger is asked twice in each.
+const evidenceTimeouts = 2
 
 // A meeting is what a replica has lately heard of its peers' branches.
 type meeting struct {
 	reports      [MaxSlots]branchReport
 	reportsUntil time.Duration // until when any of them counts
 	haltedUntil  time.Duration // until then, another replica of this side has said that the side must not serve
-	viableAt     time.Duration // when this replica's branch last did not seem lost
 }
 
 type branchReport struct {
@@ -116,40 +110,5 @@ func (r *Replica) halted() bool { return r.now < r.meeting.haltedUntil || r.yiel
 func (r *Replica) noteHalt(halt bool) {
 	if halt {
 		r.meeting.haltedUntil = r.now + r.tuning.Election
-	}
-}
-
-// branchSeemsLost reports whether another branch is serving, and too few of this log's members are left for a quorum.
-// A silent member may hold this branch. A disk with history also needs the other branch to have gone on without it.
-func (r *Replica) branchSeemsLost() bool {
-	forked := r.forked()
-	if forked == 0 || r.inTouch() || r.hardState.EverSeated && !r.branch().Current() {
-		return false
-	}
-	gone := forked | r.reported(func(peer *branchReport) bool { return !peer.history })
-	if !r.hardState.EverSeated {
-		gone |= SetOf(r.slot)
-	}
-	serving := forked & r.reported(func(peer *branchReport) bool {
-		return peer.serving && (!r.hardState.EverSeated || r.wasLeftOutOf(peer.Branch))
-	})
-	return serving != 0 && r.log.everyListedRoster(func(roster *Roster) bool { return !majority(^gone, roster.Members) })
-}
-
-// wasLeftOutOf reports whether another branch began with a quorum of this log's members, but without this slot,
-// as after a resume. So whatever a copy does, it can take only a minority of the real cluster's disks.
-func (r *Replica) wasLeftOutOf(other lineage.Branch) bool {
-	seated := SlotSet(r.branch().SeatedAtFork(other))
-	return !seated.Has(r.slot) && r.log.everyListedRoster(func(roster *Roster) bool { return majority(seated, roster.Members) })
-}
-
-// tickMeeting stops this replica once its branch is lost. The host then sets the data aside.
-func (r *Replica) tickMeeting() {
-	if !r.branchSeemsLost() {
-		r.meeting.viableAt = r.now
-	} else if r.now-r.meeting.viableAt > lostAfterTimeouts*r.tuning.Election {
-		r.probe("replica finds its committed entries replaced")
-		r.err = fmt.Errorf("%w: replicas %v have gone on from a cold start that lacked entry %d of view %d, and too few members are left on this disk's branch",
-			ErrReplaced, r.forked(), r.standing().Index, r.standing().View)
 	}
 }

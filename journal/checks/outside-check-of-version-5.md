@@ -20,8 +20,8 @@ The copy began from snapshots of members 2, 4 and 6, with 0 and 3 blank. The rea
 4. The real cluster went on with three members. The other two waited for `ledgerlog set-aside`, and status said so.
 
 The copy never stopped, so "at most one serves" did not hold. The cause is the rule by which a replica returns unaided after a `resume`: it can't tell such a copy from that case.
-One untried cure is to set no data aside unaided once the replica has followed a primary of its own branch after the other branch began. It needs the model first.
-One shorter run, `-seed 8101 -only copy-meets -duration 70s`, passed. It draws other snapshots and directions, so it does not clear this. The case has no marked test yet.
+**Mended:** [that rule is deleted](../no-replica-changes-branch.md).
+One shorter run, `-seed 8101 -only copy-meets -duration 70s`, passed. It draws other snapshots and directions, so it did not show this. The episode now always plays the worst case too.
 
 ## Three silent machines (8102)
 

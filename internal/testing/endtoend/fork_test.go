@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/config"
+	"github.com/ledgerlog/ledgerlog/internal/storage/datadir"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/testing/testcluster"
 )
 
@@ -78,6 +81,14 @@ func (c forkable) hasSetAside(slot int) bool {
 	return len(found) > 0
 }
 
+// setAside does what `ledgerlog set-aside` does.
+func (c forkable) setAside(slot int) {
+	disk, err := vfs.OS(c.Path(slot, ""))
+	c.Must(err)
+	_, err = datadir.SetAside(disk, "the test asks")
+	c.Must(err)
+}
+
 func (c forkable) hasLogged(slot int, text string) bool {
 	log, err := os.ReadFile(c.Path(slot, ".log"))
 	c.Must(err)
@@ -131,7 +142,7 @@ func (c forkable) fork(paymentsEach int) (kept client.Op, lostCommit uint64) {
 	return kept, lostCommit
 }
 
-func TestOnlyTheReplicaOnTheLostBranchSetsItsDataAside(t *testing.T) {
+func TestTheReplicaOnTheLostBranchRejoinsOnceItsDataIsSetAside(t *testing.T) {
 	for name, paymentsEach := range map[string]int{"entries are pulled": 1, "a checkpoint is copied": 500} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -160,7 +171,16 @@ func TestOnlyTheReplicaOnTheLostBranchSetsItsDataAside(t *testing.T) {
 			c.start(0, 2)
 			c.resume(1)
 			c.start(1)
-			c.await("the setting aside of the lost branch", func() bool { return c.hasSetAside(1) })
+			c.await("a call for the operator", func() bool {
+				s := c.status(1)
+				return s != nil && strings.Contains(s.Notice, "`ledgerlog set-aside`")
+			})
+			if c.isReady(1) || c.hasSetAside(1) {
+				t.Fatal("the replica on the lost branch has not waited for the operator")
+			}
+			c.Kill(1)
+			c.setAside(1)
+			c.start(1)
 			c.AwaitReady()
 			for _, address := range c.Config.ClientAddresses() {
 				record, _, err := c.Client(client.Options{Addresses: []string{address}}).Lookup(c.Within(time.Minute), kept.ID)

@@ -1,0 +1,125 @@
+package replica
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// A copiedCluster runs beside a copy of itself, which has the same certificates.
+type copiedCluster struct {
+	real, copy *restartable
+	// strays are real machines whose peers' addresses lead to the copy. The copy's machines dial them too.
+	strays vsr.SlotSet
+}
+
+// A routed machine is one of a copiedCluster. Replies take the connection of their request.
+type routed struct {
+	*machine
+	in *copiedCluster
+}
+
+func (m routed) SendUrgent(to vsr.Slot, parts ...[]byte) { m.Send(to, parts...) }
+func (m routed) SendBulk(to vsr.Slot, parts ...[]byte)   { m.Send(to, parts...) }
+
+func (m routed) Send(to vsr.Slot, parts ...[]byte) {
+	c, side := m.in, m.c
+	switch fromStray, toStray, isReal := c.strays.Has(m.slot), c.strays.Has(to), side == &c.real.cluster; {
+	case fromStray && !isReal, toStray && !fromStray && side.cutOff.Has(to):
+		return
+	case toStray:
+		side = &c.real.cluster
+	case fromStray:
+		side = &c.copy.cluster
+	case side.cutOff.Has(m.slot) != side.cutOff.Has(to):
+		return
+	}
+	frame, peer := bytes.Join(parts, nil), side.machines[to]
+	back := func(parts ...[]byte) {
+		reply := bytes.Join(parts, nil)
+		m.after(2*ms, func() { m.replica.Receive(to, reply, nil) })
+	}
+	peer.after(2*ms, func() { peer.replica.Receive(m.slot, frame, back) })
+}
+
+// leftOut has the slots in which a copy starts with blank disks.
+var leftOut = vsr.SetOf(3) | vsr.SetOf(4)
+
+// newCopiedCluster takes snapshots, lets the real cluster go on, and then starts the copy.
+func newCopiedCluster(t *testing.T, goOn func(*restartable)) *copiedCluster {
+	c := &copiedCluster{}
+	env := func(m *machine) Env { return routed{m, c} }
+	c.real = &restartable{cluster: cluster{t: t, now: time.Second}, env: env, release: releaseFor(t)}
+	disks := c.real.found().images()
+	c.real.pay(3)
+	goOn(c.real)
+	c.copy = &restartable{cluster: cluster{t: t, now: c.real.now}, env: env, release: releaseFor(t)}
+	for slot := range leftOut.All {
+		disks[slot] = memfs.New()
+	}
+	c.copy.restart(disks, 0)
+	c.copy.pay(1)
+	return c
+}
+
+// runFor runs both sides in step.
+func (c *copiedCluster) runFor(span time.Duration) {
+	for end := max(c.real.now, c.copy.now) + span; min(c.real.now, c.copy.now) < end; {
+		if c.real.now < c.copy.now {
+			c.real.runFor(ms)
+		} else {
+			c.copy.runFor(ms)
+		}
+	}
+}
+
+// The copy's cold start went without the strays' slots, as a resume would have.
+func TestACopyTakesNoMemberThatReachesOnlyTheCopy(t *testing.T) {
+	t.Parallel()
+	for name, beforeCopyStarts := range map[string]func(*restartable){
+		"that followed its primary after the copy had begun": func(*restartable) {},
+		"that has been cut off since before the copy began":  func(c *restartable) { c.cutOff = leftOut },
+		"that has been down since before the copy began": func(c *restartable) {
+			c.cutOff = leftOut
+			for slot := range leftOut.All {
+				c.start(slot, c.disks[slot].Clone())
+			}
+		},
+		"that was being rebuilt": func(c *restartable) {
+			for slot := range leftOut.All {
+				c.start(slot, memfs.New())
+				rebuilt := c.machines[slot].replica
+				if !c.within(5*time.Second, func() bool { return rebuilt.state.Commit.Index > 0 }) || rebuilt.state.EverSeated {
+					c.t.Fatal("the rebuild has not begun, or has ended")
+				}
+				c.cutOff |= vsr.SetOf(slot)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCopiedCluster(t, beforeCopyStarts)
+			c.runFor(time.Second)
+			c.strays = leftOut
+			c.runFor(70 * time.Second) // the real primary vacates their seats
+			for slot := range leftOut.All {
+				if r := c.real.machines[slot].replica; r.Ready() || !strings.Contains(r.Status().Notice, "two branches") {
+					t.Errorf("replica %d serves: %v, and has the notice %q", slot, r.Ready(), r.Status().Notice)
+				}
+			}
+			if serving := c.real.serving(); serving != vsr.FirstSlots(3) {
+				t.Errorf("the real replicas %v serve", serving)
+			}
+
+			c.strays, c.real.cutOff = 0, 0
+			c.runFor(5 * time.Second)
+			if serving := c.real.serving(); serving != vsr.FirstSlots(5) {
+				t.Errorf("the links are mended, and only the real replicas %v serve", serving)
+			}
+		})
+	}
+}
