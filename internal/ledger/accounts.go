@@ -1,9 +1,14 @@
 package ledger
 
-import "math"
+import (
+	"math"
+	"sync"
+
+	"github.com/tidwall/btree"
+)
 
 // An Ordinal numbers accounts from 1 in the order of their opening. Accounts are
-// never closed, so it is a short, permanent name that all replicas agree on.
+// never deleted, so it is a short, permanent name that all replicas agree on.
 // Zero means no account.
 type Ordinal uint32
 
@@ -24,12 +29,13 @@ type attributes struct {
 
 type balancePage [pageAccounts]int64
 
-// A Directory is a snapshot of which accounts exist. It maps ordinals to ids, and ids to ordinals.
+// A Directory is a snapshot of which accounts and writers exist. It maps ordinals to ids, and ids to ordinals.
 // Later openings don't disturb it, so any goroutine may read it without a lock.
 type Directory struct {
-	pages []*[pageAccounts]attributes
-	count int
-	table *table
+	pages   []*[pageAccounts]attributes
+	count   int
+	table   *table
+	writers *writerList
 }
 
 // Len returns the number of accounts.
@@ -49,7 +55,7 @@ func (d *Directory) attributes(o Ordinal) *attributes {
 //
 // There are two columns, each a list of pages. Attributes are only appended to. A page of balances
 // is copied on write while a [Snapshot] is open. No page holds a pointer, so the garbage collector
-// does not scan ten million accounts.
+// does not scan ten million accounts. Amendments and open holds are apart, in standing.go and holds.go.
 //
 // Methods that only read, such as Get, may run concurrently. Any other method needs exclusive access.
 type Accounts struct {
@@ -61,7 +67,13 @@ type Accounts struct {
 	spare         []*balancePage // free pages, for copies
 	attributesSum uint64         // see [checksum]
 	tree          hashTree
-	decision      Decision // working memory of Execute and Redo
+
+	standings  map[Ordinal]standing
+	amendments *btree.BTreeG[amendment] // in the order of their accounts
+	holds      openHolds
+
+	decision Decision   // working memory of Execute and Redo
+	warming  []shortLeg // working memory of Warm and Redo
 
 	attributesArena arena[[pageAccounts]attributes]
 	balanceArena    arena[balancePage]
@@ -69,7 +81,14 @@ type Accounts struct {
 }
 
 // NewAccounts returns an empty ledger.
-func NewAccounts() *Accounts { return &Accounts{directory: Directory{table: newTable()}} }
+func NewAccounts() *Accounts {
+	return &Accounts{
+		directory:  Directory{table: newTable(), writers: &writerList{ordinals: new(sync.Map)}},
+		standings:  map[Ordinal]standing{},
+		amendments: newTree(func(x, y amendment) bool { return x.account < y.account }),
+		holds:      newOpenHolds(),
+	}
+}
 
 // Directory returns the accounts that have been opened so far.
 func (a *Accounts) Directory() Directory { return a.directory }
@@ -82,10 +101,10 @@ func (a *Accounts) Get(id ID) *Account {
 		return nil
 	}
 	if !a.addsUp(o) {
-		a.directory.table.corrupt.Store(true)
+		a.directory.reportCorruption()
 	}
-	t := a.directory.attributes(o)
-	return &Account{ID: id, Currency: t.currency, Overdraft: t.overdraft, Balance: a.Balance(o)}
+	s := a.standingOf(o)
+	return new(accountOf(a.directory.attributes(o), a.Balance(o), s.held, s.controls))
 }
 
 // Ordinal returns the ordinal of an account, or zero if there is none.
@@ -95,14 +114,20 @@ func (a *Accounts) Ordinal(id ID) Ordinal { return a.find(&id) }
 func (a *Accounts) Balance(o Ordinal) int64 {
 	page, row := o.locate()
 	balance := a.balances[page][row]
-	if a.checks[page][row] != balanceCheck(balance) {
-		a.directory.table.corrupt.Store(true)
+	if (a.checks[page][row]^balanceCheck(balance))+1 > 1 { // the difference is neither zero nor hasStanding
+		a.directory.reportCorruption()
 	}
 	return balance
 }
 
-func (a *Accounts) find(id *ID) Ordinal {
-	d := &a.directory
+func (a *Accounts) uncheckedBalance(o Ordinal) int64 {
+	page, row := o.locate()
+	return a.balances[page][row]
+}
+
+func (a *Accounts) find(id *ID) Ordinal { return a.directory.find(id) }
+
+func (d *Directory) find(id *ID) Ordinal {
 	return d.table.find(d.table.hash(id), func(o Ordinal) bool { return d.has(o) && d.checked(o).id == *id })
 }
 

@@ -28,8 +28,8 @@ func transfer(debit, credit int, amount int64) *Op {
 func populated(count int) *Accounts {
 	a := NewAccounts()
 	for n := 1; n <= count; n++ {
-		a.Execute(opening(n, euro, Unlimited), new(Resolved), NoAccountLimit)
-		a.Execute(transfer(n-1, n, int64(n)), new(Resolved), NoAccountLimit)
+		a.Execute(opening(n, euro, Unlimited), new(Resolved), Unbounded())
+		a.Execute(transfer(n-1, n, int64(n)), new(Resolved), Unbounded())
 	}
 	return a
 }
@@ -59,7 +59,7 @@ func TestOutcomes(t *testing.T) {
 		{transfer(2, 4, 1), Applied},
 		{transfer(2, 4, 1), Overflow}, // of the debit
 	} {
-		if got := a.Execute(step.op, new(Resolved), NoAccountLimit); got != step.want {
+		if got := a.Execute(step.op, new(Resolved), Unbounded()); got != step.want {
 			t.Fatalf("step %d: got %v, want %v", i, got, step.want)
 		}
 	}
@@ -102,7 +102,7 @@ func TestADirectoryResolvesOnlyItsOwnAccountsWhileMoreAreOpened(t *testing.T) {
 	var opener sync.WaitGroup
 	opener.Go(func() {
 		for n := count + 1; n <= len(ops); n++ {
-			a.Execute(opening(n, euro, 0), new(Resolved), NoAccountLimit)
+			a.Execute(opening(n, euro, 0), new(Resolved), Unbounded())
 		}
 	})
 	for range 2 { // during, and after
@@ -118,9 +118,9 @@ func TestSnapshotsStandStill(t *testing.T) {
 	const count = 3*pageAccounts + 7
 	a := populated(count)
 	churn := func(extra int) {
-		a.Execute(opening(extra, euro, 0), new(Resolved), NoAccountLimit)
+		a.Execute(opening(extra, euro, 0), new(Resolved), Unbounded())
 		for n := 1; n <= count; n += 100 {
-			a.Execute(transfer(n, extra, 5), new(Resolved), NoAccountLimit)
+			a.Execute(transfer(n, extra, 5), new(Resolved), Unbounded())
 		}
 	}
 	first := a.Snapshot()
@@ -155,7 +155,7 @@ func TestASnapshotNeedsNoNewMemory(t *testing.T) {
 	before := a.balanceArena.total - len(a.balanceArena.rest)
 	defer a.Snapshot().Release()
 	for n := 2; n <= count; n++ {
-		a.Execute(transfer(n-1, n, 1), new(Resolved), NoAccountLimit)
+		a.Execute(transfer(n-1, n, 1), new(Resolved), Unbounded())
 	}
 	if taken := a.balanceArena.total - len(a.balanceArena.rest) - before; taken != 0 {
 		t.Errorf("execution had to touch %d new pages", taken)

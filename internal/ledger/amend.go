@@ -122,3 +122,53 @@ func describeSet[T any](key string, value *T) string {
 	}
 	return fmt.Sprintf(" %s=%v", key, *value)
 }
+
+// An amendment is a row of the table of amended accounts. The table repeats the controls that are in
+// the accounts' standings, in a form that has snapshots.
+type amendment struct {
+	account Ordinal
+	controls
+}
+
+func (a *Accounts) decideAmend(d *Decision, op *Op) Outcome {
+	t := op.Amend()
+	o := a.find(&t.Account)
+	if o == 0 {
+		return UnknownAccount
+	}
+	s := a.standingOf(o)
+	switch {
+	case s.bars&closed != 0:
+		return AccountClosed
+	case t.IfVersion != nil && *t.IfVersion != s.version:
+		return VersionConflict
+	case t.Close && (a.Balance(o) != 0 || s.holds > 0):
+		return AccountNotEmpty
+	}
+	next := controls{overdraft: s.overdraftOr(a.directory.checked(o).overdraft), version: s.version + 1}
+	if t.Overdraft != nil {
+		next.overdraft = *t.Overdraft
+	}
+	next.bars = s.bars.with(debitsBlocked, t.DebitsBlocked).with(creditsBlocked, t.CreditsBlocked).with(closed, &t.Close)
+	d.amended = amendment{o, next}
+	return Applied
+}
+
+// with sets or clears one bar, unless the value is nil.
+func (b bars) with(bar bars, value *bool) bars {
+	switch {
+	case value == nil:
+		return b
+	case *value:
+		return b | bar
+	}
+	return b &^ bar
+}
+
+func (a *Accounts) amend(next amendment) {
+	a.amendments.Set(next)
+	a.changeStanding(next.account, func(s standing) standing {
+		s.controls = next.controls
+		return s
+	})
+}

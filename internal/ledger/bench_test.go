@@ -28,7 +28,7 @@ func BenchmarkTransfer(b *testing.B) {
 				a.Directory().Resolve(ops, named, resolved)
 				a.Warm(ops, resolved)
 				for i := range ops {
-					a.Execute(&ops[i], &resolved[i], NoAccountLimit)
+					a.Execute(&ops[i], &resolved[i], Unbounded())
 				}
 			}
 		})

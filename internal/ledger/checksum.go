@@ -87,10 +87,10 @@ func (s *Snapshot) shardsDue() int {
 	}
 }
 
-// VerifyParties checks the ids that [StoredRecord.Expand] has given a record. The table must map
+// VerifyParties checks the ids that [StoredRecord.Expand] has given a transfer. The table must map
 // each id back to the record's ordinal, and it does not if the id or the table has been corrupted.
 func (d Directory) VerifyParties(r *StoredRecord) error {
-	if !r.Parties.Known() || d.maps(&r.Op.Debit, r.Parties.Debit) && d.maps(&r.Op.Credit, r.Parties.Credit) {
+	if r.Op.Kind != Transfer || !r.Parties.Known() || d.maps(&r.Op.Debit, r.Parties.Debit) && d.maps(&r.Op.Credit, r.Parties.Credit) {
 		return nil
 	}
 	return errors.New("an account's id in memory does not match the table of accounts")

@@ -11,7 +11,7 @@ func openedAccounts(count int) *Accounts {
 	for i := range count {
 		op := Op{Kind: OpenAccount, Currency: Currency{'E', 'U', 'R'}, Overdraft: Unlimited}
 		binary.BigEndian.PutUint64(op.ID[:], uint64(i+1))
-		a.Execute(&op, new(Resolved), NoAccountLimit)
+		a.Execute(&op, new(Resolved), Unbounded())
 	}
 	return a
 }
@@ -94,7 +94,7 @@ func TestLaterChangesDoNotDisturbVerification(t *testing.T) {
 	a := openedAccounts(10)
 	s := a.Snapshot()
 	for i := range 5000 {
-		a.Execute(&Op{Kind: OpenAccount, ID: ID{0xff, byte(i), byte(i >> 8)}}, new(Resolved), NoAccountLimit)
+		a.Execute(&Op{Kind: OpenAccount, ID: ID{0xff, byte(i), byte(i >> 8)}}, new(Resolved), Unbounded())
 	}
 	a.Apply(moving(5, Parties{1, 4000}))
 	if err := s.Verify(s.Len()); err != nil {
@@ -116,6 +116,6 @@ func BenchmarkVerifyTenMillionAccounts(b *testing.B) {
 // moving returns a decision to move money, whatever the rules say.
 func moving(amount int64, p Parties) *Decision {
 	d := &Decision{Outcome: Applied}
-	d.postTransfer(&Resolved{p, Unlimited}, amount)
+	d.postTransfer(p, amount)
 	return d
 }

@@ -23,6 +23,8 @@ func (d Directory) Corruption() error {
 	return nil
 }
 
+func (d *Directory) reportCorruption() { d.table.corrupt.Store(true) }
+
 func (t *attributes) checkWord() uint32 {
 	word := binary.LittleEndian.Uint64(t.id[:8]) ^ binary.LittleEndian.Uint64(t.id[8:]) ^ uint64(t.overdraft)
 	return uint32(word) ^ uint32(word>>32) ^ uint32(t.currency[0]) ^ uint32(t.currency[1])<<8 ^ uint32(t.currency[2])<<16
@@ -32,13 +34,16 @@ func (t *attributes) checkWord() uint32 {
 func (d *Directory) checked(o Ordinal) *attributes {
 	t := d.attributes(o)
 	if t.check != t.checkWord() {
-		d.table.corrupt.Store(true)
+		d.reportCorruption()
 	}
 	return t
 }
 
 // A checkPage has the check words of a page of balances. Snapshots don't read it, so it is never copied.
 type checkPage [pageAccounts]uint16
+
+// hasStanding inverts the check word of an account that has a [standing]. No one flipped bit can make or remove that mark.
+const hasStanding = 0xffff
 
 // balanceCheck returns the check word of a balance. It is linear under exclusive or.
 func balanceCheck(balance int64) uint16 {

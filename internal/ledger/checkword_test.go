@@ -29,7 +29,7 @@ func TestEveryFlippedBitOfAnAccountIsFoundByItsFirstUse(t *testing.T) {
 	decide := func(debit, credit ID, named Parties) {
 		ops, resolved := []Op{{Kind: Transfer, Debit: debit, Credit: credit, Amount: 1}}, make([]Resolved, 1)
 		a.Directory().Resolve(ops, []Parties{named}, resolved)
-		a.Decide(new(Decision), &ops[0], &resolved[0], NoAccountLimit)
+		a.Decide(new(Decision), &ops[0], &resolved[0], Unbounded())
 	}
 	for use, read := range map[string]func(){
 		"read":       func() { a.Get(id) },
@@ -61,7 +61,7 @@ func TestAFlippedTagIsFoundAfterTheTableHasGrown(t *testing.T) {
 	flipped := (*cell)(unsafe.Pointer(&memoryOf(a, 5)["cell"][0]))
 	*flipped ^= 1 << 63
 	for i := range 20_000 {
-		a.Execute(&Op{Kind: OpenAccount, ID: ID{0xff, byte(i), byte(i >> 8)}}, new(Resolved), NoAccountLimit)
+		a.Execute(&Op{Kind: OpenAccount, ID: ID{0xff, byte(i), byte(i >> 8)}}, new(Resolved), Unbounded())
 	}
 	if a.Get(id) == nil && a.directory.Corruption() == nil {
 		t.Error("the account is gone, and no check has failed")
@@ -107,7 +107,7 @@ func TestAnErasedCellIsFoundAfterTheTableHasGrown(t *testing.T) {
 	id := a.directory.ID(5)
 	clear(memoryOf(a, 5)["cell"])
 	for i := range 20_000 {
-		a.Execute(&Op{Kind: OpenAccount, ID: ID{0xff, byte(i), byte(i >> 8)}}, new(Resolved), NoAccountLimit)
+		a.Execute(&Op{Kind: OpenAccount, ID: ID{0xff, byte(i), byte(i >> 8)}}, new(Resolved), Unbounded())
 	}
 	if hiddenSilently(a, id) {
 		t.Error("the account is gone, and no check has failed")
@@ -236,7 +236,7 @@ func TestNoReadOfAnUnknownAccountFailsInSoundMemory(t *testing.T) {
 			if a.Get(id) != nil || a.directory.Corruption() != nil {
 				t.Fatalf("among %d accounts, a read of an unknown account fails", a.directory.count)
 			}
-			a.Execute(&Op{Kind: OpenAccount, ID: id}, new(Resolved), NoAccountLimit)
+			a.Execute(&Op{Kind: OpenAccount, ID: id}, new(Resolved), Unbounded())
 		}
 	}
 }

@@ -1,6 +1,16 @@
 package ledger
 
-// A [Cut] fixes every account and open hold at its position. It has no terms.
+import (
+	"encoding/binary"
+	"iter"
+
+	"github.com/ledgerlog/ledgerlog/internal/wire"
+)
+
+// A [Cut] fixes every account and open hold at its position. It has no terms. Its holds are stored as a
+// checkpoint's are. Its accounts are stored without their attributes, which never change:
+//
+//	account: varint(balance), uvarint(2*held + amended), [controls]
 
 // A CutPage is a part of a cut. The pages of a cut list its open holds, by deadline and then by position,
 // and after those its accounts, in the order of their opening.
@@ -14,4 +24,137 @@ type CutPage struct {
 	// These describe the cut before, and are zero for a log's first cut.
 	PreviousPosition Position
 	PreviousDigest   [32]byte
+}
+
+func decideCut(c *Context) Outcome {
+	if !c.MayCut {
+		return TooManyCuts
+	}
+	return Applied
+}
+
+// A CutSource is a snapshot from which a cut is first hashed and then encoded, while execution goes on.
+type CutSource struct {
+	*Snapshot
+	hashed  int                    // how many holds and accounts have been hashed
+	held    []*[pageAccounts]int64 // what those holds reserve; nil for a page in which they reserve nothing
+	netting netting
+}
+
+// BeginCut takes the snapshot for a cut.
+func (a *Accounts) BeginCut() *CutSource {
+	return &CutSource{Snapshot: a.Snapshot()}
+}
+
+// Hash gives a digest up to count more of the cut's holds or accounts, and reports whether it now has all.
+func (c *CutSource) Hash(digest *Digest, count int) (done bool) {
+	if c.held == nil {
+		c.held = make([]*[pageAccounts]int64, len(c.balances))
+	}
+	if holds := c.OpenHolds(); c.hashed < holds {
+		count = min(count, holds-c.hashed)
+		c.hashHolds(digest, count)
+	} else {
+		count = min(count, holds+c.count-c.hashed)
+		for o, s := range c.standings(c.hashed-holds, count) {
+			page, row := o.locate()
+			digest.AddAccount(new(accountOf(c.checked(o), c.balances[page][row], s.held, s.controls)))
+		}
+	}
+	c.hashed += count
+	return c.hashed == c.OpenHolds()+c.count
+}
+
+func (c *CutSource) hashHolds(digest *Digest, count int) {
+	var r StoredRecord
+	for h := range rowsOf(c.holds, c.hashed, count) {
+		if _, ok := decodeHold(h.row, &r); !ok {
+			c.reportCorruption()
+			continue
+		}
+		c.netting.sumLegsOf(&r.Op)
+		for _, n := range c.netting.nets {
+			if page, row := n.account.locate(); n.change.negative() {
+				if c.held[page] == nil {
+					c.held[page] = new([pageAccounts]int64)
+				}
+				c.held[page][row] -= int64(n.change.low)
+			}
+		}
+		r.Expand(c.Directory)
+		digest.AddHold(&r.Record)
+	}
+}
+
+// standings yields the controls and the amount held of count accounts, after skipping some. All holds must have been hashed.
+func (c *CutSource) standings(skip, count int) iter.Seq2[Ordinal, standing] {
+	return func(yield func(Ordinal, standing) bool) {
+		amendments := c.amendments.Iter()
+		defer amendments.Release()
+		more := amendments.Seek(amendment{account: Ordinal(skip + 1)})
+		for i := range count {
+			o, s := Ordinal(skip+i+1), standing{}
+			if page, row := o.locate(); c.held[page] != nil {
+				s.held = c.held[page][row]
+			}
+			if more && amendments.Item().account == o {
+				s.controls = amendments.Item().controls
+				more = amendments.Next()
+			}
+			if !yield(o, s) {
+				return
+			}
+		}
+	}
+}
+
+// AppendAccounts encodes count of the cut's accounts, after skipping some. Hash must be done.
+func (c *CutSource) AppendAccounts(b []byte, skip, count int) []byte {
+	for o, s := range c.standings(skip, count) {
+		page, row := o.locate()
+		b = binary.AppendUvarint(binary.AppendVarint(b, c.balances[page][row]), uint64(s.held)<<1|min(s.version, 1))
+		if s.version > 0 {
+			b = s.append(b)
+		}
+	}
+	return b
+}
+
+// CutAccounts decodes what [CutSource.AppendAccounts] encoded after skipping some accounts. It passes over the first
+// few of those rows, and returns the next count. It reports false if the rows are malformed.
+func (d Directory) CutAccounts(encoded []byte, skipped, pass, count int) ([]Account, bool) {
+	if skipped+pass+count > d.count {
+		return nil, false
+	}
+	rows, accounts := wire.NewReader(encoded), make([]Account, 0, count)
+	for i := range pass + count {
+		balance, word, c := rows.Varint(), rows.Uvarint(), controls{}
+		if word&1 != 0 {
+			c = readControls(rows)
+		}
+		if i >= pass {
+			accounts = append(accounts, accountOf(d.checked(Ordinal(skipped+i+1)), balance, int64(word>>1), c))
+		}
+	}
+	return accounts, rows.Err() == nil
+}
+
+// CutHolds decodes what [Snapshot.AppendHolds] encoded. It passes over the first few rows, and gives the others to take
+// until that returns false. It reports false if the rows are malformed.
+func (d Directory) CutHolds(encoded []byte, pass int, take func(Record) bool) bool {
+	for i := 0; len(encoded) > 0; i++ {
+		var r StoredRecord
+		h, ok := decodeHold(encoded, &r)
+		if !ok || i >= pass && !r.Expand(d) {
+			return false
+		}
+		if i >= pass {
+			r.Detach()
+			if !take(r.Record) {
+				break
+			}
+		}
+		encoded = encoded[len(h.row):]
+	}
+	return true
 }

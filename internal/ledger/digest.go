@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"crypto/sha256"
+	"encoding"
 	"encoding/binary"
 	"hash"
 )
@@ -64,6 +65,19 @@ func (d *Digest) Sum() [32]byte {
 	return [32]byte(d.hash.Sum(nil))
 }
 
+// AppendState encodes a digest that is under way. Checkpoints store these bytes, so a test pins them.
+func (d *Digest) AppendState(b []byte) []byte {
+	d.flush()
+	b, _ = d.hash.(encoding.BinaryAppender).AppendBinary(b) // SHA-256 returns no error
+	return b
+}
+
+// ResumeDigest decodes what [Digest.AppendState] wrote.
+func ResumeDigest(state []byte) (*Digest, error) {
+	d := &Digest{hash: sha256.New()}
+	return d, d.hash.(encoding.BinaryUnmarshaler).UnmarshalBinary(state)
+}
+
 func (d *Digest) add(pending digestBytes) {
 	d.pending = pending
 	if len(pending) >= 8<<10 {
@@ -83,9 +97,10 @@ func (b digestBytes) tag(t byte) digestBytes { return append(b, t) }
 func (b digestBytes) id(id *ID) digestBytes  { return append(b, id[:]...) }
 
 func (b digestBytes) number(n int64) digestBytes { return binary.BigEndian.AppendUint64(b, uint64(n)) }
-func (b digestBytes) length(n int) digestBytes   { return binary.BigEndian.AppendUint16(b, uint16(n)) }
-func (b digestBytes) text(s string) digestBytes  { return append(b.length(len(s)), s...) }
-func (b digestBytes) memo(m []byte) digestBytes  { return append(b.length(len(m)), m...) }
+
+func (b digestBytes) length(n int) digestBytes  { return binary.BigEndian.AppendUint16(b, uint16(n)) }
+func (b digestBytes) text(s string) digestBytes { return append(b.length(len(s)), s...) }
+func (b digestBytes) memo(m []byte) digestBytes { return append(b.length(len(m)), m...) }
 
 func (b digestBytes) flag(set bool) digestBytes {
 	if set {

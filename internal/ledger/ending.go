@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 )
@@ -73,4 +75,64 @@ func (op *Op) decodeResolve(b []byte) (rest []byte, ok bool) {
 func (op *Op) describeResolve() string {
 	t := op.Resolve()
 	return fmt.Sprintf("hold=%v action=%v memo=%q", t.Hold, t.Action, t.Memo)
+}
+
+// EndingKey returns the key under which the id index has the record that ends a hold. The key keeps
+// the date of a UUIDv7. A client may choose the same bytes as an id, so a search also checks the record's kind.
+func EndingKey(hold ID) ID {
+	const mask = 0x00c2b2ae3d27d4eb
+	binary.BigEndian.PutUint64(hold[8:], binary.BigEndian.Uint64(hold[8:])^mask)
+	return hold
+}
+
+// Key returns the key under which the id index has the operation's record.
+func (op *Op) Key() ID {
+	if op.Kind.EndsHold() {
+		return EndingKey(op.ID)
+	}
+	return op.ID
+}
+
+// Ending returns the outcome that later attempts get, once a [Resolve] or an [Expiry] has ended a hold.
+func (op *Op) Ending() Outcome {
+	switch {
+	case op.Kind != Resolve:
+		return HoldExpired
+	case op.Resolve().Action == Post:
+		return HoldPosted
+	}
+	return HoldVoided
+}
+
+// decideResolve checks no account. The hold has reserved the funds and the room, and no account that it names can close.
+func (a *Accounts) decideResolve(d *Decision, op *Op, c *Context) Outcome {
+	t := op.Resolve()
+	if !a.endHold(d, t.Hold) {
+		return cmp.Or(c.Endings[t.Hold], UnknownHold)
+	}
+	if c.Time >= d.hold.expires {
+		return HoldExpired // its Expiry is waiting for its turn
+	}
+	if t.Action == Post {
+		d.postNets()
+	}
+	return Applied
+}
+
+func (a *Accounts) decideExpiry(d *Decision, op *Op, c *Context) Outcome {
+	if !a.endHold(d, op.ID) || c.Time < d.hold.expires {
+		return UnknownHold
+	}
+	return Applied
+}
+
+// endHold adds the end of a hold to a decision's effects. It reports false if the hold is not open.
+func (a *Accounts) endHold(d *Decision, id ID) (open bool) {
+	var r StoredRecord
+	d.hold, open = a.findHold(id, &r)
+	if open {
+		d.holdID, d.holdsAdded, d.holdLegs = id, -1, r.Op.terms[:r.Op.legsBytes]
+		d.sumLegsOf(&r.Op)
+	}
+	return open
 }

@@ -1,54 +1,74 @@
 package ledger
 
 import (
+	"bytes"
+	"fmt"
+	"math"
 	"math/bits"
 	"runtime"
 )
 
 // An operation is executed in two steps. [Accounts.Decide] asks the operation's kind for a
 // [Decision], and changes nothing. [Accounts.Apply] knows no kind and no rule, and is the only
-// function that opens an account or moves money. Execution, the replay of a bookmark and an offline
+// function that changes an account or a hold. Execution, the replay of a bookmark and an offline
 // verification all end in Apply.
+
+// A Context is all that a decision depends on, besides the operation and the accounts.
+type Context struct {
+	Position Position  // that the operation gets
+	Time     int64     // of its entry, in Unix nanoseconds
+	Writer   WriterRef // from [Accounts.Enroll]
+
+	MaxAccounts, MaxHolds int64
+	MayCut                bool
+	// Endings has [Op.Ending] for each hold that is not open, and whose ending history retains.
+	// It need have only the hold that a Resolve names.
+	Endings map[ID]Outcome
+}
 
 // A Decision is an operation's outcome, and the effects that the operation has if the outcome is
 // Applied. Decide reuses a Decision's memory, so keep one for many operations.
 type Decision struct {
-	Outcome  Outcome
-	opened   []attributes
-	postings []posting
+	Outcome         Outcome
+	DeclinedAccount ID
+
+	opened     []attributes
+	postings   []posting
+	amended    amendment // unless its account is zero
+	holdsAdded int64     // 1 if the operation opens the hold below, -1 if it ends the hold, and otherwise 0
+	hold       openHold
+	holdID     ID
+	holdLegs   []byte // of a hold that ends, in short form
+
+	row []byte // working memory for a new hold
+	netting
 }
 
 // A posting is an operation's net change to one balance, as in double-entry bookkeeping. The postings of
 // an applied operation name each account once, and sum to zero in each currency.
 type posting struct {
-	account   Ordinal
-	change    int64 // in minor units
-	overdraft int64 // how far below zero this change may take the balance, or Unlimited
+	account Ordinal
+	change  int64 // in minor units
 }
 
 func (d *Decision) reset() {
 	d.Outcome, d.opened, d.postings = 0, d.opened[:0], d.postings[:0]
+	d.DeclinedAccount, d.amended.account, d.holdsAdded = ID{}, 0, 0
 }
 
-func (d *Decision) post(account Ordinal, change, overdraft int64) {
-	d.postings = append(d.postings, posting{account, change, overdraft})
+func (d *Decision) post(account Ordinal, change int64) {
+	d.postings = append(d.postings, posting{account, change})
 }
 
-// checkFunds returns Applied if the balances allow all the postings, or else the reason why they don't.
-func (a *Accounts) checkFunds(postings []posting) Outcome {
-	outcome := Applied
-	for i := range postings {
-		p := &postings[i]
-		before := a.Balance(p.account)
-		after := before + p.change
-		if (after < before) != (p.change < 0) {
-			return Overflow
-		}
-		if p.overdraft != Unlimited && after < -p.overdraft {
-			outcome = InsufficientFunds
-		}
+// AppendDetails appends what the decision's record stores besides the operation and its outcome.
+func (d *Decision) AppendDetails(b []byte) []byte {
+	switch {
+	case d.DeclinedAccount != ID{}:
+		return append(b, d.DeclinedAccount[:]...)
+	case d.holdsAdded < 0 && d.Outcome == Applied:
+		return append(b, d.holdLegs...)
 	}
-	return outcome
+	return b
 }
 
 // Apply makes a decision's changes, if its outcome is Applied. The accounts must not have changed since Decide.
@@ -64,6 +84,12 @@ func (a *Accounts) Apply(d *Decision) {
 	for i := range d.postings {
 		a.addToBalance(d.postings[i].account, d.postings[i].change)
 	}
+	if d.holdsAdded != 0 {
+		a.changeHolds(d)
+	}
+	if d.amended.account != 0 {
+		a.amend(d.amended)
+	}
 }
 
 // BalanceDigest combines the balances that a decision's postings name, for the running state hash.
@@ -76,8 +102,8 @@ func (a *Accounts) BalanceDigest(d *Decision) (digest uint64, ok bool) {
 }
 
 // Execute decides a new operation and applies its effects. Its arguments are those of Decide.
-func (a *Accounts) Execute(op *Op, resolved *Resolved, maxAccounts int64) Outcome {
-	a.Decide(&a.decision, op, resolved, maxAccounts)
+func (a *Accounts) Execute(op *Op, resolved *Resolved, c *Context) Outcome {
+	a.Decide(&a.decision, op, resolved, c)
 	a.Apply(&a.decision)
 	return a.decision.Outcome
 }
@@ -89,9 +115,10 @@ func (a *Accounts) Redo(records []StoredRecord) bool {
 	for i := range records {
 		touched += a.warm(&records[i].Op, records[i].Parties)
 	}
-	runtime.KeepAlive(touched)
+	runtime.KeepAlive(touched + a.warmListed())
 	for i := range records {
 		r := &records[i]
+		a.Enroll(r.writer, r.Position)
 		if r.Outcome != Applied {
 			continue
 		}
@@ -104,13 +131,37 @@ func (a *Accounts) Redo(records []StoredRecord) bool {
 	return true
 }
 
-// Reexecute executes a record's operation again under all the rules, and returns the outcome for
-// the caller to compare. History does not say what the limit on accounts was at the time. So the
-// limit counts as reached exactly when the record says so.
-func (a *Accounts) Reexecute(r *Record) Outcome {
-	maxAccounts := int64(NoAccountLimit)
-	if r.Outcome == TooManyAccounts {
-		maxAccounts = 0
+// Unbounded returns a context that sets no limit.
+func Unbounded() *Context {
+	return &Context{MaxAccounts: math.MaxInt64, MaxHolds: math.MaxInt64, MayCut: true}
+}
+
+// context returns the context in which a record was made, as far as history shows it. History does not say what
+// the limits were at the time, or which endings were retained. So those are taken to be what the outcome implies.
+func (r *StoredRecord) context() Context {
+	c := *Unbounded()
+	c.Position, c.Time, c.Writer = r.Position, r.Time, r.writer
+	switch r.Outcome {
+	case TooManyAccounts, TooManyHolds, TooManyCuts:
+		c.MaxAccounts, c.MaxHolds, c.MayCut = 0, 0, false
+	case HoldPosted, HoldVoided, HoldExpired:
+		if r.Op.Kind == Resolve {
+			c.Endings = map[ID]Outcome{r.Op.Resolve().Hold: r.Outcome}
+		}
+	default:
 	}
-	return a.Execute(&r.Op, new(Resolved), maxAccounts)
+	return c
+}
+
+// Reexecute executes an expanded record's operation again under all the rules. It returns an error
+// if the result is not what the record says.
+func (a *Accounts) Reexecute(r *StoredRecord) error {
+	a.Enroll(r.writer, r.Position)
+	if outcome := a.Execute(&r.Op, new(Resolved), new(r.context())); outcome != r.Outcome {
+		return fmt.Errorf("position %d is recorded as %v, but executing it gives %v", r.Position, r.Outcome, outcome)
+	}
+	if !bytes.Equal(a.decision.AppendDetails(nil), r.details) {
+		return fmt.Errorf("executing position %d gives another declined account, or other legs of its hold", r.Position)
+	}
+	return nil
 }

@@ -19,9 +19,9 @@ type hashTree struct {
 	root   uint64
 }
 
-// Hash returns a hash of all accounts, with their balances. It depends only on the accounts, and not
+// Hash returns a hash of all accounts, open holds and writers. It depends only on what those are, and not
 // on how they came to be. It is part of the state hash, so it must never change.
-func (a *Accounts) Hash() uint64 { return a.tree.root }
+func (a *Accounts) Hash() uint64 { return a.tree.root + a.holds.hash + a.directory.writers.hash }
 
 // balanceHash gives no two balances of one account the same hash.
 func balanceHash(o Ordinal, balance int64) uint64 {
@@ -102,6 +102,9 @@ func (a *Accounts) addsUp(o Ordinal) bool {
 		sibling := Ordinal(i + 1)
 		page, row := sibling.locate()
 		sum += a.directory.attributes(sibling).hash(sibling) + balanceHash(sibling, a.balances[page][row])
+		if len(a.standings) > 0 && !a.plain(sibling) {
+			sum += new(a.standings[sibling]).hash(sibling)
+		}
 	}
 	for level, siblings := range a.tree.levels {
 		if siblings[node] != sum {

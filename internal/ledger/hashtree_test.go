@@ -75,7 +75,7 @@ func TestARestorationBuildsTheSameTreeWithoutGrowingIt(t *testing.T) {
 			}
 		}
 		for _, a := range []*Accounts{got, want} {
-			a.Execute(opening(count+1, Currency{'E', 'U', 'R'}, 0), new(Resolved), NoAccountLimit)
+			a.Execute(opening(count+1, Currency{'E', 'U', 'R'}, 0), new(Resolved), Unbounded())
 		}
 		if !reflect.DeepEqual(got.tree, want.tree) {
 			t.Errorf("%d accounts have another tree once restored", count)

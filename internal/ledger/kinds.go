@@ -155,44 +155,56 @@ func (d Directory) DescribeTerms(op *Op, named Parties) string {
 	return ""
 }
 
-// Decide sets d to the outcome and the effects that a new operation would have now, if at most
-// maxAccounts may be opened. It does not change the accounts.
+// Decide sets d to the outcome and the effects that a new operation would have now. It does not change the accounts.
 //
 // The resolved argument is what [Directory.Resolve] gave for the operation, or zero. Decide fills
 // in the parties that exist. A transfer in short form must be either resolved or expanded.
-func (a *Accounts) Decide(d *Decision, op *Op, resolved *Resolved, maxAccounts int64) {
+func (a *Accounts) Decide(d *Decision, op *Op, resolved *Resolved, c *Context) {
 	d.reset()
 	switch op.Kind {
 	case OpenAccount:
-		d.Outcome = a.decideOpening(d, op, maxAccounts)
+		d.Outcome = a.decideOpening(d, op, c.MaxAccounts)
 	case Transfer:
-		d.Outcome = a.decideTransfer(d, op, resolved)
-	default: // gateways refuse the other kinds
+		d.Outcome = a.decideTransfer(d, op, resolved, c)
+	case Transaction:
+		d.Outcome = a.decideTransaction(d, op, c)
+	case Resolve:
+		d.Outcome = a.decideResolve(d, op, c)
+	case Amend:
+		d.Outcome = a.decideAmend(d, op)
+	case Cut:
+		d.Outcome = decideCut(c)
+	case Expiry:
+		d.Outcome = a.decideExpiry(d, op, c)
+	case HoldEnd:
+		d.Outcome = Applied
 	}
 }
 
-// recall sets d to the effects of a record whose outcome is Applied. It checks only that they are
-// possible, and so need not read any account's attributes.
+// recall sets d to the effects of a record whose outcome is Applied. For a transfer it checks
+// only that they are possible, and so need not read any account's attributes.
 func (a *Accounts) recall(d *Decision, r *StoredRecord) {
-	d.reset()
-	switch r.Op.Kind {
-	case OpenAccount:
-		d.Outcome = a.decideOpening(d, &r.Op, NoAccountLimit)
-	case Transfer:
-		d.Outcome = a.recallTransfer(d, r)
-	default:
+	if r.Op.Kind != Transfer {
+		a.Decide(d, &r.Op, new(Resolved), new(r.context()))
+		return
 	}
+	d.reset()
+	d.Outcome = a.recallTransfer(d, r)
 }
 
 // warm loads into the processor's cache what an operation is about to need. It returns a sum of the
-// words, so that the compiler keeps the loads.
+// words, so that the compiler keeps the loads. It only lists the legs of a transaction: see [Accounts.warmListed].
 func (a *Accounts) warm(op *Op, parties Parties) int64 {
 	switch op.Kind {
 	case OpenAccount:
 		return a.warmOpening(op)
 	case Transfer:
 		return a.warmTransfer(parties)
-	default:
+	case Transaction:
+		if op.shortLegs {
+			a.warming = decodeShortLegs(a.warming, op.terms, warmedLegs)
+		}
+	case Resolve, Amend, Cut, Expiry, HoldEnd:
 	}
 	return 0
 }

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 )
 
 // An [OpenAccount] operation opens the account that has the operation's id, with a balance of zero.
@@ -16,8 +15,6 @@ const (
 	Unlimited = -1
 	// DefaultMaxAccounts is the default limit on accounts. That many take 6.8 GB of memory.
 	DefaultMaxAccounts = 100_000_000
-	// NoAccountLimit is a limit on accounts that is never reached.
-	NoAccountLimit = math.MaxInt64
 
 	minOpeningBytes = len(Currency{}) + 1
 )

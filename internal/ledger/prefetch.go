@@ -7,12 +7,12 @@ import "runtime"
 // it is used.
 const Stride = 32
 
-// Resolved is all that a transfer needs to know about its accounts, except their balances. None of
+// Resolved is all that a transfer needs to know about its accounts, except their balances and standings. None of
 // it ever changes, so it can be prefetched long before the transfer is executed. With the zero
 // value, [Accounts.Decide] looks the accounts up itself.
 type Resolved struct {
 	Parties         // two accounts of one currency
-	overdraft int64 // the debit account's
+	overdraft int64 // that the debit account was opened with
 }
 
 // resolve reads the attributes of two accounts that exist, and reports whether they have one currency.
@@ -100,11 +100,22 @@ func (a *Accounts) Warm(ops []Op, resolved []Resolved) {
 			touched += a.warm(&ops[i], Parties{})
 		}
 	}
-	runtime.KeepAlive(touched)
+	runtime.KeepAlive(touched + a.warmListed())
 }
 
 // touch loads an account's balance, its check word and its parent in the hash tree. No branch depends on them, so many loads can overlap.
 func (a *Accounts) touch(o Ordinal) int64 {
 	page, row := o.locate()
 	return a.balances[page][row] + int64(a.checks[page][row]) + int64(a.tree.levels[0][(o-1)>>treeFanoutBits])
+}
+
+// WarmRecords loads the attributes that expanding some transfers will need.
+func (d Directory) WarmRecords(records []StoredRecord) {
+	touched := int64(0)
+	for i := range records {
+		if p := records[i].Parties; p.Known() && d.Holds(p) {
+			touched += d.attributes(p.Debit).overdraft + d.attributes(p.Credit).overdraft
+		}
+	}
+	runtime.KeepAlive(touched)
 }

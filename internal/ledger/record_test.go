@@ -28,7 +28,7 @@ func TestEveryKindAndOutcomeHasARecord(t *testing.T) {
 	var block []byte
 	for _, r := range want {
 		before := len(block)
-		block = encoder.Append(block, &r.Op, r.Parties, r.Outcome, r.Time)
+		block = encoder.Append(block, &r.Op, new(r.Verdict()))
 		if size := len(block) - before; size < MinRecordBytes || size > MaxRecordBytes {
 			t.Fatalf("record %d takes %d bytes", r.Position, size)
 		}
@@ -46,7 +46,7 @@ func TestEveryKindAndOutcomeHasARecord(t *testing.T) {
 
 func TestATruncatedEnvelopeIsMalformed(t *testing.T) {
 	op := opening(1, euro, 5)
-	record := new(RecordEncoder).Append(nil, op, Parties{}, 200, 1<<60)
+	record := new(RecordEncoder).Append(nil, op, &Verdict{Outcome: 200, Time: 1 << 60})
 	for size := range record {
 		for skip := range 2 {
 			if _, _, ok := DecodeRecords(nil, record[:size], 1, skip, 1-skip); ok {

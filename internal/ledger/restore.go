@@ -11,10 +11,11 @@ import (
 )
 
 // A Restorer rebuilds the accounts from what a [Snapshot] encoded. An account's attributes must be
-// added before its balance, and may be added long before.
+// added before its balance, and may be added long before. Amendments and holds come after all balances.
 type Restorer struct {
 	accounts          *Accounts
-	indexed, balanced int // how many accounts are in the table, and how many have balances
+	indexed, balanced int  // how many accounts are in the table, and how many have balances
+	summed            bool // the hash tree is complete
 }
 
 // NewRestorer prepares for about this many accounts.
@@ -63,6 +64,68 @@ func (r *Restorer) AddBalances(encoded []byte, count int) error {
 	return nil
 }
 
+// AddWriters takes the next count writers, as AppendWriters encoded them.
+func (r *Restorer) AddWriters(encoded []byte, count int) error {
+	for ; count > 0; count-- {
+		var ref WriterRef
+		first, rest, ok := uvarint(encoded)
+		ok = ok && len(rest) > 0
+		if ok {
+			encoded, ok = ref.decode(rest)
+		}
+		if !ok || r.accounts.enroll(ref.named, Position(first)).named == nil {
+			break
+		}
+	}
+	return endRows("writers", encoded, count)
+}
+
+// AddAmendments takes the next count amended accounts, as AppendAmendments encoded them.
+func (r *Restorer) AddAmendments(encoded []byte, count int) error {
+	if err := r.endBalances(); err != nil {
+		return err
+	}
+	rows := wire.NewReader(encoded)
+	for ; count > 0; count-- {
+		row := amendment{Ordinal(rows.Uvarint()), readControls(rows)}
+		if rows.Err() != nil || !r.accounts.directory.has(row.account) {
+			break
+		}
+		r.accounts.amend(row)
+	}
+	return endRows("amendments", rows.Take(rows.Len()), count)
+}
+
+// AddHolds takes the next count open holds, as AppendHolds encoded them.
+func (r *Restorer) AddHolds(encoded []byte, count int) error {
+	if err := r.endBalances(); err != nil {
+		return err
+	}
+	a, d := r.accounts, &r.accounts.decision
+	var record StoredRecord
+	for ; count > 0; count-- {
+		h, ok := decodeHold(encoded, &record)
+		if !ok || !a.directory.Holds(record.Parties) {
+			break
+		}
+		d.hold, d.holdID, d.holdsAdded = h, record.Op.ID, 1
+		d.sumLegsOf(&record.Op)
+		a.changeHolds(d)
+		encoded = encoded[len(h.row):]
+	}
+	return endRows("open holds", encoded, count)
+}
+
+// endRows returns an error unless a table's part has neither bytes nor rows left.
+func endRows(table string, rest []byte, count int) error {
+	rows := wire.NewReader(rest)
+	rows.Require(count == 0)
+	if err := rows.Finish(); err != nil {
+		return fmt.Errorf("%s: %w", table, err)
+	}
+	return nil
+}
+
 // Index inserts the accounts that were added so far into the table, so that Finish need not.
 func (r *Restorer) Index() error { return r.index(nil, 1) }
 
@@ -91,12 +154,22 @@ func (r *Restorer) index(scheduler work.Scheduler, workers int) error {
 // Finish returns the accounts. If at least minParallelAccounts are not in the table yet, several
 // workers insert them.
 func (r *Restorer) Finish(minParallelAccounts int, scheduler work.Scheduler) (*Accounts, error) {
-	count := r.accounts.directory.count
-	if r.balanced != count {
-		return nil, fmt.Errorf("%d accounts have %d balances", count, r.balanced)
+	if err := r.endBalances(); err != nil {
+		return nil, err
 	}
-	r.accounts.tree.sumUpperLevels()
-	return r.accounts, r.index(scheduler, workersFor(count-r.indexed >= minParallelAccounts))
+	return r.accounts, r.index(scheduler, workersFor(r.balanced-r.indexed >= minParallelAccounts))
+}
+
+// endBalances completes the hash tree, once every account has its balance.
+func (r *Restorer) endBalances() error {
+	if count := r.accounts.directory.count; r.balanced != count {
+		return fmt.Errorf("%d accounts have %d balances", count, r.balanced)
+	}
+	if !r.summed {
+		r.accounts.tree.sumUpperLevels()
+		r.summed = true
+	}
+	return nil
 }
 
 // A tableEntry is an account that is about to be inserted into the table.

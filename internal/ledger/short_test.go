@@ -9,7 +9,7 @@ func TestOnlyTheLogTakesShortTransfers(t *testing.T) {
 	d, want := populated(300).Directory(), transfer(2, 299, 5)
 	want.ID = ID{1}
 	full := want.Append(nil)
-	short := d.Shorten(full)
+	short := d.Shorten(full, WriterRef{})
 	var op Op
 	named, _, err := DecodeLogged(short, &op)
 	d.Expand(&op, named)

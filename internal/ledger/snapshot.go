@@ -4,14 +4,18 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync/atomic"
+
+	"github.com/tidwall/btree"
 )
 
 // A Snapshot is a copy-on-write copy of the accounts. Another goroutine may read it while
 // execution goes on. Taking one copies a pointer for every 512 accounts.
 type Snapshot struct {
 	Directory
-	balances []*balancePage
-	released atomic.Bool
+	balances   []*balancePage
+	amendments *btree.BTreeG[amendment]
+	holds      *btree.BTreeG[openHold]
+	released   atomic.Bool
 	// replaced are the pages that execution copied while this was the newest
 	// snapshot. They are free once this snapshot and all older ones are released.
 	replaced []*balancePage
@@ -25,7 +29,7 @@ func (a *Accounts) Snapshot() *Snapshot {
 	for page := range a.shared {
 		a.shared[page] = true
 	}
-	s := &Snapshot{Directory: a.directory, balances: slices.Clone(a.balances)}
+	s := &Snapshot{Directory: a.directory, balances: slices.Clone(a.balances), amendments: a.amendments.Copy(), holds: a.holds.byExpiry.Copy()}
 	s.verification.expected = a.expectedChecksum()
 	a.snapshots = append(a.snapshots, s)
 	return s
@@ -33,7 +37,7 @@ func (a *Accounts) Snapshot() *Snapshot {
 
 // Release ends the snapshot, which must not be read again.
 func (s *Snapshot) Release() {
-	s.balances = nil
+	s.balances, s.amendments, s.holds = nil, nil, nil
 	s.released.Store(true)
 }
 
@@ -82,6 +86,45 @@ func (s *Snapshot) AppendAttributes(b []byte, skip, count int) []byte {
 func (s *Snapshot) AppendBalances(b []byte, skip, count int) []byte {
 	for i := skip; i < skip+count; i++ {
 		b = binary.AppendVarint(b, s.balances[i/pageAccounts][i%pageAccounts])
+	}
+	return b
+}
+
+// SparseBytes bounds what AppendWriters, AppendAmendments and AppendHolds would take for all their rows.
+func (a *Accounts) SparseBytes() int64 {
+	const maxWriterBytes, maxAmendmentBytes = binary.MaxVarintLen64 + MaxWriterTagBytes, binary.MaxVarintLen32 + 2*binary.MaxVarintLen64 + 1
+	return int64(a.directory.Writers())*maxWriterBytes + int64(a.amendments.Len())*maxAmendmentBytes + a.holds.bytes
+}
+
+// AppendWriters encodes count writers, after skipping some. These bytes never change.
+func (s *Snapshot) AppendWriters(b []byte, skip, count int) []byte {
+	for i := range count {
+		b = s.writers.rows[skip+i].append(b)
+	}
+	return b
+}
+
+// Amended returns the number of accounts that have been amended.
+func (s *Snapshot) Amended() int { return s.amendments.Len() }
+
+// AppendAmendments encodes the controls of count amended accounts, after skipping some.
+func (s *Snapshot) AppendAmendments(b []byte, skip, count int) []byte {
+	for row := range rowsOf(s.amendments, skip, count) {
+		b = row.append(binary.AppendUvarint(b, uint64(row.account)))
+	}
+	return b
+}
+
+// OpenHolds returns the number of open holds.
+func (s *Snapshot) OpenHolds() int { return s.holds.Len() }
+
+// AppendHolds encodes count open holds, after skipping some. What they reserve is not stored, since it follows from their legs.
+func (s *Snapshot) AppendHolds(b []byte, skip, count int) []byte {
+	for h := range rowsOf(s.holds, skip, count) {
+		b = append(b, h.row...)
+		if !h.intact() {
+			s.reportCorruption()
+		}
 	}
 	return b
 }

@@ -51,9 +51,13 @@ func NewTransaction(id ID, t TransactionTerms) (Op, error) {
 		return Op{}, err
 	}
 	b := make([]byte, 0, len(t.Legs)*MaxLegBytes+len(t.Reference)+32)
-	b = binary.AppendUvarint(AppendLegs(b, t.Legs), uint64(t.Expires))
+	b = AppendLegs(b, t.Legs)
+	legsBytes := uint16(len(b))
+	b = binary.AppendUvarint(b, uint64(t.Expires))
 	b = append(append(b, byte(len(t.Reference))), t.Reference...)
-	return newOp(Transaction, id, appendOptionalID(b, t.RefersTo), t.Memo)
+	op, err := newOp(Transaction, id, appendOptionalID(b, t.RefersTo), t.Memo)
+	op.legsBytes = legsBytes
+	return op, err
 }
 
 func (t *TransactionTerms) validate() error {
@@ -91,11 +95,7 @@ func (op *Op) Transaction() TransactionTerms {
 
 // IsHold reports whether a valid operation is a [Transaction] with a deadline.
 func (op *Op) IsHold() bool {
-	if op.Kind != Transaction {
-		return false
-	}
-	_, rest, _ := skipLegs(op.terms, op.shortLegs)
-	return rest[0] != 0
+	return op.Kind == Transaction && op.terms[op.legsBytes] != 0
 }
 
 // AppendLegs encodes a list of valid legs.
@@ -149,7 +149,8 @@ func skipLegs(b []byte, short bool) (highest Parties, rest []byte, ok bool) {
 		} else {
 			b = b[min(2*idBytes, len(b)):]
 		}
-		if amount, b, _ = uvarint(b); !ok || int64(amount) <= 0 {
+		amount, b, _ = uvarint(b)
+		if !ok || int64(amount) <= 0 {
 			return Parties{}, nil, false
 		}
 	}
@@ -158,6 +159,7 @@ func skipLegs(b []byte, short bool) (highest Parties, rest []byte, ok bool) {
 
 func (op *Op) decodeTransaction(b []byte) (highest Parties, rest []byte, ok bool) {
 	highest, rest, _ = skipLegs(b, op.shortLegs)
+	op.legsBytes = uint16(len(b) - len(rest))
 	expires, rest, _ := uvarint(rest)
 	reference, rest, _ := shortBytes(rest, MaxReferenceBytes)
 	_, rest, _ = optionalID(rest)

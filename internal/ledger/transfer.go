@@ -73,7 +73,7 @@ func (d Directory) describeTransfer(op *Op, named Parties) string {
 	return fmt.Sprintf("debit=%v credit=%v amount=%d memo=%q", op.Debit, op.Credit, op.Amount, op.Memo)
 }
 
-func (a *Accounts) decideTransfer(d *Decision, op *Op, resolved *Resolved) Outcome {
+func (a *Accounts) decideTransfer(d *Decision, op *Op, resolved *Resolved, c *Context) Outcome {
 	oneCurrency := true
 	if !resolved.Known() {
 		resolved.Parties = Parties{Debit: a.find(&op.Debit), Credit: a.find(&op.Credit)}
@@ -82,7 +82,7 @@ func (a *Accounts) decideTransfer(d *Decision, op *Op, resolved *Resolved) Outco
 		}
 	}
 	if resolved.Known() {
-		d.postTransfer(resolved, op.Amount)
+		d.postTransfer(resolved.Parties, op.Amount)
 	}
 	switch {
 	case resolved.Debit == resolved.Credit && op.Debit == op.Credit:
@@ -93,21 +93,40 @@ func (a *Accounts) decideTransfer(d *Decision, op *Op, resolved *Resolved) Outco
 		return UnknownCreditAccount
 	case !oneCurrency:
 		return CurrencyMismatch
+	case a.plain(resolved.Debit) && a.plain(resolved.Credit):
+		return a.checkFunds(resolved, op.Amount)
 	}
-	return a.checkFunds(d.postings)
+	// The rules are those of a transaction with one leg.
+	outcome, _ := a.checkParties(resolved.Parties, c)
+	if outcome == Applied {
+		outcome, _ = a.checkNets([]net{{resolved.Debit, wide(-op.Amount)}, {resolved.Credit, wide(op.Amount)}})
+	}
+	return outcome
+}
+
+// checkFunds is the fast path of [Accounts.checkNets], for two accounts that have no standing.
+func (a *Accounts) checkFunds(accounts *Resolved, amount int64) Outcome {
+	debit, credit := a.uncheckedBalance(accounts.Debit), a.uncheckedBalance(accounts.Credit)
+	switch {
+	case debit-amount > debit || credit+amount < credit:
+		return Overflow
+	case passes(debit-amount, accounts.overdraft):
+		return InsufficientFunds
+	}
+	return Applied
 }
 
 func (a *Accounts) recallTransfer(d *Decision, r *StoredRecord) Outcome {
 	if !a.has(r.Parties) {
 		return UnknownDebitAccount
 	}
-	d.postTransfer(&Resolved{r.Parties, Unlimited}, r.Op.Amount)
-	return a.checkFunds(d.postings)
+	d.postTransfer(r.Parties, r.Op.Amount)
+	return a.checkFunds(&Resolved{r.Parties, Unlimited}, r.Op.Amount)
 }
 
-func (d *Decision) postTransfer(accounts *Resolved, amount int64) {
-	d.post(accounts.Debit, -amount, accounts.overdraft)
-	d.post(accounts.Credit, amount, Unlimited)
+func (d *Decision) postTransfer(accounts Parties, amount int64) {
+	d.post(accounts.Debit, -amount)
+	d.post(accounts.Credit, amount)
 }
 
 func (a *Accounts) warmTransfer(p Parties) int64 {

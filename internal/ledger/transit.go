@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"hash/crc32"
 	"hash/maphash"
 )
@@ -62,9 +63,11 @@ func (r Receipt) Unsealed() Receipt {
 	return r
 }
 
-// checkWord is a longitudinal parity of 30 bits over the position, time, outcome and mark, so every flip of a single bit changes the word.
+// checkWord is a longitudinal parity of 30 bits over the position, time, outcome, declined account and mark,
+// so every flip of a single bit changes the word.
 func (r *Receipt) checkWord() uint32 {
 	word := uint64(r.Position) ^ uint64(r.Time) ^ uint64(r.Outcome)<<20
+	word ^= binary.LittleEndian.Uint64(r.DeclinedAccount[:8]) ^ binary.LittleEndian.Uint64(r.DeclinedAccount[8:])
 	if r.Duplicate {
 		word ^= 1 << 29
 	}
@@ -82,7 +85,7 @@ func (a *Account) Digest() uint64 {
 	return maphash.Comparable(digestSeed, *a)
 }
 
-// Digest returns a hash of a record's receipt and operation, or zero for nil.
+// Digest returns a hash of a record, or zero for nil.
 func (r *Record) Digest() uint64 {
 	if r == nil {
 		return 0
@@ -90,6 +93,7 @@ func (r *Record) Digest() uint64 {
 	body := r.Op.ID[:]
 	if !r.Expired() {
 		body = r.Op.Append(make([]byte, 0, 128))
+		body = AppendLegs(append(append(body, r.Writer.Name...), r.DeclinedAccount[:]...), r.HoldLegs)
 	}
 	return maphash.Comparable(digestSeed, [...]uint64{uint64(r.Position), uint64(r.Time), uint64(r.Outcome), maphash.Bytes(digestSeed, body)})
 }

@@ -79,7 +79,7 @@ func (m *Machine) MissedRecord(id ledger.ID, hint ledger.Position) (*ledger.Reco
 	switch {
 	case err != nil && !expired:
 		return nil, err
-	case len(records) > 0 && records[0].Op.ID != id:
+	case len(records) > 0 && (records[0].Op.ID != id || records[0].Op.Kind.EndsHold()):
 		return nil, nil
 	}
 	m.options.Probe("store: a peer found what a look-up had missed")

@@ -82,6 +82,7 @@ func (s *replicatedState) skipTo(b *checkpoint.Bookmark) error {
 // redo changes the accounts as a segment's records say.
 func (s *replicatedState) redo(replayed *storage.ReplayedSegment) error {
 	var block recordList
+	s.cuts.queuedTo = replayed.End()
 	return segment.Scan(replayed.Contents, replayed.Span, block.replace, func() error {
 		if !s.accounts.Redo(block) {
 			return segment.ErrDamaged
@@ -89,11 +90,14 @@ func (s *replicatedState) redo(replayed *storage.ReplayedSegment) error {
 		for i := range block {
 			r := &block[i]
 			if replayed.IDs != nil {
-				replayed.IDs = append(replayed.IDs, r.Op.ID)
+				replayed.IDs = append(replayed.IDs, r.Op.Key())
 			}
 			if replayed.Reopened {
-				s.records.append(s.history.Open(), &r.Op, r.Parties, r.Outcome, r.Time, replayed.LastAge)
+				s.records.append(s.history.Open(), &r.Op, new(r.Verdict()), replayed.LastAge)
 			}
+		}
+		if hasher := s.cuts.hasher; hasher != nil && !hashRecords(hasher.digest, block, s.accounts.Directory()) {
+			return segment.ErrDamaged
 		}
 		return nil
 	})

@@ -244,7 +244,7 @@ func TestAnErrorInTheRestorationOfAccountsGivesNoWrongBalance(t *testing.T) {
 	for _, wrong := range []bool{false, true} {
 		s = open(t, fs.Clone(), tiny)
 		if wrong {
-			s.state.accounts.Execute(new(transfer(1001, 0, 1)), new(ledger.Resolved), ledger.NoAccountLimit)
+			s.state.accounts.Execute(new(transfer(1001, 0, 1)), new(ledger.Resolved), ledger.Unbounded())
 		}
 		check(t, s.SkipToBookmark(func(vsr.Point) bool { return true }))
 		if _, _, err := s.Accounts([]ledger.ID{numbered(0)}); (err != nil) != wrong || s.State().Applied.Index != log.head.Index {

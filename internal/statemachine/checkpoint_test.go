@@ -15,19 +15,19 @@ func TestUnchangedPartsAreNotWrittenAgain(t *testing.T) {
 	blobs := must(blob.Open(fs))
 	for n := range 200 {
 		op := ledger.Op{Kind: ledger.OpenAccount, ID: ledger.ID{1, byte(n)}, Currency: ledger.Currency{'E', 'U', 'R'}, Overdraft: 9}
-		accounts.Execute(&op, new(ledger.Resolved), ledger.NoAccountLimit)
+		accounts.Execute(&op, new(ledger.Resolved), ledger.Unbounded())
 	}
 	write := func(earlier *checkpoint.Manifest) *checkpoint.Manifest {
-		w := checkpoint.Writer{Manifest: checkpoint.Manifest{Oldest: 1}, State: tablesOf(accounts), PartRows: defaults.PartRows, ChunkBytes: 64}
+		w := checkpoint.Writer{Manifest: checkpoint.Manifest{Oldest: 1}, State: tablesOf(accounts, new(cuts)), PartRows: defaults.PartRows, ChunkBytes: 64}
 		for w.More() {
 			if _, err := w.WritePart(blobs, earlier, func(err error) { check(t, err) }); err != nil {
 				t.Fatal(err)
 			}
 		}
-		return must(checkpoint.Read(blobs, must(w.Finish(blobs))))
+		return must(checkpoint.Read(blobs, must(w.Finish(blobs, nil))))
 	}
 	before := write(nil)
-	accounts.Execute(&ledger.Op{Kind: ledger.Transfer, Debit: ledger.ID{1, 70}, Credit: ledger.ID{1, 71}, Amount: 5}, new(ledger.Resolved), ledger.NoAccountLimit)
+	accounts.Execute(&ledger.Op{Kind: ledger.Transfer, Debit: ledger.ID{1, 70}, Credit: ledger.ID{1, 71}, Amount: 5}, new(ledger.Resolved), ledger.Unbounded())
 	after := write(before)
 	fresh := slices.DeleteFunc(after.State(), func(ref blob.Ref) bool { return slices.Contains(before.State(), ref) })
 	if len(after.Tables[0].Parts) != 4 || !slices.Equal(fresh, []blob.Ref{after.Table(checkpoint.BalancesTable).Parts[1].Ref}) {
@@ -41,7 +41,7 @@ func TestUnchangedPartsAreNotWrittenAgain(t *testing.T) {
 	}
 
 	blobs.MarkDamaged(after.Table(checkpoint.AttributesTable).Parts[0].Ref)
-	if restored := must(readAccounts(blobs, write(after), Options{})); !blobs.Has(after.Table(checkpoint.AttributesTable).Parts[0].Ref) || restored.Get(ledger.ID{1, 71}).Balance != 5 {
+	if restored := mustLoad(readAccounts(blobs, write(after), Options{})); !blobs.Has(after.Table(checkpoint.AttributesTable).Parts[0].Ref) || restored.Get(ledger.ID{1, 71}).Balance != 5 {
 		t.Error("a damaged part was not written again")
 	}
 }
@@ -52,16 +52,16 @@ func TestALoaderReadsAttributesOnceAcrossCheckpoints(t *testing.T) {
 		for range more {
 			n := accounts.Directory().Len()
 			op := ledger.Op{Kind: ledger.OpenAccount, ID: ledger.ID{1, byte(n), byte(n >> 8)}, Currency: ledger.Currency{'E', 'U', 'R'}, Overdraft: 9}
-			accounts.Execute(&op, new(ledger.Resolved), ledger.NoAccountLimit)
+			accounts.Execute(&op, new(ledger.Resolved), ledger.Unbounded())
 		}
-		accounts.Execute(&ledger.Op{Kind: ledger.Transfer, Debit: ledger.ID{1, 1}, Credit: ledger.ID{1, 2}, Amount: 1}, new(ledger.Resolved), ledger.NoAccountLimit)
-		w := checkpoint.Writer{Manifest: checkpoint.Manifest{Oldest: 1}, State: tablesOf(accounts), PartRows: defaults.PartRows, ChunkBytes: chunkBytes}
+		accounts.Execute(&ledger.Op{Kind: ledger.Transfer, Debit: ledger.ID{1, 1}, Credit: ledger.ID{1, 2}, Amount: 1}, new(ledger.Resolved), ledger.Unbounded())
+		w := checkpoint.Writer{Manifest: checkpoint.Manifest{Oldest: 1}, State: tablesOf(accounts, new(cuts)), PartRows: defaults.PartRows, ChunkBytes: chunkBytes}
 		for w.More() {
 			if _, err := w.WritePart(blobs, nil, func(err error) { check(t, err) }); err != nil {
 				t.Fatal(err)
 			}
 		}
-		return must(checkpoint.Read(blobs, must(w.Finish(blobs))))
+		return must(checkpoint.Read(blobs, must(w.Finish(blobs, nil))))
 	}
 	for _, laterChunkBytes := range []int{64, 100} {
 		loader, loaded := checkpoint.NewLoader(blobs, format.NewState, defaults.ReadAheadRows, nil), 0
@@ -76,7 +76,7 @@ func TestALoaderReadsAttributesOnceAcrossCheckpoints(t *testing.T) {
 				t.Fatalf("%d parts were loaded early (%v)", loaded, err)
 			}
 		}
-		restored := must(loadAccounts(loader, late, Options{}.WithDefaults()))
+		restored := mustLoad(loadAccounts(loader, late, Options{}.WithDefaults()))
 		for o := range accounts.Directory().Len() {
 			id := accounts.Directory().ID(ledger.Ordinal(o + 1))
 			if got := restored.Get(id); got == nil || *got != *accounts.Get(id) {

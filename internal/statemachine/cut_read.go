@@ -1,13 +1,14 @@
 package statemachine
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 )
-
-// KeptCuts is how many of the latest cuts can be read.
-const KeptCuts = 4
 
 var (
 	// ErrNoCut says that no cut with an id is among the latest [KeptCuts].
@@ -16,7 +17,90 @@ var (
 	ErrCutPending = errors.New("the cut is still being written: try again in a moment")
 )
 
-// ReadCut returns the page of a cut that begins after from holds and accounts, and has about maxBytes.
-func (m *Machine) ReadCut(id ledger.ID, from uint64, maxBytes int) (ledger.CutPage, error) {
-	return ledger.CutPage{}, ErrNoCut // gateways refuse every cut
+// accountBytes is how much of a page's size an account uses.
+const accountBytes = 64
+
+// ReadCut returns the page of a cut that begins after from holds and accounts. The page has up to about maxBytes, and
+// has at least one hold or account if any is left. ReadCut reads only a checkpoint that a peer has confirmed.
+func (m *Machine) ReadCut(id ledger.ID, from uint64, maxBytes int) (page ledger.CutPage, err error) {
+	stored := m.store.Newest() // first, so that it is not ahead of the snapshot
+	snap := m.snapshot.Load()
+	c, err := m.findCut(snap, stored, id)
+	if err != nil {
+		return page, err
+	}
+	page = ledger.CutPage{Position: c.position, Digest: c.digest, PreviousPosition: c.previousPosition, PreviousDigest: c.previousDigest}
+	holds, accounts := stored.Contents.Table(c.holdsTable()), stored.Contents.Table(c.accountsTable())
+	rows := holds.Rows() + accounts.Rows()
+	next, room := int(min(from, uint64(rows))), max(maxBytes, 1)
+	if next < holds.Rows() {
+		err = m.readCutPart(holds, next, func(encoded []byte, first, _ int) bool {
+			return snap.accounts.CutHolds(encoded, next-first, func(hold ledger.Record) bool {
+				room -= recordBytes + hold.VariableBytes()
+				if room >= 0 || len(page.OpenHolds) == 0 {
+					page.OpenHolds = append(page.OpenHolds, hold)
+				}
+				return room > 0
+			})
+		})
+		next += len(page.OpenHolds)
+	}
+	if row := next - holds.Rows(); err == nil && row >= 0 && next < rows && room > 0 {
+		err = m.readCutPart(accounts, row, func(encoded []byte, first, end int) (ok bool) {
+			page.Accounts, ok = snap.accounts.CutAccounts(encoded, first, row-first, min(end-row, max(room/accountBytes, 1)))
+			return ok
+		})
+		next += len(page.Accounts)
+	}
+	if next < rows {
+		page.Next = uint64(next)
+	}
+	if err == nil && snap.corruption() != nil {
+		err = storage.ErrDamaged
+	}
+	return page, err
+}
+
+// findCut returns the latest cut with an id, as a checkpoint describes it. The checkpoint may be nil.
+func (m *Machine) findCut(snap *snapshot, stored *storage.OpenCheckpoint, id ledger.ID) (*cut, error) {
+	var at ledger.Position
+	for _, c := range snap.cuts {
+		if c.id == id {
+			at = c.position
+		}
+	}
+	switch {
+	case snap.unloaded != nil:
+		return nil, storage.ErrDamaged
+	case at == 0:
+		return nil, ErrNoCut
+	case stored == nil || stored.Last < at:
+		return nil, ErrCutPending
+	}
+	var list cuts
+	err := m.readCutPart(stored.Contents.Table(cutsTable), 0, func(row []byte, _, _ int) bool {
+		list, _ = decodeCuts(row)
+		return true
+	})
+	if i := slices.IndexFunc(list.kept, func(c *cut) bool { return c.position == at && c.id == id }); i >= 0 {
+		return list.kept[i], nil
+	}
+	return nil, cmp.Or(err, storage.ErrDamaged)
+}
+
+// readCutPart passes decode the part of a table that has a row, and the range of the part's rows.
+func (m *Machine) readCutPart(table checkpoint.Table, row int, decode func(encoded []byte, first, end int) bool) error {
+	first := 0
+	for _, part := range table.Parts {
+		if row >= first+part.Rows {
+			first += part.Rows
+			continue
+		}
+		encoded, err := m.store.Blobs().ReadAll(part.Ref)
+		if err != nil || decode(encoded, first, first+part.Rows) {
+			return storage.AsDamage(err)
+		}
+		break
+	}
+	return storage.ErrDamaged
 }

@@ -25,16 +25,21 @@ type group struct {
 	accounts ledger.Directory // as they were before the first entry
 
 	// These have an element for each operation.
-	ops   []ledger.Op
-	ids   [][16]byte
-	named []ledger.Parties // zero unless the operation has the short form
+	ops     []ledger.Op
+	ids     [][16]byte
+	named   []ledger.Parties // zero unless the operation has the short form
+	writers []ledger.WriterRef
+
+	resolves, cuts []int // the indexes of the operations of those kinds
 }
 
 // A groupEntry is one entry of a group.
 type groupEntry struct {
 	*vsr.Entry
 	from, to   int       // its operations are the group's ops[from:to]
-	shortOps   int       // how many of them have the short form
+	shortOps   int       // how many transfers and legs have the short form
+	payments   bool      // it has a writer or a kind of operation that needs [Rules.Payments]
+	newCut     bool      // it has a cut whose id is new; see [lookups.markNewCuts]
 	settings   *Settings // the settings that it proposes, or nil
 	oldestTime int64     // see [Machine.prepareUpgrade]
 }
@@ -64,6 +69,9 @@ func (g *group) decode(entries []*vsr.Entry, applied *vsr.Base, release *Release
 		if err := g.add(e); err != nil {
 			return unreadable(e, err)
 		}
+		if g.entries[len(g.entries)-1].payments && !release.At(version).Payments {
+			return unreadable(e, fmt.Errorf("cluster version %d has only openings and transfers, and no writers", version))
+		}
 		if last := len(g.entries) - 1; last > 0 && !g.canExpand(g.entries[last]) {
 			g.dropLast() // the entry may name an account that this same group opens
 			break
@@ -86,14 +94,28 @@ func (g *group) dropLast() {
 	from := g.entries[last].from
 	g.entries = slices.Delete(g.entries, last, last+1)
 	g.ops = slices.Delete(g.ops, from, len(g.ops))
+	g.writers = slices.Delete(g.writers, from, len(g.writers))
 	g.ids, g.named = g.ids[:from], g.named[:from]
+	dropped := func(i int) bool { return i >= from }
+	g.resolves, g.cuts = slices.DeleteFunc(g.resolves, dropped), slices.DeleteFunc(g.cuts, dropped)
 }
 
 // expanded returns operation i with its accounts' ids filled in. Each id costs a cache miss, and few
-// operations need them, so this is not done for all.
+// operations need them, so this is not done for all. A transaction is copied first, since its record keeps the log's form.
 func (g *group) expanded(i int) *ledger.Op {
-	g.accounts.Expand(&g.ops[i], g.named[i])
-	return &g.ops[i]
+	op := &g.ops[i]
+	if op.Kind == ledger.Transaction {
+		op = new(*op)
+	}
+	g.accounts.Expand(op, g.named[i])
+	return op
+}
+
+// expandForDecision gives an operation that is not resolved the form that [ledger.Accounts.Decide] needs.
+func (g *group) expandForDecision(i int) {
+	if g.ops[i].Kind != ledger.Transaction || !g.accounts.Holds(g.named[i]) {
+		g.accounts.Expand(&g.ops[i], g.named[i])
+	}
 }
 
 // add decodes an entry and appends it to the group.
@@ -101,16 +123,7 @@ func (g *group) add(e *vsr.Entry) (err error) {
 	added := groupEntry{Entry: e, from: len(g.ops)}
 	switch e.Kind {
 	case vsr.KindOperations:
-		for rest := e.Body; len(rest) > 0 && err == nil; {
-			g.ops = slices.Grow(g.ops, 1)[:len(g.ops)+1]
-			op := &g.ops[len(g.ops)-1]
-			var named ledger.Parties
-			named, rest, err = ledger.DecodeLogged(rest, op)
-			if named.Known() {
-				added.shortOps++
-			}
-			g.ids, g.named = append(g.ids, op.ID), append(g.named, named)
-		}
+		err = g.addOperations(&added)
 	case vsr.KindFounding, vsr.KindSettings:
 		added.settings = new(Settings)
 		*added.settings, err = DecodeSettings(e.Body)
@@ -121,10 +134,36 @@ func (g *group) add(e *vsr.Entry) (err error) {
 	return err
 }
 
+func (g *group) addOperations(e *groupEntry) (err error) {
+	var decoder ledger.LogDecoder
+	for rest := e.Body; len(rest) > 0 && err == nil; {
+		i := len(g.ops)
+		g.ops = slices.Grow(g.ops, 1)[:i+1]
+		op := &g.ops[i]
+		var named ledger.Parties
+		named, rest, err = decoder.Decode(rest, op)
+		g.ids, g.named, g.writers = append(g.ids, op.ID), append(g.named, named), append(g.writers, decoder.Writer())
+		switch {
+		case op.Kind == ledger.Transfer && named.Known():
+			e.shortOps++
+		case op.Kind == ledger.Resolve:
+			g.resolves = append(g.resolves, i)
+		case op.Kind == ledger.Cut:
+			g.cuts = append(g.cuts, i)
+		default:
+			e.shortOps += op.ShortLegs()
+		}
+		e.payments = e.payments || op.Kind > ledger.Transfer || decoder.Writer() != ledger.WriterRef{}
+	}
+	return err
+}
+
 // release empties the group, and lets go of the entries that it points into.
 func (g *group) release() {
 	clear(g.entries)
 	clear(g.ops)
+	clear(g.writers)
+	g.writers, g.resolves, g.cuts = g.writers[:0], g.resolves[:0], g.cuts[:0]
 	g.entries, g.ops, g.ids, g.named = g.entries[:0], g.ops[:0], g.ids[:0], g.named[:0]
 	g.accounts = ledger.Directory{}
 }

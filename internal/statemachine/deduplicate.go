@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // Deduplication is the second stage of execution: see apply.go. It is the only stage that can wait for the disk.
@@ -21,6 +22,8 @@ type lookups struct {
 	firstCopy []int32          // index of the group's first unanswered operation with the same id; usually its own
 	resolved  []ledger.Resolved
 
+	endings map[ledger.ID]ledger.Outcome // see [ledger.Context]; the third stage adds the group's own
+
 	// These are working memory.
 	prefetched []*prefetchedEntry // for every entry, or empty
 	table      []int32            // findRepeats's hash table: an operation's index plus one, or zero
@@ -32,6 +35,10 @@ func (l *lookups) reset(g *group) {
 	l.firstCopy, l.receipts = resize(l.firstCopy, len(g.ops)), resize(l.receipts, len(g.ops))
 	l.resolved = resize(l.resolved, len(g.ops))
 	clear(l.receipts)
+	clear(l.endings)
+	if l.endings == nil {
+		l.endings = map[ledger.ID]ledger.Outcome{}
+	}
 }
 
 func resize[T any](s []T, length int) []T { return slices.Grow(s[:0], length)[:length] }
@@ -39,7 +46,8 @@ func resize[T any](s []T, length int) []T { return slices.Grow(s[:0], length)[:l
 // deduplicate fills in the lookups of a group that directly follows a snapshot.
 func (m *Machine) deduplicate(l *lookups, g *group, snap *snapshot) error {
 	l.reset(g)
-	if len(g.ops) == 0 {
+	mayExpireHolds := snap.openHolds > 0 && slices.ContainsFunc(g.entries, func(e groupEntry) bool { return e.Kind == vsr.KindOperations })
+	if len(g.ops) == 0 && !mayExpireHolds {
 		return nil
 	}
 	index, err := m.store.OpenIndex(snap.applied.Roster.Log)
@@ -115,11 +123,15 @@ func (m *Machine) resolve(l *lookups, g *group, snap *snapshot, from ledger.Posi
 	}
 	var errs [maxSearchWorkers]error
 	m.options.Scheduler.Parallel("shares of a search", shares, shares, func(_, share int) { errs[share] = resolveShare(share) })
-	// A fatal error matters more to the caller than an error that will pass.
-	if i := slices.IndexFunc(errs[:], storage.IsFatal); i >= 0 {
+	return worstOf(errs[:])
+}
+
+// worstOf returns one of some errors. A fatal error matters more to the caller than an error that will pass.
+func worstOf(errs []error) error {
+	if i := slices.IndexFunc(errs, storage.IsFatal); i >= 0 {
 		return errs[i]
 	}
-	return cmp.Or(errs[:]...)
+	return cmp.Or(errs...)
 }
 
 // repeatSeed is secret, so that a client can't choose ids that collide. The result of findRepeats does

@@ -38,6 +38,7 @@ func (m *Machine) Footprint() Footprint {
 		accounts, sharedAccounts = max(accounts, int64(attributes.Rows())), int64(attributes.SharedRows())
 	}
 	stateBytes := accounts*ledger.MaxBalanceBytes + (accounts-sharedAccounts)*ledger.MaxAttributesBytes
+	stateBytes += 2 * snap.sparseBytes // a cut stores the open holds a second time
 	f := Footprint{
 		UnwrittenBytes:  unwritten + snap.history.ThinningBytes(),
 		CheckpointBytes: stateBytes + int64(snap.history.HeldCount())*manifestItemBytes,
@@ -49,7 +50,7 @@ func (m *Machine) Footprint() Footprint {
 		f.CompactionBytes = ids.CompactionBytes
 		if receipts := snap.history.Kept(); snap.settings.RetainBytes != 0 || snap.settings.RetainAge != 0 {
 			f.KeptBytes = int64(receipts.Count()) * KeptReceiptBytes
-			dropping := snap.settings.RetainIDs != 0 && snap.spent.forgottenThrough > snap.spent.upgrade.LostThrough
+			dropping := snap.settings.RetainIDs != 0 && snap.spent.forgetsIDs()
 			if !dropping { // or else old receipts make way for the new
 				undated := max(ids.RandomIDs-int64(receipts[kept.Undated].Count), 0)
 				dated := snap.datedKeptShare() * float64(snap.history.End()-snap.history.FirstRecord())

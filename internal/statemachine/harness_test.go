@@ -5,7 +5,6 @@ import (
 	"math"
 	"math/big"
 	"math/rand/v2"
-	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
@@ -36,7 +35,18 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func check(t testing.TB, err error) {
+func mustLoad(accounts *ledger.Accounts, _ cuts, err error) *ledger.Accounts {
+	return must(accounts, err)
+}
+
+// A tester is a test, a benchmark or one run of a property.
+type tester interface {
+	Helper()
+	Fatal(...any)
+	Cleanup(func())
+}
+
+func check(t tester, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -81,7 +91,7 @@ func transfer(n, debit, credit uint64) ledger.Op {
 }
 
 // settle does all the work that is due.
-func settle(t testing.TB, s *Machine) {
+func settle(t tester, s *Machine) {
 	t.Helper()
 	for state := s.State(); state.FlushDue || state.CompactDue; state = s.State() {
 		check(t, s.Flush())
@@ -90,7 +100,7 @@ func settle(t testing.TB, s *Machine) {
 }
 
 // applyAll executes entries to the end and returns the last one's receipts.
-func applyAll(t testing.TB, s *Machine, entries ...*vsr.Entry) (last []ledger.Receipt) {
+func applyAll(t tester, s *Machine, entries ...*vsr.Entry) (last []ledger.Receipt) {
 	t.Helper()
 	for len(entries) > 0 {
 		done, out, err := s.Apply(entries, true)
@@ -104,7 +114,7 @@ func applyAll(t testing.TB, s *Machine, entries ...*vsr.Entry) (last []ledger.Re
 	return last
 }
 
-func open(t testing.TB, fs vfs.FS, options Options) *Machine {
+func open(t tester, fs vfs.FS, options Options) *Machine {
 	t.Helper()
 	s, err := Open(fs, options)
 	check(t, err)

@@ -57,19 +57,21 @@ func (f *fork) finishPeer() {
 	applyAll(f.t, f.peer, f.theirs.next(vsr.KindCheckpoint, nil))
 }
 
-// copyFrom begins to install a donor's checkpoint, and copies and indexes all of it.
-func (f *fork) copyFrom(donor *Machine) error {
+func (f *fork) copyFrom(donor *Machine) error { return copyCheckpoint(f.t, donor, f.own) }
+
+// copyCheckpoint begins to install a donor's checkpoint, and copies and indexes all of it.
+func copyCheckpoint(t tester, donor, to *Machine) error {
 	target := donor.State().Checkpoint
-	must(f.own.Blobs().Put(must(donor.Blobs().ReadAll(target.Manifest)), int(target.Manifest.ChunkBytes)))
-	plan, err := f.own.BeginInstall(target)
+	must(to.Blobs().Put(must(donor.Blobs().ReadAll(target.Manifest)), int(target.Manifest.ChunkBytes)))
+	plan, err := to.BeginInstall(target)
 	if err != nil {
 		return err
 	}
 	for _, ref := range append(plan.Segments, plan.State...) {
-		must(f.own.Blobs().Put(must(donor.Blobs().ReadAll(ref)), int(ref.ChunkBytes)))
+		must(to.Blobs().Put(must(donor.Blobs().ReadAll(ref)), int(ref.ChunkBytes)))
 	}
-	for must(f.own.IndexCopied(nil)) > 0 {
-		settle(f.t, f.own)
+	for must(to.IndexCopied(nil)) > 0 {
+		settle(t, to)
 	}
 	return nil
 }

@@ -52,7 +52,7 @@ func build(records []ledger.StoredRecord, after func(*segment.Builder)) (*segmen
 	b := segment.NewBuilder(firstRecord, supply)
 	var writer recordWriter
 	for i := range records {
-		writer.append(b, &records[i].Op, records[i].Parties, records[i].Outcome, records[i].Time, 0)
+		writer.append(b, &records[i].Op, new(records[i].Verdict()), 0)
 		after(b)
 	}
 	b.Seal()
@@ -208,7 +208,7 @@ func BenchmarkAppendRecord(b *testing.B) {
 	for b.Loop() {
 		open, writer := segment.NewBuilder(firstRecord, nil), recordWriter{}
 		for i := range records {
-			writer.append(open, &records[i].Op, records[i].Parties, records[i].Outcome, records[i].Time, 0)
+			writer.append(open, &records[i].Op, new(records[i].Verdict()), 0)
 		}
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(records)), "ns/record")

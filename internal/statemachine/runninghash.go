@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"encoding/binary"
 	"math/bits"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
@@ -24,5 +25,9 @@ func (h *runningHash) addReceipt(r *ledger.Receipt, rules *Rules) {
 			word = ^word
 		}
 		h.add(word)
+	}
+	if r.Outcome != ledger.Applied && r.DeclinedAccount != (ledger.ID{}) {
+		h.add(binary.LittleEndian.Uint64(r.DeclinedAccount[:8]))
+		h.add(binary.LittleEndian.Uint64(r.DeclinedAccount[8:]))
 	}
 }

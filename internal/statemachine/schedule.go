@@ -41,6 +41,7 @@ func (s *replicatedState) endEntry(e *groupEntry, checkpointed bool) {
 func (s *replicatedState) sealIfDue(checkpointed bool) {
 	if size := s.history.Open().Span().Size; size >= s.settings.SegmentBytes || checkpointed && size > 0 {
 		s.indexNewest()
+		s.queueDigests()
 		s.history.Seal(s.chunkBytes())
 	}
 }
@@ -82,6 +83,14 @@ func (s *replicatedState) hashSchedule() {
 	} else {
 		s.hashHold()
 	}
+	if limits := s.paymentLimits(); limits != 0 {
+		s.hash.add(limits)
+	}
+}
+
+// paymentLimits combines the limits on holds and cuts in one word. It is zero for a log that has neither.
+func (s *replicatedState) paymentLimits() uint64 {
+	return uint64(s.settings.MaxHolds ^ s.cuts.nextAllowed())
 }
 
 func (s *replicatedState) idSchedule() [5]int64 {
@@ -106,7 +115,7 @@ func (s *replicatedState) scheduleCheckWord() (check uint64) {
 	for _, word := range s.idSchedule() {
 		check ^= uint64(word)
 	}
-	return check ^ uint64(s.spent.closed.last) ^ s.settings.hold.checkWord()
+	return check ^ uint64(s.spent.closed.last) ^ s.settings.hold.checkWord() ^ s.paymentLimits()
 }
 
 // checkpointDue reports whether a checkpoint falls on the next entry.
@@ -115,7 +124,8 @@ func (s *replicatedState) checkpointDue(e *groupEntry) bool {
 	requested := e.Kind == s.rules().CheckpointKind || e.Kind == vsr.KindSettings || e.Kind == vsr.KindUpgrade
 	// History expires only at checkpoints, so a log with little traffic needs them too.
 	aged := s.settings.RetainAge > 0 && e.Age-s.checkpointAge >= s.settings.RetainAge
-	return requested || aged || s.entryBytes+s.entryCost(e) >= s.settings.CheckpointBytes
+	cut := e.newCut && s.cuts.allow(e.Time)
+	return requested || aged || cut || s.entryBytes+s.entryCost(e) >= s.settings.CheckpointBytes
 }
 
 // beginCheckpoint stages a checkpoint. The open segment must be empty.
@@ -127,5 +137,5 @@ func (s *replicatedState) beginCheckpoint() {
 	if s.rules().KeepsIDs {
 		manifest.SpentIDs = s.spent.encode()
 	}
-	s.history.StageCheckpoint(manifest, tablesOf(s.accounts), s.chunkBytes())
+	s.history.StageCheckpoint(manifest, tablesOf(s.accounts, &s.cuts), s.chunkBytes())
 }

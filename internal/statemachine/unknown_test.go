@@ -64,7 +64,7 @@ func TestARecordInAnUnknownFormatIsNotDamage(t *testing.T) {
 	fs := rewriteCheckpoint(t, func(s *Machine, m checkpoint.Manifest) []byte {
 		position = m.End()
 		b := segment.NewBuilder(position, segment.NewSupply())
-		new(recordWriter).append(b, new(futureOperation()), ledger.Parties{}, ledger.Applied, m.Base.Time, 0)
+		new(recordWriter).append(b, new(futureOperation()), &ledger.Verdict{Outcome: ledger.Applied, Time: m.Base.Time}, 0)
 		b.Seal()
 		var data []byte
 		for part := b.Drain(); part != nil; part = b.Drain() {

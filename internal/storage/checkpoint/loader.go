@@ -42,8 +42,19 @@ type tablePart struct {
 	table string
 }
 
-func (m *Manifest) allParts() (all []tablePart) {
+// Loaded lists the blobs that a [Loader] needs.
+func (m *Manifest) Loaded() (refs []blob.Ref) {
+	for _, part := range m.loadedParts() {
+		refs = append(refs, part.Ref)
+	}
+	return refs
+}
+
+func (m *Manifest) loadedParts() (all []tablePart) {
 	for _, table := range m.Tables {
+		if table.Frozen {
+			continue
+		}
 		for _, part := range table.Parts {
 			all = append(all, tablePart{part, table.Name})
 		}
@@ -111,7 +122,7 @@ func (l *Loader) Finish(m *Manifest) (StateBuilder, error) {
 // remaining returns a manifest's parts that are not loaded. It first discards what is loaded, unless the
 // manifest's parts begin with that. They don't if the rows have since been divided into parts of another size.
 func (l *Loader) remaining(m *Manifest) []tablePart {
-	all := m.allParts()
+	all := m.loadedParts()
 	if !slices.Equal(l.loaded, all[:min(len(l.loaded), len(all))]) {
 		l.reset()
 	}

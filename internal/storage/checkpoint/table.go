@@ -13,7 +13,9 @@ type Table struct {
 	Name string
 	// AppendOnly says that a row never changes or goes away, so later checkpoints share the table's full parts.
 	AppendOnly bool
-	Parts      []Part // in the order of their rows
+	// Frozen says that the table never changes, and is read from the disk when it is needed. A [Loader] passes over it.
+	Frozen bool
+	Parts  []Part // in the order of their rows
 }
 
 // A Part is a range of a table's rows, in one blob. Each row takes at least one byte.
@@ -45,8 +47,11 @@ func (t Table) Rows() int { return countRows(t.Parts) }
 // SharedRows returns the number of rows that later checkpoints need not write again.
 func (t Table) SharedRows() int { return countRows(t.shared()) }
 
-// shared returns the parts that later checkpoints will also have. The last part may still gain rows.
+// shared returns the parts that later checkpoints will also have. The last part may still gain rows, unless the table is frozen.
 func (t Table) shared() []Part {
+	if t.Frozen {
+		return t.Parts
+	}
 	if !t.AppendOnly || len(t.Parts) == 0 {
 		return nil
 	}
@@ -60,13 +65,30 @@ func countRows(parts []Part) (count int) {
 	return count
 }
 
+// A manifest stores one of these for each table.
+const (
+	mutableTable = iota
+	appendOnlyTable
+	frozenTable
+)
+
+func (t Table) class() byte {
+	switch {
+	case t.Frozen:
+		return frozenTable
+	case t.AppendOnly:
+		return appendOnlyTable
+	}
+	return mutableTable
+}
+
 func (m *Manifest) appendTables(b []byte) []byte {
 	if m.Base.Roster.Version < namedTablesVersion {
 		return m.appendPairedTables(b)
 	}
 	b = binary.AppendUvarint(b, uint64(len(m.Tables)))
 	for _, t := range m.Tables {
-		b = wire.AppendBool(wire.AppendBytes(b, []byte(t.Name)), t.AppendOnly)
+		b = append(wire.AppendBytes(b, []byte(t.Name)), t.class())
 		b = binary.AppendUvarint(b, uint64(len(t.Parts)))
 		for _, part := range t.Parts {
 			b = binary.AppendUvarint(part.Ref.Append(b), uint64(part.Rows))
@@ -81,7 +103,9 @@ func (m *Manifest) readTables(r *wire.Reader) {
 		return
 	}
 	for range r.Count(len(blob.Hash{})) {
-		t := Table{Name: string(r.Bytes()), AppendOnly: r.Bool()}
+		name, class := string(r.Bytes()), r.Byte()
+		t := Table{Name: name, AppendOnly: class == appendOnlyTable, Frozen: class == frozenTable}
+		r.Require(class <= frozenTable)
 		for range r.Count(len(blob.Hash{})) {
 			t.Parts = append(t.Parts, readPart(r, blob.ReadRef(r)))
 		}

@@ -1,0 +1,186 @@
+package ledger
+
+import (
+	"math/bits"
+	"runtime"
+)
+
+// The rules of a [Transaction] are multilateral netting. Accounts and blocks are checked leg by leg. Limits
+// then apply to each account's net change, so a circle of debts settles in any order of its legs.
+
+// A net is the sum of a transaction's legs for one account.
+type net struct {
+	account Ordinal
+	change  int128 // in minor units
+}
+
+func (a *Accounts) decideTransaction(d *Decision, op *Op, c *Context) Outcome {
+	var rest []byte
+	d.legs, rest = a.directory.findLegs(d.legs[:0], op)
+	expires, _, _ := uvarint(rest)
+	if expires != 0 && c.Time >= int64(expires) {
+		return HoldExpired
+	}
+	if len(d.legs) > warmedLegs {
+		runtime.KeepAlive(a.warmLegs(d.legs))
+	}
+	var outcome Outcome
+	outcome, d.DeclinedAccount = a.checkLegs(d, op, c)
+	if outcome != Applied {
+		return outcome
+	}
+	if expires != 0 {
+		return a.decideHold(d, op, rest, c)
+	}
+	d.postNets()
+	return Applied
+}
+
+// checkLegs sets a decision's nets from its legs. If the accounts don't allow them, it returns the first account that fails.
+func (a *Accounts) checkLegs(d *Decision, op *Op, c *Context) (Outcome, ID) {
+	for i := range d.legs {
+		leg := &d.legs[i]
+		if !a.has(leg.Parties) {
+			return missingAccount(op, i, leg.Parties)
+		}
+		if outcome, o := a.checkParties(leg.Parties, c); outcome != Applied {
+			return outcome, a.directory.ID(o)
+		}
+	}
+	d.sumLegs()
+	outcome, o := a.checkNets(d.nets)
+	if outcome != Applied {
+		return outcome, a.directory.ID(o)
+	}
+	return Applied, ID{}
+}
+
+// missingAccount returns the outcome of a leg that does not have two accounts.
+func missingAccount(op *Op, i int, found Parties) (Outcome, ID) {
+	if op.shortLegs {
+		return UnknownDebitAccount, ID{} // only a damaged record names an ordinal that does not exist
+	}
+	switch leg := op.Transaction().Legs[i]; {
+	case leg.Debit == leg.Credit:
+		return SameAccount, leg.Debit
+	case found.Debit == 0:
+		return UnknownDebitAccount, leg.Debit
+	default:
+		return UnknownCreditAccount, leg.Credit
+	}
+}
+
+// checkParties checks that money may move between two accounts that exist.
+func (a *Accounts) checkParties(p Parties, c *Context) (Outcome, Ordinal) {
+	switch {
+	case p.Debit == p.Credit:
+		return SameAccount, p.Debit
+	case a.directory.checked(p.Debit).currency != a.directory.checked(p.Credit).currency:
+		return CurrencyMismatch, p.Credit
+	case a.amendments.Len() == 0:
+		return Applied, 0
+	}
+	debit, credit := a.standingOf(p.Debit).bars, a.standingOf(p.Credit).bars
+	switch {
+	case debit&closed != 0:
+		return AccountClosed, p.Debit
+	case credit&closed != 0:
+		return AccountClosed, p.Credit
+	case debit&debitsBlocked != 0 && !a.directory.writer(c.Writer).Admin:
+		return DebitsBlocked, p.Debit
+	case credit&creditsBlocked != 0:
+		return CreditsBlocked, p.Credit
+	}
+	return Applied, 0
+}
+
+// checkNets returns the first account that would overflow, or else the first that lacks the funds.
+//
+// A balance must fit in 64 bits whichever of the open holds are posted. That is why posting can't fail.
+func (a *Accounts) checkNets(nets []net) (outcome Outcome, declined Ordinal) {
+	outcome = Applied
+	for i := range nets {
+		n := &nets[i]
+		after := wide(a.Balance(n.account)).plus(n.change)
+		lowest, highest, overdraft := after, after, a.directory.attributes(n.account).overdraft
+		if !a.plain(n.account) {
+			s := a.standingOf(n.account)
+			lowest, highest, overdraft = after.minus(wide(s.held)), after.plus(int128{low: s.incoming}), s.overdraftOr(overdraft)
+		}
+		if !lowest.fitsInt64() || !highest.fitsInt64() {
+			return Overflow, n.account
+		}
+		if passes(int64(lowest.low), overdraft) && n.change.negative() && outcome == Applied {
+			outcome, declined = InsufficientFunds, n.account
+		}
+	}
+	return outcome, declined
+}
+
+// passes reports whether a balance is further below zero than an overdraft allows.
+func passes(balance, overdraft int64) bool { return overdraft != Unlimited && balance < -overdraft }
+
+// postNets moves the money. A net need not fit in 64 bits, but the balance that it leaves does, so the sum may wrap.
+func (d *Decision) postNets() {
+	for i := range d.nets {
+		d.post(d.nets[i].account, int64(d.nets[i].change.low))
+	}
+}
+
+// A netting is the working memory that turns legs into nets.
+type netting struct {
+	legs  []shortLeg
+	nets  []net // in the order in which the legs first name their accounts
+	table [8 * MaxLegs]uint16
+}
+
+// sumLegs sets the nets. Its table has open addressing, and holds a net's index plus one.
+func (n *netting) sumLegs() {
+	sizeBits := 3 + bits.Len(uint(max(len(n.legs), 1)-1))
+	table := n.table[:1<<sizeBits]
+	clear(table)
+	nets := n.nets[:0]
+	add := func(o Ordinal, amount int64) {
+		at := int(uint32(o) * 0x9e3779b1 >> (32 - sizeBits))
+		for ; table[at] != 0; at = (at + 1) & (len(table) - 1) {
+			if found := &nets[table[at]-1]; found.account == o {
+				found.change = found.change.plus(wide(amount))
+				return
+			}
+		}
+		nets = append(nets, net{o, wide(amount)})
+		table[at] = uint16(len(nets))
+	}
+	for _, leg := range n.legs {
+		add(leg.Debit, -leg.amount)
+		add(leg.Credit, leg.amount)
+	}
+	n.nets = nets
+}
+
+// warmedLegs is how many legs of each transaction [Accounts.Warm] loads. A longer transaction
+// has enough cache misses of its own to overlap.
+const warmedLegs = 8
+
+// warmListed loads the accounts of the legs that [Accounts.warm] has listed. In one tight loop their cache misses overlap.
+func (a *Accounts) warmListed() int64 {
+	legs := a.warming
+	a.warming = legs[:0]
+	return a.warmLegs(legs)
+}
+
+func (a *Accounts) warmLegs(legs []shortLeg) (touched int64) {
+	for _, leg := range legs {
+		if a.has(leg.Parties) {
+			touched += a.touch(leg.Debit) + a.directory.attributes(leg.Debit).overdraft
+			touched += a.touch(leg.Credit) + a.directory.attributes(leg.Credit).overdraft
+		}
+	}
+	return touched
+}
+
+// sumLegsOf sets the legs and the nets to those of a transaction in short form.
+func (n *netting) sumLegsOf(op *Op) {
+	n.legs = decodeShortLegs(n.legs[:0], op.terms, MaxLegs)
+	n.sumLegs()
+}

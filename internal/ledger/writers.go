@@ -1,0 +1,168 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"math"
+	"strings"
+	"sync"
+	"unsafe"
+)
+
+// Every record names its writer, and a name may be longer than the rest of the record. So writers are dictionary-encoded:
+// the ledger numbers them in the order of their first records, and only a writer's first record has its name.
+// A tag names the writer of what follows it:
+//
+//	110xxxxx                             ordinal x; zero is no writer
+//	111xxxxx, uvarint(y)                 ordinal 32y+x, where y is not zero
+//	1110000a, 0, len(name), name         a writer that has no ordinal yet; a is 1 for an admin
+//
+// In history a tag precedes a record whose writer differs from that of the block's previous record. In the log a tag begins a
+// request, and holds only for operations whose first byte has the bit [signed]. So a request from a gateway
+// that names no writer never takes the name, or the rights, of the request before it.
+
+const (
+	// MaxWriterBytes bounds a writer's name.
+	MaxWriterBytes = 127
+	// MaxWriterTagBytes bounds what naming its writer adds to a request or a record.
+	MaxWriterTagBytes = 3 + MaxWriterBytes
+
+	writerTag     = 0b1100_0000
+	longWriterTag = 0b1110_0000
+	writerTagBits = 5
+	writerTagMask = 1<<writerTagBits - 1
+	signed        = 1 << 6
+)
+
+// A Writer is the certificate that sent an operation. It is no part of the operation's body, so another writer may retry.
+type Writer struct {
+	Name  string
+	Admin bool // may debit an account whose debits are blocked
+}
+
+// A WriterRef is a writer as a tag names it. The zero value is no writer.
+type WriterRef struct {
+	ordinal uint32
+	named   *Writer // if the tag has the name in place of an ordinal
+}
+
+func (w WriterRef) append(b []byte) []byte {
+	switch {
+	case w.named != nil:
+		return w.named.append(b)
+	case w.ordinal <= writerTagMask:
+		return append(b, writerTag|byte(w.ordinal))
+	}
+	return binary.AppendUvarint(append(b, longWriterTag|byte(w.ordinal&writerTagMask)), uint64(w.ordinal>>writerTagBits))
+}
+
+func (w *Writer) append(b []byte) []byte {
+	tag := byte(longWriterTag)
+	if w.Admin {
+		tag++
+	}
+	return append(append(b, tag, 0, byte(len(w.Name))), w.Name...)
+}
+
+// decode reads the tag at the front of b.
+func (w *WriterRef) decode(b []byte) (rest []byte, ok bool) {
+	low := uint32(b[0] & writerTagMask)
+	if b[0] < longWriterTag {
+		*w = WriterRef{ordinal: low}
+		return b[1:], true
+	}
+	high, rest, _ := uvarint(b[1:])
+	if high != 0 {
+		*w = WriterRef{ordinal: uint32(high)<<writerTagBits | low}
+		return rest, high <= math.MaxUint32>>writerTagBits
+	}
+	name, rest, ok := shortBytes(rest, MaxWriterBytes)
+	*w = WriterRef{named: &Writer{Name: string(name), Admin: low == 1}}
+	return rest, ok && low <= 1
+}
+
+// A writerList is a snapshot of the table of writers, which is only appended to.
+type writerList struct {
+	rows     []writerRow
+	ordinals *sync.Map // from a Writer to its ordinal; it may be ahead of rows
+	hash     uint64    // the sum of the rows' hashes
+}
+
+type writerRow struct {
+	Writer
+	first Position // of the writer's first record
+	check uint32   // of the other fields
+}
+
+func (r *writerRow) append(b []byte) []byte {
+	return r.Writer.append(binary.AppendUvarint(b, uint64(r.first)))
+}
+
+func (r *writerRow) checkWord() uint32 {
+	seed := uint32(r.first) ^ uint32(r.first>>32)
+	if r.Admin {
+		seed = ^seed
+	}
+	return crc32.Update(seed, castagnoli, unsafe.Slice(unsafe.StringData(r.Name), len(r.Name)))
+}
+
+// Writers returns the number of writers that have made a record.
+func (d Directory) Writers() int {
+	if d.writers == nil {
+		return 0
+	}
+	return len(d.writers.rows)
+}
+
+// writer returns the writer that a tag names, or zero if this directory lacks its ordinal.
+func (d *Directory) writer(ref WriterRef) Writer {
+	if ref.named != nil {
+		return *ref.named
+	}
+	if ref.ordinal == 0 || int(ref.ordinal) > d.Writers() {
+		return Writer{}
+	}
+	row := &d.writers.rows[ref.ordinal-1]
+	if row.check != row.checkWord() {
+		d.reportCorruption()
+	}
+	return row.Writer
+}
+
+// Sign returns the tag for a writer's request. The tag has an ordinal if the writer's first record is at or before a position.
+func (d Directory) Sign(w Writer, through Position) WriterRef {
+	if w == (Writer{}) {
+		return WriterRef{}
+	}
+	w.Name = strings.ToValidUTF8(w.Name[:min(len(w.Name), MaxWriterBytes)], "")
+	if found, ok := d.writers.ordinals.Load(w); ok {
+		if ref := (WriterRef{ordinal: found.(uint32)}); d.writer(ref) == w && d.writers.rows[ref.ordinal-1].first <= through {
+			return ref
+		}
+	}
+	return WriterRef{named: new(w)}
+}
+
+// Enroll returns the tag for the record at a position, given its operation's tag in the log. It adds a new writer to the table.
+func (a *Accounts) Enroll(ref WriterRef, at Position) WriterRef {
+	if ref.named == nil && int(ref.ordinal) <= len(a.directory.writers.rows) {
+		return ref
+	}
+	return a.enroll(ref.named, at)
+}
+
+func (a *Accounts) enroll(w *Writer, at Position) WriterRef {
+	if w == nil {
+		return WriterRef{} // only a broken gateway names an ordinal that does not exist
+	}
+	ref := a.directory.Sign(*w, at)
+	if ref.named != nil {
+		list, row := *a.directory.writers, writerRow{Writer: *ref.named, first: at}
+		row.check = row.checkWord()
+		list.rows = append(list.rows, row)
+		list.hash += mix(uint64(len(list.rows))<<32 | uint64(row.check))
+		list.ordinals.Store(row.Writer, uint32(len(list.rows)))
+		a.directory.writers = &list
+	}
+	return ref
+}

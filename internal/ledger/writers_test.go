@@ -1,0 +1,45 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+)
+
+func writersOf(t *testing.T, d Directory, body []byte) (writers []Writer) {
+	var decoder LogDecoder
+	for len(body) > 0 {
+		var err error
+		if _, body, err = decoder.Decode(body, new(Op)); err != nil {
+			t.Fatal(err)
+		}
+		writers = append(writers, d.writer(decoder.Writer()))
+	}
+	return writers
+}
+
+func TestAWriterCoversOnlyItsOwnRequest(t *testing.T) {
+	d, root := populated(2).Directory(), Writer{Name: "root", Admin: true}
+	request := transfer(1, 2, 1).Append(transfer(1, 2, 1).Append(nil))
+	body := d.Shorten(request, d.Sign(root, 0))
+	rest, count, sum := Filter(body, func(place int) bool { return place == 1 })
+	body = slices.Concat(rest, d.Shorten(request, d.Sign(Writer{}, 0)), body)
+	if got := writersOf(t, d, body); !slices.Equal(got, []Writer{root, {}, {}, root, root}) || count != 1 || sum != ChecksumOf(rest) {
+		t.Errorf("the writers are %v, and %d operations were kept", got, count)
+	}
+}
+
+func TestAWriterTakesAByteOrTwoOnceItsOrdinalIsConfirmed(t *testing.T) {
+	a, request := populated(2), transfer(1, 2, 1).Append(nil)
+	for at := Position(1); at < 5000; at++ {
+		w := Writer{Name: fmt.Sprint("bank-", at)}
+		a.Enroll(a.Directory().Sign(w, at), at)
+		d := a.Directory()
+		for confirmed, want := range map[Position]int{at - 1: 3 + len(w.Name), at: 1 + int(min(at/32, 1)+at/4096)} {
+			body := d.Shorten(request, d.Sign(w, confirmed))
+			if cost := len(body) - len(d.Shorten(request, WriterRef{})); cost != want || writersOf(t, d, body)[0] != w {
+				t.Fatalf("%v, confirmed through %d, takes %d bytes and reads as %v", w, confirmed, cost, writersOf(t, d, body))
+			}
+		}
+	}
+}

@@ -1,0 +1,20 @@
+package replica
+
+import "github.com/ledgerlog/ledgerlog/internal/vsr"
+
+// expireHolds has the primary commit an empty write while some hold is past its deadline. Holds expire
+// at the start of an entry, by the entry's time, and an idle log has no entries of its own.
+func (r *Replica) expireHolds() {
+	deadline := r.machineState.NextDeadline
+	due := deadline != 0 && deadline <= max(r.clock.Time(), r.protocol.HeadTime())
+	if !due || !r.state.Leading || r.expiringHolds {
+		return
+	}
+	r.expiringHolds = true
+	r.gateway.SubmitEntry(r.Position(), vsr.KindOperations, nil, func(err error) {
+		r.expiringHolds = false
+		if err == nil {
+			r.expireHolds() // one entry expires only so many
+		}
+	})
+}

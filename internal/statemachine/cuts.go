@@ -1,0 +1,154 @@
+package statemachine
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
+	"github.com/ledgerlog/ledgerlog/internal/wire"
+)
+
+// A cut costs execution one copy-on-write snapshot, and makes a checkpoint fall on its entry. Flush hashes the snapshot,
+// and writes it as frozen tables of that checkpoint, which later checkpoints list again. So a cut takes no memory
+// once it is written, and is confirmed, copied, scrubbed and repaired as any other part of a checkpoint is.
+
+const (
+	// KeptCuts is how many of the latest cuts can be read.
+	KeptCuts = 4
+	// cutRowsPerMillisecond sets the least time from one cut to the next, by the first one's accounts and holds.
+	// BenchmarkCut shows about ten times that pace. So cuts can't keep Flush from writing history.
+	cutRowsPerMillisecond = 1000
+)
+
+// cuts is the replicated state of the latest cuts. The zero value stands for a log that has had none.
+type cuts struct {
+	kept     []*cut // oldest first; snapshots share the list
+	unqueued []*cut // of the entry that is being executed, whether they are kept or not
+
+	hasher   *cutHasher
+	queuedTo ledger.Position // the hasher has been given all records before this
+}
+
+// A cut describes one cut. Only the hasher sets its digests.
+type cut struct {
+	id                         ledger.ID
+	position, previousPosition ledger.Position
+	nextAllowed                int64 // the earliest time for the next cut, in Unix nanoseconds
+	digest, previousDigest     [32]byte
+
+	source *ledger.CutSource // until a checkpoint takes it
+}
+
+// allow reports whether a cut may be made at a time.
+func (c *cuts) allow(time int64) bool { return time >= c.nextAllowed() }
+
+func (c *cuts) nextAllowed() int64 {
+	if len(c.kept) == 0 {
+		return 0
+	}
+	return c.kept[len(c.kept)-1].nextAllowed
+}
+
+func (c *cuts) add(id ledger.ID, at ledger.Position, now int64, source *ledger.CutSource) {
+	pause := time.Duration((source.Len()+source.OpenHolds())/cutRowsPerMillisecond) * time.Millisecond
+	added := &cut{id: id, position: at, nextAllowed: now + int64(pause), source: source}
+	if len(c.kept) == 0 {
+		c.hasher, c.queuedTo = &cutHasher{digest: ledger.NewDigest([32]byte{})}, at
+	} else {
+		added.previousPosition = c.kept[len(c.kept)-1].position
+	}
+	c.kept = append(slices.Clone(c.kept[max(len(c.kept)+1-KeptCuts, 0):]), added)
+	c.unqueued = append(c.unqueued, added)
+}
+
+// markNewCuts sets [groupEntry.newCut], once the group's duplicates are known.
+func (l *lookups) markNewCuts(g *group) {
+	for _, i := range g.cuts {
+		if l.receipts[i].Outcome == 0 && int(l.firstCopy[i]) == i {
+			g.entries[slices.IndexFunc(g.entries, func(e groupEntry) bool { return i < e.to })].newCut = true
+		}
+	}
+}
+
+// queueDigests gives the hasher the open segment's records, and the new cuts among them. It runs just before the segment ends.
+func (s *replicatedState) queueDigests() {
+	c := &s.cuts
+	if c.hasher == nil {
+		return
+	}
+	records := hashedRecords{image: s.history.Open().Image(), accounts: s.accounts.Directory(), corruption: s.history.Corruption()}
+	for _, each := range c.unqueued {
+		c.hasher.addRecords(&records, c.queuedTo, each.position)
+		c.hasher.addCut(each, each.source)
+		c.queuedTo = each.position + 1
+	}
+	c.hasher.addRecords(&records, c.queuedTo, records.image.End())
+	c.queuedTo = records.image.End()
+}
+
+const cutsTable = "cuts"
+
+func (c *cut) holdsTable() string    { return fmt.Sprintf("cut %d holds", c.position) }
+func (c *cut) accountsTable() string { return fmt.Sprintf("cut %d accounts", c.position) }
+
+// tables takes the cuts' part of a checkpoint. The open segment must be empty.
+func (c *cuts) tables() checkpoint.StateSnapshot {
+	var sources []*ledger.CutSource
+	state := checkpoint.StateSnapshot{Release: func() {
+		for _, source := range sources {
+			source.Release()
+		}
+	}}
+	if c.hasher == nil {
+		return state
+	}
+	// The list of cuts is encoded first. That finishes the hashing, which the other tables need.
+	kept, hashState := c.kept, c.hasher.stateHere()
+	state.Tables = []checkpoint.TableSnapshot{{Name: cutsTable, Rows: 1, Append: func(b []byte, _, _ int) []byte { return appendCuts(b, hashState(), kept) }}}
+	for _, each := range kept {
+		holds := checkpoint.TableSnapshot{Name: each.holdsTable(), Frozen: true, MaxPartRows: partHolds}
+		accounts := checkpoint.TableSnapshot{Name: each.accountsTable(), Frozen: true}
+		if source := each.source; source != nil {
+			holds.Rows, holds.Append = source.OpenHolds(), source.AppendHolds
+			accounts.Rows, accounts.Append = source.Len(), source.AppendAccounts
+		}
+		state.Tables = append(state.Tables, holds, accounts)
+	}
+	for _, each := range c.unqueued {
+		sources, each.source = append(sources, each.source), nil
+	}
+	c.unqueued = nil
+	return state
+}
+
+// appendCuts encodes the one row of the table that lists the cuts.
+func appendCuts(b, hashState []byte, kept []*cut) []byte {
+	b = binary.AppendUvarint(wire.AppendBytes(b, hashState), uint64(len(kept)))
+	for _, c := range kept {
+		b = append(append(append(b, c.id[:]...), c.digest[:]...), c.previousDigest[:]...)
+		b = wire.AppendUvarints(b, uint64(c.position), uint64(c.previousPosition), uint64(c.nextAllowed))
+	}
+	return b
+}
+
+func decodeCuts(row []byte) (cuts, error) {
+	in := wire.NewReader(row)
+	digest, err := ledger.ResumeDigest(in.Bytes())
+	decoded := cuts{hasher: &cutHasher{digest: digest}}
+	for range in.Count(len(ledger.ID{})) {
+		c := new(cut)
+		in.Fill(c.id[:])
+		in.Fill(c.digest[:])
+		in.Fill(c.previousDigest[:])
+		c.position, c.previousPosition, c.nextAllowed = ledger.Position(in.Uvarint()), ledger.Position(in.Uvarint()), int64(in.Uvarint())
+		decoded.kept, decoded.hasher.previous = append(decoded.kept, c), c.digest
+	}
+	in.Require(err == nil && len(decoded.kept) > 0)
+	if err := in.Finish(); err != nil {
+		return cuts{}, fmt.Errorf("a checkpoint's list of cuts: %w", err)
+	}
+	return decoded, nil
+}

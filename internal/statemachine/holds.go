@@ -1,0 +1,183 @@
+package statemachine
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+)
+
+// The ledger knows the holds that are open. This file joins those with history, which knows how holds have ended.
+
+// minExpiryBytes is about how many bytes of expiries any entry may write: some 500 holds of one leg, which take
+// under a millisecond. An entry may also write as many as it has itself, so expiry keeps up with any load.
+const minExpiryBytes = 16 << 10
+
+// expireHolds begins an entry of operations with the expiries that are due at its time.
+func (s *replicatedState) expireHolds(out *results, c *ledger.Context, bodyBytes int) {
+	for len(out.endings)*ledger.MinRecordBytes+len(out.details) < minExpiryBytes+bodyBytes {
+		op, due := s.accounts.DueExpiry(c.Time)
+		if !due {
+			return
+		}
+		s.accounts.Decide(&s.decision, &op, nil, c)
+		if s.decision.Outcome != ledger.Applied {
+			s.history.Corruption().Report(errLostHold)
+			return
+		}
+		s.accounts.Apply(&s.decision)
+		out.details = s.decision.AppendDetails(out.details)
+		out.addEnding(op, ledger.HoldExpired, c)
+		c.Position++
+	}
+}
+
+var errLostHold = errors.New("the table of open holds in memory lacks a hold that has not ended")
+
+// addEnding lists the record that ends a hold. The id index will have that record only after the group,
+// so the group's later operations learn of the ending from the context.
+func (r *results) addEnding(op ledger.Op, ending ledger.Outcome, c *ledger.Context) {
+	r.add(^len(r.endings))
+	r.endings = append(r.endings, op)
+	c.Endings[op.ID] = ending
+}
+
+// lookUpHolds is the last step of deduplication. Unlike the others, it needs the open holds as they are directly before the group.
+func (m *Machine) lookUpHolds(l *lookups, g *group, snap *snapshot, accounts *ledger.Accounts) error {
+	if accounts.OpenHolds() > 0 {
+		l.answerFromOpenHolds(g, accounts, snap.spent.forgetsIDs())
+	}
+	var notOpen []ledger.ID
+	for _, i := range g.resolves {
+		if hold := g.ops[i].Resolve().Hold; l.receipts[i].Outcome == 0 && !accounts.IsOpenHold(hold) {
+			notOpen = append(notOpen, hold)
+		}
+	}
+	endings, err := m.findEndings(&l.searches[0], snap, notOpen)
+	for i, ending := range endings {
+		if ending != nil {
+			l.endings[notOpen[i]] = ending.Op.Ending()
+		}
+	}
+	return err
+}
+
+// answerFromOpenHolds makes an open hold's id outlive retention: the hold's own record answers where history has nothing left.
+//
+// What counts is whether the hold is open at the start of an operation's entry. That is known only
+// for the first entry, so the group ends before a later entry that has such an operation.
+func (l *lookups) answerFromOpenHolds(g *group, accounts *ledger.Accounts, forgetsIDs bool) {
+	for i := range g.ops {
+		receipt := &l.receipts[i]
+		mayBeLost := receipt.Outcome == ledger.IDExpired || receipt.Outcome == 0 && forgetsIDs
+		if !mayBeLost || !accounts.IsOpenHold(g.ops[i].ID) {
+			continue
+		}
+		if i >= g.entries[0].to {
+			for len(g.ops) > i {
+				g.dropLast()
+			}
+			return
+		}
+		if hold := accounts.OpenHold(g.ops[i].ID); hold != nil {
+			if answer := receiptForUsedID(receiptOf(hold), g.expanded(i).Equal(&hold.Op)); answer.Duplicate || receipt.Outcome == 0 {
+				*receipt = answer
+			}
+		}
+	}
+}
+
+// findEndings returns the Resolve or the Expiry that has ended each hold, or nil if history retains none.
+func (m *Machine) findEndings(memory *search, snap *snapshot, holds []ledger.ID) ([]*ledger.Record, error) {
+	if len(holds) == 0 {
+		return nil, nil
+	}
+	keys, endings := make([][16]byte, len(holds)), make([]*ledger.Record, len(holds))
+	for i, hold := range holds {
+		keys[i] = ledger.EndingKey(hold)
+	}
+	memory.endings = true
+	err := m.searchIndex(memory, snap, snap.history.Oldest(), keys, func(i int, found *firstUse) {
+		// An id that the cluster has forgotten may name a second hold.
+		if found.Position >= snap.history.Oldest() && (endings[i] == nil || found.Position > endings[i].Position) {
+			endings[i] = new(found.Record)
+		}
+	})
+	memory.endings = false
+	if err != nil {
+		return nil, err
+	}
+	resolved := slices.DeleteFunc(slices.Clone(endings), func(r *ledger.Record) bool { return r == nil || r.Op.Kind != ledger.HoldEnd })
+	return endings, m.readResolves(snap, resolved)
+}
+
+// readResolves replaces each [ledger.HoldEnd] by the record before it, which is in the same segment.
+func (m *Machine) readResolves(snap *snapshot, records []*ledger.Record) error {
+	errs := make([]error, len(records))
+	readOne := func(_, i int) {
+		var read recordList
+		read, errs[i] = m.read(snap, nil, records[i].Position-1, 1, 0)
+		if errs[i] != nil {
+			return
+		}
+		read[0].Detach()
+		if !read[0].Expand(snap.accounts) {
+			errs[i] = errUnknownOrdinal
+		}
+		*records[i] = read[0].Record
+	}
+	if len(records) > 0 {
+		m.options.Scheduler.Parallel("reads of records", maxReaders, len(records), readOne)
+	}
+	return worstOf(errs)
+}
+
+// Holds is [Machine.Lookup] for holds. It returns the whole record of an open hold, whatever has expired. It also
+// returns the Resolve or the Expiry that has ended each hold, while that is retained.
+func (m *Machine) Holds(ids []ledger.ID) (holds, endings []*ledger.Record, at ledger.Position, err error) {
+	open, before, err := m.openHolds(ids)
+	if err != nil {
+		return nil, nil, 0, err
+	}
+	if holds, at, err = m.Lookup(ids); err != nil {
+		return nil, nil, 0, err
+	}
+	after := m.snapshot.Load()
+	if endings, err = m.findEndings(new(search), after, ids); err != nil {
+		return nil, nil, 0, err
+	}
+	if after.history.Corruption() != before.history.Corruption() || after.history.Oldest() != before.history.Oldest() {
+		return m.Holds(ids) // the state was replaced, or history expired, between the three steps
+	}
+	for i, hold := range holds {
+		wasMade := hold != nil && hold.Op.IsHold() && hold.Outcome == ledger.Applied && hold.Position <= before.history.Last()
+		switch {
+		case open[i] != nil:
+			holds[i] = open[i]
+		case wasMade && endings[i] == nil:
+			after.history.Corruption().Report(errLostHold)
+		}
+		if end := endings[i]; end != nil && (end.Position > at || holds[i] != nil && end.Position < holds[i].Position) {
+			endings[i] = nil
+		}
+	}
+	if after.corruption() != nil {
+		return nil, nil, 0, storage.ErrDamaged
+	}
+	return holds, endings, at, nil
+}
+
+// openHolds returns the record of each hold that is open, and the snapshot of the same moment.
+func (m *Machine) openHolds(ids []ledger.ID) ([]*ledger.Record, *snapshot, error) {
+	m.executing.RLock()
+	defer m.executing.RUnlock()
+	if m.state.unloaded != nil {
+		return nil, nil, storage.ErrDamaged
+	}
+	open := make([]*ledger.Record, len(ids))
+	for i, id := range ids {
+		open[i] = m.state.accounts.OpenHold(id)
+	}
+	return open, m.snapshot.Load(), nil
+}
