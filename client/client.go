@@ -7,6 +7,9 @@
 // Create one [Client] and share it among all goroutines. The client connects to a near replica
 // that is ready, and merges concurrent calls into batches.
 //
+// Besides transfers, the ledger has [Transaction] for legs that apply together, [Hold] and [Resolve]
+// for reservations, [Amend] for limits and blocks, and [Client.Cut] for the books at one position.
+//
 // # How a write ends
 //
 // Every operation has an [ID], which is its idempotency key: an operation takes effect at

@@ -34,8 +34,8 @@ func (q *batcher) observe(s *stream, b *batch, a *answer) {
 	for i := range a.receipts {
 		shown.addRecord(a.receipts[i].Position, a.receipts[i].Time)
 	}
-	if n := len(a.page); n > 0 {
-		shown.addRecord(a.page[n-1].Position, a.page[n-1].Time)
+	if n := len(a.page.records); n > 0 {
+		shown.addRecord(a.page.records[n-1].Position, a.page.records[n-1].Time)
 	}
 	s.confirmed.add(b.seen)
 	s.confirmed.add(shown)

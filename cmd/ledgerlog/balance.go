@@ -17,15 +17,40 @@ type balanceVerb struct {
 }
 
 type balance struct {
-	ID        client.ID `json:"id"`
-	Balance   int64     `json:"balance"`
-	Currency  string    `json:"currency"`
-	Overdraft overdraft `json:"overdraft"`
-	Position  uint64    `json:"position"`
+	ID             client.ID `json:"id"`
+	Balance        int64     `json:"balance"`
+	Currency       string    `json:"currency"`
+	Overdraft      overdraft `json:"overdraft"`
+	Held           int64     `json:"held,omitempty"`
+	Version        uint64    `json:"version,omitempty"`
+	DebitsBlocked  bool      `json:"debits_blocked,omitempty"`
+	CreditsBlocked bool      `json:"credits_blocked,omitempty"`
+	Closed         bool      `json:"closed,omitempty"`
+	Position       uint64    `json:"position"`
+}
+
+func balanceOf(a *client.Account, position uint64) balance {
+	return balance{a.ID, a.Balance, a.Currency.String(), overdraft(a.Overdraft), a.Held, a.Version, a.DebitsBlocked, a.CreditsBlocked, a.Closed, position}
 }
 
 func (b balance) String() string {
-	return fmt.Sprintf("%v: %d %s (%s; at position %d)", b.ID, b.Balance, b.Currency, b.Overdraft.describe(), b.Position)
+	terms := b.Overdraft.describe()
+	if b.Held != 0 {
+		terms = fmt.Sprintf("%d held; %s", b.Held, terms)
+	}
+	if b.DebitsBlocked {
+		terms += "; debits blocked"
+	}
+	if b.CreditsBlocked {
+		terms += "; credits blocked"
+	}
+	if b.Closed {
+		terms += "; closed"
+	}
+	if b.Version != 0 {
+		terms += fmt.Sprintf("; version %d", b.Version)
+	}
+	return fmt.Sprintf("%v: %d %s (%s; at position %d)", b.ID, b.Balance, b.Currency, terms, b.Position)
 }
 
 func (v *balanceVerb) Run(ctx context.Context) error {
@@ -42,7 +67,7 @@ func (v *balanceVerb) Run(ctx context.Context) error {
 	for i, a := range accounts {
 		if a == nil {
 			missing = errors.Join(missing, fmt.Errorf("there is no account %v at position %d", v.Accounts[i], position))
-		} else if err := v.print(os.Stdout, balance{a.ID, a.Balance, a.Currency.String(), overdraft(a.Overdraft), position}); err != nil {
+		} else if err := v.print(os.Stdout, balanceOf(a, position)); err != nil {
 			return err
 		}
 	}

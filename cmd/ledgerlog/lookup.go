@@ -11,7 +11,7 @@ import (
 )
 
 type lookupVerb struct {
-	ID client.ID `arg:"" help:"A transfer's id, or an account's, for the operation that opened it."`
+	ID client.ID `arg:"" help:"An operation's id, or an account's, for the operation that opened it."`
 	format
 	target
 }

@@ -13,6 +13,7 @@ type setVerb struct {
 	Retention      retentionVerb `cmd:"" help:"Set how much history the cluster keeps. An operation that expires cannot run again."`
 	RetainIDs      retainIDsVerb `cmd:"" name:"retain-ids" help:"Set for how long the receipts of expired operations are kept. An id whose receipt is dropped can pay twice."`
 	MaxAccounts    accountsVerb  `cmd:"" help:"Set how many accounts may be opened. Each takes 68 bytes of every replica's memory."`
+	MaxHolds       holdsVerb     `cmd:"" help:"Set how many holds may be open at once. All are in every replica's memory."`
 	RebuildMaxRate maxRateVerb   `cmd:"" aliases:"rebuild-ceiling" help:"Limit the rate of rebuilding, on each replica until it restarts."`
 }
 
@@ -92,6 +93,24 @@ func (v *accountsVerb) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Printf("Accounts can now be opened until there are %d.\n", v.Limit)
+	return nil
+}
+
+type holdsVerb struct {
+	Limit int64 `arg:"" help:"Such as 20000000."`
+	target
+}
+
+func (v *holdsVerb) Run(ctx context.Context) error {
+	c, err := v.connect(pki.RoleAdmin)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	if err := c.SetMaxHolds(ctx, v.Limit); err != nil {
+		return err
+	}
+	fmt.Printf("Holds can now be placed until %d are open.\n", v.Limit)
 	return nil
 }
 

@@ -33,7 +33,7 @@ func TestOnlyATransferWithANewIDIsSentAgainAfterAStaleRefusal(t *testing.T) {
 		go func() { _ = server.Serve(port) }()
 		t.Cleanup(func() { server.Close(context.Background()) })
 
-		verb := transferVerb{From: client.ID{'a'}, To: client.ID{'b'}, Amount: 1, ID: given}
+		verb := transferVerb{From: client.ID{'a'}, To: client.ID{'b'}, Amount: 1, writeFlags: writeFlags{idFlags: idFlags{ID: given}}}
 		verb.access = access{Address: []string{port.Addr().String()}, Timeout: time.Minute}
 		err = verb.Run(t.Context())
 		exit, _ := errors.AsType[exitError](err)

@@ -59,7 +59,7 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 	}
 	stream.memory = s.newReservation(r)
 	stream.reader.Meter = stream.memory
-	session := s.newSession(stream, role, stream.memory, horizon)
+	session := s.newSession(stream, role, stream.socket.holder, stream.memory, horizon)
 	// Leave this goroutine, so that net/http frees its buffers.
 	go stream.socket.serveMessages(stream.reader.Await, session.serveNext, func() {
 		session.finish()
@@ -118,7 +118,7 @@ func (s ledgerService) Stream(ctx context.Context, stream *connect.BidiStream[pb
 	caller := callerOf(ctx)
 	messages := &grpcStream{caller: caller, stream: stream, reader: streamcodec.NewReader(caller.body, maxMessageBytes)}
 	messages.reader.Meter = caller.memory
-	session := s.newSession(messages, caller.role, caller.memory, caller.origin.horizon)
+	session := s.newSession(messages, caller.role, caller.holder, caller.memory, caller.origin.horizon)
 	defer session.finish()
 	for session.serveNext() {
 	}

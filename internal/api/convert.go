@@ -1,12 +1,9 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"time"
-	"unicode/utf8"
-
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
@@ -43,8 +40,20 @@ func parseOp(operation *pb.Operation) (ledger.Op, error) {
 		return parseOpening(kind.OpenAccount)
 	case *pb.Operation_Transfer:
 		return parseTransfer(kind.Transfer)
+	case *pb.Operation_Transaction:
+		return parseTransaction(kind.Transaction)
+	case *pb.Operation_Resolve:
+		return parseResolve(kind.Resolve)
+	case *pb.Operation_Amend:
+		return parseAmend(kind.Amend)
+	case *pb.Operation_Cut:
+		op := ledger.Op{Kind: ledger.Cut}
+		err := parseID(&op.ID, "id", kind.Cut.GetId())
+		return op, err
+	case *pb.Operation_Expiry, *pb.Operation_HoldEnd:
+		return ledger.Op{}, errors.New(`only the cluster writes "expiry" and "holdEnd": to end a hold, give "resolve"`)
 	}
-	return ledger.Op{}, errors.New(`give either "openAccount" or "transfer"`)
+	return ledger.Op{}, errors.New(`give one of "openAccount", "transfer", "transaction", "resolve", "amend" and "cut"`)
 }
 
 func parseOpening(open *pb.OpenAccountRequest) (op ledger.Op, err error) {
@@ -58,10 +67,7 @@ func parseOpening(open *pb.OpenAccountRequest) (op ledger.Op, err error) {
 }
 
 func parseTransfer(transfer *pb.TransferRequest) (op ledger.Op, err error) {
-	op = ledger.Op{Kind: ledger.Transfer, Amount: transfer.GetAmount(), Memo: transfer.GetMemoBytes()}
-	if op.Memo == nil {
-		op.Memo = []byte(transfer.GetMemo())
-	}
+	op = ledger.Op{Kind: ledger.Transfer, Amount: transfer.GetAmount(), Memo: memoOf(transfer)}
 	err = errors.Join(
 		parseID(&op.ID, "id", transfer.GetId()),
 		parseID(&op.Debit, "debit", transfer.GetDebit()),
@@ -69,74 +75,78 @@ func parseTransfer(transfer *pb.TransferRequest) (op ledger.Op, err error) {
 	return op, err
 }
 
+func parseTransaction(transaction *pb.Transaction) (ledger.Op, error) {
+	var id ledger.ID
+	terms := ledger.TransactionTerms{Memo: memoOf(transaction), Reference: transaction.GetReference()}
+	err := parseID(&id, "id", transaction.GetId())
+	if err == nil {
+		terms.Legs, err = parseLegs(transaction.GetLegs())
+	}
+	if ref := transaction.GetRefersTo(); err == nil && ref != nil {
+		err = parseID(&terms.RefersTo, "refers_to.id", ref.GetId())
+	}
+	if hold := transaction.GetHold(); err == nil && hold != nil {
+		terms.Expires, err = streamcodec.HoldDeadline(hold.GetExpires().AsTime())
+	}
+	if err != nil {
+		return ledger.Op{}, err
+	}
+	return ledger.NewTransaction(id, terms)
+}
+
+func parseLegs(given []*pb.Leg) ([]ledger.Leg, error) {
+	if len(given) > ledger.MaxLegs {
+		return nil, fmt.Errorf("the transaction has %d legs: it may have at most %d", len(given), ledger.MaxLegs)
+	}
+	legs := make([]ledger.Leg, len(given))
+	for i, leg := range given {
+		legs[i].Amount = leg.GetAmount()
+		if err := cmp.Or(parseID(&legs[i].Debit, "debit", leg.GetDebit()), parseID(&legs[i].Credit, "credit", leg.GetCredit())); err != nil {
+			return nil, fmt.Errorf("leg %d: %w", i, err)
+		}
+	}
+	return legs, nil
+}
+
+func parseResolve(resolve *pb.Resolve) (ledger.Op, error) {
+	var id ledger.ID
+	terms := ledger.ResolveTerms{Memo: memoOf(resolve)}
+	if action := resolve.GetAction(); action == pb.Resolve_ACTION_POST || action == pb.Resolve_ACTION_VOID {
+		terms.Action = ledger.Action(action)
+	}
+	if err := errors.Join(parseID(&id, "id", resolve.GetId()), parseID(&terms.Hold, "hold.id", resolve.GetHold().GetId())); err != nil {
+		return ledger.Op{}, err
+	}
+	return ledger.NewResolve(id, terms)
+}
+
+func parseAmend(amend *pb.Amend) (ledger.Op, error) {
+	var id, account ledger.ID
+	if err := errors.Join(parseID(&id, "id", amend.GetId()), parseID(&account, "account", amend.GetAccount())); err != nil {
+		return ledger.Op{}, err
+	}
+	return ledger.NewAmend(id, ledger.AmendTerms{
+		Account: account, IfVersion: amend.IfVersion, Overdraft: amend.Overdraft,
+		DebitsBlocked: amend.DebitsBlocked, CreditsBlocked: amend.CreditsBlocked, Close: amend.GetClose(), Memo: memoOf(amend),
+	})
+}
+
+// A noted is a message that has its memo as either text or bytes.
+type noted interface {
+	GetMemo() string
+	GetMemoBytes() []byte
+}
+
+func memoOf(message noted) []byte {
+	if text := message.GetMemo(); text != "" {
+		return []byte(text)
+	}
+	return message.GetMemoBytes()
+}
+
 func parseID(id *ledger.ID, field, text string) (err error) {
 	if *id, err = streamcodec.ParseID(text); err != nil {
 		return fmt.Errorf("%s: %w", field, err)
 	}
 	return nil
-}
-
-func timestamp(nanoseconds int64) *timestamppb.Timestamp {
-	return timestamppb.New(time.Unix(0, nanoseconds))
-}
-
-func showReceipt(r ledger.Receipt) *pb.Receipt {
-	return &pb.Receipt{Position: uint64(r.Position), Time: timestamp(r.Time), Outcome: pb.Outcome(r.Outcome), Duplicate: r.Duplicate}
-}
-
-func showAccount(a *ledger.Account) *pb.Account {
-	if a == nil {
-		return nil
-	}
-	return &pb.Account{Id: streamcodec.FormatID(a.ID), Currency: a.Currency.String(), Overdraft: a.Overdraft, Balance: a.Balance}
-}
-
-func showRecord(r *ledger.Record) *pb.Record {
-	if r == nil {
-		return nil
-	}
-	return &pb.Record{Position: uint64(r.Position), Time: timestamp(r.Time), Outcome: pb.Outcome(r.Outcome), Operation: showOp(&r.Op)}
-}
-
-func showRecords(records []ledger.Record) []*pb.Record {
-	shown := make([]*pb.Record, len(records))
-	for i := range records {
-		shown[i] = showRecord(&records[i])
-	}
-	return shown
-}
-
-func showOp(op *ledger.Op) *pb.Operation {
-	switch op.Kind {
-	case ledger.OpenAccount:
-		return showOpening(op)
-	case ledger.Transfer:
-		return showTransfer(op)
-	}
-	return nil
-}
-
-func showOpening(op *ledger.Op) *pb.Operation {
-	return openAccountOperation(&pb.OpenAccountRequest{Id: streamcodec.FormatID(op.ID), Currency: op.Currency.String(), Overdraft: op.Overdraft})
-}
-
-func showTransfer(op *ledger.Op) *pb.Operation {
-	transfer := &pb.TransferRequest{
-		Id: streamcodec.FormatID(op.ID), Debit: streamcodec.FormatID(op.Debit), Credit: streamcodec.FormatID(op.Credit), Amount: op.Amount,
-	}
-	switch {
-	case !utf8.Valid(op.Memo):
-		transfer.Note = &pb.TransferRequest_MemoBytes{MemoBytes: op.Memo}
-	case len(op.Memo) > 0:
-		transfer.Note = &pb.TransferRequest_Memo{Memo: string(op.Memo)}
-	}
-	return transferOperation(transfer)
-}
-
-func openAccountOperation(open *pb.OpenAccountRequest) *pb.Operation {
-	return &pb.Operation{Kind: &pb.Operation_OpenAccount{OpenAccount: open}}
-}
-
-func transferOperation(transfer *pb.TransferRequest) *pb.Operation {
-	return &pb.Operation{Kind: &pb.Operation_Transfer{Transfer: transfer}}
 }

@@ -45,7 +45,7 @@ func TestJSON(t *testing.T) {
 		{"Transfer", `{"id":"t2","debit":"alice smith","credit":"bob","amount":1}`, 400, `debit: \"alice smith\" is not an id`},
 		{"Transfer", `{"id":"t2","debit":"alice","credit":"bob","amount":-1}`, 400, "swap debit and credit"},
 		{"Transfer", `{"id":"t2","debit":"a","credit":"b","amount":1,"memo":"` + strings.Repeat("x", 1025) + `"}`, 400, "shorten it"},
-		{"Submit", `{"operations":[{"transfer":` + rent + `},{}]}`, 400, "operation 1: give either"},
+		{"Submit", `{"operations":[{"transfer":` + rent + `},{}]}`, 400, "operation 1: give one of"},
 		{"Submit", `{"operations":[` + strings.Repeat(`{},`, 8192) + `{}]}`, 400, "1 to 8192 operations"},
 		{"Submit", strings.Repeat(" ", 5<<20), 400, "send smaller batches"},
 		{"Transfer", `{"id":"t2","debit":"a","credit":"b","amount":1}` + strings.Repeat(" ", 4<<20), 400, "send smaller batches"},

@@ -27,6 +27,8 @@ const (
 	// maxSlowReads may do so, since each may come to hold a page.
 	slowRead     = 500 * time.Millisecond
 	maxSlowReads = 16
+	// maxScanned bounds the records that one filtered page covers, so that its turn lasts some tens of milliseconds.
+	maxScanned = 128 << 10
 )
 
 var (
@@ -37,78 +39,139 @@ var (
 
 // A pageQuery asks for one page of the log.
 type pageQuery struct {
-	from   ledger.Position // 0 for the oldest that is retained
-	format pageFormat
-	limit  uint32 // the most records that the reader will use; 0 for a whole page
+	from        ledger.Position // 0 for the oldest that is retained
+	format      pageFormat
+	limit       uint32    // the most records that the reader wants; 0 for a whole page
+	account     ledger.ID // unless it is zero, the page has only the records that name it
+	understands uint32    // as in the request
 	// follow says that the reader never takes a page for the end of the log, so the page need not
 	// reflect the latest writes.
 	follow bool
 	seen   *pb.Seen // nil unless the reader has said
 }
 
-// maxRecords is an upper bound on the records of the page that the reader will use.
-func (q *pageQuery) maxRecords() ledger.Position {
+// A logPage is the records that a reader gets from a range of positions.
+type logPage struct {
+	records []ledger.Record
+	next    ledger.Position // the first position after the range
+	atEnd   bool            // the range reaches every write that was acknowledged before the read; false for a follower
+	idle    bool            // the range is empty, because no record came within pageWait
+}
+
+// span is an upper bound on the positions that the page will cover.
+func (q *pageQuery) span() ledger.Position {
+	if q.account != (ledger.ID{}) {
+		return maxScanned
+	}
 	whole := uint32(q.format.maxBytes / len(ledger.ID{}))
 	return ledger.Position(min(cmp.Or(q.limit, whole), whole))
 }
 
-// readPage returns a page of the log. Unless the query only follows the log, the read is linearizable.
-// At the end of the log readPage waits for pageWait, and then returns no records and no error. It
-// never returns an empty page for any other reason.
-func (s *Server) readPage(ctx context.Context, memory *reservation, q pageQuery) ([]ledger.Record, error) {
+// beginPage admits a reader of the log or of a cut. The reader must use the context that is returned, and then call end.
+func (s *Server) beginPage(ctx context.Context, memory *reservation, seen *pb.Seen) (_ context.Context, end func(), _ error) {
 	if !memory.acquire(pageRead) {
-		return nil, errNoPlace
+		return nil, nil, errNoPlace
 	}
-	defer memory.release(pageRead)
 	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	defer context.AfterFunc(s.draining, func() { cancel(replica.ErrNotReady) })()
-
-	err := s.checkSeen(ctx, q.seen, memory.tenant)
-	var end ledger.Position // the page must not stop short of this for lack of records
-	if err == nil && !q.follow {
-		end, err = s.endOfLog(ctx, memory.tenant.id)
+	stop := context.AfterFunc(s.draining, func() { cancel(replica.ErrNotReady) })
+	end = func() {
+		stop()
+		cancel(nil)
+		memory.release(pageRead)
 	}
+	if err := s.checkSeen(ctx, seen, memory.tenant); err != nil {
+		end()
+		return nil, nil, err
+	}
+	return ctx, end, nil
+}
+
+// readPage returns a page of the log. Unless the query only follows the log, the read is linearizable.
+// At the end of the log readPage waits for pageWait, and then returns no records and no error. Without
+// a filter, it never returns an empty page for any other reason.
+func (s *Server) readPage(ctx context.Context, memory *reservation, q pageQuery) (logPage, error) {
+	ctx, done, err := s.beginPage(ctx, memory, q.seen)
 	if err != nil {
-		return nil, err
+		return logPage{}, err
+	}
+	defer done()
+	var end ledger.Position // the page must not stop short of this for lack of records
+	if !q.follow {
+		if end, err = s.endOfLog(ctx, memory.tenant.id); err != nil {
+			return logPage{}, err
+		}
 	}
 	for next := max(q.from, 1); ; {
-		last := min(end, next+q.maxRecords()-1)
+		last := min(end, next+q.span()-1)
 		if found, err := s.awaitPage(ctx, next, last, end); !found {
-			return nil, err
+			return logPage{next: next, atEnd: !q.follow, idle: true}, err
 		}
-		records, err := s.pages.read(ctx, memory.tenant, q.format, func() ([]ledger.Record, error) {
-			return s.fillPage(next, last, q.format.maxBytes)
+		page, err := inTurn(ctx, s.pages, memory.tenant, q.format, func() (logPage, int, error) {
+			page, err := s.fillPage(&q, next, last)
+			return page, messagesIn(page.records), err
 		})
 		switch expired, ok := errors.AsType[*storage.ExpiredError](err); {
 		case ok && q.from == 0 && expired.Oldest > next:
 			next = expired.Oldest
 		default:
-			return records, err
+			page.atEnd = !q.follow && page.next > end
+			return page, err
 		}
 	}
 }
 
-// fillPage reads at least one record, and goes on until the page is full or reaches last. One call of
-// [Backend.Records] may stop sooner, at the end of a segment.
-func (s *Server) fillPage(from, last ledger.Position, maxBytes int) (page []ledger.Record, _ error) {
-	const recordBytes = 64 // as the backend counts a record without its memo
-	for len(page) == 0 || from <= last && maxBytes >= recordBytes+ledger.MaxMemoBytes {
-		records, err := s.backend.Records(from, maxBytes)
-		if len(records) == 0 {
-			return nil, cmp.Or(err, errUnconfirmed) // an install may take the confirmed position back
+// recordBytes is what the backend counts for a record, besides its fields of variable length.
+const recordBytes = 64
+
+// fillPage covers at least one position, and goes on until the page is full or reaches last. One read of
+// the backend may stop sooner, at the end of a segment.
+func (s *Server) fillPage(q *pageQuery, from, last ledger.Position) (logPage, error) {
+	page := logPage{next: from}
+	if q.account != (ledger.ID{}) {
+		last = 0 // one scan is as much as a turn allows
+	}
+	for room := q.format.maxBytes; page.next == from || page.next <= last && room >= recordBytes+ledger.MaxMemoBytes; {
+		records, next, err := s.scan(q.account, page.next, room)
+		if err != nil || next == page.next {
+			return logPage{}, cmp.Or(err, errUnconfirmed) // an install may take the confirmed position back
 		}
+		page.next = next
 		for i := range records {
-			maxBytes -= recordBytes + len(records[i].Op.Memo)
+			f, have := checkUnderstood(q.understands, &records[i]), len(page.records)+i
+			if f != nil && have == 0 {
+				return logPage{}, failureError{f}
+			}
+			if f != nil || q.limit > 0 && have == int(q.limit) {
+				records, page.next, room = records[:i], records[i].Position, 0
+				break
+			}
+			room -= recordBytes + records[i].VariableBytes()
 		}
-		from += ledger.Position(len(records))
-		if page == nil {
-			page = records
+		if page.records == nil {
+			page.records = records
 		} else {
-			page = append(page, records...)
+			page.records = append(page.records, records...)
 		}
 	}
 	return page, nil
+}
+
+// scan reads the backend once. It returns the records that name the account, or all if that is zero, and where to go on.
+func (s *Server) scan(account ledger.ID, from ledger.Position, maxBytes int) (records []ledger.Record, next ledger.Position, err error) {
+	if account != (ledger.ID{}) {
+		return s.backend.RecordsOf(account, from, maxScanned, maxBytes)
+	}
+	records, err = s.backend.Records(from, maxBytes)
+	return records, from + ledger.Position(len(records)), err
+}
+
+// messagesIn counts records by their cost to encode, for which about two legs are worth a record.
+func messagesIn(records []ledger.Record) int {
+	legBytes := 0
+	for i := range records {
+		legBytes += records[i].VariableBytes() - len(records[i].Op.Memo) - len(records[i].Writer.Name)
+	}
+	return len(records) + legBytes/(2*ledger.MaxLegBytes)
 }
 
 // awaitPage waits until readers can see the records from first through last. If first is beyond the
@@ -159,26 +222,28 @@ func newPageScheduler() *pageScheduler {
 	return &pageScheduler{turns: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/4, 1))), slow: semaphore.NewWeighted(maxSlowReads)}
 }
 
-// read waits for a turn, and then calls readPage. It gives up after readWait, or when ctx ends.
-func (p *pageScheduler) read(ctx context.Context, t *tenant, format pageFormat, readPage func() ([]ledger.Record, error)) ([]ledger.Record, error) {
+// inTurn waits for a turn, and then calls readPage, which also returns how many records the page is worth.
+// inTurn gives up after readWait, or when ctx ends.
+func inTurn[Page any](ctx context.Context, p *pageScheduler, t *tenant, format pageFormat, readPage func() (Page, int, error)) (none Page, _ error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, readWait, errNoTurn)
 	defer cancel()
 	err := awaitTurn(ctx, t.nextReader, p.turns)
 	if err != nil {
-		return nil, context.Cause(ctx)
+		return none, context.Cause(ctx)
 	}
-	var records []ledger.Record
+	var page Page
+	var records int
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		records, err = readPage()
+		page, records, err = readPage()
 	}()
-	go p.endTurn(done, func() time.Duration { return time.Duration(len(records)) * format.recordTime })
+	go p.endTurn(done, func() time.Duration { return time.Duration(records) * format.recordTime })
 	select {
 	case <-done:
-		return records, err
+		return page, err
 	case <-ctx.Done():
-		return nil, context.Cause(ctx)
+		return none, context.Cause(ctx)
 	}
 }
 

@@ -40,10 +40,18 @@ func digestOfPage(records []ledger.Record) (digest uint64) {
 	return digest
 }
 
+// digestOfAccounts returns a hash of the accounts in a page of a cut, or zero for nil.
+func digestOfAccounts(page *ledger.CutPage) (digest uint64) {
+	for i := 0; page != nil && i < len(page.Accounts); i++ {
+		digest += page.Accounts[i].Digest()
+	}
+	return digest
+}
+
 // intact reports whether a reply's results, and the ids that were read, are as they were.
 func (r *reply) intact() bool {
 	if r.answer == nil {
-		return checkReceipts(r.receipts) == nil && digestOfPage(r.records) == r.pageDigest
+		return checkReceipts(r.receipts) == nil && digestOfPage(r.records)+digestOfAccounts(r.cut) == r.pageDigest
 	}
 	var sum ledger.Checksum
 	for i := range r.ids {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
@@ -44,4 +45,12 @@ func (s adminService) checkClosedDates(change vsr.Change) error {
 	}
 	return rpcError(failf(pb.Reason_REASON_UNSAFE, "the log's time is %v ahead of the clocks, and so is the history that has expired. "+
 		"After the upgrade every new UUIDv7 would count as expired for that long: finalize once the clocks have caught up", lead.Round(time.Second)))
+}
+
+// checkFinalized refuses a setting that replicas of version 4 could not read.
+func (s adminService) checkFinalized() error {
+	if s.backend.Growth().KeepsIDs {
+		return nil
+	}
+	return rpcError(writeFailure(replica.ErrNeedsUpgrade))
 }

@@ -89,7 +89,7 @@ const (
 )
 
 // Log holds the settings that all replicas must agree on. They are read once, by `init`, which
-// writes them into the log. `ledgerlog set` can change retention and MaxAccounts later.
+// writes them into the log. `ledgerlog set` can change retention and the two limits later.
 type Log struct {
 	SegmentSize        Size `toml:"segment_size,omitempty"`
 	CheckpointInterval Size `toml:"checkpoint_interval,omitempty"` // bytes of log between checkpoints
@@ -104,6 +104,7 @@ type Log struct {
 	RetainSize  SizeWithUnit `toml:"retain_size,omitempty"` // zero keeps everything
 	RetainAge   Duration     `toml:"retain_age,omitempty"`  // zero keeps everything
 	MaxAccounts int64        `toml:"max_accounts,omitempty"`
+	MaxHolds    int64        `toml:"max_holds,omitempty"`
 }
 
 // Storage bounds one replica's use of memory and disk.

@@ -118,6 +118,8 @@ func (s scrape) storage() {
 	s.gauge("oldest_position", "The first operation retained in history.", float64(s.Oldest))
 	s.gauge("accounts", "Accounts that have been opened.", float64(s.Accounts))
 	s.gauge("max_accounts", "Accounts that may be opened.", float64(s.MaxAccounts))
+	s.gauge("open_holds", "Holds that have not been posted or voided, and have not expired.", float64(s.OpenHolds))
+	s.gauge("max_holds", "Holds that may be open at once.", float64(s.MaxHolds))
 	s.gauge("retained_bytes", "The size of retained history.", float64(s.RetainedBytes))
 	s.counter("log_bytes_total", "Entries appended to the log.", s.Counters.LogBytes)
 	s.gauge("damaged_files", "Files that await repair from a peer.", float64(s.Damaged))

@@ -28,6 +28,21 @@ func (r *Replica) Records(from ledger.Position, maxBytes int) ([]ledger.Record, 
 	return records, err
 }
 
+// RecordsOf is [Replica.Records] for the records that name an account, among up to count positions.
+// It also returns the first position that it has not covered.
+func (r *Replica) RecordsOf(account ledger.ID, from ledger.Position, count, maxBytes int) ([]ledger.Record, ledger.Position, error) {
+	epoch := r.divergence.Epoch().Current()
+	last := min(r.ConfirmedPosition(), from+ledger.Position(count)-1)
+	if from > last {
+		return nil, from, nil
+	}
+	records, next, err := r.machine.RecordsOf(account, from, last, maxBytes)
+	if !r.divergence.Epoch().SoundSince(epoch) {
+		return nil, from, ErrNotReady
+	}
+	return records, next, err
+}
+
 // ReadCut is [statemachine.Machine.ReadCut]. It reads the disk, so it must be called from outside the loop.
 func (r *Replica) ReadCut(id ledger.ID, from uint64, maxBytes int) (ledger.CutPage, error) {
 	epoch := r.divergence.Epoch().Current()

@@ -24,7 +24,7 @@ func foundingSettings(c *config.Cluster) (statemachine.Settings, error) {
 	s.CheckpointBytes = cmp.Or(int64(c.Log.CheckpointInterval), s.CheckpointBytes)
 	s.ChunkBytes = cmp.Or(int64(c.Log.ChunkSize), s.ChunkBytes)
 	s.RetainBytes, s.RetainAge = int64(c.Log.RetainSize), c.Log.RetainAge.Duration
-	s.MaxAccounts = c.Log.MaxAccounts
+	s.MaxAccounts, s.MaxHolds = c.Log.MaxAccounts, c.Log.MaxHolds
 	if err := s.Validate(); err != nil {
 		return s, fmt.Errorf("in the configuration's [log] table, %w", err)
 	}

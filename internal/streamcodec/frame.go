@@ -19,6 +19,8 @@ const (
 	MaxOps = 8192
 	// MaxIDs bounds the ids in one read.
 	MaxIDs = 1024
+	// MaxHoldIDs bounds the ids in one read of holds, each of which may bring two of the largest records.
+	MaxHoldIDs = 256
 	// MaxPayloadBytes bounds a request's payload.
 	MaxPayloadBytes = 1 << 20
 	// MaxRequestBytes bounds a whole request.

@@ -11,15 +11,25 @@ import (
 const (
 	absent       = 0x00 // no such account or record, or a refused operation
 	present      = 0x01 // an account follows
+	amended      = 0x02 // an account follows, with its held money, version and flags
 	expired      = 0x00 // in place of an operation: only its id follows
 	duplicateBit = 0x80 // is added to a receipt's outcome
+	writerBit    = 0x80 // is added to a record's outcome if the writer changes
+	declinedBit  = 0x40 // is added to either outcome if an account is named
 )
+
+// PaymentsVersion is the value of "understands" from which a client can read transactions, holds, amendments and cuts.
+const PaymentsVersion = 5
 
 // A Packer writes one packed list of receipts, records or accounts. Positions and times are
 // delta-encoded: each is written as its difference from the one before.
 type Packer struct {
-	Bytes []byte         // the list so far
-	last  ledger.Receipt // the base for the next differences
+	Bytes []byte // the list so far
+	// Understands is as in the request. The list leaves out the fields that the client could not read.
+	Understands uint32
+
+	last   ledger.Receipt // the base for the next differences
+	writer string         // of the last record
 }
 
 // Receipt appends a receipt. The zero receipt stands for a refused operation. Most receipts have
@@ -33,8 +43,14 @@ func (p *Packer) Receipt(r ledger.Receipt) {
 	if r.Duplicate {
 		head |= duplicateBit
 	}
+	if r.DeclinedAccount != (ledger.ID{}) && p.Understands >= PaymentsVersion {
+		head |= declinedBit
+	}
 	b := binary.AppendVarint(append(p.Bytes, head), int64(r.Position-p.last.Position))
 	p.Bytes = binary.AppendVarint(b, r.Time-p.last.Time)
+	if head&declinedBit != 0 {
+		p.Bytes = append(p.Bytes, r.DeclinedAccount[:]...)
+	}
 	p.last = r
 }
 
@@ -44,12 +60,28 @@ func (p *Packer) Record(r *ledger.Record) {
 		p.Bytes = append(p.Bytes, absent)
 		return
 	}
-	p.Receipt(ledger.Receipt{Position: r.Position, Time: r.Time, Outcome: r.Outcome})
+	head := len(p.Bytes)
+	p.Receipt(ledger.Receipt{Position: r.Position, Time: r.Time, Outcome: r.Outcome, DeclinedAccount: r.DeclinedAccount})
+	if r.Writer.Name != p.writer && p.Understands >= PaymentsVersion {
+		p.writer = r.Writer.Name
+		p.Bytes[head] |= writerBit
+		p.Bytes = append(append(p.Bytes, byte(len(p.writer))), p.writer...)
+	}
 	if r.Expired() {
 		p.Bytes = append(append(p.Bytes, expired), r.Op.ID[:]...)
 	} else {
 		p.Bytes = r.Op.Append(p.Bytes)
 	}
+	if hasHoldLegs(r.Op.Kind) {
+		p.Bytes = ledger.AppendLegs(p.Bytes, r.HoldLegs)
+	}
+}
+
+func hasHoldLegs(kind ledger.Kind) bool { return kind == ledger.Resolve || kind == ledger.Expiry }
+
+// flagsOf lists an account's flags, from the lowest bit of their byte.
+func flagsOf(a *ledger.Account) [3]*bool {
+	return [...]*bool{&a.DebitsBlocked, &a.CreditsBlocked, &a.Closed}
 }
 
 // Account appends an account, which is nil if absent.
@@ -58,15 +90,28 @@ func (p *Packer) Account(a *ledger.Account) {
 		p.Bytes = append(p.Bytes, absent)
 		return
 	}
+	head := len(p.Bytes)
 	b := append(append(append(p.Bytes, present), a.ID[:]...), a.Currency[:]...)
 	p.Bytes = binary.AppendVarint(binary.AppendVarint(b, a.Overdraft), a.Balance)
+	if a.Held == 0 && a.Version == 0 || p.Understands < PaymentsVersion {
+		return
+	}
+	var flags byte
+	for bit, set := range flagsOf(a) {
+		if *set {
+			flags |= 1 << bit
+		}
+	}
+	p.Bytes[head] = amended
+	p.Bytes = append(binary.AppendUvarint(binary.AppendVarint(p.Bytes, a.Held), a.Version), flags)
 }
 
 // An Unpacker reads what a [Packer] wrote. Its error is sticky: after malformed input,
 // [Unpacker.More] returns false and [Unpacker.Finish] returns the error.
 type Unpacker struct {
-	in   wire.Reader
-	last ledger.Receipt
+	in     wire.Reader
+	last   ledger.Receipt
+	writer string
 }
 
 // Unpack returns an Unpacker at the start of a list.
@@ -87,15 +132,19 @@ func (u *Unpacker) Receipt() ledger.Receipt {
 }
 
 func (u *Unpacker) receipt(head byte) ledger.Receipt {
-	u.last.Outcome = ledger.Outcome(head &^ duplicateBit)
+	u.last.Outcome = ledger.Outcome(head &^ (duplicateBit | declinedBit))
 	u.last.Duplicate = head&duplicateBit != 0
 	u.last.Position += ledger.Position(u.in.Varint())
 	u.last.Time += u.in.Varint()
+	u.last.DeclinedAccount = ledger.ID{}
+	if head&declinedBit != 0 {
+		u.in.Fill(u.last.DeclinedAccount[:])
+	}
 	u.in.Require(u.last.Outcome != 0)
 	return u.last
 }
 
-// Record reads a record into r, unless it is absent. The memo aliases the list.
+// Record reads a record into r, unless it is absent. The operation aliases the list.
 func (u *Unpacker) Record(r *ledger.Record) (found bool) {
 	head := u.in.Byte()
 	if head == absent {
@@ -103,6 +152,10 @@ func (u *Unpacker) Record(r *ledger.Record) (found bool) {
 	}
 	receipt := u.receipt(head)
 	r.Position, r.Time, r.Outcome = receipt.Position, receipt.Time, receipt.Outcome
+	if head&writerBit != 0 {
+		u.writer = string(u.in.Take(int(u.in.Byte())))
+	}
+	r.Writer, r.DeclinedAccount, r.HoldLegs = ledger.Writer{Name: u.writer}, receipt.DeclinedAccount, nil
 	if peek := u.in; peek.Byte() == expired {
 		u.in, r.Op = peek, ledger.Op{}
 		u.in.Fill(r.Op.ID[:])
@@ -110,18 +163,32 @@ func (u *Unpacker) Record(r *ledger.Record) (found bool) {
 	}
 	ahead := u.in
 	rest, err := ledger.DecodeOp(ahead.Take(ahead.Len()), &r.Op)
+	ok := err == nil
+	if ok && hasHoldLegs(r.Op.Kind) {
+		r.HoldLegs, rest, ok = ledger.DecodeLegs(rest)
+	}
 	u.in.Take(u.in.Len() - len(rest))
-	u.in.Require(err == nil)
+	u.in.Require(ok)
 	return true
 }
 
 // Account reads an account into a, unless it is absent.
 func (u *Unpacker) Account(a *ledger.Account) (found bool) {
-	if !u.in.Bool() {
+	head := u.in.Byte()
+	if head == absent {
 		return false
 	}
+	u.in.Require(head == present || head == amended)
+	*a = ledger.Account{}
 	u.in.Fill(a.ID[:])
 	u.in.Fill(a.Currency[:])
 	a.Overdraft, a.Balance = u.in.Varint(), u.in.Varint()
+	if head == amended {
+		a.Held, a.Version = u.in.Varint(), u.in.Uvarint()
+		flags := u.in.Byte()
+		for bit, set := range flagsOf(a) {
+			*set = flags&(1<<bit) != 0
+		}
+	}
 	return true
 }

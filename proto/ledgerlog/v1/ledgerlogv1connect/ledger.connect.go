@@ -100,8 +100,9 @@ type LedgerServiceClient interface {
 	// acknowledged before the call began. An open hold is found even after its record has expired from history.
 	GetHold(context.Context, *connect.Request[v1.GetHoldRequest]) (*connect.Response[v1.GetHoldResponse], error)
 	// Returns one page of the accounts and open holds that a Cut has fixed. It finds every cut that was
-	// acknowledged before the call began. Replicas keep only the latest few cuts: for an older one, the call
-	// fails with OUT_OF_RANGE and REASON_EXPIRED.
+	// acknowledged before the call began. Replicas keep only the latest four cuts: for an older one, the call
+	// fails with REASON_EXPIRED, and for an id that made no cut, with REASON_NOT_FOUND. A large cut takes
+	// some seconds to be stored. The call waits for 4 s of those, and then fails with REASON_NOT_READY.
 	ReadCut(context.Context, *connect.Request[v1.ReadCutRequest]) (*connect.Response[v1.ReadCutResponse], error)
 	// Returns one page of committed history. The page is full, or has every write that was
 	// acknowledged before the call began. Without a filter, only an empty page means the end of the log:
@@ -279,8 +280,9 @@ type LedgerServiceHandler interface {
 	// acknowledged before the call began. An open hold is found even after its record has expired from history.
 	GetHold(context.Context, *connect.Request[v1.GetHoldRequest]) (*connect.Response[v1.GetHoldResponse], error)
 	// Returns one page of the accounts and open holds that a Cut has fixed. It finds every cut that was
-	// acknowledged before the call began. Replicas keep only the latest few cuts: for an older one, the call
-	// fails with OUT_OF_RANGE and REASON_EXPIRED.
+	// acknowledged before the call began. Replicas keep only the latest four cuts: for an older one, the call
+	// fails with REASON_EXPIRED, and for an id that made no cut, with REASON_NOT_FOUND. A large cut takes
+	// some seconds to be stored. The call waits for 4 s of those, and then fails with REASON_NOT_READY.
 	ReadCut(context.Context, *connect.Request[v1.ReadCutRequest]) (*connect.Response[v1.ReadCutResponse], error)
 	// Returns one page of committed history. The page is full, or has every write that was
 	// acknowledged before the call began. Without a filter, only an empty page means the end of the log:

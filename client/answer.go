@@ -1,0 +1,118 @@
+package client
+
+import (
+	"errors"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+)
+
+// An answer is a decoded response. The verb says which list is filled.
+type answer struct {
+	receipts []Receipt
+	accounts []*Account
+	records  []*Record
+	holds    []*HoldStatus
+	page     page
+	position uint64 // in the log, at which a read was answered
+	failure  error  // if it is set, every call fails with it and the other fields are empty
+}
+
+// A page is a part of the log or of a cut.
+type page struct {
+	records  []Record // of a cut, its open holds
+	accounts []Account
+	next     uint64      // in the log; a replica of version 4 leaves it zero
+	cut      *pb.CutPage // nil for the log
+	packed   []byte      // the list as it came
+}
+
+// decode unpacks the response to a request that held count items.
+func (a *answer) decode(verb pb.Verb, count int, response *pb.StreamResponse) error {
+	*a = answer{position: response.GetPosition()}
+	list := streamcodec.Unpack(response.GetPayload())
+	switch verb {
+	case pb.Verb_VERB_SUBMIT:
+		a.receipts = make([]Receipt, count)
+		for i := range count {
+			r := list.Receipt()
+			if r.Outcome == 0 {
+				return errors.New("a receipt is missing")
+			}
+			a.receipts[i] = Receipt{uint64(r.Position), r.Time, Outcome(r.Outcome), r.Duplicate, ID(r.DeclinedAccount)}
+		}
+	case pb.Verb_VERB_BALANCES:
+		a.accounts = make([]*Account, count)
+		for i := range count {
+			if found := (ledger.Account{}); list.Account(&found) {
+				a.accounts[i] = new(publicAccount(&found))
+			}
+		}
+	case pb.Verb_VERB_LOOKUPS:
+		a.records = make([]*Record, count)
+		for i := range count {
+			a.records[i] = optionalRecord(&list)
+		}
+	case pb.Verb_VERB_HOLDS:
+		a.holds = make([]*HoldStatus, count)
+		for i := range count {
+			if hold := (HoldStatus{optionalRecord(&list), optionalRecord(&list)}); hold != (HoldStatus{}) {
+				a.holds[i] = &hold
+			}
+		}
+	case pb.Verb_VERB_READ_LOG:
+		a.page.decodeLog(&list, response)
+	case pb.Verb_VERB_READ_CUT:
+		a.page.decodeCut(&list, response)
+	default:
+	}
+	return list.Finish()
+}
+
+func optionalRecord(list *streamcodec.Unpacker) *Record {
+	var found ledger.Record
+	if !list.Record(&found) {
+		return nil
+	}
+	record := new(Record)
+	record.set(&found)
+	return record
+}
+
+// The usual least sizes of a packed transfer and of a packed account, in bytes.
+const (
+	packedRecordBytes  = 54
+	packedAccountBytes = 22
+)
+
+func (p *page) decodeLog(list *streamcodec.Unpacker, response *pb.StreamResponse) {
+	p.next, p.packed = response.GetNext(), response.GetPayload()
+	var found ledger.Record
+	for list.More() && list.Record(&found) {
+		if p.records == nil {
+			p.records = make([]Record, 0, min(uint64(len(p.packed)/packedRecordBytes), p.next-uint64(found.Position)))
+		}
+		p.add(&found)
+	}
+}
+
+func (p *page) decodeCut(list *streamcodec.Unpacker, response *pb.StreamResponse) {
+	p.cut, p.packed = response.GetCut(), response.GetPayload()
+	var hold ledger.Record
+	for len(p.records) < int(p.cut.GetHoldCount()) && list.Record(&hold) {
+		p.add(&hold)
+	}
+	var account ledger.Account
+	for list.More() && list.Account(&account) {
+		if p.accounts == nil {
+			p.accounts = make([]Account, 0, len(p.packed)/packedAccountBytes)
+		}
+		p.accounts = append(p.accounts, publicAccount(&account))
+	}
+}
+
+func (p *page) add(record *ledger.Record) {
+	p.records = append(p.records, Record{})
+	p.records[len(p.records)-1].set(record)
+}

@@ -1,0 +1,183 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/ledgerlog/ledgerlog/client"
+)
+
+// An entry is an operation with its outcome, as the commands print it.
+type entry struct {
+	kind client.Kind
+
+	Position        uint64    `json:"position"`
+	Time            time.Time `json:"time"`
+	Outcome         string    `json:"outcome"`
+	DeclinedAccount client.ID `json:"declined_account,omitzero"`
+	Duplicate       bool      `json:"duplicate,omitempty"`
+	Expired         bool      `json:"expired,omitempty"` // only the receipt is kept
+	Kind            string    `json:"kind,omitempty"`
+	ID              client.ID `json:"id"`
+
+	Debit  client.ID `json:"debit,omitzero"`
+	Credit client.ID `json:"credit,omitzero"`
+	Amount int64     `json:"amount,omitempty"`
+
+	Legs      []leg      `json:"legs,omitempty"`
+	Expires   *time.Time `json:"expires,omitempty"` // of a hold
+	Reference string     `json:"reference,omitempty"`
+	RefersTo  client.ID  `json:"refers_to,omitzero"`
+
+	Hold     client.ID `json:"hold,omitzero"`
+	Action   string    `json:"action,omitempty"`
+	HoldLegs []leg     `json:"hold_legs,omitempty"`
+
+	Account        client.ID `json:"account,omitzero"`
+	IfVersion      *uint64   `json:"if_version,omitempty"`
+	DebitsBlocked  *bool     `json:"debits_blocked,omitempty"`
+	CreditsBlocked *bool     `json:"credits_blocked,omitempty"`
+	Close          bool      `json:"close,omitempty"`
+
+	Memo      string `json:"memo,omitempty"`
+	MemoBytes []byte `json:"memo_bytes,omitempty"` // in place of a memo that is not UTF-8
+	Currency  string `json:"currency,omitempty"`
+	Overdraft *int64 `json:"overdraft,omitempty"`
+	Writer    string `json:"writer,omitempty"`
+}
+
+type leg struct {
+	Debit  client.ID `json:"debit"`
+	Credit client.ID `json:"credit"`
+	Amount int64     `json:"amount"`
+}
+
+func (l leg) String() string { return fmt.Sprintf("%d from %v to %v", l.Amount, l.Debit, l.Credit) }
+
+func legsOf(legs []client.Leg) []leg {
+	shown := make([]leg, len(legs))
+	for i := range legs {
+		shown[i] = leg(legs[i])
+	}
+	return shown
+}
+
+func entryOf(r *client.Record) entry {
+	op := &r.Op
+	e := entry{
+		kind: op.Kind, Position: r.Position, Time: time.Unix(0, r.Time).UTC(), Outcome: r.Outcome.String(), DeclinedAccount: r.DeclinedAccount,
+		Kind: op.Kind.String(), ID: op.ID, Debit: op.Debit, Credit: op.Credit, Amount: op.Amount, Writer: r.Writer,
+		Legs: legsOf(op.Legs), Reference: op.Reference, RefersTo: op.RefersTo, Hold: op.HoldID, HoldLegs: legsOf(r.HoldLegs),
+	}
+	if utf8.Valid(op.Memo) {
+		e.Memo = string(op.Memo)
+	} else {
+		e.MemoBytes = op.Memo
+	}
+	switch a := op.Amendment; {
+	case r.Expired():
+		e.Expired, e.Kind = true, ""
+	case op.Kind == client.KindOpenAccount:
+		e.Currency, e.Overdraft = op.Currency.String(), &op.Overdraft
+	case op.Kind == client.KindResolve:
+		e.Action = op.Action.String()
+	case op.Hold != nil:
+		e.Expires = new(op.Hold.Expires.UTC())
+	case a != nil:
+		e.Account, e.IfVersion, e.Overdraft = a.Account, a.IfVersion, a.Overdraft
+		e.DebitsBlocked, e.CreditsBlocked, e.Close = a.DebitsBlocked, a.CreditsBlocked, a.Close
+	}
+	return e
+}
+
+const timeLayout = "2006-01-02T15:04:05.000Z"
+
+func (e entry) String() string {
+	text := fmt.Sprintf("#%d %s %s: %s", e.Position, e.Time.Format(timeLayout), e.verdict(), e.terms())
+	if e.Reference != "" {
+		text += fmt.Sprintf(", reference %q", e.Reference)
+	}
+	if e.RefersTo != (client.ID{}) {
+		text += fmt.Sprintf(", refers to %v", e.RefersTo)
+	}
+	if memo := e.Memo + string(e.MemoBytes); memo != "" {
+		text += fmt.Sprintf(", memo %q", memo)
+	}
+	if e.Writer != "" {
+		text += fmt.Sprintf(", writer %q", e.Writer)
+	}
+	if e.Duplicate {
+		text += " (already committed)"
+	}
+	return text
+}
+
+// verdict is the outcome, with the account that caused it if one is named.
+func (e *entry) verdict() string {
+	if e.DeclinedAccount == (client.ID{}) {
+		return e.Outcome
+	}
+	return fmt.Sprintf("%s (account %v)", e.Outcome, e.DeclinedAccount)
+}
+
+func (e *entry) terms() string {
+	switch e.kind {
+	case client.KindOpenAccount:
+		return fmt.Sprintf("open %v in %s, %s", e.ID, e.Currency, overdraft(*e.Overdraft).describe())
+	case client.KindTransfer:
+		return fmt.Sprintf("%v, id %v", leg{e.Debit, e.Credit, e.Amount}, e.ID)
+	case client.KindTransaction:
+		what := "transaction"
+		if e.Expires != nil {
+			what = "hold until " + e.Expires.Format(timeLayout)
+		} else if len(e.Legs) == 0 {
+			what = "event"
+		}
+		return fmt.Sprintf("%s%s, id %v", what, describeLegs(e.Legs), e.ID)
+	case client.KindResolve:
+		return fmt.Sprintf("%s hold %v%s, id %v", e.Action, e.Hold, describeLegs(e.HoldLegs), e.ID)
+	case client.KindAmend:
+		return fmt.Sprintf("amend %v [%s], id %v", e.Account, strings.Join(e.changes(), "; "), e.ID)
+	case client.KindCut:
+		return fmt.Sprintf("cut, id %v", e.ID)
+	case client.KindExpiry:
+		return fmt.Sprintf("expiry of hold %v%s", e.ID, describeLegs(e.HoldLegs))
+	case client.KindHoldEnd:
+		return fmt.Sprintf("end of hold %v", e.ID)
+	}
+	return fmt.Sprintf("id %v, of which only this receipt is kept", e.ID)
+}
+
+func describeLegs(legs []leg) string {
+	if len(legs) == 0 {
+		return ""
+	}
+	texts := make([]string, len(legs))
+	for i, leg := range legs {
+		texts[i] = leg.String()
+	}
+	return " [" + strings.Join(texts, "; ") + "]"
+}
+
+// changes describes an amendment.
+func (e *entry) changes() (changes []string) {
+	state := map[bool]string{true: "blocked", false: "allowed"}
+	if e.Overdraft != nil {
+		changes = append(changes, overdraft(*e.Overdraft).describe())
+	}
+	if e.DebitsBlocked != nil {
+		changes = append(changes, "debits "+state[*e.DebitsBlocked])
+	}
+	if e.CreditsBlocked != nil {
+		changes = append(changes, "credits "+state[*e.CreditsBlocked])
+	}
+	if e.Close {
+		changes = append(changes, "close")
+	}
+	if e.IfVersion != nil {
+		changes = append(changes, fmt.Sprintf("if version %d", *e.IfVersion))
+	}
+	return changes
+}

@@ -1,0 +1,135 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/pki"
+)
+
+type holdVerb struct {
+	Place placeVerb    `cmd:"" help:"Reserve the money of some legs, and move none yet."`
+	Post  postVerb     `cmd:"" help:"Move the money that a hold has reserved."`
+	Void  voidVerb     `cmd:"" help:"Free the money that a hold has reserved."`
+	Show  showHoldVerb `cmd:"" help:"Show a hold, and how it has ended."`
+}
+
+type placeVerb struct {
+	Expires expiry `required:"" placeholder:"WHEN" help:"A time such as 2027-03-01T17:00:00Z, or a span from now such as 20s."`
+	transactionVerb
+}
+
+// An expiry is a hold's deadline, as it was typed.
+type expiry struct {
+	at       time.Time
+	relative bool
+}
+
+func (e *expiry) UnmarshalText(text []byte) error {
+	if span, err := time.ParseDuration(string(text)); err == nil && span > 0 {
+		*e = expiry{time.Now().Add(span).Round(time.Millisecond), true}
+	} else if e.at.UnmarshalText(text) != nil {
+		return fmt.Errorf("give a time with its zone, such as 2027-03-01T17:00:00Z, or a span from now, such as 20s or 48h, not %q", text)
+	}
+	return nil
+}
+
+func (v *placeVerb) Run(ctx context.Context) error {
+	op, err := v.op()
+	if err != nil {
+		return err
+	}
+	if len(op.Legs) == 0 {
+		return errors.New("give the legs to reserve, with --leg or --legs")
+	}
+	op.Hold = &client.Hold{Expires: v.Expires.at}
+	w := v.write(op)
+	if v.Expires.relative {
+		w.onConflict = adoptExpiry
+	}
+	return w.run(ctx)
+}
+
+// adoptExpiry gives a hold the deadline of the earlier hold with its id. A span from now means a later
+// time in each run of a command, and the retry must not be taken for another payment because of that.
+func adoptExpiry(ctx context.Context, c *client.Client, op *client.Op) error {
+	record, _, err := c.Lookup(ctx, op.ID)
+	switch {
+	case err != nil:
+		return fmt.Errorf("%w: the id has been used, and its record could not be read: %v", client.ErrUnknown, err) //nolint:errorlint // the write was not refused
+	case record == nil || record.Expired():
+		return exitError{fmt.Errorf("outcome unknown for good: id %v has been used, and its record has expired; try `ledgerlog hold show %[1]v`", op.ID), exitUnknown}
+	case record.Op.Hold != nil:
+		op.Hold = record.Op.Hold
+	}
+	return nil
+}
+
+// resolveFlags are those of a command that ends a hold.
+type resolveFlags struct {
+	Hold client.ID `arg:"" help:"The hold's id."`
+	writeFlags
+}
+
+func (f *resolveFlags) end(ctx context.Context, action client.Action) error {
+	return f.write(client.Resolve{ID: idOrNew(f.ID), Hold: f.Hold, Action: action, Memo: f.Memo, After: f.After}.Op()).run(ctx)
+}
+
+type (
+	postVerb struct{ resolveFlags }
+	voidVerb struct{ resolveFlags }
+)
+
+func (v *postVerb) Run(ctx context.Context) error { return v.end(ctx, client.Post) }
+func (v *voidVerb) Run(ctx context.Context) error { return v.end(ctx, client.Void) }
+
+type showHoldVerb struct {
+	Hold client.ID `arg:"" help:"The hold's id."`
+	format
+	target
+}
+
+type shownHold struct {
+	ID     client.ID        `json:"id"`
+	State  client.HoldState `json:"state"`
+	Hold   *entry           `json:"hold,omitempty"`
+	End    *entry           `json:"end,omitempty"`
+	ReadAt uint64           `json:"read_at"`
+}
+
+func (h shownHold) String() string {
+	text := fmt.Sprintf("%v: %s (at position %d)", h.ID, h.State, h.ReadAt)
+	for _, e := range []*entry{h.Hold, h.End} {
+		if e != nil {
+			text += "\n" + e.String()
+		}
+	}
+	return text
+}
+
+func (v *showHoldVerb) Run(ctx context.Context) error {
+	c, err := v.connect(pki.RoleRead)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	hold, position, err := c.GetHold(ctx, v.Hold)
+	if err != nil {
+		return err
+	}
+	if hold == nil {
+		return exitError{fmt.Errorf("no open or retained hold has id %v at position %d", v.Hold, position), exitDeclined}
+	}
+	shown := shownHold{ID: v.Hold, State: hold.State(), ReadAt: position}
+	if hold.Record != nil {
+		shown.Hold = new(entryOf(hold.Record))
+	}
+	if hold.End != nil {
+		shown.End = new(entryOf(hold.End))
+	}
+	return v.print(os.Stdout, shown)
+}

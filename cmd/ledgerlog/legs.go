@@ -1,0 +1,202 @@
+package main
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/ledgerlog/ledgerlog/client"
+)
+
+// legFlags are the two ways to give a transaction's legs.
+type legFlags struct {
+	Leg  []string `sep:"none" xor:"legs" placeholder:"FROM,TO,AMOUNT" help:"One leg, with its amount in minor units. Repeat the flag for each leg."`
+	Legs *string  `xor:"legs" placeholder:"FILE" help:"A CSV file with the columns debit, credit and amount; - for standard input."`
+}
+
+// maxLegsFileBytes is far more than the largest transaction needs, and keeps a wrong file out of memory.
+const maxLegsFileBytes = 4 << 20
+
+func (f *legFlags) legs() (legs []client.Leg, err error) {
+	if f.Legs != nil {
+		return loadLegs(*f.Legs)
+	}
+	for _, text := range f.Leg {
+		leg, err := bareColumns.parse(trimFields(strings.Split(text, ",")))
+		if err != nil {
+			return nil, fmt.Errorf("--leg %s: %w", text, err)
+		}
+		legs = append(legs, leg)
+	}
+	return legs, nil
+}
+
+func loadLegs(path string) (legs []client.Leg, err error) {
+	file := os.Stdin
+	if path != "-" {
+		if file, err = os.Open(path); err != nil {
+			return nil, fmt.Errorf("--legs: %w", err)
+		}
+		defer file.Close()
+	}
+	if legs, err = readLegs(file); err != nil {
+		return nil, fmt.Errorf("%s: %w", file.Name(), err)
+	}
+	return legs, nil
+}
+
+// readLegs reads a table of legs. Its header may follow a title, and may name the columns in any order, among
+// others. Without a header, the columns are debit, credit and amount. Every later row is either empty or
+// a leg: a row that was passed over would change what the transaction pays.
+func readLegs(file io.Reader) (legs []client.Leg, _ error) {
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(unicode.UTF8.NewDecoder())), maxLegsFileBytes))
+	if err != nil {
+		return nil, err
+	}
+	if len(text) == maxLegsFileBytes {
+		return nil, fmt.Errorf("the file is too large: a transaction has at most %d legs", client.MaxLegs)
+	}
+	columns, rows, err := findTable(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text)))
+	if err != nil {
+		return nil, err
+	}
+	for i, row := range rows {
+		leg, err := columns.parse(row.fields)
+		if err != nil && i == 0 && !columns.named {
+			err = fmt.Errorf("%w; or, if the file has a header, name its columns debit, credit and amount", err)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", row.line, err)
+		}
+		legs = append(legs, leg)
+	}
+	if len(legs) == 0 {
+		return nil, errors.New("the file has no legs")
+	}
+	return legs, nil
+}
+
+// A csvRow is a record of a CSV file that is not empty.
+type csvRow struct {
+	line   int // counted from 1
+	fields []string
+}
+
+// findTable returns the rows that must be legs. The separator is the one that shows a header or,
+// failing that, the first that splits the first row into three fields.
+func findTable(text string) (legColumns, []csvRow, error) {
+	bare, bareErr := splitRows(text, ',')
+	for _, separator := range ",;\t|" {
+		rows, err := splitRows(text, separator)
+		for i, header := range rows {
+			columns, headerErr := columnsOf(header.fields)
+			if headerErr != nil {
+				return columns, nil, fmt.Errorf("line %d: %w", header.line, headerErr)
+			}
+			if !columns.named {
+				continue
+			}
+			if early := slices.IndexFunc(rows[:i], columns.isLeg); early >= 0 {
+				err = fmt.Errorf("line %d is a leg, but comes before the header", rows[early].line)
+			}
+			return columns, rows[i+1:], err
+		}
+		if len(rows) > 0 && len(rows[0].fields) == bareColumns.count {
+			bare, bareErr = rows, err
+		}
+	}
+	return bareColumns, bare, bareErr
+}
+
+// splitRows returns the rows up to the first that is malformed.
+func splitRows(text string, separator rune) (rows []csvRow, _ error) {
+	reader := csv.NewReader(strings.NewReader(text))
+	reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = separator, -1, separator != '\t'
+	for {
+		fields, err := reader.Read()
+		if errors.Is(err, io.EOF) {
+			return rows, nil
+		} else if err != nil {
+			return rows, err
+		}
+		fields = trimFields(fields)
+		if len(fields) > 0 {
+			line, _ := reader.FieldPos(0)
+			rows = append(rows, csvRow{line, fields})
+		}
+	}
+}
+
+// trimFields removes the space around each field, and the empty fields at the end.
+func trimFields(fields []string) []string {
+	used := 0
+	for i := range fields {
+		fields[i] = strings.TrimSpace(fields[i])
+		if fields[i] != "" {
+			used = i + 1
+		}
+	}
+	return fields[:used]
+}
+
+// legColumns says where a leg's fields are in a row.
+type legColumns struct {
+	debit, credit, amount int  // indexes
+	count                 int  // of all columns
+	named                 bool // by a header
+}
+
+var bareColumns = legColumns{debit: 0, credit: 1, amount: 2, count: 3}
+
+// columnNames maps each heading to the field that it stands for.
+var columnNames = map[string]string{"debit": "debit", "from": "debit", "credit": "credit", "to": "credit", "amount": "amount"}
+
+// columnsOf reads a header. If the row is none, the result is not named.
+func columnsOf(row []string) (legColumns, error) {
+	at, headings := map[string]int{}, 0
+	for i, heading := range row {
+		if name, ok := columnNames[strings.ToLower(heading)]; ok {
+			at[name] = i
+			headings++
+		}
+	}
+	named := len(at) == bareColumns.count
+	if named && headings > len(at) {
+		return legColumns{}, errors.New("the header has two columns for one of debit, credit and amount: remove or rename one")
+	}
+	return legColumns{at["debit"], at["credit"], at["amount"], len(row), named}, nil
+}
+
+func (c legColumns) isLeg(row csvRow) bool {
+	_, err := c.parse(row.fields)
+	return err == nil
+}
+
+func (c legColumns) parse(fields []string) (leg client.Leg, err error) {
+	switch {
+	case len(fields) > c.count:
+		return leg, fmt.Errorf("there are %d fields, not %d: write an amount in minor units and in digits alone", len(fields), c.count)
+	case len(fields) <= max(c.debit, c.credit, c.amount):
+		return leg, errors.New("a leg needs a debit account, a credit account and an amount, as in alice,bob,2500")
+	}
+	if leg.Debit, err = client.ParseID(fields[c.debit]); err != nil {
+		return leg, fmt.Errorf("debit: %w", err)
+	}
+	if leg.Credit, err = client.ParseID(fields[c.credit]); err != nil {
+		return leg, fmt.Errorf("credit: %w", err)
+	}
+	if err := (*amount)(&leg.Amount).UnmarshalText([]byte(fields[c.amount])); err != nil {
+		return leg, fmt.Errorf("amount: %w", err)
+	}
+	if leg.Amount <= 0 {
+		return leg, fmt.Errorf("amount %d is not positive: to move money the other way, swap the accounts", leg.Amount)
+	}
+	return leg, nil
+}

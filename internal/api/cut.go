@@ -1,0 +1,116 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+)
+
+// cutPoll is how often a reader asks for a cut that is still being stored.
+const cutPoll = 20 * time.Millisecond
+
+// A cutQuery asks for one page of a cut.
+type cutQuery struct {
+	id     ledger.ID
+	token  []byte // empty for the first page
+	format pageFormat
+	seen   *pb.Seen // nil unless the reader has said
+}
+
+// A page's token is the start of the cut's digest, and then the page's offset as a uvarint. So a reader
+// that changes replicas cannot join the pages of two cuts.
+const tokenDigestBytes = 8
+
+var errWrongToken = failureError{failf(pb.Reason_REASON_INVALID, "page is not a next_page of this cut: leave it out to start again")}
+
+func nextToken(page *ledger.CutPage) []byte {
+	if page.Next == 0 {
+		return nil
+	}
+	return binary.AppendUvarint(bytes.Clone(page.Digest[:tokenDigestBytes]), page.Next)
+}
+
+func (q *cutQuery) offset() (_ uint64, ok bool) {
+	offset, n := binary.Uvarint(q.token[min(tokenDigestBytes, len(q.token)):])
+	return offset, len(q.token) == 0 || offset > 0 && len(q.token) == tokenDigestBytes+n
+}
+
+// readCut returns a page of a cut. A cut never changes, so a later page needs a linearizable read only to
+// show that the cut is missing.
+func (s *Server) readCut(ctx context.Context, memory *reservation, q cutQuery) (*ledger.CutPage, error) {
+	ctx, end, err := s.beginPage(ctx, memory, q.seen)
+	if err != nil {
+		return nil, err
+	}
+	defer end()
+	if len(q.token) > 0 {
+		if page, err := s.awaitCut(ctx, memory.tenant, q); !errors.Is(err, statemachine.ErrNoCut) {
+			return page, err
+		}
+	}
+	answer, err := s.awaitRead(ctx, replica.Query{Operations: []ledger.ID{q.id}, Tenant: memory.tenant.id})
+	if err != nil {
+		return nil, err
+	}
+	page, err := s.awaitCut(ctx, memory.tenant, q)
+	if errors.Is(err, statemachine.ErrNoCut) {
+		return nil, failureError{missingCut(q.id, answer.Operations[0])}
+	}
+	return page, err
+}
+
+// awaitCut reads a page, and waits for up to readWait if the cut is still being stored.
+func (s *Server) awaitCut(ctx context.Context, t *tenant, q cutQuery) (*ledger.CutPage, error) {
+	offset, ok := q.offset()
+	if !ok {
+		return nil, errWrongToken
+	}
+	for began := time.Now(); ; time.Sleep(cutPoll) {
+		page, err := inTurn(ctx, s.pages, t, q.format, func() (*ledger.CutPage, int, error) {
+			page, err := s.backend.ReadCut(q.id, offset, q.format.maxBytes)
+			return &page, len(page.Accounts)/accountsPerRecord + messagesIn(page.OpenHolds), err
+		})
+		switch {
+		case errors.Is(err, statemachine.ErrCutPending) && time.Since(began) < readWait:
+		case err != nil:
+			return nil, err
+		case offset > 0 && !bytes.HasPrefix(q.token, page.Digest[:tokenDigestBytes]):
+			return nil, errWrongToken
+		default:
+			return page, nil
+		}
+	}
+}
+
+// accountsPerRecord is about how many accounts are encoded in the time of one record.
+const accountsPerRecord = 3
+
+// missingCut says why no cut is kept under an id, given the result of the id's look-up.
+func missingCut(id ledger.ID, record *ledger.Record) *pb.Failure {
+	name := streamcodec.FormatID(id)
+	switch {
+	case record == nil:
+		return failf(pb.Reason_REASON_NOT_FOUND, "no cut has the id %s", name)
+	case !record.Expired() && record.Op.Kind != ledger.Cut:
+		return failf(pb.Reason_REASON_NOT_FOUND, "no cut has the id %s: that operation is of the kind %q", name, record.Op.Kind)
+	case record.Outcome != ledger.Applied && record.Outcome != ledger.IDExpired:
+		return failf(pb.Reason_REASON_NOT_FOUND, "no cut has the id %s: that operation was declined as %v", name, record.Outcome)
+	}
+	return failf(pb.Reason_REASON_EXPIRED, "%s is not among the latest %d cuts, and replicas keep no others", name, statemachine.KeptCuts)
+}
+
+// costOfCut estimates the memory, in bytes, of a page and of the messages made from it.
+func costOfCut(page *ledger.CutPage) int {
+	if page == nil {
+		return 0
+	}
+	return costOfPage(page.OpenHolds) + len(page.Accounts)*operationCost
+}

@@ -1,0 +1,137 @@
+package api
+
+import (
+	"bytes"
+	"encoding/binary"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+)
+
+// This file has the batch stream's verbs that read. Each takes the beginning of its reply, and either
+// returns a failure or posts that reply later. The request is valid only during the call.
+
+const idBytes = len(ledger.ID{})
+
+// read reads accounts, operations or holds by their ids.
+func (s *session) read(r reply, request *pb.StreamRequest, timeout time.Duration) *pb.Failure {
+	payload, most := request.GetPayload(), streamcodec.MaxIDs
+	if r.verb == pb.Verb_VERB_HOLDS {
+		most = streamcodec.MaxHoldIDs
+	}
+	count := len(payload) / idBytes
+	if count == 0 || count > most || len(payload)%idBytes != 0 {
+		return failf(pb.Reason_REASON_INVALID, "a read takes 1 to %d ids of %d bytes, not %d bytes", most, idBytes, len(payload))
+	}
+	r.ids = make([]ledger.ID, count)
+	for i := range r.ids {
+		r.ids[i] = ledger.ID(payload[i*idBytes:])
+	}
+	query, each := replica.Query{Accounts: r.ids}, accountCost
+	if r.verb != pb.Verb_VERB_BALANCES {
+		query, each = replica.Query{Operations: r.ids, Holds: r.verb == pb.Verb_VERB_HOLDS}, recordCost
+	}
+	query.Tenant, query.Timeout = s.memory.tenant.id, timeout
+	r.cost += count * each
+	if s.charge(r.cost) {
+		s.startRead(r, request.GetSeen(), query)
+	}
+	return nil
+}
+
+func (s *session) startRead(begun reply, seen *pb.Seen, query replica.Query) {
+	arrivedAt, timeout := time.Now(), query.Timeout
+	s.server.read(s.memory.tenant, seen, query, func(answer replica.Answer, err error) {
+		begun.answer, begun.err = &answer, err
+		// The request was charged for transfers, and a transaction may be ten times as large.
+		excess := bytesOfRecords(answer.Operations) + bytesOfRecords(answer.Endings) - begun.cost
+		if excess <= 0 {
+			s.postPaced(begun, arrivedAt, timeout)
+			return
+		}
+		go func() { // the backend must not wait for the quota
+			begun.unused = -excess
+			if s.take(excess) {
+				s.post(begun)
+			}
+		}()
+	})
+}
+
+func bytesOfRecords(records []*ledger.Record) (bytes int) {
+	for _, r := range records {
+		if r != nil {
+			bytes += recordCost - ledger.MaxTransferBytes + r.VariableBytes()
+		}
+	}
+	return bytes
+}
+
+func (s *session) readLog(r reply, request *pb.StreamRequest) *pb.Failure {
+	from, n := binary.Uvarint(request.GetPayload())
+	if n <= 0 || n != len(request.GetPayload()) {
+		return failf(pb.Reason_REASON_INVALID, "reading the log takes one position, as a varint")
+	}
+	query := pageQuery{from: ledger.Position(from), format: packedPages, follow: request.GetFollow(), seen: request.GetSeen(), understands: r.understands}
+	if account := request.GetAccount(); len(account) > 0 {
+		copy(query.account[:], account)
+		if len(account) != idBytes || query.account == (ledger.ID{}) {
+			return failf(pb.Reason_REASON_INVALID, "the account must be an id of %d bytes, not all zeros", idBytes)
+		}
+	}
+	s.sendPage(r, func(r *reply) int {
+		r.logPage, r.err = s.server.readPage(s.server.closed, s.memory, query)
+		r.pageDigest = digestOfPage(r.records)
+		return costOfPage(r.records)
+	})
+	return nil
+}
+
+func (s *session) readCut(r reply, request *pb.StreamRequest) *pb.Failure {
+	payload := request.GetPayload()
+	if len(payload) < idBytes {
+		return failf(pb.Reason_REASON_INVALID, "reading a cut takes its id, and then the page")
+	}
+	query := cutQuery{id: ledger.ID(payload), token: bytes.Clone(payload[idBytes:]), format: packedPages, seen: request.GetSeen()}
+	if _, ok := query.offset(); !ok {
+		return errWrongToken.Failure
+	}
+	s.sendPage(r, func(r *reply) int {
+		r.cut, r.err = s.server.readCut(s.server.closed, s.memory, query)
+		if r.err == nil {
+			r.records = r.cut.OpenHolds
+			r.pageDigest = digestOfPage(r.records) + digestOfAccounts(r.cut)
+		}
+		return costOfCut(r.cut)
+	})
+	return nil
+}
+
+// sendPage runs fill on a goroutine of its own, and posts the reply. fill returns the page's cost.
+//
+// The page takes its place in the window now, but is charged to the quota only once it has
+// been read. Most readers wait at the end of the log, and hold no memory meanwhile.
+func (s *session) sendPage(r reply, fill func(*reply) int) {
+	if s.awaitWindow(pageCost) {
+		go func() {
+			if used := min(requestCost+fill(&r), pageCost); s.take(used) {
+				r.cost, r.unused = pageCost, pageCost-used
+				s.post(r)
+			}
+		}()
+	}
+}
+
+// describePage sets the fields of a response that go with a page of the log or of a cut. For any other reply it clears them.
+func (r *reply) describePage(out *pb.StreamResponse) {
+	out.Next, out.AtEnd, out.Cut = uint64(r.next), r.atEnd, nil
+	if page := r.cut; page != nil {
+		out.Cut = &pb.CutPage{
+			Position: uint64(page.Position), Digest: bytes.Clone(page.Digest[:]), HoldCount: uint32(len(page.OpenHolds)), NextPage: nextToken(page),
+			PreviousPosition: uint64(page.PreviousPosition), PreviousDigest: bytes.Clone(page.PreviousDigest[:]),
+		}
+	}
+}

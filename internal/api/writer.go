@@ -1,0 +1,38 @@
+package api
+
+import (
+	"strings"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/replica"
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+)
+
+// writerOf returns the writer of an authorized write. Without a certificate that write came in plain text,
+// which has no name and the admin role.
+func writerOf(holder *pki.Holder) ledger.Writer {
+	if holder == nil {
+		return ledger.Writer{Admin: true}
+	}
+	// Another authority's certificate may have any name.
+	name := strings.ToValidUTF8(holder.Name[:min(len(holder.Name), ledger.MaxWriterBytes)], "?")
+	return ledger.Writer{Name: name, Admin: holder.Role.Allows(pki.RoleAdmin)}
+}
+
+// checkOps counts the operations of a write. It fails if one is malformed, or is one that the writer may not send.
+func checkOps(w *replica.Write) (count int, _ *pb.Failure) {
+	var op ledger.Op
+	for rest := w.Ops; len(rest) > 0; count++ {
+		var err error
+		switch rest, err = ledger.DecodeOp(rest, &op); {
+		case err != nil:
+			return 0, failf(pb.Reason_REASON_INVALID, "operation %d: %v: see stream.proto for the format", count, err)
+		case op.Kind.EndsHold():
+			return 0, failf(pb.Reason_REASON_INVALID, "operation %d: %v", count, op.Validate())
+		case op.Kind == ledger.Amend && !w.Writer.Admin:
+			return 0, failf(pb.Reason_REASON_DENIED, "an amendment needs a certificate with the admin role, and yours has the write role")
+		}
+	}
+	return count, nil
+}

@@ -1,0 +1,31 @@
+package statemachine
+
+import (
+	"slices"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+)
+
+// A scan reads history in steps of this size, which stay in the processor's cache.
+const (
+	scanStepRecords = 1024
+	scanStepBytes   = scanStepRecords * recordBytes
+)
+
+// RecordsOf scans history from a position, and returns the records that name an account, and the first position
+// that it has not covered. It stops after last, or with about maxBytes, and sooner if the records are large.
+func (m *Machine) RecordsOf(account ledger.ID, from, last ledger.Position, maxBytes int) (found []ledger.Record, next ledger.Position, _ error) {
+	for steps := (last-from)/scanStepRecords + 1; steps > 0 && from <= last && maxBytes > 0; steps-- {
+		records, err := m.RecordsThrough(from, last, scanStepBytes)
+		if err != nil || len(records) == 0 {
+			return found, from, err
+		}
+		from += ledger.Position(len(records))
+		for _, r := range slices.DeleteFunc(records, func(r ledger.Record) bool { return !r.Names(account) }) {
+			r.Op.Detach() // or each record would keep its whole block in memory
+			found = append(found, r)
+			maxBytes -= recordBytes + r.VariableBytes()
+		}
+	}
+	return found, from, nil
+}
