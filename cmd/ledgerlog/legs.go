@@ -29,7 +29,7 @@ func (f *legFlags) legs() (legs []client.Leg, err error) {
 		return loadLegs(*f.Legs)
 	}
 	for _, text := range f.Leg {
-		leg, err := bareColumns.parse(trimFields(strings.Split(text, ",")))
+		leg, err := bareColumns.parse(newRow(strings.Split(text, ",")))
 		if err != nil {
 			return nil, fmt.Errorf("--leg %s: %w", text, err)
 		}
@@ -68,7 +68,7 @@ func readLegs(file io.Reader) (legs []client.Leg, _ error) {
 		return nil, err
 	}
 	for i, row := range rows {
-		leg, err := columns.parse(row.fields)
+		leg, err := columns.parse(row)
 		if err != nil && i == 0 && !columns.named {
 			err = fmt.Errorf("%w; or, if the file has a header, name its columns debit, credit and amount", err)
 		}
@@ -85,8 +85,9 @@ func readLegs(file io.Reader) (legs []client.Leg, _ error) {
 
 // A csvRow is a record of a CSV file that is not empty.
 type csvRow struct {
-	line   int // counted from 1
-	fields []string
+	line   int      // counted from 1
+	fields []string // without the empty ones at the end
+	width  int      // the number of fields, with those
 }
 
 // findTable returns the rows that must be legs. The separator is the one that shows a header or,
@@ -96,7 +97,7 @@ func findTable(text string) (legColumns, []csvRow, error) {
 	for _, separator := range ",;\t|" {
 		rows, err := splitRows(text, separator)
 		for i, header := range rows {
-			columns, headerErr := columnsOf(header.fields)
+			columns, headerErr := columnsOf(header)
 			if headerErr != nil {
 				return columns, nil, fmt.Errorf("line %d: %w", header.line, headerErr)
 			}
@@ -126,16 +127,14 @@ func splitRows(text string, separator rune) (rows []csvRow, _ error) {
 		} else if err != nil {
 			return rows, err
 		}
-		fields = trimFields(fields)
-		if len(fields) > 0 {
-			line, _ := reader.FieldPos(0)
-			rows = append(rows, csvRow{line, fields})
+		if row := newRow(fields); len(row.fields) > 0 {
+			row.line, _ = reader.FieldPos(0)
+			rows = append(rows, row)
 		}
 	}
 }
 
-// trimFields removes the space around each field, and the empty fields at the end.
-func trimFields(fields []string) []string {
+func newRow(fields []string) csvRow {
 	used := 0
 	for i := range fields {
 		fields[i] = strings.TrimSpace(fields[i])
@@ -143,13 +142,14 @@ func trimFields(fields []string) []string {
 			used = i + 1
 		}
 	}
-	return fields[:used]
+	return csvRow{fields: fields[:used], width: len(fields)}
 }
 
 // legColumns says where a leg's fields are in a row.
 type legColumns struct {
 	debit, credit, amount int  // indexes
-	count                 int  // of all columns
+	count                 int  // of columns, up to the last that has a heading
+	width                 int  // of the header
 	named                 bool // by a header
 }
 
@@ -159,9 +159,9 @@ var bareColumns = legColumns{debit: 0, credit: 1, amount: 2, count: 3}
 var columnNames = map[string]string{"debit": "debit", "from": "debit", "credit": "credit", "to": "credit", "amount": "amount"}
 
 // columnsOf reads a header. If the row is none, the result is not named.
-func columnsOf(row []string) (legColumns, error) {
+func columnsOf(row csvRow) (legColumns, error) {
 	at, headings := map[string]int{}, 0
-	for i, heading := range row {
+	for i, heading := range row.fields {
 		if name, ok := columnNames[strings.ToLower(heading)]; ok {
 			at[name] = i
 			headings++
@@ -171,18 +171,20 @@ func columnsOf(row []string) (legColumns, error) {
 	if named && headings > len(at) {
 		return legColumns{}, errors.New("the header has two columns for one of debit, credit and amount: remove or rename one")
 	}
-	return legColumns{at["debit"], at["credit"], at["amount"], len(row), named}, nil
+	return legColumns{at["debit"], at["credit"], at["amount"], len(row.fields), row.width, named}, nil
 }
 
 func (c legColumns) isLeg(row csvRow) bool {
-	_, err := c.parse(row.fields)
-	return err == nil
+	_, err := c.parse(row)
+	_, bareErr := bareColumns.parse(row)
+	return err == nil || bareErr == nil
 }
 
-func (c legColumns) parse(fields []string) (leg client.Leg, err error) {
+func (c legColumns) parse(row csvRow) (leg client.Leg, err error) {
+	fields := row.fields
 	switch {
-	case len(fields) > c.count:
-		return leg, fmt.Errorf("there are %d fields, not %d: write an amount in minor units and in digits alone", len(fields), c.count)
+	case len(fields) > c.count || c.named && row.width > c.width: // as after "1,000"
+		return leg, fmt.Errorf("there are %d fields, not %d: write an amount in minor units and in digits alone", row.width, c.count)
 	case len(fields) <= max(c.debit, c.credit, c.amount):
 		return leg, errors.New("a leg needs a debit account, a credit account and an amount, as in alice,bob,2500")
 	}

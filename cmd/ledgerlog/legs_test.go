@@ -1,0 +1,47 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+)
+
+func TestLegsAreReadAsSpreadsheetsSaveThem(t *testing.T) {
+	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("debit\tcredit\tamount\r\na\tb\t1\r\nb\tc\t20\r\n")
+	must(t, err)
+	for _, text := range []string{
+		"a,b,1\nb,c,20",
+		"a; b; 1\rb; c; 20\r",
+		"\ufeff\"Debit\",\"Credit\",\"Amount\",,\r\n\"a\",\"b\",\"1\",,\r\n,,,,\r\n b , c ,20\u00a0,,\r\n\r\n",
+		"sep=;\nCycle 1, Monday\n\n;Amount;To;From;Note\n0;1;b;a;\"one;\ntwo\"\n1;20;c;b;caf\xe9\n",
+		utf16,
+	} {
+		if legs, err := readLegs(strings.NewReader(text)); err != nil || fmt.Sprint(legs) != "[{a b 1} {b c 20}]" {
+			t.Errorf("%q gives %v and %v", text, legs, err)
+		}
+	}
+}
+
+func TestNoRowOfLegsIsGuessedOrPassedOver(t *testing.T) {
+	for text, want := range map[string]string{
+		"":                                           "no legs",
+		"debit,credit,amount\n":                      "no legs",
+		"payer,payee,value\na,b,1":                   "name its columns",
+		"debit,credit,amount,Amount\na,b,1,2":        "line 1: the header has two columns",
+		"a,b,1\ndebit,credit,amount\nb,c,2":          "line 1 is a leg",
+		"a,b,1\namount,debit,credit\n2,b,c":          "line 1 is a leg",
+		"debit,credit,amount\na,b,1,000":             "line 2: there are 4 fields",
+		"debit,credit,amount,note\na,b,1,000,":       "line 2: there are 5 fields",
+		"debit;credit;amount\n\na;b;1.000":           `line 3: amount: "1.000" is not a whole number`,
+		"debit,credit,amount\na,b,1.23457E+11":       "line 2: amount",
+		"debit,credit,amount\na,b,-5":                "line 2: amount -5 is not positive",
+		"debit,credit,amount\na,b,1\nb,c":            "line 3: a leg needs",
+		"debit,credit,amount,note\na,b,1,\"x\nb,c,2": "line 2",
+	} {
+		if legs, err := readLegs(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q gives %v and %v, want an error with %q", text, legs, err, want)
+		}
+	}
+}
