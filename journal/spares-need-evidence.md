@@ -69,4 +69,4 @@ Only a window that is always earned by confirmed answers would make that harmles
 A follower that fetches from several donors over one full link looks much like one whose donors' links are each limited, and only the first is a spare. So it counts only once it is about 1.5 s behind,
 where the trains counted it at 2 s. That is two to four seconds later, and `TestSparesThatReturnFarBehindCauseNoCliff` has little margin left: with its start shifted, earlier variants were too late for it in two to three runs of seven to twelve.
 
-The primary's own links get no canary, since one would wait behind entries and delay them. They are proven only for the load that they are carrying, which is [a known bug](bugs/known-quiet-links-of-the-primary-need-no-evidence.md).
+At first the primary's own links got no canary, since one would wait behind entries and delay them. That was [a bug](bugs/known-quiet-links-of-the-primary-need-no-evidence.md): they now get short ones while they are quiet.

@@ -16,6 +16,11 @@ func paddingKindFor(p *Peer) ProbeKind {
 	return ProbeLoad
 }
 
+// loadedInVersion4 stands in for [Beacon.Loaded], which such a build never sets. The pace at which it takes in the log must do.
+func (p *Peer) loadedInVersion4() bool {
+	return p.Build.Newest <= 4 && p.done.leastPerSecond(trafficSpan) >= minSparePace
+}
+
 // receiptIn returns a reply's receipt. If it has none, the time of the reply must do.
 func receiptIn(reply Probe, now time.Duration) Receipt {
 	return cmp.Or(reply.Receipt, Receipt{At: now})

@@ -82,9 +82,9 @@ func (m *Monitor) FrameHeard(now time.Duration, from vsr.Slot, bytes int) {
 func (m *Monitor) StreamHeard(now time.Duration, from vsr.Slot) { m.peers[from].streamHeardAt = now }
 
 // BadLinks returns the members with which this replica is not known to be able to form a quorum: the
-// [Monitor.BrokenLinks], and those that canaries have failed to prove.
+// [Monitor.BrokenLinks], and those between followers that canaries have failed to prove.
 func (m *Monitor) BadLinks(now time.Duration) vsr.SlotSet {
-	failed := m.UnprovenLinks(now).Where(func(slot vsr.Slot) bool { return !m.peers[slot].link.suspended })
+	failed := (m.UnprovenLinks(now) & m.followers).Where(func(slot vsr.Slot) bool { return !m.peers[slot].link.suspended })
 	return m.BrokenLinks(now) | failed
 }
 

@@ -107,3 +107,12 @@ func (m *rateMeter) perSecond(nextStep int64) int64 {
 	}
 	return int64(float64(rise) / max(span, time.Millisecond).Seconds())
 }
+
+// leastPerSecond returns a lower bound on the rate: only what has been counted, over at least a window.
+func (m *rateMeter) leastPerSecond(window time.Duration) int64 {
+	if len(m.samples) == 0 {
+		return 0
+	}
+	rise := m.samples[len(m.samples)-1].count - m.samples[0].count
+	return int64(float64(rise) / max(m.span(), window).Seconds())
+}

@@ -8,7 +8,7 @@ import (
 
 // Unproven lists what a replica has no recent evidence for. [Overview.Spare] relies on none of it.
 type Unproven struct {
-	// Links are the followers to which it has not lately sent full packets at 1.3 Mbit/s.
+	// Links are the members to which it has not lately sent full packets at 1.3 Mbit/s.
 	Links []int `json:"links,omitempty"`
 	// Backlogs are the followers that it has not shown it could bring up to date in time, if the primary failed.
 	Backlogs []int `json:"backlogs,omitempty"`
