@@ -47,7 +47,7 @@ Each row adds to the rows above it. All ran in the simulator, on the 45 tests of
 | Beside a fetch, a short canary's time is the mean of its whole delay and the time between its probes | A new test limits each donor's link by itself. The trains overstated there at two rates of three, and the first canaries at one, because they showed 25% too much. Writes now stop for at most 4.1 s. The whole delay alone was too strict for the test of returning spares. |
 | The fetch is credited with the time of the election | That test failed again: writes stop for about 0.7 s longer than the backlog takes. **Dropped.** |
 
-Two options were rejected on paper. To add a link's average traffic to a canary's rate counts the same capacity twice on a link that serves frames in order. To run a synthetic job as evidence for execution would test only the scheduler.
+One option was rejected on paper: to add a link's average traffic to a canary's rate counts the same capacity twice on a link that serves frames in order.
 
 ## Results
 
@@ -63,10 +63,32 @@ The machine was shared and very busy, so none of these says anything about laten
 
 ## Limits
 
-No probe shorter than the backlog can see through every burst. Larger canaries would move that limit in proportion to their cost. A cluster with no writes gives execution nothing to time.
-Only a window that is always earned by confirmed answers would make that harmless, and it would put every burst of a healthy cluster through a slow start.
+Two things cannot be proven, so status names them beside the count. The tests in `spare_assumptions_test.go` show both sides of each limit.
 
-A follower that fetches from several donors over one full link looks much like one whose donors' links are each limited, and only the first is a spare. So it counts only once it is about 1.5 s behind,
+**A shaper.** A token bucket of depth b and rate r delays nothing unless more than b + rT bytes are sent in some time T. Until then every observation is the same as on a fast link, so no rule can tell the two apart.
+The depth is the operator's choice and has no bound. The need has one, so a complete proof would send the need itself: the whole backlog, or for a quiet cluster five seconds at 1.3 Mbit/s, which is 800 KiB.
+
+| Option | Why not |
+|---|---|
+| Send 800 KiB on each link every 10 s | Nine times today's traffic, or 1.6 MB/s among five idle members. It would still prove only those five seconds. Not built. |
+| Empty the bucket now and then, and remember the rate | [Tried](bugs/known-status-overstates-spares-on-thin-links.md#the-limit). It spends the burst that a failover needs, and turned a stop of 0.43 s into one of over 5 s. |
+| Count only links that have carried the load | Links between followers never have, so no cluster would have a spare. |
+
+So in a quiet cluster the burst need not be large. At 20 KiB/s, a bucket of 8 KiB is found, and one of 16 KiB is not. A rate under the canaries' own 9 kB/s drains any bucket in the end.
+
+**Execution without writes.** Its pace depends on the real state: the index's files, the accounts' memory and the disk under both.
+
+| Option, each weighed on paper | Why not |
+|---|---|
+| Time a job on a scratch ledger, or an empty entry | It touches none of those, so status would call proven what is not. |
+| Have the primary propose real transfers | They would be in the users' ledger for ever. |
+| Count no spare without recent writes | `--safe-to-stop` would never allow a stop in an idle cluster, which is when operators upgrade. |
+| A window that is always earned by confirmed answers | It would make a slow follower harmless, and put every burst of a healthy cluster through a slow start. |
+
+One part could be closed. A follower whose jobs had been slow was forgiven after 30 idle seconds, on no evidence. It now stays unproven until a job is fast.
+The price is that an idle cluster needs one write, or a restart of that follower, before the spare counts again. None of this adds a message or a job.
+
+**Returning spares.** A follower that fetches from several donors over one full link looks much like one whose donors' links are each limited, and only the first is a spare. So it counts only once it is about 1.5 s behind,
 where the trains counted it at 2 s. That is two to four seconds later, and `TestSparesThatReturnFarBehindCauseNoCliff` has little margin left: with its start shifted, earlier variants were too late for it in two to three runs of seven to twelve.
 
 At first the primary's own links got no canary, since one would wait behind entries and delay them. That was [a bug](bugs/known-quiet-links-of-the-primary-need-no-evidence.md): they now get short ones while they are quiet.

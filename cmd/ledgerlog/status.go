@@ -167,6 +167,9 @@ func (o overview) String() string {
 	if o.UnprovenSpare > 0 {
 		fmt.Fprintf(&text, "Unproven spares: %d, not counted.\n", o.UnprovenSpare)
 	}
+	for _, assumption := range o.SpareAssumes {
+		text.WriteString(assumption + "\n")
+	}
 	if o.LogID != "" && o.Standbys > 0 {
 		fmt.Fprintf(&text, "Standbys: %d of %d ready.\n", o.ReadyStandbys, o.Standbys)
 	}

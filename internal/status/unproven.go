@@ -71,3 +71,17 @@ func (o *Overview) adviseOnUnproven() {
 		o.advise("Fewer replicas may fail while some are unproven: %s. If that lasts, check those links and machines.", strings.Join(o.unprovenReasons(-1), "; "))
 	}
 }
+
+// stateAssumptions says where the evidence for the counted spares ends.
+func (o *Overview) stateAssumptions() {
+	if o.Spare == 0 {
+		return
+	}
+	o.SpareAssumes = []string{"Links are proven only for short bursts: a traffic shaper could still slow them."}
+	untested := func(r Report) bool {
+		return r.Replica != nil && o.includes(r.Replica) && o.Members[r.Slot].dependable && !r.ExecutionTested
+	}
+	if slices.ContainsFunc(o.Replicas, untested) {
+		o.SpareAssumes = append(o.SpareAssumes, "Execution is assumed to be fast enough: too few writes have lately been timed to prove it.")
+	}
+}

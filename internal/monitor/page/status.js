@@ -114,7 +114,7 @@ function showVerdict(o) {
   const standbys = o.standbys ? ` Standbys: ${o.ready_standbys} of ${o.standbys} ready.` : "";
   if (o.available) {
     const unproven = o.unproven_spare ? ` Unproven spares: ${o.unproven_spare}, not counted.` : "";
-    announce(o.voters === o.slots && !unproven ? "good" : "warn", "Available", `${votes}, and ${o.spare} more may fail.${unproven}${standbys}`, o.advice);
+    announce(o.voters === o.slots && !unproven ? "good" : "warn", "Available", `${votes}, and ${o.spare} more may fail.${unproven}${standbys}`, [...(o.advice ?? []), ...(o.spare_assumes ?? [])]);
   } else if (o.no_space) {
     announce("bad", "Out of disk space", `Writes are refused, and reads are served. ${votes}.`, o.advice);
   } else if (o.log_id) {
