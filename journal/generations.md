@@ -61,7 +61,7 @@ An independent check on real processes then found three more faults, none of whi
 
 ## What remains
 
-- A replica at version 4 that reaches only an upgraded copy joins it, and its directory can then no longer be rolled back.
+- A copy can still take a replica that has nothing to compare, or halt a cluster from before the upgrade. [No rule can close that](no-replica-changes-branch.md#what-no-rule-can-close).
 - A replica that has missed more than 1,024 cold starts looks forked, and awaits an operator.
 - A peer's word that a slot was removed names no generation. So a serving copy that has removed a slot can stop that slot's real process, while the process has no primary. Its data stays.
 - The simulator's seeds stop at the first lost write. Forks are tested in `internal/replica`, in the command's scripts and by the outside checker.

@@ -29,6 +29,35 @@ A replica that returns with writes which the cluster has lost waits for `ledgerl
 
 P5 is as before wherever no write was lost: the deleted rule ran only after a fork. A replica that a harmless `resume` went without still rejoins by itself.
 
+## Two more ways in, both closed
+
+**Version 4 had the same rule.** With the new build and no finalising, both strays set their data aside and joined the copy, upgraded or not.
+A replica with proof of a fork now exits, and names the command. It does not stay up as at version 5, because under [eras](eras.md) a lingering lost branch caused several bugs.
+It still sets its data aside by itself if nothing can be compared, since a sound replica can be in that position. A process of 21020fdc keeps the old rule.
+
+**A blank member served a copy although the real cluster was dialling it.** It ignored the real frames, and asked for their sender's branch at the slot's address, where the copy answered.
+So neither side learned of the other. In a test it served from 0.4 s until the test ended at 70 s, with no notice anywhere. We had believed that it served only "until the two sides hear each other".
+A stranger is now asked on its own connection, whatever it sent. In the same test the member never serves, the copy stops, and the real primary reports the fork.
+
+## What no rule can close
+
+Each row has two histories that give a replica the same disk and the same messages.
+
+| Harm | The history in which the same act is required | By |
+|---|---|---|
+| A blank replica that hears only a copy joins it. | The copy is the only cluster, and this is its wiped member. | P5 |
+| So does one that holds nothing later than the snapshots. | It lost its seat, and the cluster then had a power cut. | P5 |
+| So does a disk of version 4 that the copy's retention has passed. | It missed the finalising and a retention period. | P5 |
+| A cluster at version 4 stops for an upgraded copy. | It is itself the copy, and the other side has run on and been upgraded. | At most one side serves |
+| Two sides that were upgraded apart both stop. | The same, with either as the copy. | The same |
+
+The last three rest on what version 4 stores. Its log keeps no list of cold starts, and until finalising we may store nothing else.
+The file `cold-starts` could tell some of those cases apart, but it is only a hint, and [has condemned sound replicas](bugs/stall-stale-cold-start-condemns-a-sound-replica.md). A wrong verdict would let both sides serve. A halt loses nothing, and ends when the copy is stopped.
+The model has the fourth and fifth rows (`meeting-v4-g4-ignores-version`, `meeting-v4-needs-proof`). The first three are only argued.
+
+In the third row the replica keeps its old state, so on a disk that is over half full its rebuild waits for an operator. That stays: the other choice is to delete what may be the only copy of some writes.
+An incarnation that has a seat in both logs would suggest that no cold start lies between them. We did not build on that, because the rolling upgrade and every later restart end those incarnations.
+
 ## The tests
 
 `TestACopyTakesNoMemberThatReachesOnlyTheCopy` has four histories of the member, and all four failed before the change.

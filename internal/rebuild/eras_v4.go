@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -86,8 +87,8 @@ func checkEras(c storage.Checkpoint, local *Local) error {
 	return nil
 }
 
-// UncertainLoss is part of the text of a [storage.ErrReplaced] that is only a precaution. The text outlives the process.
-const UncertainLoss = "or else it has lost nothing"
+// ErrUncertainLoss marks a [storage.ErrReplaced] that is only a precaution. Its text outlives the process.
+var ErrUncertainLoss = errors.New("or else it has lost nothing")
 
 // checkComparable returns [storage.ErrReplaced] if nothing can show that a checkpoint continues this replica's history.
 // That is so if it retains none of this replica's records, and no peer remembers where this replica's era ended.
@@ -95,12 +96,12 @@ const UncertainLoss = "or else it has lost nothing"
 func (r *Receiver) checkComparable(oldest storage.Position) error {
 	c, local := r.copy.target, &r.local
 	if local.OutnumbersUpgrade && r.mustKeepOldState(oldest) {
-		return fmt.Errorf("%w, %s: a quorum of the disks lack the upgrade that the cluster's checkpoint follows", storage.ErrReplaced, UncertainLoss)
+		return fmt.Errorf("%w, %w: a quorum of the disks lack the upgrade that the cluster's checkpoint follows", storage.ErrReplaced, ErrUncertainLoss)
 	}
 	if local.UnprovenFrom == 0 || c.Base.View.Era() < local.UnprovenFrom || oldest <= max(local.Store.Last, 1) {
 		return nil
 	}
-	return fmt.Errorf("%w, %s: no peer remembers the first cold start after this disk's entry %d", storage.ErrReplaced, UncertainLoss, local.Commit)
+	return fmt.Errorf("%w, %w: no peer remembers the first cold start after this disk's entry %d", storage.ErrReplaced, ErrUncertainLoss, local.Commit)
 }
 
 // mustKeepOldState reports whether the copy's target is of version 5, and nothing shows that it continues this replica's

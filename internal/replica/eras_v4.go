@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -30,6 +31,18 @@ func (r *Replica) eras(s *vsr.State) rebuild.Eras {
 
 func (h rebuildHost) Compare(donor vsr.Slot, committed *vsr.Entry) {
 	h.r.protocol.Compare(donor, committed)
+}
+
+// SetsDataAside reports whether a replica that stopped with an error starts again with its data set aside.
+// It does so only as a precaution, when nothing shows a fork. With proof of a fork, an operator must choose the branch.
+func SetsDataAside(err error) bool { return errors.Is(err, rebuild.ErrUncertainLoss) }
+
+// beginSetAside runs as the replica closes.
+func (r *Replica) beginSetAside() error {
+	if cause := r.Err(); SetsDataAside(cause) {
+		return datadir.BeginSetAside(r.config.FS, cause.Error())
+	}
+	return nil
 }
 
 // keepingReason says why a replica has set its state aside as a precaution.

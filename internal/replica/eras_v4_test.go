@@ -46,6 +46,17 @@ func (c *restartable) upgrade() {
 	}
 }
 
+// requireStopsForOperator is for a disk from before version 5 that returns from a lost branch. Its process exits, and a restart changes nothing.
+func (f *forked) requireStopsForOperator(slot vsr.Slot) {
+	f.t.Helper()
+	f.supervise(5 * time.Second)
+	r := f.machines[slot].replica
+	stopped := f.within(5*time.Second, func() bool { return errors.Is(r.Err(), vsr.ErrReplaced) })
+	if _, err := f.disks[slot].List("set-aside-1"); !stopped || err == nil {
+		f.t.Fatalf("replica %d has the error %v, or has set its data aside", slot, r.Err())
+	}
+}
+
 // These tests of forks hold for eras too, and so for a cluster whose upgrade is not finalised.
 func TestInVersion4(t *testing.T) {
 	t.Parallel()
@@ -205,7 +216,7 @@ func TestInVersion4AReplicaReturnsAfterManyResumesIfItsRecordsCanBeCompared(t *t
 }
 
 // Both branches have the same view, and the cluster's checkpoint is before the entries that the replica has in memory.
-func TestInVersion4AReplicaThatReturnsToARestoredClusterSetsItsDataAside(t *testing.T) {
+func TestInVersion4AReplicaThatReturnsToARestoredClusterStops(t *testing.T) {
 	t.Parallel()
 	f := newRestored(t, payments)
 	f.pay(1)
@@ -222,9 +233,7 @@ func TestInVersion4AReplicaThatReturnsToARestoredClusterReportsTheLostWrites(t *
 	f.pay(1)
 	f.start(4, f.lost[4])
 	f.supervise(10 * time.Second)
-	if !strings.Contains(f.logs.String(), "the cluster has lost acknowledged writes") {
-		t.Errorf("the replica has set no data aside (voter: %v)", f.machines[4].replica.state.Voter)
-	}
+	f.requireKeptForOperator(4)
 }
 
 func TestInVersion4AReplicaGivesWayOnceItsBranchCanHaveNoQuorum(t *testing.T) {
@@ -308,6 +317,8 @@ func TestABranchThatWasLostBeforeTheUpgradeIsSetAside(t *testing.T) {
 			f.upgrade()
 			goOn(f.restartable)
 			f.start(4, f.lost[4])
+			f.requireStopsForOperator(4)
+			f.setAside(4)
 			f.requireSetAside(4)
 		})
 	}

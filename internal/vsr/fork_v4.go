@@ -8,7 +8,7 @@ import (
 
 // A committed entry is never replaced while the fault budget holds. But a short call can go on from an old
 // image, and so lose committed entries. The log has then forked, and a replica that returns with those entries
-// can never join the cluster's log. This file only detects that. The replica stops, and its host sets the disk's
+// can never join the cluster's log. This file only detects that. The replica stops, and an operator sets the disk's
 // data aside, so to the protocol the outcome is a wipe of a disk that the cluster had already gone on without.
 //
 // A contradiction does not show which side is the cluster's. The lost branch may be the longer, may have the later
