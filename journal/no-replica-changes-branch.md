@@ -39,6 +39,12 @@ It still sets its data aside by itself if nothing can be compared, since a sound
 So neither side learned of the other. In a test it served from 0.4 s until the test ended at 70 s, with no notice anywhere. We had believed that it served only "until the two sides hear each other".
 A stranger is now asked on its own connection, whatever it sent. In the same test the member never serves, the copy stops, and the real primary reports the fork.
 
+## The copy must still stop
+
+With the rule deleted, seed 8101 lost no write, but still failed `both-serve`. The two members had lost their votes, and only a voter spoke for its side, so the copy took them for a lost branch and went on.
+Now any replica reports that it hears a primary of its generation. The model already takes reports from any machine, when it checks that no copy halts the real cluster.
+If the members hear no real primary either, the copy goes on, as a cluster must after a `resume`.
+
 ## What no rule can close
 
 Each row has two histories that give a replica the same disk and the same messages.

@@ -513,7 +513,7 @@ invariant "VETOED: a log that lacks the caller's commit stops a roll call"
     !Peers(m, p) | !Vetoes(m, p) | Within(rep[p].commit, rep[m].head)
   end end;
 
--- The next two take a report from any machine, since a report may arrive long after its sender had a working primary.
+-- The next two take a report from any machine, since its sender need only have heard a primary, and may have done so long ago.
 invariant "HALTED: a primary stops although the log has not forked"
   Forked() | forall p: Slot do !Current(p) | !Working(p) | forall m: Slot do !StopsFor(p, m) end end;
 

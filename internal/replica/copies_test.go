@@ -114,6 +114,9 @@ func TestACopyTakesNoMemberThatReachesOnlyTheCopy(t *testing.T) {
 			if serving := c.real.serving(); serving != vsr.FirstSlots(3) {
 				t.Errorf("the real replicas %v serve", serving)
 			}
+			if stopped, hearPrimary := c.copy.serving() == 0, c.real.cutOff == 0; stopped != hearPrimary {
+				t.Errorf("the copy has stopped: %v, and the strays hear the real primary: %v", stopped, hearPrimary)
+			}
 
 			c.strays, c.real.cutOff = 0, 0
 			c.runFor(5 * time.Second)

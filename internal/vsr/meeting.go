@@ -25,13 +25,14 @@ type meeting struct {
 	reports      [MaxSlots]branchReport
 	reportsUntil time.Duration // until when any of them counts
 	haltedUntil  time.Duration // until then, another replica of this side has said that the side must not serve
+	primaryUntil time.Duration // until then, a primary of this generation counts as heard
 }
 
 type branchReport struct {
 	lineage.Branch
 	membership Membership
 	history    bool          // see Report.History
-	serving    bool          // the sender is a voter that has a working primary
+	serving    bool          // the sender's side has a working primary
 	until      time.Duration // until when the report counts
 }
 
@@ -44,8 +45,17 @@ func (r *Replica) reportFor(asker Sender, nonce uint64) Report {
 	report := r.report(nonce)
 	if asker.Generation != r.log.generations.Last() {
 		report.LastWrite = r.branch().LastWrite
+		report.HearsPrimary = r.now < r.meeting.primaryUntil
 	}
 	return report
+}
+
+// notePrimary takes in the sender of a Prepare. A replica whose own messages go to a copy cannot follow
+// its primary, but may be the only one that can tell the copy of that primary.
+func (r *Replica) notePrimary(from Sender) {
+	if from.Voter && from.Generation != 0 && from.Generation == r.log.generations.Last() {
+		r.meeting.primaryUntil = r.now + r.tuning.Election
+	}
 }
 
 // noteBranch takes in a report, whatever poll it answers. A machine of each branch may be
@@ -58,7 +68,7 @@ func (r *Replica) noteBranch(from Sender, m Report) {
 	r.meeting.reportsUntil = r.now + evidenceTimeouts*r.tuning.Election
 	r.meeting.reports[from.Slot] = branchReport{
 		Branch:     lineage.Branch{List: list, Standing: from.Standing, LastWrite: m.LastWrite},
-		membership: m.Membership, history: m.History, serving: from.Voter && m.InTouch, until: r.meeting.reportsUntil,
+		membership: m.Membership, history: m.History, serving: from.Voter && m.InTouch || m.HearsPrimary, until: r.meeting.reportsUntil,
 	}
 }
 
