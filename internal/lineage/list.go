@@ -39,7 +39,7 @@ const (
 type Opening struct {
 	Generation            Generation
 	AfterView, AfterIndex uint64 // of the entry before
-	Seated                uint16 // the set of slots that the entry seats
+	Seated                uint16 // the set of slots that the entry seats; it is stored, but no verdict uses it
 }
 
 func (l List) len() int { return len(l) / openingBytes }
