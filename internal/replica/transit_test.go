@@ -75,3 +75,32 @@ func TestNoFlippedBitInAResultChangesAReceipt(t *testing.T) {
 		frame[bit/8] ^= 1 << (bit % 8)
 	}
 }
+
+// A retry whose amount has flipped would get an id conflict, which tells the client to pay with a new id.
+func TestARetryWithAFlippedBitGetsNoReceiptFromALookUp(t *testing.T) {
+	c := newCluster(t, [5]time.Duration{ms, ms, ms, ms, ms})
+	m := c.machines[1]
+	payment := ledger.Op{Kind: ledger.Transfer, ID: ledger.ID{7, 7}, Debit: ledger.ID{2}, Credit: ledger.ID{3}, Amount: 1}
+	if _, err := m.submitCorrupted(payment, "", nil); err != nil {
+		t.Fatal(err)
+	}
+	lookUp := func(fault func([]byte)) (receipts []ledger.Receipt) {
+		m.after(0, func() {
+			w := Write{Ops: payment.Append(nil), Count: 1}
+			w.Checksum = ledger.ChecksumOf(w.Ops)
+			prepared := m.replica.Prepare(w)
+			fault(prepared.Ops)
+			m.replica.lookUpRetries(prepared, func(_ []ledger.Op, found []ledger.Receipt, _ error) { receipts = found })
+		})
+		c.runFor(20 * ms)
+		return receipts
+	}
+	if receipts := lookUp(func([]byte) {}); len(receipts) != 1 || receipts[0].Position != 1 {
+		t.Fatalf("a sound retry got %+v", receipts)
+	}
+	for bit := range 8 * len(payment.Append(nil)) {
+		if receipts := lookUp(func(b []byte) { b[bit/8] ^= 1 << (bit % 8) }); receipts != nil {
+			t.Fatalf("bit %d gave %+v", bit, receipts)
+		}
+	}
+}
