@@ -8,6 +8,9 @@ The test passed or failed with each change of timing, and fails with today's.
 **Cause.** A follower that fetches from several donors shares its full link among them, so [a canary](../spares-need-evidence.md#limits) can show only one donor's share. The follower counts once its backlog has shrunk to that.
 
 **What remains.** [Earlier canaries](../grey-gateways-and-old-beacons.md#proving-a-returning-spare-sooner-did-not-work) and [more repeats](known-quiet-links-of-the-primary-need-no-evidence.md) gained nothing.
+Over six starts, both followers stopped lagging after 16.75 to 17.75 s, and counted 1 to 3.75 s later. Their links were proven within 0.5 s, and all the rest was the donors' backlogs.
+To count them on their total pace, as 21020fdc did, [overstates](../spares-need-evidence.md#what-was-tried) where each donor's link is limited by itself.
+Only a donor that has the link to itself can tell the two cases apart. So the untried fix is in the fetch: use one donor at a time near the end, which costs nothing if the follower's own link is the limit.
 
 **Test.** `TestSparesThatReturnFarBehindCountWithinTwentySeconds` is expected to fail, though a change of timing can make it pass. It has the load, the limits and the assertion of the original test.
 `TestSparesThatReturnFarBehindCauseNoCliff` still guards the rate of writes and the catching up, and demands both spares 3 s later. [An independent check](../checks/review-of-the-tests-for-version-5.md) found that it alone is less strict than the original.
