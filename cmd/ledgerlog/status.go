@@ -167,9 +167,6 @@ func (o overview) String() string {
 	if o.UnprovenSpare > 0 {
 		fmt.Fprintf(&text, "Unproven spares: %d, not counted.\n", o.UnprovenSpare)
 	}
-	for _, assumption := range o.SpareAssumes {
-		text.WriteString(assumption + "\n")
-	}
 	if o.LogID != "" && o.Standbys > 0 {
 		fmt.Fprintf(&text, "Standbys: %d of %d ready.\n", o.ReadyStandbys, o.Standbys)
 	}
@@ -180,6 +177,9 @@ func (o overview) String() string {
 	}
 	if old := o.Predecessor; old != nil {
 		fmt.Fprintf(&text, "It was salvaged from log %s, and is the same as that log only through position %d.\n", old.LogID, old.Position)
+	}
+	for _, assumption := range o.SpareAssumes {
+		text.WriteString(assumption + "\n")
 	}
 	if len(o.Members) > 0 {
 		text.WriteString("\n" + o.table())
