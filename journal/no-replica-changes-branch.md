@@ -68,3 +68,13 @@ An incarnation that has a seat in both logs would suggest that no cold start lie
 
 `TestACopyTakesNoMemberThatReachesOnlyTheCopy` has four histories of the member, and all four failed before the change.
 The checker's `copy-meets` met the case only with one draw in four, and a short `vacate`. It now ends with the worst case for every seed.
+
+| The checker, on a very busy machine | Build | Acknowledged writes | Result |
+|---|---|---|---|
+| Seed 8102, the new `copy-meets` | d13fc58e | 20,123 | 174 reports of `lost-write`, and 13 other rules |
+| `-every -seed 8101` | The rule deleted at version 5 | 136,991 | No loss. `both-serve` twice, and `status` once |
+| The same | All the changes above | 140,288 | Passed |
+| Seeds 8102 and 8103, `copy-meets` and `lost-branch` | The same | 20,990 and 15,011 | Passed |
+
+One `both-serve` was our mistake in the new worst case, where the copy cannot know of the real cluster. That case no longer demands a stop.
+The `status` report was a false alarm, and the checker can still raise it: two samples 0.5 s apart fell in two separate elections, each too short to show as a gap in the commits.
