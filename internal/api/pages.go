@@ -53,6 +53,7 @@ type pageQuery struct {
 // A logPage is the records that a reader gets from a range of positions.
 type logPage struct {
 	records []ledger.Record
+	digest  uint64          // of the records, when they were read
 	next    ledger.Position // the first position after the range
 	atEnd   bool            // the range reaches every write that was acknowledged before the read; false for a follower
 	idle    bool            // the range is empty, because no record came within pageWait
@@ -153,6 +154,7 @@ func (s *Server) fillPage(q *pageQuery, from, last ledger.Position) (logPage, er
 			page.records = append(page.records, records...)
 		}
 	}
+	page.digest = digestOfPage(page.records)
 	return page, nil
 }
 

@@ -32,6 +32,15 @@ func checkReceipts(receipts []ledger.Receipt) error {
 	return nil
 }
 
+// show converts a page's records to messages, and then checks that the records are as they were read.
+func (p *logPage) show() ([]*pb.Record, error) {
+	shown := showEach(p.records, showRecord)
+	if digestOfPage(p.records) != p.digest {
+		return nil, rpcError(readFailure(errCorruptResult))
+	}
+	return shown, nil
+}
+
 // digestOfPage returns a hash of a page of the log.
 func digestOfPage(records []ledger.Record) (digest uint64) {
 	for i := range records {
