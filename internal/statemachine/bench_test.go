@@ -25,11 +25,15 @@ type bench struct {
 	zipf   *rand.Zipf
 	recent [1 << 16]ledger.Op
 	count  uint64
+
+	uniform bool // no account is busier than another
 }
 
-func newBench(b *testing.B) *bench {
+func newBench(b *testing.B) *bench { return newBenchAt(b, 0) }
+
+func newBenchAt(b *testing.B, version vsr.Version) *bench {
 	fs := must(vfs.OS(b.TempDir()))
-	n := &bench{Machine: open(b, fs, Options{}), fs: fs, rng: rand.New(rand.NewPCG(1, 2))}
+	n := &bench{Machine: open(b, fs, Options{}), fs: fs, log: chain{version: version}, rng: rand.New(rand.NewPCG(1, 2))}
 	n.zipf = rand.NewZipf(n.rng, 1.1, 1, benchAccounts-1)
 	applyAll(b, n.Machine, n.log.next(vsr.KindFounding, DefaultSettings().Encode()))
 	ops := make([]ledger.Op, 10_000)
@@ -46,7 +50,12 @@ func newBench(b *testing.B) *bench {
 	return n
 }
 
-func (n *bench) account() uint64 { return n.zipf.Uint64() * 2654435761 % benchAccounts }
+func (n *bench) account() uint64 {
+	if n.uniform {
+		return n.rng.Uint64N(benchAccounts)
+	}
+	return n.zipf.Uint64() * 2654435761 % benchAccounts
+}
 
 func (n *bench) entry(size int, timed bool) *vsr.Entry {
 	ops, memo := make([]ledger.Op, size), make([]byte, 32)
@@ -75,7 +84,7 @@ func (n *bench) entry(size int, timed bool) *vsr.Entry {
 // BenchmarkApply reports the time that each lane spends on an operation; ns/op is
 // that of Apply, the serial path. Run it with -benchtime=6000000x.
 func BenchmarkApply(b *testing.B) {
-	n := newBench(b)
+	n := newBenchAt(b, 5)
 	for _, size := range []int{4000, 100, 10} {
 		for _, ids := range []string{"timed", "random"} {
 			b.Run(fmt.Sprintf("batch=%d/ids=%s", size, ids), func(b *testing.B) {

@@ -1,0 +1,95 @@
+package statemachine
+
+import (
+	"errors"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+func cutNamed(n byte) ledger.Op { return ledger.Op{Kind: ledger.Cut, ID: ledger.ID{n}} }
+
+// withAccounts returns a machine at version 5 that has opened some accounts, and its log.
+func withAccounts(t *testing.T, disk *memfs.FS, options Options, count uint64) (*Machine, *chain) {
+	log, s := newDatedChain(5), open(t, disk, options)
+	var ops []ledger.Op
+	for n := range count {
+		ops = append(ops, opening(n))
+	}
+	applyAll(t, s, log.next(vsr.KindFounding, DefaultSettings().Encode()), log.operations(ops...))
+	return s, log
+}
+
+func TestOnlyANewCutThatIsNotTooSoonCostsACheckpoint(t *testing.T) {
+	s, log := withAccounts(t, memfs.New(), Options{}, 3*cutRowsPerMillisecond)
+	receipts, checkpoint := applyAll(t, s, log.operations(cutNamed(1), cutNamed(2))), log.head.Index
+	log.wait(2 * time.Millisecond)
+	receipts = append(receipts, applyAll(t, s, log.operations(cutNamed(3)))...)
+	log.wait(time.Millisecond)
+	receipts = append(receipts, applyAll(t, s, log.operations(cutNamed(1)))...)
+	if at := s.State().CheckpointBegun; at != checkpoint {
+		t.Errorf("the last checkpoint is at entry %d, and the cut at %d", at, checkpoint)
+	}
+	receipts = append(receipts, applyAll(t, s, log.operations(cutNamed(4)))...)
+	for i, want := range []ledger.Outcome{ledger.Applied, ledger.TooManyCuts, ledger.TooManyCuts, ledger.Applied, ledger.Applied} {
+		if receipts[i].Outcome != want {
+			t.Errorf("cut %d got %v, want %v", i, receipts[i], want)
+		}
+	}
+}
+
+func TestACutIsReadOnlyOnceAPeerHasConfirmedIt(t *testing.T) {
+	s, log := withAccounts(t, memfs.New(), confirming(), 2)
+	entry := log.operations(transfer(5, 0, 1), cutNamed(1), transfer(6, 0, 1))
+	applyAll(t, s, entry, log.operations(transfer(7, 0, 1)))
+	if _, err := s.ReadCut(ledger.ID{1}, 0, 1000); !errors.Is(err, ErrCutPending) {
+		t.Fatalf("an unconfirmed cut gave %v", err)
+	}
+	s.Confirm(entry.Index)
+	settle(t, s)
+	if page, err := s.ReadCut(ledger.ID{1}, 0, 1000); err != nil || page.Position != 4 || page.Accounts[1].Balance != 6 {
+		t.Errorf("got %+v, %v", page, err)
+	}
+	if page, err := s.ReadCut(ledger.ID{1}, 1<<63, 1000); err != nil || len(page.Accounts) != 0 || page.Next != 0 {
+		t.Errorf("past the end, got %+v, %v", page, err)
+	}
+}
+
+func TestADamagedCutStopsNoExecutionAndIsRepairedFromAPeer(t *testing.T) {
+	disk := memfs.New()
+	s, log := withAccounts(t, disk, tiny, 5)
+	peer, _ := withAccounts(t, memfs.New(), tiny, 5)
+	first, second := log.operations(cutNamed(1)), log.operations(transfer(9, 0, 1), cutNamed(2))
+	applyAll(t, peer, first, second)
+	applyAll(t, s, first)
+	lost := s.store.Newest().Contents.Table(s.state.cuts.kept[0].accountsTable()).Parts[0].Ref
+	disk = disk.Clone()
+	check(t, disk.Remove(lost.Path()))
+	s = open(t, disk, tiny)
+	applyAll(t, s, first, second)
+	if _, err := s.ReadCut(ledger.ID{1}, 0, 1000); !errors.Is(err, storage.ErrDamaged) || !slices.Contains(s.Damaged(), lost) || s.State().Checkpoint != peer.State().Checkpoint {
+		t.Fatalf("the read gave %v, and %v await repair", err, s.Damaged())
+	}
+	must(s.Blobs().Put(must(peer.Blobs().ReadAll(lost)), int(lost.ChunkBytes)))
+	if got := must(readWholeCut(s, ledger.ID{1}, 0)); !reflect.DeepEqual(got, must(readWholeCut(peer, ledger.ID{1}, 1000))) {
+		t.Errorf("the repaired cut is %+v", got)
+	}
+}
+
+func TestVerifyComputesTheDigestsAgain(t *testing.T) {
+	disk := memfs.New()
+	s, log := withAccounts(t, disk, tiny, 2)
+	applyAll(t, s, log.operations(cutNamed(1)))
+	s.state.cuts.hasher.digest.AddRecord(&ledger.Record{Op: transfer(9, 0, 1)})
+	applyAll(t, s, log.operations(cutNamed(2)))
+	if problems := must(Verify(disk.Clone())).Problems; len(problems) != 1 || !strings.Contains(problems[0], "the cut at position 4 has the digest") {
+		t.Errorf("got %q", problems)
+	}
+}

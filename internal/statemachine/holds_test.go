@@ -1,0 +1,70 @@
+package statemachine
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+func holdUntil(id ledger.ID, expires int64) ledger.Op {
+	return must(ledger.NewTransaction(id, ledger.TransactionTerms{Legs: []ledger.Leg{{Debit: numbered(0), Credit: numbered(1), Amount: 1}}, Expires: expires}))
+}
+
+func post(id, hold ledger.ID) ledger.Op {
+	return must(ledger.NewResolve(id, ledger.ResolveTerms{Hold: hold, Action: ledger.Post}))
+}
+
+func TestAHoldPastItsDeadlineCannotBePostedWhileItWaitsToExpire(t *testing.T) {
+	const holds = 2000
+	log, s := newDatedChain(5), open(t, memfs.New(), Options{})
+	ops, deadline := []ledger.Op{opening(0), opening(1)}, log.head.Time+3000 // the time of the third entry
+	for n := range uint64(holds) {
+		ops = append(ops, holdUntil(numbered(10+n), deadline))
+	}
+	applyAll(t, s, log.next(vsr.KindFounding, DefaultSettings().Encode()), log.operations(ops...))
+	receipts := applyAll(t, s, log.operations(post(numbered(2), ops[2].ID), post(numbered(3), ops[len(ops)-1].ID)))
+	if left := s.State().OpenHolds; left == 0 || left == holds || receipts[0].Outcome != ledger.HoldExpired || receipts[1].Outcome != ledger.HoldExpired {
+		t.Fatalf("%d holds are left, and the resolves got %v", left, receipts)
+	}
+	applyAll(t, s, log.operations(), log.operations(), log.operations())
+	if accounts, _, err := s.Accounts([]ledger.ID{numbered(0)}); err != nil || accounts[0].Held != 0 || accounts[0].Balance != 0 || s.State().NextDeadline != 0 {
+		t.Errorf("after expiry the debtor is %+v (%v), and %d holds are open", accounts[0], err, s.State().OpenHolds)
+	}
+}
+
+// An id is lost in two ways: its second closes, or its kept receipt is dropped.
+func TestAnOpenHoldOutlivesAllTraceOfItsID(t *testing.T) {
+	for _, dated := range []bool{true, false} {
+		log, s, rng := newDatedChain(5), open(t, memfs.New(), tiny), rand.New(rand.NewPCG(1, 2))
+		settings := DefaultSettings()
+		settings.RetainAge, settings.RetainIDs = time.Hour, MinRetainIDs
+		ops := []ledger.Op{opening(0), opening(1), holdUntil(numbered(2), log.head.Time+int64(year))}
+		for range minIDsToClose {
+			ops = append(ops, holdUntil(datedID(rng, log.head.Time), log.head.Time+int64(year)))
+		}
+		place, afterwards := 2, ledger.Applied
+		if dated {
+			place, afterwards = 3, ledger.IDExpired
+		}
+		hold, want := ops[place], applyAll(t, s, log.next(vsr.KindFounding, settings.Encode()), log.operations(ops...))[place]
+		want.Duplicate = true
+		for range 4 {
+			log.wait(2 * MinRetainIDs)
+			applyAll(t, s, log.next(vsr.KindCheckpoint, nil))
+		}
+		if found, _, _ := s.Lookup([]ledger.ID{hold.ID}); found[0] != nil && found[0].Position != 0 {
+			t.Fatalf("history still has %+v", found[0])
+		}
+		if found, _, _, err := s.Holds([]ledger.ID{hold.ID}); err != nil || !found[0].Op.Equal(&hold) {
+			t.Fatalf("the hold reads as %+v, %v", found, err)
+		}
+		_, got, err := s.Apply([]*vsr.Entry{log.operations(), log.operations(hold), log.operations(post(numbered(3), hold.ID)), log.operations(hold)}, true)
+		if err != nil || got[1][0] != want || got[2][0].Outcome != ledger.Applied || got[3][0].Outcome != afterwards || got[3][0].Duplicate {
+			t.Errorf("with a dated id (%t), a retry, a resolve and a retry got %v, %v", dated, got, err)
+		}
+	}
+}
