@@ -65,7 +65,6 @@ linters:
           list-mode: strict
           allow:
             - $gostd
-            - github.com/tidwall/btree
             - github.com/ledgerlog/ledgerlog/internal/order
             - github.com/ledgerlog/ledgerlog/internal/wire
             - github.com/ledgerlog/ledgerlog/internal/work

@@ -3,8 +3,6 @@ package ledger
 import (
 	"math"
 	"sync"
-
-	"github.com/tidwall/btree"
 )
 
 // An Ordinal numbers accounts from 1 in the order of their opening. Accounts are
@@ -68,12 +66,14 @@ type Accounts struct {
 	attributesSum uint64         // see [checksum]
 	tree          hashTree
 
-	standings  map[Ordinal]standing
-	amendments *btree.BTreeG[amendment] // in the order of their accounts
-	holds      openHolds
+	standings  standingColumn
+	amendments vector[amendment] // in the order of the accounts' first amendments
+	holds      holdTable
+	holdBytes  int64  // of all the holds' rows
+	holdsHash  uint64 // the sum of the holds' hashes
 
-	decision Decision   // working memory of Execute and Redo
-	warming  []shortLeg // working memory of Warm and Redo
+	decision Decision // working memory of Execute and Redo
+	warming  warmList // working memory of Warm and Redo
 
 	attributesArena arena[[pageAccounts]attributes]
 	balanceArena    arena[balancePage]
@@ -83,10 +83,8 @@ type Accounts struct {
 // NewAccounts returns an empty ledger.
 func NewAccounts() *Accounts {
 	return &Accounts{
-		directory:  Directory{table: newTable(), writers: &writerList{ordinals: new(sync.Map)}},
-		standings:  map[Ordinal]standing{},
-		amendments: newTree(func(x, y amendment) bool { return x.account < y.account }),
-		holds:      newOpenHolds(),
+		directory: Directory{table: newTable(), writers: &writerList{ordinals: new(sync.Map)}},
+		holds:     newHoldTable(),
 	}
 }
 

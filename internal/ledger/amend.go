@@ -166,9 +166,12 @@ func (b bars) with(bar bars, value *bool) bars {
 }
 
 func (a *Accounts) amend(next amendment) {
-	a.amendments.Set(next)
-	a.changeStanding(next.account, func(s standing) standing {
+	a.changeStanding(next.account, func(s *standing) {
+		next.row = s.row
+		if s.version == 0 {
+			next.row = uint32(a.amendments.length)
+		}
 		s.controls = next.controls
-		return s
 	})
+	a.amendments.set(int(next.row), next)
 }

@@ -1,8 +1,10 @@
 package ledger
 
 import (
+	"cmp"
 	"encoding/binary"
 	"iter"
+	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
@@ -36,8 +38,14 @@ func decideCut(c *Context) Outcome {
 // A CutSource is a snapshot from which a cut is first hashed and then encoded, while execution goes on.
 type CutSource struct {
 	*Snapshot
-	hashed  int                    // how many holds and accounts have been hashed
-	held    []*[pageAccounts]int64 // what those holds reserve; nil for a page in which they reserve nothing
+	hashed int                    // how many holds and accounts have been hashed
+	held   []*[pageAccounts]int64 // what those holds reserve; nil for a page in which they reserve nothing
+
+	// The first call of Hash sorts these.
+	byExpiry  []holdEntry
+	byAccount []amendment
+
+	rows    []byte // working memory
 	netting netting
 }
 
@@ -50,10 +58,13 @@ func (a *Accounts) BeginCut() *CutSource {
 func (c *CutSource) Hash(digest *Digest, count int) (done bool) {
 	if c.held == nil {
 		c.held = make([]*[pageAccounts]int64, len(c.balances))
+		c.byExpiry, c.byAccount = c.holds.heap.sorted(holdEntry.compare), c.amendments.sorted(amendment.compare)
 	}
 	if holds := c.OpenHolds(); c.hashed < holds {
 		count = min(count, holds-c.hashed)
-		c.hashHolds(digest, count)
+		for entries := range slices.Chunk(c.byExpiry[c.hashed:][:count], Stride) {
+			c.hashHolds(digest, entries)
+		}
 	} else {
 		count = min(count, holds+c.count-c.hashed)
 		for o, s := range c.standings(c.hashed-holds, count) {
@@ -65,13 +76,16 @@ func (c *CutSource) Hash(digest *Digest, count int) (done bool) {
 	return c.hashed == c.OpenHolds()+c.count
 }
 
-func (c *CutSource) hashHolds(digest *Digest, count int) {
+func (c *CutSource) hashHolds(digest *Digest, entries []holdEntry) {
 	var r StoredRecord
-	for h := range rowsOf(c.holds, c.hashed, count) {
-		if _, ok := decodeHold(h.row, &r); !ok {
+	c.rows = c.appendHoldRows(c.rows[:0], entries)
+	for rest := c.rows; len(rest) > 0; {
+		h, ok := decodeHold(rest, &r)
+		if !ok {
 			c.reportCorruption()
-			continue
+			return
 		}
+		rest = rest[len(h.row):]
 		c.netting.sumLegsOf(&r.Op)
 		for _, n := range c.netting.nets {
 			if page, row := n.account.locate(); n.change.negative() {
@@ -89,23 +103,28 @@ func (c *CutSource) hashHolds(digest *Digest, count int) {
 // standings yields the controls and the amount held of count accounts, after skipping some. All holds must have been hashed.
 func (c *CutSource) standings(skip, count int) iter.Seq2[Ordinal, standing] {
 	return func(yield func(Ordinal, standing) bool) {
-		amendments := c.amendments.Iter()
-		defer amendments.Release()
-		more := amendments.Seek(amendment{account: Ordinal(skip + 1)})
+		next, _ := slices.BinarySearchFunc(c.byAccount, amendment{account: Ordinal(skip + 1)}, amendment.compare)
 		for i := range count {
 			o, s := Ordinal(skip+i+1), standing{}
 			if page, row := o.locate(); c.held[page] != nil {
 				s.held = c.held[page][row]
 			}
-			if more && amendments.Item().account == o {
-				s.controls = amendments.Item().controls
-				more = amendments.Next()
+			if next < len(c.byAccount) && c.byAccount[next].account == o {
+				s.controls = c.byAccount[next].controls
+				next++
 			}
 			if !yield(o, s) {
 				return
 			}
 		}
 	}
+}
+
+func (x amendment) compare(y amendment) int { return cmp.Compare(x.account, y.account) }
+
+// AppendHolds encodes count of the cut's holds, after skipping some. Hash must be done.
+func (c *CutSource) AppendHolds(b []byte, skip, count int) []byte {
+	return c.appendHoldRows(b, c.byExpiry[skip:][:count])
 }
 
 // AppendAccounts encodes count of the cut's accounts, after skipping some. Hash must be done.
@@ -139,7 +158,7 @@ func (d Directory) CutAccounts(encoded []byte, skipped, pass, count int) ([]Acco
 	return accounts, rows.Err() == nil
 }
 
-// CutHolds decodes what [Snapshot.AppendHolds] encoded. It passes over the first few rows, and gives the others to take
+// CutHolds decodes what [CutSource.AppendHolds] encoded. It passes over the first few rows, and gives the others to take
 // until that returns false. It reports false if the rows are malformed.
 func (d Directory) CutHolds(encoded []byte, pass int, take func(Record) bool) bool {
 	for i := 0; len(encoded) > 0; i++ {

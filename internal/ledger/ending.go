@@ -129,10 +129,11 @@ func (a *Accounts) decideExpiry(d *Decision, op *Op, c *Context) Outcome {
 // endHold adds the end of a hold to a decision's effects. It reports false if the hold is not open.
 func (a *Accounts) endHold(d *Decision, id ID) (open bool) {
 	var r StoredRecord
-	d.hold, open = a.findHold(id, &r)
+	d.hold, open = a.findHold(&id, &r, &d.row)
 	if open {
-		d.holdID, d.holdsAdded, d.holdLegs = id, -1, r.Op.terms[:r.Op.legsBytes]
+		d.holdsAdded, d.holdLegs = -1, r.Op.terms[:r.Op.legsBytes]
 		d.sumLegsOf(&r.Op)
+		a.warmLongTransaction(d.legs)
 	}
 	return open
 }

@@ -37,10 +37,9 @@ type Decision struct {
 	amended    amendment // unless its account is zero
 	holdsAdded int64     // 1 if the operation opens the hold below, -1 if it ends the hold, and otherwise 0
 	hold       openHold
-	holdID     ID
 	holdLegs   []byte // of a hold that ends, in short form
 
-	row []byte // working memory for a new hold
+	row []byte // working memory for the hold
 	netting
 }
 
@@ -108,14 +107,14 @@ func (a *Accounts) Execute(op *Op, resolved *Resolved, c *Context) Outcome {
 	return a.decision.Outcome
 }
 
-// Redo applies the effects that a block of history records. It trusts the recorded outcomes.
+// Redo applies the effects that a block of up to [Stride] records has. It trusts the recorded outcomes.
 // It stops and reports false if an effect is impossible.
 func (a *Accounts) Redo(records []StoredRecord) bool {
 	touched := int64(0)
 	for i := range records {
 		touched += a.warm(&records[i].Op, records[i].Parties)
 	}
-	runtime.KeepAlive(touched + a.warmListed())
+	runtime.KeepAlive(touched + a.warmListed(nil))
 	for i := range records {
 		r := &records[i]
 		a.Enroll(r.writer, r.Position)

@@ -21,7 +21,7 @@ type hashTree struct {
 
 // Hash returns a hash of all accounts, open holds and writers. It depends only on what those are, and not
 // on how they came to be. It is part of the state hash, so it must never change.
-func (a *Accounts) Hash() uint64 { return a.tree.root + a.holds.hash + a.directory.writers.hash }
+func (a *Accounts) Hash() uint64 { return a.tree.root + a.holdsHash + a.directory.writers.hash }
 
 // balanceHash gives no two balances of one account the same hash.
 func balanceHash(o Ordinal, balance int64) uint64 {
@@ -102,9 +102,9 @@ func (a *Accounts) addsUp(o Ordinal) bool {
 		sibling := Ordinal(i + 1)
 		page, row := sibling.locate()
 		sum += a.directory.attributes(sibling).hash(sibling) + balanceHash(sibling, a.balances[page][row])
-		if len(a.standings) > 0 && !a.plain(sibling) {
-			sum += new(a.standings[sibling]).hash(sibling)
-		}
+	}
+	if !a.standings.empty() {
+		sum += a.sumStandings(node)
 	}
 	for level, siblings := range a.tree.levels {
 		if siblings[node] != sum {
@@ -120,4 +120,18 @@ func (a *Accounts) addsUp(o Ordinal) bool {
 		}
 	}
 	return sum == a.tree.root
+}
+
+// sumStandings adds up the standings below a node of the first level. It finds all before it reads any, so that the cache misses overlap.
+func (a *Accounts) sumStandings(node int) (sum uint64) {
+	marked := make([]Ordinal, 0, treeFanout)
+	for i := node * treeFanout; i < min((node+1)*treeFanout, a.directory.count); i++ {
+		if o := Ordinal(i + 1); !a.plain(o) && a.standings.has(a.standings.slotOf(o)) {
+			marked = append(marked, o)
+		}
+	}
+	for _, o := range marked {
+		sum += a.standings.at(a.standings.slotOf(o)).hash(o)
+	}
+	return sum
 }

@@ -13,11 +13,11 @@ func TestAnyFlippedBitInAHoldOrAStandingIsFound(t *testing.T) {
 		a.Execute(valid(NewAmend(ID{1}, AmendTerms{Account: numbered(1), Overdraft: new(int64(50))})), new(Resolved), Unbounded())
 		return a
 	}
-	rowOf := func(a *Accounts) []byte { return a.holds.byExpiry.Items()[0].row }
+	rowOf := func(a *Accounts) []byte { return a.holds.cells.at(1).data[:a.holds.cells.at(1).size] }
 	for name, use := range map[string]func(*Accounts){
 		"a read":       func(a *Accounts) { a.OpenHold(id) },
 		"a resolve":    func(a *Accounts) { a.Execute(resolve(id, Post), new(Resolved), Unbounded()) },
-		"an expiry":    func(a *Accounts) { a.DueExpiry(100) },
+		"an expiry":    func(a *Accounts) { a.Execute(&Op{Kind: Expiry, ID: id}, nil, &Context{Time: 100}) },
 		"a checkpoint": func(a *Accounts) { a.Snapshot().AppendHolds(nil, 0, 1) },
 		"a cut":        func(a *Accounts) { a.BeginCut().Hash(NewDigest([32]byte{}), 1) },
 	} {
@@ -39,10 +39,10 @@ func TestAnyFlippedBitInAHoldOrAStandingIsFound(t *testing.T) {
 	} {
 		for bit := range 8 * unsafe.Sizeof(standing{}) {
 			a := holding()
-			sound := a.standings[1]
+			sound := *a.standings.at(1)
 			flipped := []standing{sound}
 			bytesOf(flipped)[bit/8] ^= 1 << (bit % 8)
-			a.standings[1] = flipped[0]
+			*a.standings.at(1) = flipped[0]
 			use(a)
 			if err := a.Directory().Corruption(); (err != nil) != (flipped[0] != sound) { // some bits are padding
 				t.Errorf("with bit %d of a standing flipped, %s reports %v", bit, name, err)

@@ -192,8 +192,7 @@ func (a *Accounts) recall(d *Decision, r *StoredRecord) {
 	d.Outcome = a.recallTransfer(d, r)
 }
 
-// warm loads into the processor's cache what an operation is about to need. It returns a sum of the
-// words, so that the compiler keeps the loads. It only lists the legs of a transaction: see [Accounts.warmListed].
+// warm loads into the processor's cache what an operation is about to need. It only lists holds and legs: see warm.go.
 func (a *Accounts) warm(op *Op, parties Parties) int64 {
 	switch op.Kind {
 	case OpenAccount:
@@ -202,9 +201,14 @@ func (a *Accounts) warm(op *Op, parties Parties) int64 {
 		return a.warmTransfer(parties)
 	case Transaction:
 		if op.shortLegs {
-			a.warming = decodeShortLegs(a.warming, op.terms, warmedLegs)
+			a.warming.legs = decodeShortLegs(a.warming.legs, op.terms, warmedLegs)
 		}
-	case Resolve, Amend, Cut, Expiry, HoldEnd:
+		if op.IsHold() {
+			a.warming.holds = append(a.warming.holds, op.ID)
+		}
+	case Resolve:
+		a.warming.holds = append(a.warming.holds, op.Resolve().Hold)
+	case Amend, Cut, Expiry, HoldEnd:
 	}
 	return 0
 }

@@ -1,9 +1,6 @@
 package ledger
 
-import (
-	"math/bits"
-	"runtime"
-)
+import "math/bits"
 
 // The rules of a [Transaction] are multilateral netting. Accounts and blocks are checked leg by leg. Limits
 // then apply to each account's net change, so a circle of debts settles in any order of its legs.
@@ -21,9 +18,7 @@ func (a *Accounts) decideTransaction(d *Decision, op *Op, c *Context) Outcome {
 	if expires != 0 && c.Time >= int64(expires) {
 		return HoldExpired
 	}
-	if len(d.legs) > warmedLegs {
-		runtime.KeepAlive(a.warmLegs(d.legs))
-	}
+	a.warmLongTransaction(d.legs)
 	var outcome Outcome
 	outcome, d.DeclinedAccount = a.checkLegs(d, op, c)
 	if outcome != Applied {
@@ -77,7 +72,7 @@ func (a *Accounts) checkParties(p Parties, c *Context) (Outcome, Ordinal) {
 		return SameAccount, p.Debit
 	case a.directory.checked(p.Debit).currency != a.directory.checked(p.Credit).currency:
 		return CurrencyMismatch, p.Credit
-	case a.amendments.Len() == 0:
+	case a.amendments.length == 0:
 		return Applied, 0
 	}
 	debit, credit := a.standingOf(p.Debit).bars, a.standingOf(p.Credit).bars
@@ -156,27 +151,6 @@ func (n *netting) sumLegs() {
 		add(leg.Credit, leg.amount)
 	}
 	n.nets = nets
-}
-
-// warmedLegs is how many legs of each transaction [Accounts.Warm] loads. A longer transaction
-// has enough cache misses of its own to overlap.
-const warmedLegs = 8
-
-// warmListed loads the accounts of the legs that [Accounts.warm] has listed. In one tight loop their cache misses overlap.
-func (a *Accounts) warmListed() int64 {
-	legs := a.warming
-	a.warming = legs[:0]
-	return a.warmLegs(legs)
-}
-
-func (a *Accounts) warmLegs(legs []shortLeg) (touched int64) {
-	for _, leg := range legs {
-		if a.has(leg.Parties) {
-			touched += a.touch(leg.Debit) + a.directory.attributes(leg.Debit).overdraft
-			touched += a.touch(leg.Credit) + a.directory.attributes(leg.Credit).overdraft
-		}
-	}
-	return touched
 }
 
 // sumLegsOf sets the legs and the nets to those of a transaction in short form.

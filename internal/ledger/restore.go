@@ -102,16 +102,23 @@ func (r *Restorer) AddHolds(encoded []byte, count int) error {
 		return err
 	}
 	a, d := r.accounts, &r.accounts.decision
-	var record StoredRecord
-	for ; count > 0; count-- {
-		h, ok := decodeHold(encoded, &record)
-		if !ok || !a.directory.Holds(record.Parties) {
-			break
+	var records [Stride]StoredRecord
+	var holds [Stride]openHold
+	for ; count > 0; count -= min(count, Stride) {
+		for i := range min(count, Stride) {
+			h, ok := decodeHold(encoded, &records[i])
+			if !ok || !a.directory.Holds(records[i].Parties) {
+				return endRows("open holds", encoded, count)
+			}
+			holds[i], encoded = h, encoded[len(h.row):]
+			a.warm(&records[i].Op, Parties{})
 		}
-		d.hold, d.holdID, d.holdsAdded = h, record.Op.ID, 1
-		d.sumLegsOf(&record.Op)
-		a.changeHolds(d)
-		encoded = encoded[len(h.row):]
+		runtime.KeepAlive(a.warmListed(nil))
+		for i := range min(count, Stride) {
+			d.hold, d.holdsAdded = holds[i], 1
+			d.sumLegsOf(&records[i].Op)
+			a.changeHolds(d)
+		}
 	}
 	return endRows("open holds", encoded, count)
 }

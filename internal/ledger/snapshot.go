@@ -2,10 +2,9 @@ package ledger
 
 import (
 	"encoding/binary"
+	"runtime"
 	"slices"
 	"sync/atomic"
-
-	"github.com/tidwall/btree"
 )
 
 // A Snapshot is a copy-on-write copy of the accounts. Another goroutine may read it while
@@ -13,23 +12,25 @@ import (
 type Snapshot struct {
 	Directory
 	balances   []*balancePage
-	amendments *btree.BTreeG[amendment]
-	holds      *btree.BTreeG[openHold]
+	amendments vector[amendment]
+	holds      holdRows
 	released   atomic.Bool
 	// replaced are the pages that execution copied while this was the newest
 	// snapshot. They are free once this snapshot and all older ones are released.
-	replaced []*balancePage
+	replaced   []*balancePage
+	freedCells []slot // likewise, of the holds that have ended
 
 	verification verification
 }
 
-// Snapshot freezes the balances. Release it to stop the copying of pages.
+// Snapshot freezes the accounts and the holds. Release it to stop the copying of pages.
 func (a *Accounts) Snapshot() *Snapshot {
 	a.reclaim()
 	for page := range a.shared {
 		a.shared[page] = true
 	}
-	s := &Snapshot{Directory: a.directory, balances: slices.Clone(a.balances), amendments: a.amendments.Copy(), holds: a.holds.byExpiry.Copy()}
+	s := &Snapshot{Directory: a.directory, balances: slices.Clone(a.balances), amendments: a.amendments.snapshot()}
+	s.holds = holdRows{a.holds.cells, a.holds.heap.snapshot()}
 	s.verification.expected = a.expectedChecksum()
 	a.snapshots = append(a.snapshots, s)
 	return s
@@ -37,7 +38,7 @@ func (a *Accounts) Snapshot() *Snapshot {
 
 // Release ends the snapshot, which must not be read again.
 func (s *Snapshot) Release() {
-	s.balances, s.amendments, s.holds = nil, nil, nil
+	s.balances, s.amendments, s.holds = nil, vector[amendment]{}, holdRows{}
 	s.released.Store(true)
 }
 
@@ -62,8 +63,22 @@ func (a *Accounts) unshare(page uint32) {
 func (a *Accounts) reclaim() {
 	for len(a.snapshots) > 0 && a.snapshots[0].released.Load() {
 		a.spare = append(a.spare, a.snapshots[0].replaced...)
+		a.holds.cells.free = append(a.holds.cells.free, a.snapshots[0].freedCells...)
 		a.snapshots = slices.Delete(a.snapshots, 0, 1)
+		if len(a.snapshots) == 0 {
+			a.holds.heap.onSnapshotsReleased()
+			a.amendments.onSnapshotsReleased()
+		}
 	}
+}
+
+// freedCells returns the list for the cells of a hold that ends now.
+func (a *Accounts) freedCells() *[]slot {
+	a.reclaim()
+	if n := len(a.snapshots); n > 0 {
+		return &a.snapshots[n-1].freedCells
+	}
+	return &a.holds.cells.free
 }
 
 // These bound what AppendAttributes and AppendBalances take for one account.
@@ -93,7 +108,7 @@ func (s *Snapshot) AppendBalances(b []byte, skip, count int) []byte {
 // SparseBytes bounds what AppendWriters, AppendAmendments and AppendHolds would take for all their rows.
 func (a *Accounts) SparseBytes() int64 {
 	const maxWriterBytes, maxAmendmentBytes = binary.MaxVarintLen64 + MaxWriterTagBytes, binary.MaxVarintLen32 + 2*binary.MaxVarintLen64 + 1
-	return int64(a.directory.Writers())*maxWriterBytes + int64(a.amendments.Len())*maxAmendmentBytes + a.holds.bytes
+	return int64(a.directory.Writers())*maxWriterBytes + int64(a.amendments.length)*maxAmendmentBytes + a.holdBytes
 }
 
 // AppendWriters encodes count writers, after skipping some. These bytes never change.
@@ -105,25 +120,42 @@ func (s *Snapshot) AppendWriters(b []byte, skip, count int) []byte {
 }
 
 // Amended returns the number of accounts that have been amended.
-func (s *Snapshot) Amended() int { return s.amendments.Len() }
+func (s *Snapshot) Amended() int { return s.amendments.length }
 
 // AppendAmendments encodes the controls of count amended accounts, after skipping some.
 func (s *Snapshot) AppendAmendments(b []byte, skip, count int) []byte {
-	for row := range rowsOf(s.amendments, skip, count) {
+	for i := range count {
+		row := s.amendments.at(skip + i)
 		b = row.append(binary.AppendUvarint(b, uint64(row.account)))
 	}
 	return b
 }
 
 // OpenHolds returns the number of open holds.
-func (s *Snapshot) OpenHolds() int { return s.holds.Len() }
+func (s *Snapshot) OpenHolds() int { return s.holds.heap.length }
 
 // AppendHolds encodes count open holds, after skipping some. What they reserve is not stored, since it follows from their legs.
 func (s *Snapshot) AppendHolds(b []byte, skip, count int) []byte {
-	for h := range rowsOf(s.holds, skip, count) {
-		b = append(b, h.row...)
-		if !h.intact() {
-			s.reportCorruption()
+	entries := make([]holdEntry, count)
+	for i := range entries {
+		entries[i] = *s.holds.heap.at(skip + i)
+	}
+	return s.appendHoldRows(b, entries)
+}
+
+func (s *Snapshot) appendHoldRows(b []byte, entries []holdEntry) []byte {
+	for stride := range slices.Chunk(entries, Stride) {
+		touched := int64(0)
+		for _, e := range stride {
+			touched += s.holds.touch(e.first)
+		}
+		runtime.KeepAlive(touched)
+		for _, e := range stride {
+			start := len(b)
+			b = s.holds.appendRow(b, e.first)
+			if h := (openHold{row: b[start:]}); !h.intact() {
+				s.reportCorruption()
+			}
 		}
 	}
 	return b

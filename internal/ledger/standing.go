@@ -17,11 +17,39 @@ type standing struct {
 	check    uint32 // of the other fields; see checkword.go
 }
 
+// A standingColumn stores the standings. A page of accounts gets a page of slots once any of them has had a standing.
+type standingColumn struct {
+	pool[standing]
+	slots     []*[pageAccounts]slot
+	slotArena arena[[pageAccounts]slot]
+}
+
+// slotOf takes any ordinal, and returns zero if that names no account with a standing.
+func (c *standingColumn) slotOf(o Ordinal) slot {
+	page, row := o.locate()
+	if int(page) >= len(c.slots) || c.slots[page] == nil {
+		return 0
+	}
+	return c.slots[page][row]
+}
+
+func (c *standingColumn) setSlot(o Ordinal, s slot) {
+	page, row := o.locate()
+	for int(page) >= len(c.slots) {
+		c.slots = append(c.slots, nil)
+	}
+	if c.slots[page] == nil {
+		c.slots[page] = c.slotArena.next()
+	}
+	c.slots[page][row] = s
+}
+
 // controls are the fields of an account that an amendment sets.
 type controls struct {
 	overdraft int64
 	version   uint64
 	bars      bars
+	row       uint32 // the index of the account's [amendment]
 }
 
 // bars are a set of reasons to decline a payment. Their numbers are stored on disk.
@@ -51,13 +79,10 @@ func (c controls) overdraftOr(opened int64) int64 {
 	return c.overdraft
 }
 
-// hash is a standing's share of its account's leaf in the hash tree. The zero standing adds nothing.
+// hash is a standing's share of its account's leaf in the hash tree.
 func (s *standing) hash(o Ordinal) uint64 {
-	if *s == (standing{}) {
-		return 0
-	}
 	const factor = 0x9e3779b97f4a7c15
-	sum := mix(uint64(s.overdraft) + uint64(o)*factor)
+	sum := mix(uint64(s.overdraft) + (uint64(o)|uint64(s.row)<<32)*factor)
 	sum = mix(sum + s.version*factor + uint64(s.holds)<<8 + uint64(s.bars))
 	return mix(mix(sum+uint64(s.held)) + s.incoming)
 }
@@ -68,35 +93,52 @@ func (a *Accounts) plain(o Ordinal) bool {
 	return a.checks[page][row] == balanceCheck(a.balances[page][row])
 }
 
-// standingOf returns an account's standing, which is zero if it has none.
-func (a *Accounts) standingOf(o Ordinal) standing {
-	if a.plain(o) {
-		return standing{}
-	}
-	s, found := a.standings[o]
-	if !found || s.check != uint32(s.hash(o)) {
-		a.directory.reportCorruption()
-	}
+// noStanding is the standing of an account that has none.
+var noStanding standing
+
+// standingOf returns an account's standing, which must not be changed.
+func (a *Accounts) standingOf(o Ordinal) *standing {
+	s, _ := a.checkedStanding(o)
 	return s
 }
 
+// checkedStanding also returns the standing's hash, which is zero if the account has no standing.
+func (a *Accounts) checkedStanding(o Ordinal) (s *standing, hash uint64) {
+	if a.plain(o) {
+		return &noStanding, 0
+	}
+	if found := a.standings.slotOf(o); a.standings.has(found) {
+		s = a.standings.at(found)
+		if hash := s.hash(o); s.check == uint32(hash) {
+			return s, hash
+		}
+	}
+	a.directory.reportCorruption()
+	return &noStanding, 0
+}
+
 // changeStanding edits an account's standing, and keeps its mark and its hash in step.
-func (a *Accounts) changeStanding(o Ordinal, edit func(standing) standing) {
-	before := a.standingOf(o)
-	before.check = 0
-	after := edit(before)
-	had, has, hash := before != standing{}, after != standing{}, after.hash(o)
-	a.tree.add(o, hash-before.hash(o))
-	if had != has {
-		page, row := o.locate()
+func (a *Accounts) changeStanding(o Ordinal, edit func(*standing)) {
+	c := &a.standings
+	page, row := o.locate()
+	s, before := a.checkedStanding(o)
+	if s == &noStanding {
+		c.setSlot(o, c.allocate())
+		s = c.at(c.slotOf(o))
+		*s = standing{}
 		a.checks[page][row] ^= hasStanding
 	}
-	if has {
-		after.check = uint32(hash)
-		a.standings[o] = after
-	} else {
-		delete(a.standings, o)
+	edit(s)
+	if s.holds == 0 && s.version == 0 {
+		c.free = append(c.free, c.slotOf(o))
+		c.setSlot(o, 0)
+		a.checks[page][row] ^= hasStanding
+		a.tree.add(o, -before)
+		return
 	}
+	after := s.hash(o)
+	s.check = uint32(after)
+	a.tree.add(o, after-before)
 }
 
 func accountOf(t *attributes, balance, held int64, c controls) Account {

@@ -12,7 +12,7 @@ import (
 //	terms: debit, credit, uvarint(amount), uvarint(len(memo)), memo
 //
 // Nearly every operation is a transfer, so transfers alone also have a form of record of their
-// own (record.go) and a prefetch of their accounts (prefetch.go).
+// own (record.go) and a prefetch of their accounts (resolved.go).
 
 // MaxMemoBytes bounds an operation's memo.
 const MaxMemoBytes = 1024

@@ -49,10 +49,15 @@ func (m *Machine) lookUpHolds(l *lookups, g *group, snap *snapshot, accounts *le
 		l.answerFromOpenHolds(g, accounts, snap.spent.forgetsIDs())
 	}
 	var notOpen []ledger.ID
-	for _, i := range g.resolves {
-		if hold := g.ops[i].Resolve().Hold; l.receipts[i].Outcome == 0 && !accounts.IsOpenHold(hold) {
-			notOpen = append(notOpen, hold)
+	for resolves := range slices.Chunk(g.resolves, ledger.Stride) {
+		holds := make([]ledger.ID, 0, ledger.Stride)
+		for _, i := range resolves {
+			if l.receipts[i].Outcome == 0 {
+				holds = append(holds, g.ops[i].Resolve().Hold)
+			}
 		}
+		accounts.WarmHolds(holds)
+		notOpen = append(notOpen, slices.DeleteFunc(holds, accounts.IsOpenHold)...)
 	}
 	endings, err := m.findEndings(&l.searches[0], snap, notOpen)
 	for i, ending := range endings {

@@ -119,7 +119,7 @@ func (r *paymentsRun) operation(now int64) ledger.Op {
 	if n < paymentAccounts-1 {
 		return ledger.Op{Kind: ledger.OpenAccount, ID: numbered(n), Currency: ledger.Currency{'E' + byte(n/4), 'U', 'R'}, Overdraft: r.overdraft()}
 	}
-	id, memo := numbered(n+1), oneOf(t, nil, []byte("memo"))
+	id, memo := numbered(n+1), oneOf(t, nil, []byte("memo"), nil, make([]byte, 200))
 	switch rapid.IntRange(0, 11).Draw(t, "id") {
 	case 8:
 		id = r.holdID()

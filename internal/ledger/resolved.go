@@ -88,34 +88,3 @@ func (d *Directory) guess(ops []Op, guesses []Parties) {
 		guesses[i] = Parties{d.table.find(hashes[2*n], held), d.table.find(hashes[2*n+1], held)}
 	}
 }
-
-// Warm loads into the processor's cache what up to Stride operations are about to need.
-func (a *Accounts) Warm(ops []Op, resolved []Resolved) {
-	touched := int64(0)
-	for i := range ops {
-		// The shorter this loop is, the more of its loads overlap.
-		if accounts := &resolved[i]; accounts.Known() {
-			touched += a.touch(accounts.Debit) + a.touch(accounts.Credit)
-		} else {
-			touched += a.warm(&ops[i], Parties{})
-		}
-	}
-	runtime.KeepAlive(touched + a.warmListed())
-}
-
-// touch loads an account's balance, its check word and its parent in the hash tree. No branch depends on them, so many loads can overlap.
-func (a *Accounts) touch(o Ordinal) int64 {
-	page, row := o.locate()
-	return a.balances[page][row] + int64(a.checks[page][row]) + int64(a.tree.levels[0][(o-1)>>treeFanoutBits])
-}
-
-// WarmRecords loads the attributes that expanding some transfers will need.
-func (d Directory) WarmRecords(records []StoredRecord) {
-	touched := int64(0)
-	for i := range records {
-		if p := records[i].Parties; p.Known() && d.Holds(p) {
-			touched += d.attributes(p.Debit).overdraft + d.attributes(p.Credit).overdraft
-		}
-	}
-	runtime.KeepAlive(touched)
-}

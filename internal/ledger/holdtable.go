@@ -1,0 +1,221 @@
+package ledger
+
+import (
+	"cmp"
+	"hash/maphash"
+	"math/bits"
+)
+
+// A holdTable stores the rows of the open holds, and finds a row by its id or by its deadline. It is a pool of cells, with
+// a hash index and a heap over them.
+//
+// Among millions of holds, every step of a search is a cache miss. So each structure is flat, which lets the misses of many operations
+// overlap, and has no pointers for the garbage collector to follow. Each grows a page at a time, so none stops execution.
+//
+// A snapshot copies the heap on write. It shares the cells, since no row changes, and no cell is reused while a snapshot may read it.
+type holdTable struct {
+	holdRows
+	// buckets are a table with linear hashing: it grows by splitting one bucket at a time. Each is the first slot of a chain.
+	buckets pool[slot]
+	seed    maphash.Seed // secret, as in [table]
+}
+
+// holdRows is the part of a [holdTable] that a snapshot has.
+type holdRows struct {
+	cells pool[holdCell]
+	// heap is a min-heap. Its order depends only on the log, and a checkpoint keeps that order.
+	heap vector[holdEntry]
+}
+
+// heapFanout makes seven in eight entries leaves, so that removing an entry seldom moves more than one other.
+const heapFanout = 8
+
+// A holdKey orders holds by deadline, and then by position.
+type holdKey struct {
+	expires  int64 // in Unix nanoseconds
+	position Position
+}
+
+type holdEntry struct {
+	holdKey
+	first slot // of the hold's cells
+}
+
+func (e holdEntry) compare(other holdEntry) int {
+	return cmp.Or(cmp.Compare(e.expires, other.expires), cmp.Compare(e.position, other.position))
+}
+
+// A holdCell fills two cache lines, and has all the row of a hold with one leg and a memo of 32 bytes.
+type holdCell struct {
+	// These are set only in a hold's first cell.
+	id        ID
+	chained   slot // the next hold in the same bucket
+	heapIndex uint32
+	legsAt    uint16 // the offset of the legs in the row, for prefetching
+
+	size uint16 // of the data, in bytes
+	more slot   // the cell in which the row goes on
+	data [96]byte
+}
+
+func newHoldTable() holdTable {
+	t := holdTable{seed: maphash.MakeSeed()}
+	t.buckets.allocate()
+	return t
+}
+
+// appendRow appends the row that begins in a cell.
+func (r *holdRows) appendRow(b []byte, s slot) []byte {
+	for limit := len(b) + MaxRecordBytes; r.cells.has(s) && len(b) < limit; { // a flipped bit may have made a cycle
+		c := r.cells.at(s)
+		b, s = append(b, c.data[:min(int(c.size), len(c.data))]...), c.more
+	}
+	return b
+}
+
+// touch loads both cache lines of a cell, if there is such a cell.
+func (r *holdRows) touch(s slot) int64 {
+	if !r.cells.has(s) {
+		return 0
+	}
+	c := r.cells.at(s)
+	return int64(c.size) + int64(c.data[len(c.data)-1])
+}
+
+func (t *holdTable) bucket(id *ID) *slot {
+	mask := slot(1)<<bits.Len32(uint32(t.buckets.last)) - 1
+	i := slot(maphash.Bytes(t.seed, id[:])) & mask
+	if i >= t.buckets.last {
+		i &= mask >> 1 // that bucket has not been split off yet
+	}
+	return t.buckets.at(i + 1)
+}
+
+// link returns the word that holds the first slot of a hold, or nil if there is no such hold.
+func (t *holdTable) link(id *ID) *slot {
+	link := t.bucket(id)
+	for left := t.heap.length; left > 0 && t.cells.has(*link); left-- { // a flipped bit may have made a cycle
+		c := t.cells.at(*link)
+		if c.id == *id {
+			return link
+		}
+		link = &c.chained
+	}
+	return nil
+}
+
+// find returns the first cell of a hold and its slot, or nil.
+func (t *holdTable) find(id *ID) (*holdCell, slot) {
+	link := t.link(id)
+	if link == nil {
+		return nil, 0
+	}
+	return t.cells.at(*link), *link
+}
+
+// warm loads the buckets of up to [Stride] ids, and then the first cell in each bucket.
+func (t *holdTable) warm(ids []ID) (touched int64) {
+	var buckets [Stride]*slot
+	for i := range ids {
+		buckets[i] = t.bucket(&ids[i])
+	}
+	for _, bucket := range buckets[:len(ids)] {
+		touched += int64(*bucket)
+	}
+	for _, bucket := range buckets[:len(ids)] {
+		touched += t.touch(*bucket)
+	}
+	return touched
+}
+
+func (t *holdTable) insert(h *openHold) {
+	first := t.cells.allocate()
+	c := t.cells.at(first)
+	c.id, c.legsAt = h.id, h.legsAt
+	for rest := h.row; ; c = t.cells.at(c.more) {
+		c.size, c.more = uint16(copy(c.data[:], rest)), 0
+		rest = rest[c.size:]
+		if len(rest) == 0 {
+			break
+		}
+		c.more = t.cells.allocate()
+	}
+	t.chain(first)
+	t.sift(t.heap.length, holdEntry{h.holdKey, first})
+	for int(t.buckets.last) < 2*t.heap.length {
+		t.split()
+	}
+}
+
+func (t *holdTable) chain(s slot) {
+	c := t.cells.at(s)
+	bucket := t.bucket(&c.id)
+	c.chained, *bucket = *bucket, s
+}
+
+// split adds a bucket, which takes over half of the ids of an older bucket.
+func (t *holdTable) split() {
+	added := t.buckets.allocate() - 1
+	older := t.buckets.at(added - 1<<(bits.Len32(uint32(added))-1) + 1)
+	s := *older
+	*older = 0
+	for t.cells.has(s) {
+		next := t.cells.at(s).chained
+		t.chain(s)
+		s = next
+	}
+}
+
+// remove deletes a hold that exists, and appends the slots of its cells to freed.
+func (t *holdTable) remove(id *ID, freed []slot) []slot {
+	link := t.link(id)
+	first, c := *link, t.cells.at(*link)
+	*link = c.chained
+	t.heap.length--
+	if int(c.heapIndex) < t.heap.length {
+		t.sift(int(c.heapIndex), *t.heap.at(t.heap.length))
+	}
+	for s := first; t.cells.has(s); s = t.cells.at(s).more {
+		freed = append(freed, s)
+	}
+	return freed
+}
+
+// sift fills a hole in the heap with an entry, after moving the hole up or down to where that entry belongs.
+func (t *holdTable) sift(hole int, e holdEntry) {
+	move := func(from int) {
+		t.place(hole, *t.heap.at(from))
+		hole = from
+	}
+	for hole > 0 && e.compare(*t.heap.at((hole - 1) / heapFanout)) < 0 {
+		move((hole - 1) / heapFanout)
+	}
+	for first := hole*heapFanout + 1; first < t.heap.length; first = hole*heapFanout + 1 {
+		least := first
+		for child := first + 1; child < min(first+heapFanout, t.heap.length); child++ {
+			if t.heap.at(child).compare(*t.heap.at(least)) < 0 {
+				least = child
+			}
+		}
+		if e.compare(*t.heap.at(least)) < 0 {
+			break
+		}
+		move(least)
+	}
+	t.place(hole, e)
+}
+
+func (t *holdTable) place(i int, e holdEntry) {
+	t.heap.set(i, e)
+	if t.cells.has(e.first) { // it does, unless a bit has flipped
+		t.cells.at(e.first).heapIndex = uint32(i)
+	}
+}
+
+// touchEntry loads an entry of the heap, and its parent.
+func (t *holdTable) touchEntry(i int) int64 {
+	if i >= t.heap.length {
+		return 0
+	}
+	return t.heap.at(i).expires + int64(t.heap.at(i).first) + t.heap.at((i-1)/heapFanout).expires
+}

@@ -1,0 +1,60 @@
+package ledger
+
+import (
+	"bytes"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+// Thousands of holds make the buckets split, the heap deep, and every structure several pages long.
+func TestManyHoldsExpireInOrderAndSnapshotsKeepThem(t *testing.T) {
+	const accounts = 1500
+	a, rng, c := populated(accounts), rand.New(rand.NewPCG(1, 2)), Unbounded()
+	open := map[ID]holdEntry{}
+	var snapshots []*Snapshot
+	var encoded [][]byte
+	for n := 1; n <= 20_000; n++ {
+		c.Position++
+		terms := TransactionTerms{Expires: 1 + rng.Int64N(3000), Memo: make([]byte, rng.IntN(300)), Legs: []Leg{leg(1+rng.IntN(700), 701+rng.IntN(800), 1)}}
+		a.Execute(valid(NewTransaction(numbered(n), terms)), nil, c)
+		open[numbered(n)] = holdEntry{holdKey: holdKey{terms.Expires, c.Position}}
+		id := numbered(1 + rng.IntN(n))
+		if _, isOpen := open[id]; (a.Execute(resolve(id, Post), nil, c) == Applied) != isOpen {
+			t.Fatalf("hold %v is open: %t, but its resolve says otherwise", id, isOpen)
+		}
+		delete(open, id)
+		if n%1000 == 0 {
+			s := a.Snapshot()
+			snapshots, encoded = append(snapshots, s), append(encoded, s.AppendHolds(nil, 0, s.OpenHolds()))
+		}
+		if len(snapshots) > 0 && rng.IntN(800) == 0 {
+			i := rng.IntN(len(snapshots))
+			if !bytes.Equal(snapshots[i].AppendHolds(nil, 0, snapshots[i].OpenHolds()), encoded[i]) {
+				t.Fatal("a snapshot's holds have changed")
+			}
+			snapshots[i].Release()
+			snapshots, encoded = slices.Delete(snapshots, i, i+1), slices.Delete(encoded, i, i+1)
+		}
+	}
+
+	s, r := a.Snapshot(), NewRestorer(accounts)
+	rows := s.AppendHolds(nil, 0, len(open))
+	if r.AddAttributes(s.AppendAttributes(nil, 0, accounts), accounts) != nil || r.AddBalances(s.AppendBalances(nil, 0, accounts), accounts) != nil || r.AddHolds(rows, len(open)) != nil {
+		t.Fatal("the snapshot can't be restored")
+	}
+	if r.accounts.Hash() != a.Hash() || !bytes.Equal(r.accounts.Snapshot().AppendHolds(nil, 0, len(open)), rows) {
+		t.Error("the restored holds differ, or are in another order")
+	}
+
+	c.Time = 3000
+	for _, want := range slices.SortedFunc(maps.Keys(open), func(x, y ID) int { return open[x].compare(open[y]) }) {
+		if op, _ := a.DueExpiry(c.Time); op.ID != want || a.Execute(&op, nil, c) != Applied {
+			t.Fatalf("hold %v expires where %v should", op.ID, want)
+		}
+	}
+	if a.OpenHolds() != 0 || !a.standings.empty() || a.Directory().Corruption() != nil {
+		t.Errorf("%d holds are left, or a standing, or %v", a.OpenHolds(), a.Directory().Corruption())
+	}
+}
