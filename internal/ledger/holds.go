@@ -24,9 +24,8 @@ type openHold struct {
 
 // newOpenHold describes the row of a transaction in short form.
 func newOpenHold(op *Op, at Position, row []byte) openHold {
-	expires, _, _ := uvarint(op.terms[op.legsBytes:])
 	memoBytes := 1 + min(len(op.Memo)>>7, 1) + len(op.Memo)
-	return openHold{holdKey{int64(expires), at}, op.ID, row, uint16(len(row) - crc32.Size - memoBytes - len(op.terms))}
+	return openHold{holdKey{op.expires(), at}, op.ID, row, uint16(len(row) - crc32.Size - memoBytes - len(op.terms))}
 }
 
 func (h *openHold) checksum() uint32 {
@@ -53,8 +52,8 @@ func decodeHold(b []byte, r *StoredRecord) (h openHold, ok bool) {
 	return h, h.intact()
 }
 
-// decideHold makes the row of a hold whose legs have passed their checks. rest is the part of its terms that follows the legs.
-func (a *Accounts) decideHold(d *Decision, op *Op, rest []byte, c *Context) Outcome {
+// decideHold makes the row of a hold whose legs have passed their checks.
+func (a *Accounts) decideHold(d *Decision, op *Op, c *Context) Outcome {
 	for _, n := range d.nets {
 		if n.change.negative() && !wide(a.standingOf(n.account).held).minus(n.change).fitsInt64() {
 			d.DeclinedAccount = a.directory.ID(n.account)
@@ -67,7 +66,7 @@ func (a *Accounts) decideHold(d *Decision, op *Op, rest []byte, c *Context) Outc
 	short := *op
 	if !short.shortLegs {
 		legs := appendShortLegs(nil, d.legs)
-		short.terms, short.legsBytes, short.shortLegs = append(legs, rest...), uint16(len(legs)), true
+		short.terms, short.legsBytes, short.shortLegs = append(legs, op.afterLegs()...), uint16(len(legs)), true
 	}
 	row := binary.AppendUvarint(d.row[:0], uint64(c.Position))
 	row = new(RecordEncoder).Append(row, &short, &Verdict{Outcome: Applied, Time: c.Time, Writer: c.Writer})

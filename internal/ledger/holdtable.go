@@ -142,7 +142,12 @@ func (t *holdTable) insert(h *openHold) {
 	}
 	t.chain(first)
 	t.sift(t.heap.length, holdEntry{h.holdKey, first})
-	for int(t.buckets.last) < 2*t.heap.length {
+	t.reserve(t.heap.length)
+}
+
+// reserve adds buckets for a number of holds. Two for each hold keep most holds first in their chains.
+func (t *holdTable) reserve(holds int) {
+	for int(t.buckets.last) < 2*holds {
 		t.split()
 	}
 }

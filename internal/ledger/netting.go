@@ -12,20 +12,21 @@ type net struct {
 }
 
 func (a *Accounts) decideTransaction(d *Decision, op *Op, c *Context) Outcome {
-	var rest []byte
-	d.legs, rest = a.directory.findLegs(d.legs[:0], op)
-	expires, _, _ := uvarint(rest)
-	if expires != 0 && c.Time >= int64(expires) {
+	if op.IsHold() && c.Time >= op.expires() {
 		return HoldExpired
 	}
+	if op.shortLegs {
+		d.legs = decodeShortLegs(d.legs[:0], op.terms, MaxLegs)
+	} else {
+		d.legs = a.directory.findLegs(d.legs[:0], []Op{*op})
+	}
 	a.warmLongTransaction(d.legs)
-	var outcome Outcome
-	outcome, d.DeclinedAccount = a.checkLegs(d, op, c)
-	if outcome != Applied {
+	if outcome, declined := a.checkLegs(d, op, c); outcome != Applied {
+		d.DeclinedAccount = declined
 		return outcome
 	}
-	if expires != 0 {
-		return a.decideHold(d, op, rest, c)
+	if op.IsHold() {
+		return a.decideHold(d, op, c)
 	}
 	d.postNets()
 	return Applied

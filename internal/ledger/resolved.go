@@ -41,7 +41,7 @@ func (d *Directory) resolveStride(ops []Op, named []Parties, resolved []Resolved
 	copy(guesses[:], named[:len(ops)])
 	d.guess(ops, guesses[:])
 	for i, p := range guesses[:len(ops)] {
-		if p.Known() && d.Holds(p) {
+		if p.Known() && d.Holds(p) && !ops[i].shortLegs {
 			touched += d.attributes(p.Debit).overdraft + d.attributes(p.Credit).overdraft
 		} else {
 			guesses[i] = Parties{}

@@ -96,6 +96,9 @@ func (r *Restorer) AddAmendments(encoded []byte, count int) error {
 	return endRows("amendments", rows.Take(rows.Len()), count)
 }
 
+// ExpectHolds prepares for this many open holds.
+func (r *Restorer) ExpectHolds(count int) { r.accounts.holds.reserve(count) }
+
 // AddHolds takes the next count open holds, as AppendHolds encoded them.
 func (r *Restorer) AddHolds(encoded []byte, count int) error {
 	if err := r.endBalances(); err != nil {

@@ -95,7 +95,21 @@ func (op *Op) Transaction() TransactionTerms {
 
 // IsHold reports whether a valid operation is a [Transaction] with a deadline.
 func (op *Op) IsHold() bool {
-	return op.Kind == Transaction && op.terms[op.legsBytes] != 0
+	return op.Kind == Transaction && op.afterLegs()[0] != 0
+}
+
+func (op *Op) legCount() int {
+	count, _, _ := uvarint(op.terms)
+	return int(count)
+}
+
+// afterLegs returns the part of a transaction's terms that is the same in both forms.
+func (op *Op) afterLegs() []byte { return op.terms[op.legsBytes:] }
+
+// expires returns [TransactionTerms.Expires].
+func (op *Op) expires() int64 {
+	expires, _, _ := uvarint(op.afterLegs())
+	return int64(expires)
 }
 
 // AppendLegs encodes a list of valid legs.

@@ -291,3 +291,40 @@ func TestASalvagedLogRunsNoExpiredIDAgain(t *testing.T) {
 	}
 	must(t, machine.Close())
 }
+
+func TestASalvagedLogKeepsHoldsWritersAndCuts(t *testing.T) {
+	ann, euro := ledger.Writer{Name: "ann"}, ledger.Currency{'E', 'U', 'R'}
+	hold, err := ledger.NewTransaction(ledger.ID{3}, ledger.TransactionTerms{Legs: []ledger.Leg{{Debit: ledger.ID{1}, Credit: ledger.ID{2}, Amount: 7}}, Expires: 1 << 62})
+	must(t, err)
+	var body []byte
+	for _, op := range []ledger.Op{
+		{Kind: ledger.OpenAccount, ID: ledger.ID{1}, Currency: euro, Overdraft: 7},
+		{Kind: ledger.OpenAccount, ID: ledger.ID{2}, Currency: euro},
+		hold,
+		{Kind: ledger.Cut, ID: ledger.ID{4}},
+	} {
+		body = op.Append(body)
+	}
+	directory := ledger.NewAccounts().Directory()
+	roster := vsr.Roster{Log: oldLog, Members: vsr.FirstSlots(3), Seats: [vsr.MaxSlots]vsr.Incarnation{1, 2, 3}, Version: 5}
+	first := vsr.Entry{Point: vsr.Point{Index: 1, View: 16}, Kind: vsr.KindFounding, Roster: &roster}.Seal(statemachine.DefaultSettings().Encode())
+	second := vsr.Entry{Point: vsr.Point{Index: 2, View: 16}, Parent: first.Hash, Kind: vsr.KindOperations, Time: 1}.Seal(directory.Shorten(body, directory.Sign(ann, 0)))
+	disk := memfs.New()
+	log, _, err := wal.Open(disk, vsr.Base{}, wal.Options{FileBytes: 8 << 10})
+	must(t, err)
+	must(t, errors.Join(log.Write(vsr.Write{HardState: vsr.HardState{View: 17, EverSeated: true}, Entries: []*vsr.Entry{first, second}}), log.Close()))
+	_, err = Run(disk, newLog, options)
+	must(t, err)
+
+	machine, err := statemachine.Open(disk, options)
+	must(t, err)
+	post, err := ledger.NewResolve(ledger.ID{5}, ledger.ResolveTerms{Hold: hold.ID, Action: ledger.Post})
+	must(t, errors.Join(err, finishBackgroundWork(machine), executeNew(machine, vsr.Entry{Kind: vsr.KindOperations}, 17, post.Append(nil))))
+	cut, err := machine.ReadCut(ledger.ID{4}, 0, 1<<20)
+	must(t, err)
+	now, _, err := machine.Accounts([]ledger.ID{{2}})
+	if err != nil || now[0].Balance != 7 || cut.Accounts[0].Held != 7 || cut.OpenHolds[0].Writer != ann {
+		t.Errorf("the payee is %+v (%v), and the cut is %+v", now, err, cut)
+	}
+	must(t, machine.Close())
+}

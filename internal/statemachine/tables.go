@@ -48,7 +48,9 @@ type stateBuilder struct {
 }
 
 func newStateBuilder(m *checkpoint.Manifest) checkpoint.StateBuilder {
-	return &stateBuilder{Restorer: ledger.NewRestorer(accountsIn(m))}
+	b := &stateBuilder{Restorer: ledger.NewRestorer(accountsIn(m))}
+	b.ExpectHolds(m.Table(holdsTable).Rows())
+	return b
 }
 
 func (b *stateBuilder) Add(table string, encoded []byte, rows int) (err error) {

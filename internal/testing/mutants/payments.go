@@ -1,0 +1,35 @@
+package main
+
+func init() {
+	judgedBy := func(tests ...string) func(name, file, old, new string) mutant {
+		return func(name, file, old, new string) mutant {
+			return mutant{name: name, tests: tests, patches: []patch{{file, old, new}}}
+		}
+	}
+	rule := judgedBy("./internal/statemachine", "-run=PaymentsFollow|Hold|Cut", "-rapid.shrinktime=0", "-rapid.nofailfile")
+	unit := judgedBy("./internal/ledger", "-run=Legs|Hold|Writer|OnlyTheCluster")
+	cluster := judgedBy("./internal/replica", "-run=HoldsExpire|Version4Refuses")
+	mutants = append(mutants,
+		unit("net-wraps-at-64-bits", "ledger/int128.go", `x.high == int64(x.low)>>63`, `x.high == int64(x.low)>>63 || x.low == 0`),
+		unit("last-debtor-is-named", "ledger/netting.go", ` && outcome == Applied {`, ` {`),
+		unit("writer-covers-the-next-request", "ledger/short.go", `if !c.signed {`, `if false {`),
+		unit("client-sends-an-expiry", "ledger/op.go", ` || op.Kind.EndsHold()`, ``),
+		unit("snapshot-loses-a-hold", "ledger/snapshot.go", `n := len(a.snapshots); n > 0`, `n := len(a.snapshots); n < 0`),
+		unit("hash-omits-holds", "ledger/hashtree.go", ` + a.holdsHash`, ``),
+		rule("held-money-is-spent", "ledger/netting.go", `after.minus(wide(s.held))`, `after`),
+		rule("hold-keeps-no-room", "ledger/netting.go", `after.plus(int128{low: s.incoming})`, `after`),
+		rule("credit-needs-funds", "ledger/netting.go", ` && n.change.negative()`, ``),
+		rule("transfer-ignores-its-payee", "ledger/transfer.go", ` && a.plain(resolved.Credit)`, ``),
+		rule("blocked-account-pays", "ledger/netting.go", `!a.directory.writer(c.Writer).Admin`, `c.Writer == WriterRef{}`),
+		rule("payee-of-a-hold-closes", "ledger/amend.go", `s.holds > 0`, `s.held > 0`),
+		rule("late-hold-is-posted", "ledger/ending.go", `c.Time >= d.hold.expires`, `c.Time > d.hold.expires`),
+		rule("ending-answers-for-an-id", "statemachine/search.go", ` && op.Kind.EndsHold() == m.endings`, ``),
+		rule("group-forgets-its-endings", "statemachine/holds.go", `c.Endings[op.ID] = ending`, ``),
+		rule("open-hold-runs-again", "statemachine/holds.go", ` || receipt.Outcome == 0 && forgetsIDs`, ``),
+		rule("cut-waits-for-a-checkpoint", "statemachine/schedule.go", `e.newCut && s.cuts.allow(e.Time)`, `false`),
+		rule("bookmark-skips-the-digest", "statemachine/bookmark.go", `hasher != nil && !hashRecords`, `false && !hashRecords`),
+		rule("checkpoint-drops-older-cuts", "storage/checkpoint/writer.go", `source.Frozen && source.Rows == 0`, `false`),
+		cluster("idle-holds-never-expire", "replica/expiry.go", `deadline != 0 &&`, `deadline < 0 &&`),
+		cluster("version-4-takes-new-kinds", "replica/write.go", `!r.machine.HasPayments() &&`, `false &&`),
+	)
+}
