@@ -46,7 +46,7 @@ func (d *Directory) has(o Ordinal) bool { return o != 0 && int(o) <= d.count }
 
 func (d *Directory) attributes(o Ordinal) *attributes {
 	page, row := o.locate()
-	return &d.pages[page][row]
+	return &present(d.pages[page])[row]
 }
 
 // Accounts are the ledger's whole state: an in-memory column store with copy-on-write snapshots.
@@ -111,8 +111,8 @@ func (a *Accounts) Ordinal(id ID) Ordinal { return a.find(&id) }
 // Balance returns the balance of an account that exists.
 func (a *Accounts) Balance(o Ordinal) int64 {
 	page, row := o.locate()
-	balance := a.balances[page][row]
-	if (a.checks[page][row]^balanceCheck(balance))+1 > 1 { // the difference is neither zero nor hasStanding
+	balance := present(a.balances[page])[row]
+	if (present(a.checks[page])[row]^balanceCheck(balance))+1 > 1 { // the difference is neither zero nor hasStanding
 		a.directory.reportCorruption()
 	}
 	return balance
@@ -120,7 +120,7 @@ func (a *Accounts) Balance(o Ordinal) int64 {
 
 func (a *Accounts) uncheckedBalance(o Ordinal) int64 {
 	page, row := o.locate()
-	return a.balances[page][row]
+	return present(a.balances[page])[row]
 }
 
 func (a *Accounts) find(id *ID) Ordinal { return a.directory.find(id) }
@@ -135,7 +135,7 @@ func (a *Accounts) writable(o Ordinal) *int64 {
 	if a.shared[page] {
 		a.unshare(page)
 	}
-	return &a.balances[page][row]
+	return &present(a.balances[page])[row]
 }
 
 // add appends an account to the columns and to the hash tree, but not to the table.

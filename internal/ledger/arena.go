@@ -37,6 +37,15 @@ func (a *arena[Page]) next() *Page {
 	return page
 }
 
+// present returns a page that is not nil. Without this comparison, the compiler checks the pointer by loading the
+// page's first byte. That load is a second cache miss, and a frequent one, since the starts of all pages compete for a few sets of the cache.
+func present[Page any](page *Page) *Page {
+	if page == nil {
+		panic("ledger: a page is missing")
+	}
+	return page
+}
+
 // block is make, for a type without pointers that will be read at random.
 func block[T any](count int) []T {
 	s := make([]T, count)

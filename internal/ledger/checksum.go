@@ -55,8 +55,8 @@ func (s *Snapshot) Verify(count int) error {
 	for end := min(v.accounts+count, s.count); v.accounts < end; v.accounts++ {
 		o := Ordinal(v.accounts + 1)
 		page, row := o.locate()
-		v.found.balances += uint64(s.balances[page][row])
-		v.found.attributes += s.pages[page][row].checksum(o)
+		v.found.balances += uint64(present(s.balances[page])[row])
+		v.found.attributes += present(s.pages[page])[row].checksum(o)
 	}
 	for due := s.shardsDue(); v.shards < due; v.shards++ {
 		v.found.table += s.table.shards[v.shards].Load().sum(Ordinal(s.count))

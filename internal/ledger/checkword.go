@@ -55,7 +55,7 @@ func balanceCheck(balance int64) uint16 {
 func (a *Accounts) addToBalance(o Ordinal, amount int64) {
 	page, row := o.locate()
 	balance := a.writable(o)
-	a.checks[page][row] ^= balanceCheck(*balance ^ (*balance + amount))
+	present(a.checks[page])[row] ^= balanceCheck(*balance ^ (*balance + amount))
 	a.tree.update(o, *balance, *balance+amount)
 	*balance += amount
 }
@@ -63,7 +63,7 @@ func (a *Accounts) addToBalance(o Ordinal, amount int64) {
 // setBalance gives an account its first balance. It leaves the hash tree to the caller.
 func (a *Accounts) setBalance(o Ordinal, balance int64) {
 	page, row := o.locate()
-	*a.writable(o), a.checks[page][row] = balance, balanceCheck(balance)
+	*a.writable(o), present(a.checks[page])[row] = balance, balanceCheck(balance)
 }
 
 // cellParityBit is the lowest bit of the high half of a cell. It makes the number of set bits even.

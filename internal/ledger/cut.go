@@ -69,7 +69,7 @@ func (c *CutSource) Hash(digest *Digest, count int) (done bool) {
 		count = min(count, holds+c.count-c.hashed)
 		for o, s := range c.standings(c.hashed-holds, count) {
 			page, row := o.locate()
-			digest.AddAccount(new(accountOf(c.checked(o), c.balances[page][row], s.held, s.controls)))
+			digest.AddAccount(new(accountOf(c.checked(o), present(c.balances[page])[row], s.held, s.controls)))
 		}
 	}
 	c.hashed += count
@@ -131,7 +131,7 @@ func (c *CutSource) AppendHolds(b []byte, skip, count int) []byte {
 func (c *CutSource) AppendAccounts(b []byte, skip, count int) []byte {
 	for o, s := range c.standings(skip, count) {
 		page, row := o.locate()
-		b = binary.AppendUvarint(binary.AppendVarint(b, c.balances[page][row]), uint64(s.held)<<1|min(s.version, 1))
+		b = binary.AppendUvarint(binary.AppendVarint(b, present(c.balances[page])[row]), uint64(s.held)<<1|min(s.version, 1))
 		if s.version > 0 {
 			b = s.append(b)
 		}

@@ -101,7 +101,7 @@ func (a *Accounts) addsUp(o Ordinal) bool {
 	for i := node * treeFanout; i < min((node+1)*treeFanout, a.directory.count); i++ {
 		sibling := Ordinal(i + 1)
 		page, row := sibling.locate()
-		sum += a.directory.attributes(sibling).hash(sibling) + balanceHash(sibling, a.balances[page][row])
+		sum += a.directory.attributes(sibling).hash(sibling) + balanceHash(sibling, present(a.balances[page])[row])
 	}
 	if !a.standings.empty() {
 		sum += a.sumStandings(node)

@@ -17,7 +17,7 @@ type pool[Row any] struct {
 
 func (p *pool[Row]) has(s slot) bool { return s-1 < p.last }
 
-func (p *pool[Row]) at(s slot) *Row { return &p.pages[(s-1)/poolPageRows][(s-1)%poolPageRows] }
+func (p *pool[Row]) at(s slot) *Row { return &present(p.pages[(s-1)/poolPageRows])[(s-1)%poolPageRows] }
 
 // allocate returns a row that is zero, or that was freed and still has its old contents.
 func (p *pool[Row]) allocate() (s slot) {

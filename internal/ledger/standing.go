@@ -41,7 +41,7 @@ func (c *standingColumn) setSlot(o Ordinal, s slot) {
 	if c.slots[page] == nil {
 		c.slots[page] = c.slotArena.next()
 	}
-	c.slots[page][row] = s
+	present(c.slots[page])[row] = s
 }
 
 // controls are the fields of an account that an amendment sets.
@@ -90,7 +90,7 @@ func (s *standing) hash(o Ordinal) uint64 {
 // plain reports whether an account has no standing, and has a balance that passes its check.
 func (a *Accounts) plain(o Ordinal) bool {
 	page, row := o.locate()
-	return a.checks[page][row] == balanceCheck(a.balances[page][row])
+	return present(a.checks[page])[row] == balanceCheck(present(a.balances[page])[row])
 }
 
 // noStanding is the standing of an account that has none.
@@ -126,13 +126,13 @@ func (a *Accounts) changeStanding(o Ordinal, edit func(*standing)) {
 		c.setSlot(o, c.allocate())
 		s = c.at(c.slotOf(o))
 		*s = standing{}
-		a.checks[page][row] ^= hasStanding
+		present(a.checks[page])[row] ^= hasStanding
 	}
 	edit(s)
 	if s.holds == 0 && s.version == 0 {
 		c.free = append(c.free, c.slotOf(o))
 		c.setSlot(o, 0)
-		a.checks[page][row] ^= hasStanding
+		present(a.checks[page])[row] ^= hasStanding
 		a.tree.add(o, -before)
 		return
 	}

@@ -84,7 +84,7 @@ func (a *Accounts) warmLegs(legs []shortLeg) (touched int64) {
 // touch loads an account's balance, its check word and its parent in the hash tree. No branch depends on them, so many loads can overlap.
 func (a *Accounts) touch(o Ordinal) int64 {
 	page, row := o.locate()
-	return a.balances[page][row] + int64(a.checks[page][row]) + int64(a.tree.levels[0][(o-1)>>treeFanoutBits])
+	return present(a.balances[page])[row] + int64(present(a.checks[page])[row]) + int64(a.tree.levels[0][(o-1)>>treeFanoutBits])
 }
 
 // warm loads the slots of the legs' accounts, and then their standings.
