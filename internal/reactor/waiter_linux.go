@@ -1,0 +1,87 @@
+package reactor
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// A waiter is where a [Thread] sleeps: an epoll instance that Go's own poller does not watch.
+type waiter struct {
+	bell   *os.File // an eventfd. It is edge-triggered, so it need never be read.
+	events [eventsPerPoll]unix.EpollEvent
+
+	mu        sync.Mutex
+	epoll     int // -1 once closed
+	sockets   map[int32]*Socket
+	lastToken int32 // the bell's token is zero
+}
+
+func newWaiter() (*waiter, error) {
+	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("create an epoll instance: %w", err)
+	}
+	bell, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("create an eventfd: %w", err), unix.Close(epoll))
+	}
+	w := &waiter{epoll: epoll, bell: os.NewFile(uintptr(bell), "eventfd"), sockets: map[int32]*Socket{}}
+	if err := unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, bell, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET}); err != nil {
+		w.close()
+		return nil, fmt.Errorf("watch an eventfd: %w", err)
+	}
+	return w, nil
+}
+
+// wake ends the current or the next poll. It fails only once the waiter is closed.
+func (w *waiter) wake() { _, _ = w.bell.Write(binary.NativeEndian.AppendUint64(make([]byte, 0, 8), 1)) }
+
+// poll resumes the readers of the sockets that are readable. With sleep, it first waits for one, or for wake.
+func (w *waiter) poll(sleep bool) {
+	timeout := 0
+	if sleep {
+		timeout = -1
+	}
+	count, _ := unix.EpollWait(w.epoll, w.events[:], timeout) // only a signal makes it fail
+	for _, event := range w.events[:max(count, 0)] {
+		w.mu.Lock()
+		s := w.sockets[event.Fd]
+		w.mu.Unlock()
+		if s != nil {
+			s.resume()
+		}
+	}
+}
+
+// watch makes poll resume a socket whenever it is readable, until unwatch is called.
+func (w *waiter) watch(s *Socket) (unwatch func(), err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.lastToken++
+	token := w.lastToken
+	control := func(operation int) error {
+		return s.control(func(fd int) error {
+			return unix.EpollCtl(w.epoll, operation, fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: token})
+		})
+	}
+	w.sockets[token] = s
+	return func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		delete(w.sockets, token)
+		_ = control(unix.EPOLL_CTL_DEL) // closing the socket does the same
+	}, control(unix.EPOLL_CTL_ADD)
+}
+
+func (w *waiter) close() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	_ = unix.Close(w.epoll)
+	w.epoll = -1
+	w.bell.Close()
+}

@@ -1,0 +1,31 @@
+//go:build !linux
+
+package reactor
+
+import "net"
+
+// Without epoll, a [Thread] sleeps as any goroutine does, and each connection keeps its own reader.
+type waiter struct{ bell chan struct{} }
+
+func newWaiter() (*waiter, error) { return &waiter{make(chan struct{}, 1)}, nil }
+
+func (w *waiter) wake() {
+	select {
+	case w.bell <- struct{}{}:
+	default:
+	}
+}
+
+func (w *waiter) poll(sleep bool) {
+	if sleep {
+		<-w.bell
+	}
+}
+
+func (*waiter) close() {}
+
+// Adopt returns the connection as it is.
+func (*Thread) Adopt(conn net.Conn) (net.Conn, error) { return conn, nil }
+
+// Serve runs a connection's reader.
+func Serve(_ net.Conn, reader func()) { reader() }
