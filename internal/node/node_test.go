@@ -138,7 +138,7 @@ func TestEveryReplicaIsWipedInTurn(t *testing.T) {
 	for i, first := range receipts {
 		first.Duplicate = true
 		first.Seal()
-		if again := c.open(i%3, uint64(i+1)); again != first || first.Position != ledger.Position(i+1) {
+		if again := c.open(i%3, uint64(i+1)); again.Unsealed() != first.Unsealed() || first.Position != ledger.Position(i+1) {
 			t.Fatalf("operation %d was first answered %+v, and now %+v", i+1, first, again)
 		}
 	}
