@@ -273,6 +273,12 @@ groups:
         annotations:
           summary: "{{ $labels.cluster }} will soon refuse new accounts. See `ledgerlog set max-accounts`."
 
+      - alert: LedgerlogHoldsRunningOut
+        expr: max by (cluster) (ledgerlog_open_holds / ledgerlog_max_holds) > 0.8
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.cluster }} will soon decline new holds. Find the client that leaves them open, or see `ledgerlog set max-holds`."
+
       - alert: LedgerlogCertificateExpiring
         expr: ledgerlog_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         labels: { severity: ticket }

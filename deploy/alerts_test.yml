@@ -166,6 +166,8 @@ tests:
       - { series: 'ledgerlog_certificate_expiry_timestamp_seconds{cluster="c"}', values: 86400x20 }
       - { series: 'ledgerlog_accounts{cluster="c",slot="0"}', values: 90x20 }
       - { series: 'ledgerlog_max_accounts{cluster="c",slot="0"}', values: 100x20 }
+      - { series: 'ledgerlog_open_holds{cluster="c",slot="0"}', values: 90x20 }
+      - { series: 'ledgerlog_max_holds{cluster="c",slot="0"}', values: 100x20 }
     promql_expr_test:
       - <<: *firing
         exp_samples:
@@ -173,6 +175,7 @@ tests:
           - { labels: '{alertname="LedgerlogDiskCorruption"}', value: 1 }
           - { labels: '{alertname="LedgerlogUnreadableSectors"}', value: 1 }
           - { labels: '{alertname="LedgerlogAccountsRunningOut"}', value: 1 }
+          - { labels: '{alertname="LedgerlogHoldsRunningOut"}', value: 1 }
           - { labels: '{alertname="LedgerlogCertificateExpiring"}', value: 1 }
 
   - name: a disk with room for a week, whose retention keeps up or not, wakes nobody

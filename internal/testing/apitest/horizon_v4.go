@@ -62,3 +62,18 @@ func (r *Replica) FinalHorizon() (ledger.Position, time.Duration) {
 	}
 	return ledger.Position(r.Log.lost + 1), min(time.Since(r.Log.upgradedAt), 24*time.Hour)
 }
+
+// needsUpgrade reports whether a write has a kind of operation that the log's version lacks.
+func (l *Log) needsUpgrade(ops []byte) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.atVersion4 {
+		return false
+	}
+	for _, op := range ledger.Split(ops) {
+		if ledger.Kind(op[0]) > ledger.Transfer {
+			return true
+		}
+	}
+	return false
+}

@@ -18,7 +18,7 @@ import (
 // The replicas are 10 ms apart, and nearly idle. One caller's context is about to end, and fifty others have 30 s.
 func TestShortDeadlineDoesNotFailOtherCallers(t *testing.T) {
 	c := testcluster.Start(t, 5, 0, func(file *config.Cluster) {
-		links := &testcluster.Cluster{T: t}
+		links := &testcluster.Cluster{TB: t}
 		for from := range 5 {
 			own := *file
 			own.Replicas = slices.Clone(file.Replicas)

@@ -44,7 +44,7 @@ func Main(m *testing.M) int {
 
 // A Cluster is a founded cluster whose processes end with the test.
 type Cluster struct {
-	*testing.T
+	testing.TB
 	Dir       string // holds the cluster file, the certificates, and each replica's data and log
 	Config    *config.Cluster
 	processes map[int]*exec.Cmd // by slot
@@ -52,9 +52,9 @@ type Cluster struct {
 
 // Start founds a cluster, and returns when every replica is ready. If edit is not nil, it may
 // change the cluster file first.
-func Start(t *testing.T, members, standbys int, edit func(*config.Cluster)) *Cluster {
+func Start(t testing.TB, members, standbys int, edit func(*config.Cluster)) *Cluster {
 	t.Helper()
-	c := &Cluster{T: t, Dir: t.TempDir(), processes: map[int]*exec.Cmd{}}
+	c := &Cluster{TB: t, Dir: t.TempDir(), processes: map[int]*exec.Cmd{}}
 	n := members + standbys
 	addresses, err := loopback.Reserve(0, 2*n)
 	c.Must(err)

@@ -1,0 +1,40 @@
+package streamcodec
+
+import (
+	"bytes"
+	"reflect"
+	"testing"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+)
+
+func TestOnlyAClientThatUnderstandsGetsTheFieldsOfVersion5(t *testing.T) {
+	account := ledger.Account{ID: ledger.ID{1}, Balance: -7}
+	record := ledger.Record{Position: 1, Outcome: ledger.DebitsBlocked, Op: ledger.Op{Kind: ledger.Transfer, ID: ledger.ID{2}, Amount: 1}}
+	pack := func(understands uint32) []byte {
+		list := Packer{Understands: understands}
+		list.Account(&account)
+		list.Record(&record)
+		list.Record(&record)
+		return list.Bytes
+	}
+	old := pack(0)
+	account.Held, account.Version, account.DebitsBlocked, account.Closed = 3, 2, true, true
+	record.Writer.Name, record.DeclinedAccount = "shop", ledger.ID{1}
+	if got := pack(PaymentsVersion - 1); !bytes.Equal(got, old) {
+		t.Errorf("an old client gets %x, not %x", got, old)
+	}
+
+	list, gotAccount, gotRecord := Unpack(pack(PaymentsVersion)), ledger.Account{}, ledger.Record{}
+	if !list.Account(&gotAccount) || gotAccount != account {
+		t.Errorf("got %+v, want %+v", gotAccount, account)
+	}
+	for range 2 {
+		if !list.Record(&gotRecord) || !reflect.DeepEqual(gotRecord, record) {
+			t.Errorf("got %+v, want %+v", gotRecord, record)
+		}
+	}
+	if err := list.Finish(); err != nil {
+		t.Error(err)
+	}
+}

@@ -1,0 +1,12 @@
+package main
+
+// These mutants break the rules by which the API and the client serve transactions, holds, amendments and cuts.
+func init() {
+	add := func(name, pkg, test string, change patch) {
+		mutants = append(mutants, mutant{name: name, tests: []string{pkg, "-run=" + test}, patches: []patch{change}})
+	}
+	add("any-writer-amends", "./internal/api", "AWritersAmendment", patch{"api/writer.go", `&& !w.Writer.Admin`, `&& false`})
+	add("old-reader-gets-a-new-kind", "./internal/api", "AnOldReader", patch{"api/understands.go", `understands < versionOf(r.Op.Kind)`, `false`})
+	add("late-replica-denies-a-cut", "./internal/api", "ACutIsMissing", patch{"api/cut.go", "memory.tenant.id})\n\tif err != nil {", "memory.tenant.id})\n\tif false {"})
+	add("hold-at-the-epoch-pays", "./client", "NoMistakeTurnsAHold", patch{"streamcodec/deadline.go", `!expires.After(time.Unix(0, 0))`, `expires.Before(time.Unix(0, 0))`})
+}
