@@ -12,8 +12,9 @@ import (
 )
 
 var (
-	consoleBlock = regexp.MustCompile("(?s)```console\n(.*?)```")
-	writeCommand = regexp.MustCompile(`^ledgerlog (transfer|account open) `)
+	consoleBlock  = regexp.MustCompile("(?s)```console\n(.*?)```")
+	writeCommand  = regexp.MustCompile(`^ledgerlog (transfer|transaction|account open) `)
+	demonstration = regexp.MustCompile(`dev wipe|cut verify`)
 	// What differs from run to run: times of day, durations and random ids.
 	incidental = regexp.MustCompile(`\d{4}-[\d-]+T[\d:.]+Z|\d+\.\d s|[0-9a-f]{32}|[0-9a-f]{8}-[0-9a-f-]{27}`)
 )
@@ -23,7 +24,7 @@ var (
 // `go run ./cmd/ledgerlog` would build.
 func TestPages(t *testing.T) {
 	var scripts []string
-	for _, page := range []string{"../../README.md", "../../docs/tutorial.md"} {
+	for _, page := range []string{"../../README.md", "../../docs/tutorial.md", "../../docs/payments.md"} {
 		text, err := os.ReadFile(page)
 		if err != nil {
 			t.Fatal(err)
@@ -61,7 +62,7 @@ func scriptOf(t *testing.T, page string) string {
 			seen[command] = true
 		}
 	}
-	if !strings.Contains(script.String(), "dev wipe") {
+	if !demonstration.MatchString(script.String()) {
 		t.Fatalf("the page's demonstration was not found; its script is:\n%s", script.String())
 	}
 	// Any one new write may be called a duplicate, but not all of them. Each try here has a new id.
