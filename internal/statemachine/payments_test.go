@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"math"
 	"math/big"
@@ -18,6 +19,12 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
+
+// A failure prints its seed. With rapid's own defaults, each mutant would also take half a minute, and leave a file in the source tree.
+func init() {
+	_ = flag.Set("rapid.nofailfile", "true")
+	_ = flag.Set("rapid.shrinktime", "2s")
+}
 
 // paymentAccounts is how many account ids the property draws from. The last is never opened at the start.
 const paymentAccounts = 6

@@ -6,7 +6,7 @@ func init() {
 			return mutant{name: name, tests: tests, patches: []patch{{file, old, new}}}
 		}
 	}
-	rule := judgedBy("./internal/statemachine", "-run=PaymentsFollow|Hold|Cut", "-rapid.shrinktime=0", "-rapid.nofailfile")
+	rule := judgedBy("./internal/statemachine", "-run=PaymentsFollow|Hold|Cut")
 	unit := judgedBy("./internal/ledger", "-run=Legs|Hold|Writer|OnlyTheCluster")
 	cluster := judgedBy("./internal/replica", "-run=HoldsExpire|Version4Refuses")
 	mutants = append(mutants,
