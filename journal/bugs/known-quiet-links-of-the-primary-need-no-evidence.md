@@ -38,6 +38,8 @@ So the thinnest network on which five members keep their primary has gone from a
 | Excusing only the links inside that quorum | A pause of 0.6 s took the sound follower out of the quorum, which excused the thin link again. Now a link that has failed stays unproven. |
 | Single packets after one very late canary | A link whose *packets* were late never got that mark, and was sent a canary whenever one packet was lucky. |
 | Single packets after four failures | Each link first took up to four canaries of 0.9 s. Either sign now suffices. |
+| A canary as soon as a link's traffic dips under 1.3 Mbit/s | Forwarded writes hovered at that rate, and the canaries tipped over a primary whose processor just carried the load. It refused three batches after 16.7 s and handed over, which failed three points of the grey sweep. Traffic now renews the proof as a canary does. |
+| Canaries to a loaded primary four times as far apart | The same, after 15.8 s. **Dropped.** At 98% of the needed speed, the code before the fix also refuses writes late, after 10 s: see [the same bug for links](stall-nearly-sufficient-link-is-noticed-late.md). |
 | Repeating a short canary beside a fetch if it could come within a fifth of the need | No gain for [returning spares](known-returning-spares-count-late.md): four of twelve starts passed. **Dropped.** |
 
 **Wrong guesses.**
