@@ -49,6 +49,8 @@ func sampleMessages() []Message {
 		progress,
 		PrepareOK{Progress: progress, Round: 9},
 		Resign{View: 5, Commit: samplePoint(1), Successor: 2},
+		HeadRequest{Ticket: 200},
+		HeadReply{Asker: 0x1111, Ticket: 200, Head: 7},
 		ReadRequest{Ticket: 200},
 		ReadReply{Asker: 0x1111, Ticket: 200, Commit: samplePoint(1)},
 		Poll{Nonce: math.MaxUint64, View: 5},

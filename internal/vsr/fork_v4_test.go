@@ -123,7 +123,7 @@ func TestNoCheckpointReplacesALogThatIsContradicted(t *testing.T) {
 
 // The followers must withhold their support, or the primary would outlast the contradiction, and all would give way.
 func TestAFlippedBitInThePrimarysLogStopsNoFollower(t *testing.T) {
-	c := newCluster(t, 3, Membership{Members: FirstSlots(3)}, Tuning{}, false, &printer{slots: 3, names: map[Incarnation]string{}})
+	c := newCluster(t, 3, Membership{Members: FirstSlots(3)}, Tuning{}, false, FirstVersion, &printer{slots: 3, names: map[Incarnation]string{}})
 	c.step("init", []string{"A"})
 	c.step("run", []string{"1s"})
 	primary := c.nodes[0]
@@ -245,7 +245,7 @@ func TestAFlippedBitInTheStartOfAnEraMakesNoRival(t *testing.T) {
 
 // A primary's timeout may grow to three times its followers'. It proposes between its ticks, and so also just after that has run out.
 func TestAFlippedBitStopsNoFollowerOfAPrimaryWithTheLongestTimeout(t *testing.T) {
-	c := newCluster(t, 3, Membership{Members: FirstSlots(3)}, Tuning{}, false, &printer{slots: 3, names: map[Incarnation]string{}})
+	c := newCluster(t, 3, Membership{Members: FirstSlots(3)}, Tuning{}, false, FirstVersion, &printer{slots: 3, names: map[Incarnation]string{}})
 	c.step("init", []string{"A"})
 	c.step("run", []string{"1s"})
 	primary := c.nodes[0]
@@ -283,7 +283,7 @@ func TestAFlippedBitStopsNoFollowerOfAPrimaryWithTheLongestTimeout(t *testing.T)
 
 // To one follower the primary then looks like a second cluster. That follower has no quorum, and so must not object.
 func TestAContradictionThatOnlyOneFollowerSeesHaltsNobodyElse(t *testing.T) {
-	c := newCluster(t, 3, Membership{Members: FirstSlots(3)}, Tuning{}, false, &printer{slots: 3, names: map[Incarnation]string{}})
+	c := newCluster(t, 3, Membership{Members: FirstSlots(3)}, Tuning{}, false, FirstVersion, &printer{slots: 3, names: map[Incarnation]string{}})
 	c.step("init", []string{"A"})
 	c.step("run", []string{"1s"})
 	primary, follower := c.nodes[0].replica, c.nodes[2].replica

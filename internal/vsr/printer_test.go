@@ -185,6 +185,10 @@ func (p *printer) fields(message Message) string {
 		return words(p.fields(m.Progress), when(m.Round > 0, "round=%d", m.Round))
 	case Resign:
 		return fmt.Sprintf("v%d commit=%v successor=%s", m.View, m.Commit, slotName(m.Successor))
+	case HeadRequest:
+		return fmt.Sprint("read=", m.Ticket)
+	case HeadReply:
+		return fmt.Sprintf("read=%d head=%d", m.Ticket, m.Head)
 	case ReadRequest:
 		return fmt.Sprint("read=", m.Ticket)
 	case ReadReply:

@@ -17,10 +17,10 @@ func init() {
 			{"vsr/trust.go", `majority(counted, roster.Members)`, `(roster.Slots() & counted).Len() > roster.Members.Len()/2`},
 		}},
 		{name: "new-members-confirm-a-read", patches: []patch{
-			{"vsr/read.go", confirmed, confirmed + confirmers + "if majority(confirmers, r.Membership().Members) { return true }\n"},
+			{"vsr/read_v4.go", confirmed, confirmed + confirmers + "if majority(confirmers, r.Membership().Members) { return true }\n"},
 		}},
 		{name: "standbys-confirm-a-read", patches: []patch{
-			{"vsr/read.go", confirmed, confirmed + confirmers + "if m := r.Membership(); m.Outgoing == 0 && confirmers.Len() >= m.Quorum() { return true }\n"},
+			{"vsr/read_v4.go", confirmed, confirmed + confirmers + "if m := r.Membership(); m.Outgoing == 0 && confirmers.Len() >= m.Quorum() { return true }\n"},
 		}},
 		{name: "standbys-set-the-time", tests: []string{"./internal/clock", "-run=StandbysHaveNoSay"}, patches: []patch{
 			{"clock/clock.go", `= m.Members, m.Faults(), true`, `= m.Slots(), m.Faults(), true`},

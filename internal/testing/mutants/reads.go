@@ -1,0 +1,14 @@
+package main
+
+// These are the mutants of quorum reads.
+func init() {
+	traced := func(name, old, replacement string) mutant {
+		return mutant{name: name, tests: []string{"./internal/vsr", "-run=TestTraces"}, patches: []patch{{"vsr/read.go", old, replacement}}}
+	}
+	mutants = append(mutants,
+		mutant{name: "own-head-serves-a-read", patches: []patch{{"vsr/read.go", `if !majority(passed, members) {`, `if false {`}}},
+		mutant{name: "voter-replies-with-its-commit", patches: []patch{{"vsr/read.go", `m.Ticket, r.log.durable}`, `m.Ticket, r.log.committed.Index}`}}},
+		traced("any-reply-serves-a-read", `m.Asker != r.incarnation || `, ``),
+		traced("reads-are-not-relayed", `if r.lead == nil && (`, `if false && (`),
+	)
+}
