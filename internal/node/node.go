@@ -124,6 +124,12 @@ func Start(config Config) (*Node, error) {
 	n.followPeers()
 	n.publish()
 	for name, lane := range n.lanes {
+		if width := work.Lane(name).Width(); width > 1 {
+			for range width {
+				n.workers.Go(func() { n.runWideLane(lane) })
+			}
+			continue
+		}
 		n.workers.Go(func() { n.runLane(lane, &slowJobLog{logger: config.Replica.Logger, task: tasks[work.Lane(name)]}) })
 	}
 	go n.tick()
@@ -159,6 +165,17 @@ func (n *Node) runLane(lane *queue[work.Job], slowJobs *slowJobLog) {
 			default:
 				n.loop.put(then)
 			}
+		}
+	}
+}
+
+// runWideLane is one of several goroutines that share a lane.
+func (n *Node) runWideLane(lane *queue[work.Job]) {
+	for lane.wait() {
+		if job, ok := lane.takeOne(); !ok {
+			continue
+		} else if then := job(); then != nil {
+			n.loop.put(then)
 		}
 	}
 }

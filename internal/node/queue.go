@@ -1,6 +1,9 @@
 package node
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
 // A queue is an unbounded queue with many producers and one consumer, which takes all items at
 // once. Unlike a channel it never blocks a producer, so the loop and the lanes can feed each
@@ -25,10 +28,7 @@ func (q *queue[T]) put(item T) {
 	}
 	q.items = append(q.items, item)
 	if len(q.items) == 1 {
-		select {
-		case q.wake <- struct{}{}:
-		default:
-		}
+		q.wakeConsumer()
 	}
 }
 
@@ -53,6 +53,28 @@ func (q *queue[T]) take(spent []T) []T {
 	items := q.items
 	q.items = spent[:0]
 	return items
+}
+
+// takeOne removes the oldest item, for one of several consumers. It wakes another consumer if more items remain.
+func (q *queue[T]) takeOne() (item T, ok bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.items) == 0 {
+		return item, false
+	}
+	item = q.items[0]
+	q.items = slices.Delete(q.items, 0, 1)
+	if len(q.items) > 0 {
+		q.wakeConsumer()
+	}
+	return item, true
+}
+
+func (q *queue[T]) wakeConsumer() {
+	select {
+	case q.wake <- struct{}{}:
+	default:
+	}
 }
 
 // close drops the queued items, and makes put drop later ones.

@@ -102,7 +102,7 @@ func TestRecordsAndStateOfAnyFormatSurviveARestart(t *testing.T) {
 	}
 	var found Position
 	want := fixedRecord{70, 16: 70}
-	check(t, s.FindCandidates(&history, 1, [][16]byte{{70}}, func(_ int, p uint64) { found = Position(p) }, func() {}))
+	check(t, s.FindCandidates(&history, 1, [][16]byte{{70}}, true, func(_ int, p uint64) { found = Position(p) }, func() {}))
 	if found != 70 {
 		t.Fatalf("the index gave position %d", found)
 	}

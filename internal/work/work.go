@@ -9,7 +9,7 @@
 // simulator can choose the order of the pieces too.
 package work
 
-// A Lane is a queue of jobs that run one at a time.
+// A Lane is a queue of jobs that run one at a time, unless [Lane.Width] says otherwise.
 type Lane uint8
 
 // The lanes of a replica.
@@ -31,6 +31,15 @@ const (
 
 	Lanes // the number of lanes
 )
+
+// Width returns how many of a lane's jobs may run at once. The jobs of a lane that is wider than one
+// may end in any order.
+func (l Lane) Width() int {
+	if l == Lookup {
+		return 5 // two for light tenants, two for heavy ones, and one for peers
+	}
+	return 1
+}
 
 // A Job runs off the loop, so it must not touch the loop's state. It returns a callback that will
 // run on the loop, or nil.

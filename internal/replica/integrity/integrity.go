@@ -30,6 +30,7 @@ type Host interface {
 // Peers is the part of [health.Monitor] that this package uses.
 type Peers interface {
 	Peer(vsr.Slot) *health.Peer
+	Reachable(now time.Duration, slot vsr.Slot) bool
 	HastenBeacon(now time.Duration)
 }
 

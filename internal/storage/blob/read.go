@@ -39,6 +39,14 @@ func (s *Store) ReadAt(ref Ref, p []byte, offset int64) error {
 	return s.read(ref, vfs.Cached, func(r *reader) error { return readFull(r.file, p, offset) })
 }
 
+// WillRead says that [Store.ReadAt] will soon be called for a range. See [vfs.File].
+func (s *Store) WillRead(ref Ref, offset int64, length int) {
+	if r, err := s.openReader(ref, vfs.Cached); err == nil {
+		r.file.WillRead(offset, length)
+		r.done()
+	}
+}
+
 // ReadTable reads a blob's table from the disk and verifies it.
 func (s *Store) ReadTable(ref Ref) (table Table, err error) {
 	err = s.read(ref, vfs.Direct, func(r *reader) error {

@@ -69,7 +69,10 @@ var searches = sync.Pool{New: func() any { return new(search) }}
 // not wholly indexed. Calling Covers first does not rule that out, because a corrupt run may be
 // dropped at any moment.
 func (x *Index) Find(first, last uint64, ids [][16]byte, visit func(i int, position uint64)) error {
-	within := through(first, last)
+	return x.find(through(first, last), ids, visit, x.readDirect)
+}
+
+func (x *Index) find(within span, ids [][16]byte, visit func(i int, position uint64), read func(*search)) error {
 	s := searches.Get().(*search)
 	defer searches.Put(s)
 	for start := 0; start < len(ids); start += pieceIDs {
@@ -85,13 +88,13 @@ func (x *Index) Find(first, last uint64, ids [][16]byte, visit func(i int, posit
 		}
 		// Collect the reads of several pieces, so as to wait for the disk only once.
 		if !complete || start+pieceIDs >= len(ids) || len(s.reads) >= pieceIDs {
-			if err := x.searchDisk(s, within, visit); err != nil {
+			if err := x.searchDisk(s, within, visit, read); err != nil {
 				return err
 			}
 		}
 		if !complete {
 			x.repairDescriptions()
-			return fmt.Errorf("%w: not all of positions %d to %d are indexed", ErrDamaged, first, last)
+			return fmt.Errorf("%w: not all of positions %d to %d are indexed", ErrDamaged, within.first, within.end-1)
 		}
 	}
 	return nil
@@ -286,25 +289,12 @@ func (s *search) runQueuedChecks(c class) {
 }
 
 // searchDisk does the listed reads concurrently, with no lock held, and reports their candidates.
-func (x *Index) searchDisk(s *search, within span, visit func(i int, position uint64)) (err error) {
+func (x *Index) searchDisk(s *search, within span, visit func(i int, position uint64), read func(*search)) (err error) {
 	if len(s.reads) == 0 {
 		return nil
 	}
 	x.counters.reads.Add(int64(len(s.reads)))
-	readers := 0
-	for i := range s.reads {
-		if uint64(s.reads[i].run.ids())<<s.reads[i].run.partition.prefixBits() >= x.parallelReadIDs {
-			readers++
-		}
-	}
-	x.scheduler.Parallel("reads of the index", min(readers, maxReaders), len(s.reads), func(reader, i int) {
-		if len(s.pages[reader]) != x.disk.blockBytes {
-			s.pages[reader] = buffer(x.disk.blockBytes)
-		}
-		r := &s.reads[i]
-		r.positions, r.err = r.run.find(r.key, s.pages[reader], nil)
-	})
-
+	read(s)
 	for _, r := range s.reads {
 		r.run.readers.Done()
 		// An I/O error takes precedence over corruption, which the caller can repair.
@@ -323,4 +313,26 @@ func (x *Index) searchDisk(s *search, within span, visit func(i int, position ui
 	}
 	s.reads = slices.Delete(s.reads, 0, len(s.reads))
 	return err
+}
+
+// readDirect does a search's reads on several goroutines.
+func (x *Index) readDirect(s *search) {
+	readers := 0
+	for i := range s.reads {
+		if uint64(s.reads[i].run.ids())<<s.reads[i].run.partition.prefixBits() >= x.parallelReadIDs {
+			readers++
+		}
+	}
+	x.scheduler.Parallel("reads of the index", min(readers, maxReaders), len(s.reads), func(reader, i int) {
+		r := &s.reads[i]
+		r.positions, r.err = r.run.find(r.key, s.page(reader, x.disk.blockBytes), nil)
+	})
+}
+
+// page returns a reader's buffer.
+func (s *search) page(reader, bytes int) page {
+	if len(s.pages[reader]) != bytes {
+		s.pages[reader] = buffer(bytes)
+	}
+	return s.pages[reader]
 }

@@ -72,12 +72,17 @@ func (r *run) blocks() int64 {
 func (r *run) readData(p []byte, dataBlock int64) error {
 	for perStripe := r.parity.stripeData(); len(p) > 0; {
 		blocks := min(int64(len(p)/r.blockBytes), perStripe-dataBlock%perStripe)
-		if err := r.read(p[:blocks*int64(r.blockBytes)], 1+dataBlock+dataBlock/perStripe*r.parity.stripeParity()); err != nil {
+		if err := r.read(p[:blocks*int64(r.blockBytes)], r.blockOf(dataBlock)); err != nil {
 			return err
 		}
 		p, dataBlock = p[blocks*int64(r.blockBytes):], dataBlock+blocks
 	}
 	return nil
+}
+
+// blockOf returns a data block's number in the file.
+func (r *run) blockOf(dataBlock int64) int64 {
+	return 1 + dataBlock + dataBlock/r.parity.stripeData()*r.parity.stripeParity()
 }
 
 // A parityWriter computes the parity blocks of a file that is written in order. The blocks that it

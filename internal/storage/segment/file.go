@@ -53,6 +53,20 @@ func (f File) Read(from order.Position, limit, maxBytes int, decode Decoder) err
 	return nil
 }
 
+// TableRange returns where the table says where a position's block is.
+func (s Span) TableRange(p order.Position) (offset int64, length int) {
+	return s.Size - s.tableBytes() + int64(s.blockOf(p))*offsetBytes, 2 * offsetBytes
+}
+
+// BlockRange reads from the table where a position's block is.
+func (f File) BlockRange(p order.Position) (offset int64, length int, err error) {
+	offsets, err := f.offsets(f.blockOf(p), 1, 0)
+	if err != nil {
+		return 0, 0, err
+	}
+	return offsets[0], int(offsets[1] - offsets[0]), nil
+}
+
 // offsets reads from the table where up to count blocks begin and end. It stops early after about
 // maxBytes of blocks, but always includes the first block.
 func (f File) offsets(first, count, maxBytes int) ([]int64, error) {

@@ -6,9 +6,9 @@ func init() {
 	}
 	mutants = append(mutants,
 		simulated("absence-needs-no-reply", "AbsenceNeedsOnePeer",
-			patch{"replica/absence.go", "case reply == nil:\n\t\t\tq.err = ErrNotReady", "case reply == nil:"}),
+			patch{"replica/absence.go", `s.onRead(q, ErrNotReady)`, `s.onRead(q, nil)`}),
 		simulated("missed-account-is-ignored", "HidesNoAccount",
-			patch{"replica/absence.go", `ordinal != 0 && int(ordinal) <= q.accountsOpened`, `false`}),
+			patch{"replica/absence.go", `ordinal != 0 && int(ordinal) <= q.answer.accountsOpened`, `false`}),
 		simulated("missed-payment-is-ignored", "HidesNoPayment",
 			patch{"replica/absence.go", `position == 0 || position > q.answer.OperationsAt`, `true`}),
 		simulated("absence-has-no-window", "StayWithinAWindow",

@@ -1,0 +1,208 @@
+package replica
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/flow"
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/work"
+)
+
+// A search is the state of a read's look-up of its operations.
+type search struct {
+	searching bool // the search or the check of its absences has yet to end
+	queuedAt  time.Duration
+	covers    vsr.Index           // an entry that was executed before the search began; zero if there has been no search
+	expiry    statemachine.Expiry // at that time
+	idsLeft   int                 // that have yet to be searched for
+}
+
+// plain reports whether a read asks only for records. A record never changes, so such a read's
+// ids may be searched for early, in parts, or together with those of other reads.
+func (q *read) plain() bool {
+	return len(q.Operations) > 0 && len(q.Accounts) == 0 && !q.Holds && q.retries == nil
+}
+
+// beginSearch queues a read that has operations.
+func (s *reader) beginSearch(q *read) {
+	count := len(q.Operations)
+	q.search = search{searching: true, queuedAt: s.now, covers: s.applied(), expiry: s.machine.Expiry(), idsLeft: count}
+	q.state = s.stateID()
+	if q.plain() {
+		q.answer = Answer{Operations: make([]*ledger.Record, count), OperationsAt: math.MaxUint64, digests: make([]uint64, count)}
+	}
+	s.queue.push(q)
+}
+
+// startSearches begins the jobs that the queue and the I/O budget allow.
+func (s *reader) startSearches() {
+	for len(s.queue.ids) > 0 && s.ioAllows(flow.LookupIO) {
+		job := s.queue.next(s.now)
+		if job == nil {
+			return
+		}
+		s.goBackground(flow.LookupIO, work.Lookup, s.searchJob(job))
+	}
+}
+
+// A partResult is a part of a read, and what a job has found for it.
+type partResult struct {
+	lookupPart
+	found Answer
+	err   error
+}
+
+func (s *reader) searchJob(job *lookupJob) work.Job {
+	var plain, others []partResult
+	for _, part := range job.parts {
+		switch s.endIfLate(part.read); {
+		case part.finished:
+		case part.plain():
+			plain = append(plain, partResult{lookupPart: part})
+		default:
+			others = append(others, partResult{lookupPart: part})
+		}
+	}
+	return func() func() {
+		began := s.env.Now()
+		s.searchTogether(plain)
+		for i := range others {
+			others[i].found, others[i].err = s.readWhole(&others[i].Query)
+		}
+		through, took := s.machine.State().Applied.Point, s.env.Now()-began
+		return func() {
+			s.readClock()
+			s.queue.done(job, took)
+			for _, result := range append(plain, others...) {
+				s.onSearched(&result, through)
+			}
+		}
+	}
+}
+
+// searchTogether makes one search for the parts of plain reads, so that their reads of the disk overlap.
+// If that fails, each part is searched for by itself, so that a damaged block fails only the reads that need it.
+func (s *reader) searchTogether(parts []partResult) {
+	if len(parts) == 0 {
+		return
+	}
+	var ids []ledger.ID
+	for _, part := range parts {
+		ids = append(ids, part.Operations[part.from:part.to]...)
+	}
+	all, err := s.readWhole(&Query{Operations: ids})
+	for i := range parts {
+		part := &parts[i]
+		switch count := part.to - part.from; {
+		case err == nil:
+			part.found = Answer{Operations: all.Operations[:count], OperationsAt: all.OperationsAt, digests: all.digests[:count]}
+			all.Operations, all.digests = all.Operations[count:], all.digests[count:]
+		case len(parts) > 1:
+			s.searchTogether(parts[i : i+1])
+		default:
+			part.err = err
+		}
+	}
+}
+
+// readWhole answers a query that has operations. It runs in a job.
+func (s *reader) readWhole(q *Query) (a Answer, err error) {
+	if len(q.Accounts) > 0 {
+		a.Accounts, a.AccountsAt, a.accountsOpened, err = s.machine.AccountsAndCount(q.Accounts)
+	}
+	switch {
+	case err != nil:
+	case q.retries != nil:
+		a.receipts, err = s.machine.LookupReceipts(q.retries)
+	case q.Holds:
+		a.Operations, a.Endings, a.OperationsAt, err = s.machine.Holds(q.Operations)
+	default:
+		a.Operations, a.OperationsAt, err = s.machine.Lookup(q.Operations)
+	}
+	a.Seal()
+	if err == nil {
+		err = s.checkDeclines(q.Operations, a.Operations)
+	}
+	return a, err
+}
+
+// checkDeclines reads the declined records again. No checksum has covered a record between its block and
+// its digest, and a wrong "declined" would invite a second payment.
+func (s *reader) checkDeclines(ids []ledger.ID, records []*ledger.Record) error {
+	var declined []ledger.ID
+	var outcomes []ledger.Outcome
+	for i, record := range records {
+		if record != nil && record.Outcome != ledger.Applied {
+			declined, outcomes = append(declined, ids[i]), append(outcomes, record.Outcome)
+		}
+	}
+	if len(declined) == 0 {
+		return nil
+	}
+	again, _, err := s.machine.Lookup(declined)
+	for i, record := range again {
+		if record != nil && record.Outcome != outcomes[i] {
+			return storage.ErrBusy
+		}
+	}
+	return err
+}
+
+// onSearched adds a part's result to its read. After the last part, it has the read's absences checked.
+func (s *reader) onSearched(part *partResult, through vsr.Point) {
+	q := part.read
+	if err := cmp.Or(part.err, s.checkState(q)); err != nil || q.finished {
+		s.finish(q, err)
+		return
+	}
+	if through.Index > q.through.Index {
+		q.through = through
+	}
+	if q.plain() {
+		copy(q.answer.Operations[part.from:], part.found.Operations)
+		copy(q.answer.digests[part.from:], part.found.digests)
+		q.answer.OperationsAt = min(q.answer.OperationsAt, part.found.OperationsAt)
+	} else {
+		q.answer = part.found
+	}
+	q.idsLeft -= part.to - part.from
+	if q.idsLeft > 0 {
+		return
+	}
+	// The answer is that of the earliest part's position.
+	for i, record := range q.answer.Operations {
+		if record != nil && record.Position > q.answer.OperationsAt {
+			q.answer.replaceRecord(i, nil)
+		}
+	}
+	s.confirmAbsences(q)
+}
+
+// extend brings the answers of early searches up to date. It runs in a job, and reports false if the searches must be repeated.
+func (s *reader) extend(reads []*read) bool {
+	var absent []ledger.ID
+	after := ledger.Position(math.MaxUint64)
+	for _, q := range reads {
+		if q.expiry != reads[0].expiry {
+			return false
+		}
+		absent = append(absent, missing(q.Operations, q.answer.Operations)...)
+		after = min(after, q.answer.OperationsAt)
+	}
+	found, last, ok := s.machine.Extend(absent, after, reads[0].expiry)
+	for _, q := range reads {
+		q.answer.OperationsAt = last
+		for i, id := range q.Operations {
+			if record := found[id]; record != nil {
+				q.answer.replaceRecord(i, record)
+				ok = ok && s.checkDeclines(q.Operations[i:i+1], q.answer.Operations[i:i+1]) == nil
+			}
+		}
+	}
+	return ok
+}

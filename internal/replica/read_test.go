@@ -1,0 +1,112 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/flow"
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+)
+
+// farSite has four machines with round trips of 0.4 ms, and one that is 12 ms from them.
+var farSite = [5]time.Duration{ms / 10, ms / 10, ms / 10, ms / 10, 59 * ms / 10}
+
+// read makes a read, and calls answered with its answer and its latency.
+func (m *machine) read(query Query, answered func(Answer, time.Duration)) {
+	began := m.c.now
+	m.after(0, func() {
+		m.replica.Read(query, func(answer Answer, err error) {
+			if err != nil || !answer.Intact() {
+				m.c.t.Fatalf("a read got %+v, %v", answer, err)
+			}
+			answered(answer, m.c.now-began)
+		})
+	})
+}
+
+// nextID returns the id that the next [machine.write] will use.
+func (c *cluster) nextID() ledger.ID {
+	return ledger.ID{1, byte((c.lastID + 1) >> 8), byte(c.lastID + 1)}
+}
+
+func TestALookUpTakesOneRoundTripFromTheFarSite(t *testing.T) {
+	c := newCluster(t, farSite)
+	used := c.nextID()
+	c.machines[0].write(func(time.Duration) {})
+	c.runFor(time.Second)
+	var latencies []time.Duration
+	for i := range 100 {
+		id := [...]ledger.ID{{0xff}, used}[i%2]
+		c.machines[4].read(Query{Operations: []ledger.ID{id}}, func(answer Answer, latency time.Duration) {
+			if found := answer.Operations[0] != nil; found != (id == used) || latency > 14*ms {
+				t.Errorf("look-up %d took %v, and found %+v", i, latency, answer.Operations[0])
+			}
+			latencies = append(latencies, latency)
+		})
+		c.runFor(ms / 2)
+	}
+	c.runFor(time.Second)
+	if len(latencies) != 100 {
+		t.Errorf("%d look-ups were answered", len(latencies))
+	}
+}
+
+// The far replica searches before it has even received the write.
+func TestAnEarlySearchMissesNoAcknowledgedWrite(t *testing.T) {
+	c := newCluster(t, farSite)
+	found := 0
+	for range 50 {
+		ids := make([]ledger.ID, 100) // more than one job takes
+		ids[c.lastID] = c.nextID()
+		place := c.lastID
+		c.machines[0].write(func(time.Duration) {
+			c.machines[4].read(Query{Operations: ids}, func(answer Answer, _ time.Duration) {
+				if record := answer.Operations[place]; record != nil && record.Op.ID == ids[place] && record.Position <= answer.OperationsAt {
+					found++
+				}
+			})
+		})
+		c.runFor(ms)
+	}
+	c.runFor(time.Second)
+	if found != 50 {
+		t.Errorf("%d of 50 writes were found", found)
+	}
+}
+
+func TestAStormOfLookUpsDelaysNoLightTenantAndSharesWithAHeavyOne(t *testing.T) {
+	const storm, heavy, light flow.Tenant = 1, 2, 3
+	var queue lookupQueue
+	push := func(tenant flow.Tenant, ids int) {
+		queue.push(&read{Query: Query{Tenant: tenant, Operations: make([]ledger.ID, ids)}})
+	}
+	for range 8 {
+		push(storm, 1000)
+	}
+	running := []*lookupJob{queue.next(0), queue.next(0)}
+	if queue.next(0) != nil {
+		t.Fatal("the storm has more than two jobs")
+	}
+	push(light, 1)
+	job := queue.next(0)
+	if job == nil || job.ids != 1 {
+		t.Fatalf("the light tenant's job is %+v", job)
+	}
+	queue.done(job, jobTime)
+
+	push(heavy, 1000)
+	served := map[flow.Tenant]int{}
+	for ; len(running) > 0; running = running[1:] {
+		served[running[0].parts[0].Tenant] += running[0].ids
+		if served[heavy] < 1000 && served[storm] > served[heavy]+4*minJobIDs {
+			t.Fatalf("the tenants have had %v ids", served)
+		}
+		queue.done(running[0], jobTime)
+		if job := queue.next(time.Second); job != nil {
+			running = append(running, job)
+		}
+	}
+	if served[storm] != 8000 || served[heavy] != 1000 || len(queue.ids)+len(queue.heavy)+len(queue.turns) != 0 {
+		t.Errorf("the tenants have had %v ids, and the queue is %+v", served, queue)
+	}
+}

@@ -1,0 +1,51 @@
+package idindex
+
+import (
+	"sync"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+)
+
+// Deduplication reads the index only after a filter's false positive, so it seldom reads a page twice, and bypasses
+// the page cache. Clients' look-ups mostly find their ids, and favour recent ones. So those go through the page cache.
+
+// FindCached is [Index.Find] for look-ups. It overlaps its reads without further goroutines.
+func (x *Index) FindCached(first, last uint64, ids [][16]byte, visit func(i int, position uint64)) error {
+	return x.find(through(first, last), ids, visit, x.readCached)
+}
+
+// A cachedFile is a second handle on a run's file, which the first look-up opens.
+type cachedFile struct {
+	once sync.Once
+	file vfs.File // nil if the file could not be opened, as when it was being renamed
+}
+
+func (c *cachedFile) close() {
+	if c.file != nil {
+		_ = c.file.Close() // nothing was written through it
+	}
+}
+
+// readCached does a search's reads through the page cache.
+func (x *Index) readCached(s *search) {
+	vfs.ReadAhead(len(s.reads), func(i int) {
+		r, k := s.reads[i].run, s.reads[i].key
+		r.cached.once.Do(func() { r.cached.file, _ = x.disk.fs.Open(r.path(), vfs.Cached) })
+		if r.cached.file != nil {
+			r.cached.file.WillRead(r.blockOf(r.firstPage(k.class())+r.home(k.class(), k.hash()))*int64(r.blockBytes), r.blockBytes)
+		}
+	}, func(i int) {
+		r := &s.reads[i]
+		r.positions, r.err = r.run.findWith(r.run.readPageCached, r.key, s.page(0, x.disk.blockBytes), nil)
+	})
+}
+
+// readPageCached is [run.readData] for one page. It leaves any failure to that method, which can repair a page.
+func (r *run) readPageCached(p []byte, dataBlock int64) error {
+	if number := r.blockOf(dataBlock); r.cached.file != nil {
+		if n, _ := r.cached.file.ReadAt(p, number*int64(r.blockBytes)); n == len(p) && r.checksumOK(p, number) {
+			return nil
+		}
+	}
+	return r.readData(p, dataBlock)
+}

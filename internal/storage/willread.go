@@ -1,0 +1,24 @@
+package storage
+
+import "github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+
+// ReadEach calls read for each of count records that are only on disk, after the disk has been asked for that record's
+// block. So the reads overlap, on one goroutine. Any failure is left for read to find.
+func (s *Store) ReadEach(h *History, count int, position func(i int) Position, read func(i int)) {
+	for first := 0; first < count; first += vfs.ReadAheadDepth {
+		group := min(vfs.ReadAheadDepth, count-first)
+		for i := first; i < first+group; i++ {
+			holder := h.segmentAt(position(i))
+			offset, length := holder.TableRange(position(i))
+			s.blobs.WillRead(*holder.ref.Load(), offset, length)
+		}
+		vfs.ReadAhead(group, func(i int) { s.willReadBlock(h, position(first+i)) }, func(i int) { read(first + i) })
+	}
+}
+
+func (s *Store) willReadBlock(h *History, p Position) {
+	listed := h.segmentAt(p).listing()
+	if offset, length, err := listed.File(s.blobs).BlockRange(p); err == nil {
+		s.blobs.WillRead(listed.Ref, offset, length)
+	}
+}
