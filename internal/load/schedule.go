@@ -94,6 +94,13 @@ func (s *schedule) neighbour(rate float64) int {
 			return i
 		}
 	}
+	// Old look-ups have the first draws of the range.
+	for i, share := 0, 0.0; i < len(s.neighbours); i++ {
+		share += s.neighbours[i].OldLookups / rate
+		if s.draw(s.number)*s.calls < min(share, s.current.Mix.OldLookups) {
+			return i
+		}
+	}
 	return -1
 }
 
@@ -107,6 +114,8 @@ func (s *schedule) call() recording.Call {
 	within := func(share float64) bool { draw -= share; return draw < 0 }
 	pick := recording.Hash(s.key+2, s.number)
 	switch {
+	case within(mix.OldLookups):
+		return recording.Call{Kind: recording.Lookup, Subject: s.operationAtOrBefore(recording.Below(pick, s.number))}
 	case within(mix.Retries):
 		return recording.Call{Kind: recording.Write, Subject: s.earlier(pick), Retry: true}
 	case within(mix.ChangedRetries):
@@ -136,7 +145,11 @@ func (s *schedule) earlier(pick uint64) uint64 {
 	octave := recording.Below(pick, uint64(bits.Len64(s.number)))
 	nearest := uint64(1) << octave
 	distance := nearest + recording.Below(pick<<16, min(nearest, s.number-nearest+1))
-	number := s.number - distance
+	return s.operationAtOrBefore(s.number - distance)
+}
+
+// operationAtOrBefore returns the last number, up to a given one, whose call surely was a first-time operation.
+func (s *schedule) operationAtOrBefore(number uint64) uint64 {
 	for number >= s.script.Shape.Accounts && s.draw(number) < s.surelyTransfer {
 		number--
 	}
