@@ -84,7 +84,7 @@ func (s *session) readLog(r reply, request *pb.StreamRequest) *pb.Failure {
 	}
 	s.sendPage(r, func(r *reply) int {
 		r.logPage, r.err = s.server.readPage(s.server.closed, s.memory, query)
-		r.pageDigest = digestOfPage(r.records)
+		r.pageDigest = r.digest
 		return costOfPage(r.records)
 	})
 	return nil

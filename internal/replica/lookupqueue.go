@@ -72,9 +72,9 @@ func (l *lookupQueue) push(q *read) {
 	queue.ids += len(q.Operations)
 }
 
-// wait returns for how long a tenant's oldest read has been queued. It is zero for a light tenant.
+// wait returns for how long a tenant's oldest read has been queued. It is zero unless the tenant has more than a full job queued.
 func (l *lookupQueue) wait(t flow.Tenant, now time.Duration) time.Duration {
-	if queue := l.heavy[t]; queue != nil && queue.ids > 0 {
+	if queue := l.heavy[t]; queue != nil && queue.ids > maxJobIDs {
 		return now - queue.reads[0].queuedAt
 	}
 	return 0

@@ -1,6 +1,7 @@
 package idindex
 
 import (
+	"cmp"
 	"sync"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
@@ -40,12 +41,13 @@ func (x *Index) readCached(s *search) {
 	})
 }
 
-// readPageCached is [run.readData] for one page. It leaves any failure to that method, which can repair a page.
+// readPageCached is [run.readData] for one page.
 func (r *run) readPageCached(p []byte, dataBlock int64) error {
-	if number := r.blockOf(dataBlock); r.cached.file != nil {
-		if n, _ := r.cached.file.ReadAt(p, number*int64(r.blockBytes)); n == len(p) && r.checksumOK(p, number) {
-			return nil
-		}
+	number, file := r.blockOf(dataBlock), cmp.Or(r.cached.file, r.file)
+	if n, _ := file.ReadAt(p, number*int64(r.blockBytes)); n < len(p) {
+		return r.readData(p, dataBlock) // which tells damage from other failures
+	} else if !r.checksumOK(p, number) {
+		return r.repairBlock(p, number)
 	}
-	return r.readData(p, dataBlock)
+	return nil
 }

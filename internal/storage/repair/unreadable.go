@@ -3,6 +3,7 @@ package repair
 import (
 	"errors"
 	"io"
+	"strings"
 	"syscall"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
@@ -71,7 +72,8 @@ func (f *poisoningFile) readEachBlock(p []byte, offset int64) (n int, err error)
 		part := p[n:min(len(p), int(blockStart+vfs.BlockSize-offset))]
 		got, err := f.File.ReadAt(part, at)
 		if isMediaError(err) {
-			f.recorder.unreadable(block{f.name, blockStart}, err)
+			// A file that has been renamed may be open under both of its names.
+			f.recorder.unreadable(block{strings.TrimSuffix(f.name, ".tmp"), blockStart}, err)
 			got, err = fillWithPoison(part, size-at)
 		}
 		n += got

@@ -62,6 +62,10 @@ func (p *process) delay(which work.Lane) time.Duration {
 }
 
 func (p *process) work(which work.Lane) {
+	if jobs := p.lanes[which].jobs; which.Width() > 1 && !p.w.plan.steady { // such jobs may end in any order
+		i := p.w.rand.IntN(min(len(jobs), which.Width()))
+		jobs[0], jobs[i] = jobs[i], jobs[0]
+	}
 	switch l := &p.lanes[which]; {
 	case l.hung > 0:
 		l.idle = true
