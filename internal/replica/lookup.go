@@ -60,7 +60,8 @@ type partResult struct {
 func (s *reader) searchJob(job *lookupJob) work.Job {
 	var plain, others []partResult
 	for _, part := range job.parts {
-		switch s.endIfLate(part.read); {
+		s.endIfLate(part.read)
+		switch {
 		case part.finished:
 		case part.plain():
 			plain = append(plain, partResult{lookupPart: part})
