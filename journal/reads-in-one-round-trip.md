@@ -1,0 +1,46 @@
+# Reads in one round trip
+
+**Status: current.**
+
+## The problem
+
+A read went to the primary, which asked a quorum whether it was still the primary, and replied. A replica had one such request in flight, so a read
+also waited for the request before it. Then a peer had to confirm the state. In `floor` the three sites' medians were 7.9, 11 and 39 ms, where the round trips are 2, 2 and 12.
+
+The rule also stood in the way of followers that count quorums. Such a follower acknowledges a write before the primary's commit number covers it, and a prototype served stale reads that way.
+
+## The rule
+
+The replica that has the read asks the voters where their stored logs end. It may serve the read at any committed index that is at or after the heads of a quorum, by the roster at that index.
+Had a later entry committed before the read began, a quorum of the same roster would have stored that entry, and one of them would have replied with a later head.
+
+| Option | Why not |
+|---|---|
+| A lease | Safety would rest on clocks. |
+| The primary answers with its head | Safe, but a follower still needs two round trips. |
+| Count only the replies of one view | Our first guess. The model shows that views do not matter: a stored entry that has committed stays, in every view. |
+| Wait for the highest head of the first quorum | A deposed primary's head may never commit. Any quorum will do, so the rule takes whichever is passed first. |
+| Ask only the voters | A follower that reaches only its primary can write, and could no longer read. After a heartbeat interval it has the primary ask for it. |
+
+Rounds overlap, and are spaced like forwarded writes. A voter that the last quorum did not need is asked only every 4 ms.
+
+## The model
+
+The runs `reads-*` add one read to `spec/ledgerlog.m`. They hold in up to 47 million states, with elections, roll calls, wipes, old images, seats and changes of members.
+A stale read follows in 6 or 7 steps if a standby counts, if a voter replies with its commit number, or if any process counts.
+
+We expected two more mutants to fail, and they held. Counting a voter whatever its incarnation, or a seated process that has no vote yet, is harmless while the other check stays.
+The code keeps both, because the model has no two live processes on one slot.
+
+## Absent ids
+
+A look-up that finds nothing waits for [a peer's search](bugs/protocol-flipped-bit-gives-wrong-receipt.md#a-peer-confirms-absence), which was a second round trip in the far site.
+There the search now begins at once, and the peer is asked during the round. The records that arrive meanwhile are then read one by one, without the index, so no peer need repeat that part.
+
+| Option | Why not |
+|---|---|
+| Send the ids with the round | Every id would cross the links, found or not. |
+| The peer searches once it has executed its own head | That head may be before the read's index, and then a second request is needed. |
+| Search early everywhere | It takes a second job, and many more ids look absent, because their writes are in flight. With a peer in the same site it saves a fraction of a millisecond. |
+
+A read of an account that does not exist still takes the second round trip.
