@@ -91,20 +91,6 @@ func NewAccounts() *Accounts {
 // Directory returns the accounts that have been opened so far.
 func (a *Accounts) Directory() Directory { return a.directory }
 
-// Get returns an account, or nil if it was never opened.
-func (a *Accounts) Get(id ID) *Account {
-	o := a.find(&id)
-	if o == 0 {
-		a.directory.checkAbsence(&id)
-		return nil
-	}
-	if !a.addsUp(o) {
-		a.directory.reportCorruption()
-	}
-	s := a.standingOf(o)
-	return new(accountOf(a.directory.attributes(o), a.Balance(o), s.held, s.controls))
-}
-
 // Ordinal returns the ordinal of an account, or zero if there is none.
 func (a *Accounts) Ordinal(id ID) Ordinal { return a.find(&id) }
 

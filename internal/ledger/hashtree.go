@@ -95,13 +95,13 @@ func (t *hashTree) add(o Ordinal, difference uint64) {
 }
 
 // addsUp reports whether an account and its siblings add up to their parent, and so on up to the root.
-func (a *Accounts) addsUp(o Ordinal) bool {
-	node := int(o-1) >> treeFanoutBits
-	var sum uint64
+func (a *Accounts) addsUp(l *Located) bool {
+	node := int(l.ordinal-1) >> treeFanoutBits
+	sum := l.sum + a.directory.sumAttributes(l.summed, min((node+1)*treeFanout, a.directory.count))
 	for i := node * treeFanout; i < min((node+1)*treeFanout, a.directory.count); i++ {
 		sibling := Ordinal(i + 1)
 		page, row := sibling.locate()
-		sum += a.directory.attributes(sibling).hash(sibling) + balanceHash(sibling, present(a.balances[page])[row])
+		sum += balanceHash(sibling, present(a.balances[page])[row])
 	}
 	if !a.standings.empty() {
 		sum += a.sumStandings(node)
