@@ -1,17 +1,19 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
 )
 
 type lookupVerb struct {
-	ID client.ID `arg:"" help:"An operation's id, or an account's, for the operation that opened it."`
+	IDs []client.ID `arg:"" name:"id" help:"An operation's id, or an account's, for the operation that opened it."`
 	format
 	target
 }
@@ -23,21 +25,37 @@ type found struct {
 
 func (f found) String() string { return fmt.Sprintf("%v (read at position %d)", f.entry, f.ReadAt) }
 
+// Run prints the operations that it finds. An id that may have run decides the exit code, ahead of any that have not.
 func (v *lookupVerb) Run(ctx context.Context) error {
 	c, err := v.connect(pki.RoleRead)
 	if err != nil {
 		return err
 	}
 	defer c.Close()
-	record, position, err := c.Lookup(ctx, v.ID)
-	if errors.Is(err, client.ErrIDExpired) {
-		return v.reportExpired(v.ID, err)
+	out := bufio.NewWriter(os.Stdout)
+	var expired, missing []error
+	for ids := range slices.Chunk(v.IDs, client.MaxRead) {
+		records, position, err := c.Lookups(ctx, ids)
+		if len(records) == 0 {
+			return err
+		}
+		for i, record := range records {
+			switch {
+			case record == nil:
+				missing = append(missing, fmt.Errorf("no retained operation has id %v at position %d", ids[i], position))
+			case record.Outcome == client.IDExpired:
+				_ = out.Flush() // out keeps its first error
+				expired = append(expired, v.reportExpired(ids[i], err))
+			default:
+				_ = v.print(out, found{entryOf(record), position})
+			}
+		}
+		if err := out.Flush(); err != nil {
+			return err
+		}
 	}
-	if err != nil {
-		return err
+	if len(expired) == 0 && len(missing) > 0 {
+		return exitError{errors.Join(missing...), exitDeclined}
 	}
-	if record == nil {
-		return exitError{fmt.Errorf("no retained operation has id %v at position %d", v.ID, position), exitDeclined}
-	}
-	return v.print(os.Stdout, found{entryOf(record), position})
+	return errors.Join(append(expired, missing...)...)
 }

@@ -51,6 +51,11 @@ func TestJSON(t *testing.T) {
 		{"Transfer", `{"id":"t2","debit":"a","credit":"b","amount":1}` + strings.Repeat(" ", 4<<20), 400, "send smaller batches"},
 		{"Submit", strings.Repeat(" ", 4<<20-1) + "{}", 400, "1 to 8192 operations"}, // the RPC library would say "try again"
 		{"Lookup", "{\"id\":\"\xff\"}", 400, "invalid UTF-8"},
+		{"BatchLookup", `{"ids":["t2","` + uuid + `"]}`, 200, `{"results":[{},{"record":{"position":"2",`},
+		{"BatchGetBalance", `{"ids":["nobody","alice"]}`, 200, `{"results":[{},{"account":{"id":"alice",`},
+		{"BatchGetBalance", `{}`, 400, "1 to 1024 ids, not 0"},
+		{"BatchLookup", `{"ids":["t2","not an id"]}`, 400, "ids[1]: "},
+		{"BatchLookup", `{"ids":[` + strings.Repeat(`"a",`, 1024) + `"a"]}`, 400, "not 1025"},
 		{"Lookup", `{"id":"t2"}`, 200, `{"position":"3"}`},
 	} {
 		if status, answer := d.post(service+step.method, step.body); status != step.status || !strings.Contains(answer, step.want) {

@@ -63,6 +63,12 @@ const (
 	LedgerServiceGetBalanceProcedure = "/ledgerlog.v1.LedgerService/GetBalance"
 	// LedgerServiceLookupProcedure is the fully-qualified name of the LedgerService's Lookup RPC.
 	LedgerServiceLookupProcedure = "/ledgerlog.v1.LedgerService/Lookup"
+	// LedgerServiceBatchGetBalanceProcedure is the fully-qualified name of the LedgerService's
+	// BatchGetBalance RPC.
+	LedgerServiceBatchGetBalanceProcedure = "/ledgerlog.v1.LedgerService/BatchGetBalance"
+	// LedgerServiceBatchLookupProcedure is the fully-qualified name of the LedgerService's BatchLookup
+	// RPC.
+	LedgerServiceBatchLookupProcedure = "/ledgerlog.v1.LedgerService/BatchLookup"
 	// LedgerServiceGetHoldProcedure is the fully-qualified name of the LedgerService's GetHold RPC.
 	LedgerServiceGetHoldProcedure = "/ledgerlog.v1.LedgerService/GetHold"
 	// LedgerServiceReadCutProcedure is the fully-qualified name of the LedgerService's ReadCut RPC.
@@ -96,6 +102,10 @@ type LedgerServiceClient interface {
 	// call began. If the cluster no longer knows whether the id ran, the call fails with OUT_OF_RANGE,
 	// REASON_EXPIRED and Failure.id_expired.
 	Lookup(context.Context, *connect.Request[v1.LookupRequest]) (*connect.Response[v1.LookupResponse], error)
+	// GetBalance for many accounts, which are all read at one position.
+	BatchGetBalance(context.Context, *connect.Request[v1.BatchGetBalanceRequest]) (*connect.Response[v1.BatchGetBalanceResponse], error)
+	// Lookup for many ids, which are all read at one position.
+	BatchLookup(context.Context, *connect.Request[v1.BatchLookupRequest]) (*connect.Response[v1.BatchLookupResponse], error)
 	// Finds a hold, and the record that ended it, if any. The result reflects every write that was
 	// acknowledged before the call began. An open hold is found even after its record has expired from history.
 	GetHold(context.Context, *connect.Request[v1.GetHoldRequest]) (*connect.Response[v1.GetHoldResponse], error)
@@ -158,6 +168,18 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("Lookup")),
 			connect.WithClientOptions(opts...),
 		),
+		batchGetBalance: connect.NewClient[v1.BatchGetBalanceRequest, v1.BatchGetBalanceResponse](
+			httpClient,
+			baseURL+LedgerServiceBatchGetBalanceProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("BatchGetBalance")),
+			connect.WithClientOptions(opts...),
+		),
+		batchLookup: connect.NewClient[v1.BatchLookupRequest, v1.BatchLookupResponse](
+			httpClient,
+			baseURL+LedgerServiceBatchLookupProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("BatchLookup")),
+			connect.WithClientOptions(opts...),
+		),
 		getHold: connect.NewClient[v1.GetHoldRequest, v1.GetHoldResponse](
 			httpClient,
 			baseURL+LedgerServiceGetHoldProcedure,
@@ -193,16 +215,18 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 
 // ledgerServiceClient implements LedgerServiceClient.
 type ledgerServiceClient struct {
-	openAccount *connect.Client[v1.OpenAccountRequest, v1.OpenAccountResponse]
-	transfer    *connect.Client[v1.TransferRequest, v1.TransferResponse]
-	submit      *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
-	getBalance  *connect.Client[v1.GetBalanceRequest, v1.GetBalanceResponse]
-	lookup      *connect.Client[v1.LookupRequest, v1.LookupResponse]
-	getHold     *connect.Client[v1.GetHoldRequest, v1.GetHoldResponse]
-	readCut     *connect.Client[v1.ReadCutRequest, v1.ReadCutResponse]
-	readLog     *connect.Client[v1.ReadLogRequest, v1.ReadLogResponse]
-	tail        *connect.Client[v1.TailRequest, v1.TailResponse]
-	stream      *connect.Client[v1.StreamRequest, v1.StreamResponse]
+	openAccount     *connect.Client[v1.OpenAccountRequest, v1.OpenAccountResponse]
+	transfer        *connect.Client[v1.TransferRequest, v1.TransferResponse]
+	submit          *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
+	getBalance      *connect.Client[v1.GetBalanceRequest, v1.GetBalanceResponse]
+	lookup          *connect.Client[v1.LookupRequest, v1.LookupResponse]
+	batchGetBalance *connect.Client[v1.BatchGetBalanceRequest, v1.BatchGetBalanceResponse]
+	batchLookup     *connect.Client[v1.BatchLookupRequest, v1.BatchLookupResponse]
+	getHold         *connect.Client[v1.GetHoldRequest, v1.GetHoldResponse]
+	readCut         *connect.Client[v1.ReadCutRequest, v1.ReadCutResponse]
+	readLog         *connect.Client[v1.ReadLogRequest, v1.ReadLogResponse]
+	tail            *connect.Client[v1.TailRequest, v1.TailResponse]
+	stream          *connect.Client[v1.StreamRequest, v1.StreamResponse]
 }
 
 // OpenAccount calls ledgerlog.v1.LedgerService.OpenAccount.
@@ -228,6 +252,16 @@ func (c *ledgerServiceClient) GetBalance(ctx context.Context, req *connect.Reque
 // Lookup calls ledgerlog.v1.LedgerService.Lookup.
 func (c *ledgerServiceClient) Lookup(ctx context.Context, req *connect.Request[v1.LookupRequest]) (*connect.Response[v1.LookupResponse], error) {
 	return c.lookup.CallUnary(ctx, req)
+}
+
+// BatchGetBalance calls ledgerlog.v1.LedgerService.BatchGetBalance.
+func (c *ledgerServiceClient) BatchGetBalance(ctx context.Context, req *connect.Request[v1.BatchGetBalanceRequest]) (*connect.Response[v1.BatchGetBalanceResponse], error) {
+	return c.batchGetBalance.CallUnary(ctx, req)
+}
+
+// BatchLookup calls ledgerlog.v1.LedgerService.BatchLookup.
+func (c *ledgerServiceClient) BatchLookup(ctx context.Context, req *connect.Request[v1.BatchLookupRequest]) (*connect.Response[v1.BatchLookupResponse], error) {
+	return c.batchLookup.CallUnary(ctx, req)
 }
 
 // GetHold calls ledgerlog.v1.LedgerService.GetHold.
@@ -276,6 +310,10 @@ type LedgerServiceHandler interface {
 	// call began. If the cluster no longer knows whether the id ran, the call fails with OUT_OF_RANGE,
 	// REASON_EXPIRED and Failure.id_expired.
 	Lookup(context.Context, *connect.Request[v1.LookupRequest]) (*connect.Response[v1.LookupResponse], error)
+	// GetBalance for many accounts, which are all read at one position.
+	BatchGetBalance(context.Context, *connect.Request[v1.BatchGetBalanceRequest]) (*connect.Response[v1.BatchGetBalanceResponse], error)
+	// Lookup for many ids, which are all read at one position.
+	BatchLookup(context.Context, *connect.Request[v1.BatchLookupRequest]) (*connect.Response[v1.BatchLookupResponse], error)
 	// Finds a hold, and the record that ended it, if any. The result reflects every write that was
 	// acknowledged before the call began. An open hold is found even after its record has expired from history.
 	GetHold(context.Context, *connect.Request[v1.GetHoldRequest]) (*connect.Response[v1.GetHoldResponse], error)
@@ -334,6 +372,18 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("Lookup")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceBatchGetBalanceHandler := connect.NewUnaryHandler(
+		LedgerServiceBatchGetBalanceProcedure,
+		svc.BatchGetBalance,
+		connect.WithSchema(ledgerServiceMethods.ByName("BatchGetBalance")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceBatchLookupHandler := connect.NewUnaryHandler(
+		LedgerServiceBatchLookupProcedure,
+		svc.BatchLookup,
+		connect.WithSchema(ledgerServiceMethods.ByName("BatchLookup")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceGetHoldHandler := connect.NewUnaryHandler(
 		LedgerServiceGetHoldProcedure,
 		svc.GetHold,
@@ -376,6 +426,10 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetBalanceHandler.ServeHTTP(w, r)
 		case LedgerServiceLookupProcedure:
 			ledgerServiceLookupHandler.ServeHTTP(w, r)
+		case LedgerServiceBatchGetBalanceProcedure:
+			ledgerServiceBatchGetBalanceHandler.ServeHTTP(w, r)
+		case LedgerServiceBatchLookupProcedure:
+			ledgerServiceBatchLookupHandler.ServeHTTP(w, r)
 		case LedgerServiceGetHoldProcedure:
 			ledgerServiceGetHoldHandler.ServeHTTP(w, r)
 		case LedgerServiceReadCutProcedure:
@@ -413,6 +467,14 @@ func (UnimplementedLedgerServiceHandler) GetBalance(context.Context, *connect.Re
 
 func (UnimplementedLedgerServiceHandler) Lookup(context.Context, *connect.Request[v1.LookupRequest]) (*connect.Response[v1.LookupResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.LedgerService.Lookup is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) BatchGetBalance(context.Context, *connect.Request[v1.BatchGetBalanceRequest]) (*connect.Response[v1.BatchGetBalanceResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.LedgerService.BatchGetBalance is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) BatchLookup(context.Context, *connect.Request[v1.BatchLookupRequest]) (*connect.Response[v1.BatchLookupResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.LedgerService.BatchLookup is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetHold(context.Context, *connect.Request[v1.GetHoldRequest]) (*connect.Response[v1.GetHoldResponse], error) {

@@ -1,0 +1,91 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+)
+
+// This file has the unary RPCs that read many ids at one position.
+
+func (s ledgerService) BatchGetBalance(ctx context.Context, r *connect.Request[pb.BatchGetBalanceRequest]) (*connect.Response[pb.BatchGetBalanceResponse], error) {
+	answer, err := s.readBatch(ctx, r.Msg.GetIds(), func(ids []ledger.ID) replica.Query { return replica.Query{Accounts: ids} })
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.BatchGetBalanceResponse{Position: uint64(answer.AccountsAt)}
+	for _, account := range answer.Accounts {
+		response.Results = append(response.Results, &pb.BalanceResult{Account: showAccount(account)})
+	}
+	return respond(response, checkAnswer(answer))
+}
+
+func (s ledgerService) BatchLookup(ctx context.Context, r *connect.Request[pb.BatchLookupRequest]) (*connect.Response[pb.BatchLookupResponse], error) {
+	answer, err := s.readBatch(ctx, r.Msg.GetIds(), func(ids []ledger.ID) replica.Query { return replica.Query{Operations: ids} })
+	if err != nil {
+		return nil, err
+	}
+	f := checkUnderstood(r.Msg.GetUnderstands(), answer.Operations...)
+	if !r.Msg.GetAcceptsExpired() {
+		f = cmp.Or(s.lookupFailure(answer.Operations, true), f)
+	}
+	if f != nil {
+		return nil, rpcError(f)
+	}
+	cost := 0
+	for _, record := range answer.Operations {
+		if record != nil {
+			cost += costOfPage([]ledger.Record{*record})
+		}
+	}
+	if !callerOf(ctx).memory.Take(cost) {
+		return nil, errEvicted
+	}
+	response := &pb.BatchLookupResponse{Position: uint64(answer.OperationsAt)}
+	for _, record := range answer.Operations {
+		response.Results = append(response.Results, &pb.LookupResult{Record: showRecord(record)})
+	}
+	return respond(response, checkAnswer(answer))
+}
+
+// readBatch parses ids, and waits for the answer to the query for them.
+func (s *Server) readBatch(ctx context.Context, texts []string, queryFor func([]ledger.ID) replica.Query) (*replica.Answer, error) {
+	if len(texts) == 0 || len(texts) > streamcodec.MaxIDs {
+		return nil, invalid(fmt.Errorf("ids: a read takes 1 to %d ids, not %d", streamcodec.MaxIDs, len(texts)))
+	}
+	ids := make([]ledger.ID, len(texts))
+	for i, text := range texts {
+		var err error
+		if ids[i], err = streamcodec.ParseID(text); err != nil {
+			return nil, invalid(fmt.Errorf("ids[%d]: %w", i, err))
+		}
+	}
+	if !callerOf(ctx).memory.Take(len(ids) * operationCost) {
+		return nil, errEvicted
+	}
+	query := queryFor(slices.Clone(ids))
+	response, err := awaitMethod(ctx, s, unaryCall.query, connect.NewRequest(&query))
+	if err != nil {
+		return nil, err
+	}
+	if !slices.Equal(ids, slices.Concat(query.Accounts, query.Operations)) {
+		return nil, rpcError(readFailure(errCorruptResult))
+	}
+	return response.Msg, nil
+}
+
+// checkAnswer returns an RPC error if an answer has changed since it was read.
+func checkAnswer(answer *replica.Answer) error {
+	if !answer.Intact() {
+		return rpcError(readFailure(errCorruptResult))
+	}
+	return nil
+}
