@@ -63,6 +63,7 @@ func sampleMessages() []Message {
 		SeatRequest{View: 5, Disk: 0x4444},
 		RollCall{View: 5, Founding: true},
 		RollAnswer{Caller: 0x1111, Report: report},
+		Stored{View: 5, Index: 7},
 		Keepalive{View: 5, Sent: 1000},
 		KeepaliveOK{View: 5, Sent: 1000},
 		Progress{Vouched: true},

@@ -27,6 +27,9 @@ type Hints struct {
 	// A handover counts on their votes, and so does not take the quorum for a bare one.
 	ReachedByOthers SlotSet
 
+	// Learners are the peers to which this replica reports what it has stored: see learner.go.
+	Learners SlotSet
+
 	// RoundTrips says how long each slot has lately taken to answer, at worst. A voter sends a slot no
 	// poll while the last may still be on its way. Otherwise polls and reports could fill a thin link.
 	// Every report would then arrive after its poll had been replaced, and the polling would never end.

@@ -16,9 +16,9 @@ import (
 // A Host is the replica around this package.
 type Host interface {
 	loop.Loop
-	// RequestHash and ReplyHash send a message, or drop it.
+	// RequestHash and SendHash send a message, or drop it.
 	RequestHash(to vsr.SlotSet, m HashRequest)
-	ReplyHash(to vsr.Slot, m HashReply)
+	SendHash(to vsr.SlotSet, m HashReply)
 	// LearnCommit tells the protocol that the primary has executed an entry.
 	LearnCommit(primary vsr.Sender, entry vsr.Point)
 	// HandOver makes a primary hand over, and reports false if no other replica is a better choice.

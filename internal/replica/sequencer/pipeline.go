@@ -21,6 +21,7 @@ type proposedEntry struct {
 	bytes      int
 	proposedAt time.Duration
 	batches    []forwardedBatch // without their bodies
+	placed     bool             // the batches' gateways were told where the batches are
 }
 
 // receiptsByBatch yields each batch with its part of the entry's receipts.

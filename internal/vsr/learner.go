@@ -1,0 +1,67 @@
+package vsr
+
+// Every follower is a learner, as in Paxos. An entry is committed once a quorum of seated voters has
+// stored it in its own view, whoever counts them. So voters tell the followers what they have stored,
+// and a follower need not wait for the primary's news, which takes up to a round trip longer.
+//
+// A follower may therefore know of a commit, and answer a client, before the primary does. Nothing may
+// take the primary's commit number for the end of what has been acknowledged: see read.go.
+//
+// The reports only save time. They are never repeated, because the primary's commit number follows anyway.
+
+// LearnersFrom is the first cluster version in which followers count quorums, and answer their own clients.
+const LearnersFrom Version = 5
+
+// storedReport returns what this replica may report as stored, or the zero Stored.
+//
+// The entry must be of the current view. Such an entry shows that the log matches the primary's, and
+// that this voter stored the entry before it voted in any later view.
+func (r *Replica) storedReport() Stored {
+	durable := r.log.pointAt(r.log.durable)
+	if !r.voter || !r.mayAcknowledge() || durable.View != r.hardState.View {
+		return Stored{}
+	}
+	return Stored{View: durable.View, Index: durable.Index}
+}
+
+// reportStored tells the followers in [Hints.Learners] of newly stored entries.
+func (r *Replica) reportStored() {
+	u := &r.upstream
+	if r.log.durable <= u.reported || r.log.committed.Roster.Version < LearnersFrom {
+		return
+	}
+	m := r.storedReport()
+	if m == (Stored{}) || !r.isMember() {
+		return
+	}
+	u.reported = m.Index
+	for slot := range (r.hints.Learners &^ SetOf(r.slot, r.primaryOf(m.View))).All {
+		r.send(slot, m)
+	}
+}
+
+// onStored records a report. Reports may be reordered, so a slot's index never falls.
+func (r *Replica) onStored(from Sender, m Stored) {
+	last := &r.upstream.stored[from.Slot]
+	if m.View == r.hardState.View && m.Index > last.index {
+		last.voter, last.index = from.voterID(), m.Index
+	}
+}
+
+// countReports is a follower's [Replica.advanceCommit]. Only the primary commits a roster, because the
+// roster's quorum is not that of the entries before it.
+func (r *Replica) countReports() {
+	if len(r.log.rosters) > 0 || r.log.committed.Roster.Version < LearnersFrom || r.upstream.matched <= r.log.committed.Index {
+		return
+	}
+	r.onStored(r.Self(), r.storedReport())
+	stored := &r.upstream.stored
+	for holder := range r.Membership().Members.All {
+		index := min(stored[holder].index, r.log.head().Index)
+		if index > r.log.committed.Index && r.log.at(index).View == r.hardState.View && r.quorumOf(func(slot Slot) voterID {
+			return stored[slot].voter.when(stored[slot].index >= index)
+		}) {
+			r.commit(index)
+		}
+	}
+}
