@@ -5,13 +5,14 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// Replicas tell each other what they have stored and executed, unasked, so that each can answer its
-// own clients in one round trip. This file chooses who is told. The choice affects only speed.
+// Replicas tell each other what they have stored and executed, unasked, so that each can answer its own
+// clients in one round trip. If each told every other at once, five replicas would send 36 such packets for
+// each entry. This file leaves out those that seldom save time, which leaves 13 in the reference deployment.
+// The choice affects only speed. Journal: journal/answer-where-the-client-is.md.
 
-// learners returns the peers to which this replica reports each step. Reports are left out where they would save
-// no time: on a link that queues, to or from a replica that lags or is short of processors,
-// and from a site that no commit waits for.
-func (r *Replica) learners() vsr.SlotSet {
+// directPeers returns the peers that can hear from this replica sooner than by way of the primary. That rules out a link that
+// queues, a replica that lags or is short of processors, and the other sites if no commit waits for this one.
+func (r *Replica) directPeers() vsr.SlotSet {
 	keepsUp := func(slot vsr.Slot) bool { return !r.flowControl.behind(slot) && !r.flowControl.lag(slot).Thin }
 	if !keepsUp(r.config.Slot) || r.standby() || r.health.CPUStarved(r.now) {
 		return 0
@@ -25,6 +26,22 @@ func (r *Replica) learners() vsr.SlotSet {
 	})
 }
 
+// soundVotersNear returns the peers at a slot's site, other than that slot, which vote and keep up.
+func (r *Replica) soundVotersNear(of vsr.Slot) vsr.SlotSet {
+	return (r.health.Neighbours(of) & r.direct).Where(func(slot vsr.Slot) bool { return r.health.Peer(slot).Eligible })
+}
+
+// learners returns the peers to which this replica reports what it has stored. A peer that has a quorum
+// in its own site and the primary's needs no report from a third site, which would come later.
+func (r *Replica) learners() vsr.SlotSet {
+	site := func(slot vsr.Slot) vsr.SlotSet { return vsr.SetOf(slot) | r.soundVotersNear(slot) }
+	own, primarys := site(r.config.Slot), site(r.state.Primary)
+	return r.direct.Where(func(slot vsr.Slot) bool {
+		onTheWay := primarys | site(slot)
+		return own&onTheWay != 0 || !r.state.Membership.HasQuorum(onTheWay)
+	})
+}
+
 // hashAudience returns the peers that get this replica's state hash.
 //
 // A peer's first confirmation normally comes from its own site. So a hash takes a packet of its own to another
@@ -34,11 +51,15 @@ func (r *Replica) hashAudience() integrity.Audience {
 	if r.divergence.Unresolved() {
 		return integrity.Audience{}
 	}
-	learners := r.learners()
-	confirmers := learners.Where(func(slot vsr.Slot) bool { return r.health.Peer(slot).Eligible })
-	prompt := r.health.Neighbours(r.config.Slot) | learners.Where(func(slot vsr.Slot) bool { return r.health.Neighbours(slot)&confirmers == 0 })
-	always := r.peers.Slots.Where(func(slot vsr.Slot) bool {
+	neighbours := r.health.Neighbours(r.config.Slot) & r.direct
+	a := integrity.Audience{Prompt: neighbours, Piggybacked: r.direct}
+	a.PromptIfIdle = r.direct.Where(func(slot vsr.Slot) bool { return r.soundVotersNear(slot) == 0 })
+	// The primary's site learns of a commit last, so its hashes are seldom the first.
+	if !r.state.Leading && !neighbours.Has(r.state.Primary) {
+		a.Prompt |= a.PromptIfIdle
+	}
+	a.Eventual = r.direct | r.peers.Slots.Where(func(slot vsr.Slot) bool {
 		return (r.state.Leading || slot == r.state.Primary) && r.health.Reachable(r.now, slot)
 	})
-	return integrity.Audience{Prompt: prompt & learners, Piggybacked: learners, Eventual: learners | always}
+	return a
 }

@@ -29,6 +29,8 @@ type Hints struct {
 
 	// Learners are the peers to which this replica reports what it has stored: see learner.go.
 	Learners SlotSet
+	// HasNeighbour says that a sound voter at this replica's site sends such reports too.
+	HasNeighbour bool
 
 	// RoundTrips says how long each slot has lately taken to answer, at worst. A voter sends a slot no
 	// poll while the last may still be on its way. Otherwise polls and reports could fill a thin link.

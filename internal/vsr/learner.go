@@ -24,20 +24,37 @@ func (r *Replica) storedReport() Stored {
 	return Stored{View: durable.View, Index: durable.Index}
 }
 
-// reportStored tells the followers in [Hints.Learners] of newly stored entries.
+// reportStored tells the followers in [Hints.Learners] of newly stored entries. Call it after all else that a Drain sends.
 func (r *Replica) reportStored() {
-	u := &r.upstream
-	if r.log.durable <= u.reported || r.log.committed.Roster.Version < LearnersFrom {
+	u, m := &r.upstream, r.storedReport()
+	if m.Index > u.reported {
+		u.reported, u.reportedTo = m.Index, SetOf(r.slot, r.primaryOf(m.View))
+	}
+	due := r.hints.Learners &^ u.reportedTo
+	if due == 0 || m == (Stored{}) || r.log.committed.Roster.Version < LearnersFrom {
 		return
 	}
-	m := r.storedReport()
-	if m == (Stored{}) || !r.isMember() {
-		return
+	if r.piggybacksReports() {
+		due &= r.addressed()
 	}
-	u.reported = m.Index
-	for slot := range (r.hints.Learners &^ SetOf(r.slot, r.primaryOf(m.View))).All {
+	u.reportedTo |= due
+	for slot := range due.All {
 		r.send(slot, m)
 	}
+}
+
+// piggybacksReports reports whether this is a busy primary, whose reports can wait for its next entry.
+// Its neighbour's reports reach the other sites just as soon, and usually complete their quorums.
+func (r *Replica) piggybacksReports() bool {
+	return r.lead != nil && r.hints.HasNeighbour && r.log.head().Index > r.log.committed.Index+1
+}
+
+// addressed returns the slots to which messages are about to leave.
+func (r *Replica) addressed() (slots SlotSet) {
+	for i := range r.outbox {
+		slots |= SetOf(r.outbox[i].To)
+	}
+	return slots
 }
 
 // onStored records a report. Reports may be reordered, so a slot's index never falls.

@@ -4,9 +4,10 @@ import "github.com/ledgerlog/ledgerlog/internal/vsr"
 
 // An Audience says which peers get this replica's state hash unasked, and how soon.
 type Audience struct {
-	Prompt      vsr.SlotSet // get the hash after each job of execution
-	Piggybacked vsr.SlotSet // get the hash with the next frame that they are sent anyway, so that it costs no packet
-	Eventual    vsr.SlotSet // get the hash at the next tick, at the latest
+	Prompt       vsr.SlotSet // get the hash after each job of execution
+	PromptIfIdle vsr.SlotSet // the same, unless entries are uncommitted, so that more frames are about to follow
+	Piggybacked  vsr.SlotSet // get the hash with the next frame that they are sent anyway, so that it costs no packet
+	Eventual     vsr.SlotSet // get the hash at the next tick, at the latest
 }
 
 // announce sends the latest hash to those of some peers that have not been sent it.
