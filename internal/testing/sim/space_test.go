@@ -419,12 +419,15 @@ func TestKeptReceiptsStopUndatedIDsBeforeTheyFillTheDisks(t *testing.T) {
 	}
 	oldest := c.clients.operation(c.oracle.reference.records[0].Op)
 	refusing := func() bool { return c.primary().replica.Status().NoSpaceForUndated }
-	c.loadUntil("undated ids are refused, even once all that can be freed has been", rate, func() bool {
+	// Refusals come and go until all that can be freed has been, so the limit is on the ids that are taken, and not on time.
+	for taken, began := 0, c.now; !refusing() || c.runUntil(3*time.Second, func() bool { return !refusing() }); {
+		if taken += c.offer(rate, 100*time.Millisecond).timely; taken > 20*rate || c.now-began > time.Minute {
+			t.Fatalf("%d undated ids were taken, and they are still not refused for good\n  %s", taken, c.describeAll())
+		}
 		if c.outOfSpace() {
 			t.Fatal("every write is refused")
 		}
-		return refusing() && !c.runUntil(3*time.Second, func() bool { return !refusing() })
-	})
+	}
 	c.offer(0, 100*time.Millisecond) // so that the last undated ids are not counted below
 	c.wantAdvice("Have clients use UUIDv7")
 	undated := c.next()
