@@ -1,0 +1,55 @@
+# A follower counts the quorum itself, and answers its own clients
+
+**Status: current.**
+
+## The problem
+
+Every site can be answered in one round trip and one sync. The near site has a quorum in its own two replicas and the primary. But every receipt came from the primary,
+which first had to hear from the quorum, and then ask one chosen peer for its state hash. These are lone writes in the simulator, in milliseconds:
+
+| | Primary's site | Near site | Far site | Primary, while its neighbour is wiped |
+|---|---|---|---|---|
+| The links alone | 2 | 2 | 12 | 2 |
+| Before | 2.6 | 4.5 | 14.5 | 4.5 |
+| Now | 2.55 | 2.6 | 13.55 | as with its neighbour |
+
+The far site has no second replica, so its confirmation comes from the near site. That costs it 1 ms.
+
+## The design
+
+1. A voter tells the followers what it has stored (`Stored`). A follower commits on a quorum of those reports.
+2. The primary tells a gateway where its batch is, in the same packet as the entry. The gateway takes the receipts from its own execution. So does the primary's own gateway.
+3. Replicas send their state hashes unasked, and the first that matches releases an answer. There is no chosen witness. After 20 ms a replica asks everybody.
+4. The primary keeps its confirmed receipts until the gateway's hash arrives, and sends them if that hash is 20 ms late or wrong. Without this, a slow replica's clients would wait for that replica.
+
+The least that must be confirmed is the running hash after the batch's entry, or after a later one. So hashes can be coalesced, and a lost one needs no repeat under load.
+The window that slows the log when every follower executes slowly stays, since an answer still needs some peer's execution.
+
+## What assumed that the primary knows first
+
+| | Finding |
+|---|---|
+| Reads | **Unsafe.** They used the primary's commit number, and the simulator found a stale read within 20 seeds. They now ask a quorum for the ends of their logs. |
+| Elections and roll calls | Safe, but the model had to change: it forgot acknowledgements when the primary stepped down. Reports now count for ever, and by the committed roster. That adds 20 to 70% more states. |
+| Seats, members, upgrades | Only the primary commits a roster. The mutant that lets a follower do so survives at small bounds, but the rules for seats and for recording a roster's commit were written for the primary. |
+| Handover | It waits for the primary's own count, which is only later. |
+| Forks | A report counts only from an incarnation that this log seats, and an incarnation ends when it joins another cold start. A placement names its entry's hash. |
+| Horizons and the age clock | They exist only at version 4, where followers do not count. |
+| Settings and checkpoints | They have no receipts, and the primary still answers them. |
+
+## Tests that failed
+
+A prototype broke eleven tests. One lacked a sample of the new message. It also sent reports at cluster version 4 and on every link, and held the primary's results back until the next entry.
+This design does none of that, and only two of the other ten symptoms came back: the first two rows below. We did not bisect the prototype to see which difference cured each of the other eight.
+The rules for forks had also been rewritten meanwhile, which concerns three of them.
+
+| Test | Cause | Fix |
+|---|---|---|
+| A write under load, with five sites | A hash waited to share a packet, although no nearer peer would confirm first. | A peer without a neighbour gets its hash at once. |
+| A primary behind 40 KB/s took 20.4 s to replace, against 20 | Placements and reports added 3.5 KB to a backlog of 525 KB. A third of that link went to small frames. | Reports stop on a link that queues. Keepalives, which were 7% of the link, lose their clock readings. |
+| A sudden rise of the round trip | It looks like a queue, so all hashes stopped, and asking took a third round trip. | The primary and each follower always exchange hashes. |
+| A wrong computation at the gateway | Its replay gave the right hash, so the primary sent no receipts. But a replica in repair answers nobody. | Only a hash that is sent unasked stands for "I have the receipts". |
+| Dates on very slow processors | Probably the extra frames, which lengthen each turn of a slow loop. | No reports while processors are scarce, and no clock readings in reports. We made both changes at once. |
+| Two tests of full disks | Their set-up depended on where the last checkpoint fell. | The tests now wait for a lasting refusal, and bound the ids taken. |
+
+Two more failed once, and passed after those fixes without a cause being found: a trial in a bare quorum, and a write refused just after a wiped member's vote.
