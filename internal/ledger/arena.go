@@ -19,6 +19,14 @@ const (
 type arena[Page any] struct {
 	rest  []Page // the unused pages of the newest block
 	total int    // how many pages all the blocks have
+
+	ahead *blockAhead[Page] // the next block, once blocks have their full size
+}
+
+// A blockAhead is a block whose page faults are taken in the background. They would stop execution for several milliseconds.
+type blockAhead[Page any] struct {
+	pages []Page
+	ready work.Task
 }
 
 // preallocate gives an empty arena its first pages.
@@ -28,13 +36,27 @@ func (a *arena[Page]) preallocate(count int) {
 
 func (a *arena[Page]) next() *Page {
 	if len(a.rest) == 0 {
-		var page Page
-		a.rest = block[Page](min(max(a.total, 1), maxBlockBytes/int(unsafe.Sizeof(page))))
-		a.total += len(a.rest)
+		a.grow()
 	}
 	page := &a.rest[0]
 	a.rest = a.rest[1:]
 	return page
+}
+
+func (a *arena[Page]) grow() {
+	fullBlock := maxBlockBytes / int(unsafe.Sizeof(a.rest[0]))
+	if a.ahead != nil {
+		a.ahead.ready.Wait()
+		a.rest = a.ahead.pages
+	} else {
+		a.rest = block[Page](min(max(a.total, 1), fullBlock))
+	}
+	a.total += len(a.rest)
+	if a.total >= fullBlock {
+		ahead := new(blockAhead[Page])
+		work.Scheduler(nil).Start("page faults of a block", &ahead.ready, func() { ahead.pages = prefaultedBlock[Page](fullBlock) })
+		a.ahead = ahead
+	}
 }
 
 // present returns a page that is not nil. Without this comparison, the compiler checks the pointer by loading the

@@ -38,8 +38,10 @@ func decideCut(c *Context) Outcome {
 // A CutSource is a snapshot from which a cut is first hashed and then encoded, while execution goes on.
 type CutSource struct {
 	*Snapshot
-	hashed int                    // how many holds and accounts have been hashed
-	held   []*[pageAccounts]int64 // what those holds reserve; nil for a page in which they reserve nothing
+	position Position
+	id       ID
+	hashed   int                    // how many holds and accounts have been hashed
+	held     []*[pageAccounts]int64 // what those holds reserve; nil for a page in which they reserve nothing
 
 	// The first call of Hash sorts these.
 	byExpiry  []holdEntry
@@ -50,13 +52,15 @@ type CutSource struct {
 }
 
 // BeginCut takes the snapshot for a cut.
-func (a *Accounts) BeginCut() *CutSource {
-	return &CutSource{Snapshot: a.Snapshot()}
+func (a *Accounts) BeginCut(at Position, id ID) *CutSource {
+	return &CutSource{Snapshot: a.Snapshot(), position: at, id: id}
 }
 
-// Hash gives a digest up to count more of the cut's holds or accounts, and reports whether it now has all.
+// Hash gives a digest, which has the records before the cut, up to count more of the cut's holds or accounts.
+// It reports whether the digest now has all.
 func (c *CutSource) Hash(digest *Digest, count int) (done bool) {
 	if c.held == nil {
+		digest.AddCut(c.position, c.id)
 		c.held = make([]*[pageAccounts]int64, len(c.balances))
 		c.byExpiry, c.byAccount = c.holds.heap.sorted(holdEntry.compare), c.amendments.sorted(amendment.compare)
 	}
@@ -77,26 +81,32 @@ func (c *CutSource) Hash(digest *Digest, count int) (done bool) {
 }
 
 func (c *CutSource) hashHolds(digest *Digest, entries []holdEntry) {
-	var r StoredRecord
+	var room [Stride]StoredRecord
 	c.rows = c.appendHoldRows(c.rows[:0], entries)
-	for rest := c.rows; len(rest) > 0; {
-		h, ok := decodeHold(rest, &r)
+	records, rest := room[:len(entries)], c.rows
+	for i := range records {
+		h, ok := decodeHold(rest, &records[i])
 		if !ok {
 			c.reportCorruption()
 			return
 		}
 		rest = rest[len(h.row):]
+	}
+	c.WarmRecords(records)
+	debits := make([]net, 0, Stride)
+	for i := range records {
+		r := &records[i]
 		c.netting.sumLegsOf(&r.Op)
-		for _, n := range c.netting.nets {
-			if page, row := n.account.locate(); n.change.negative() {
-				if c.held[page] == nil {
-					c.held[page] = new([pageAccounts]int64)
-				}
-				c.held[page][row] -= int64(n.change.low)
-			}
-		}
+		debits = append(debits, slices.DeleteFunc(c.netting.nets, func(n net) bool { return !n.change.negative() })...)
 		r.Expand(c.Directory)
 		digest.AddHold(&r.Record)
+	}
+	for _, n := range debits { // in a loop of its own, so that its cache misses overlap
+		page, row := n.account.locate()
+		if c.held[page] == nil {
+			c.held[page] = new([pageAccounts]int64)
+		}
+		c.held[page][row] -= int64(n.change.low)
 	}
 }
 

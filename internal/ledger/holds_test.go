@@ -19,7 +19,7 @@ func TestAnyFlippedBitInAHoldOrAStandingIsFound(t *testing.T) {
 		"a resolve":    func(a *Accounts) { a.Execute(resolve(id, Post), new(Resolved), Unbounded()) },
 		"an expiry":    func(a *Accounts) { a.Execute(&Op{Kind: Expiry, ID: id}, nil, &Context{Time: 100}) },
 		"a checkpoint": func(a *Accounts) { a.Snapshot().AppendHolds(nil, 0, 1) },
-		"a cut":        func(a *Accounts) { a.BeginCut().Hash(NewDigest([32]byte{}), 1) },
+		"a cut":        func(a *Accounts) { a.BeginCut(1, ID{1}).Hash(NewDigest([32]byte{}), 1) },
 	} {
 		for bit := -1; bit < 8*len(rowOf(holding())); bit++ {
 			a := holding()

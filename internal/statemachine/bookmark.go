@@ -82,7 +82,7 @@ func (s *replicatedState) skipTo(b *checkpoint.Bookmark) error {
 // redo changes the accounts as a segment's records say.
 func (s *replicatedState) redo(replayed *storage.ReplayedSegment) error {
 	var block recordList
-	s.cuts.queuedTo = replayed.End()
+	s.cuts.stagedTo = replayed.End()
 	return segment.Scan(replayed.Contents, replayed.Span, block.replace, func() error {
 		if !s.accounts.Redo(block) {
 			return segment.ErrDamaged

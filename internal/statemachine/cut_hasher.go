@@ -2,7 +2,6 @@ package statemachine
 
 import (
 	"errors"
-	"sync"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
@@ -12,76 +11,29 @@ import (
 // hashStepRows is how many records, holds or accounts one call of Flush hashes, which takes about 10 ms.
 const hashStepRows = 64 << 10
 
-// A cutHasher is the work queue that computes the cuts' digests. A digest covers every record since the previous cut,
-// with its accounts' ids, and each id costs a cache miss. So execution only queues each segment as it ends, and
-// Flush does the work. A log pays nothing until its first cut.
-//
-// Flush hashes a segment before it writes the segment's end, so a slow hasher causes a write stall, as a slow disk does.
+// A cutHasher computes the cuts' digests. A digest covers every record since the previous cut, with its
+// accounts' ids, and each id costs a cache miss. So execution only stages the work as each segment ends, and
+// Flush does it. A log pays nothing until its first cut.
 type cutHasher struct {
-	mu    sync.Mutex
-	queue []func() (done bool) // each call is one bounded step
-
-	working  sync.Mutex     // is held during a step, and guards the fields below
 	digest   *ledger.Digest // of the next cut
 	previous [32]byte       // the digest of the latest cut
 	records  recordList     // working memory
 }
 
-// Flush does one bounded step of hashing, or of writing or deleting files. Call it while [State.FlushDue].
-func (m *Machine) Flush() error {
-	if hasher := m.snapshot.Load().hasher; hasher.due() && !m.store.Status().CollectDue {
-		hasher.step()
-		return nil
+// stageDigests stages the hashing of the open segment's records, and of the new cuts among them. It runs just before the segment ends.
+func (s *replicatedState) stageDigests() {
+	c, stage := &s.cuts, s.history.StageComputation
+	if c.hasher == nil {
+		return
 	}
-	return m.store.Flush()
-}
-
-func (h *cutHasher) add(step func() (done bool)) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.queue = append(h.queue, step)
-}
-
-// next returns the oldest work, or nil if there is none. The hasher may be nil.
-func (h *cutHasher) next() func() bool {
-	if h == nil {
-		return nil
+	records := &hashedRecords{image: s.history.Open().Image(), accounts: s.accounts.Directory(), corruption: s.history.Corruption()}
+	for _, each := range c.fresh {
+		stage(c.hasher.recordSteps(records, c.stagedTo, each.position))
+		stage(c.hasher.cutSteps(each, each.source))
+		c.stagedTo = each.position + 1
 	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if len(h.queue) == 0 {
-		return nil
-	}
-	return h.queue[0]
-}
-
-func (h *cutHasher) due() bool { return h.next() != nil }
-
-func (h *cutHasher) step() {
-	h.working.Lock()
-	defer h.working.Unlock()
-	if step := h.next(); step != nil && step() {
-		h.mu.Lock()
-		defer h.mu.Unlock()
-		h.queue[0] = nil
-		h.queue = h.queue[1:]
-	}
-}
-
-// stateHere returns a function for Flush, which finishes the work that has been queued so far,
-// and returns the digest's state at that point.
-func (h *cutHasher) stateHere() func() []byte {
-	state := make(chan []byte, 1)
-	h.add(func() bool {
-		state <- h.digest.AppendState(nil)
-		return true
-	})
-	return sync.OnceValue(func() []byte {
-		for len(state) == 0 {
-			h.step()
-		}
-		return <-state
-	})
+	stage(c.hasher.recordSteps(records, c.stagedTo, records.image.End()))
+	c.stagedTo = records.image.End()
 }
 
 // hashedRecords is a segment in memory, with what is needed to expand its records.
@@ -91,9 +43,9 @@ type hashedRecords struct {
 	corruption *storage.Corruption
 }
 
-// addRecords queues the records in [from, to).
-func (h *cutHasher) addRecords(source *hashedRecords, from, to ledger.Position) {
-	h.add(func() bool {
+// recordSteps returns a computation that hashes the records in [from, to).
+func (h *cutHasher) recordSteps(source *hashedRecords, from, to ledger.Position) func() bool {
+	return func() bool {
 		for end := min(from+hashStepRows, to); from < end; from += ledger.Position(len(h.records)) {
 			h.records = h.records[:0]
 			err := source.image.Read(from, int(min(end-from, segment.BatchRecords)), segment.MaxRecordBytes, h.records.decode)
@@ -104,7 +56,7 @@ func (h *cutHasher) addRecords(source *hashedRecords, from, to ledger.Position) 
 		}
 		clear(h.records)
 		return from >= to
-	})
+	}
 }
 
 // hashRecords expands some records, and adds them to a digest. It reports false if the directory lacks an ordinal.
@@ -119,18 +71,14 @@ func hashRecords(digest *ledger.Digest, records []ledger.StoredRecord, accounts 
 	return true
 }
 
-// addCut queues a cut, which ends one digest and begins the next.
-func (h *cutHasher) addCut(c *cut, source *ledger.CutSource) {
-	h.add(func() bool {
-		h.digest.AddCut(c.position, c.id)
-		return true
-	})
-	h.add(func() bool {
+// cutSteps returns a computation that hashes a cut, which ends one digest and begins the next.
+func (h *cutHasher) cutSteps(c *cut, source *ledger.CutSource) func() bool {
+	return func() bool {
 		done := source.Hash(h.digest, hashStepRows)
 		if done {
 			c.previousDigest, c.digest = h.previous, h.digest.Sum()
 			h.previous, h.digest = c.digest, ledger.NewDigest(c.digest)
 		}
 		return done
-	})
+	}
 }

@@ -19,17 +19,17 @@ const (
 	// KeptCuts is how many of the latest cuts can be read.
 	KeptCuts = 4
 	// cutRowsPerMillisecond sets the least time from one cut to the next, by the first one's accounts and holds.
-	// BenchmarkCut shows about ten times that pace. So cuts can't keep Flush from writing history.
+	// BenchmarkCut shows several times that pace. So cuts can't keep Flush from writing history.
 	cutRowsPerMillisecond = 1000
 )
 
 // cuts is the replicated state of the latest cuts. The zero value stands for a log that has had none.
 type cuts struct {
-	kept     []*cut // oldest first; snapshots share the list
-	unqueued []*cut // of the entry that is being executed, whether they are kept or not
+	kept  []*cut // oldest first; snapshots share the list
+	fresh []*cut // of the entry that is being executed, whether they are kept or not
 
 	hasher   *cutHasher
-	queuedTo ledger.Position // the hasher has been given all records before this
+	stagedTo ledger.Position // the hashing of all records before this is staged or done
 }
 
 // A cut describes one cut. Only the hasher sets its digests.
@@ -56,12 +56,12 @@ func (c *cuts) add(id ledger.ID, at ledger.Position, now int64, source *ledger.C
 	pause := time.Duration((source.Len()+source.OpenHolds())/cutRowsPerMillisecond) * time.Millisecond
 	added := &cut{id: id, position: at, nextAllowed: now + int64(pause), source: source}
 	if len(c.kept) == 0 {
-		c.hasher, c.queuedTo = &cutHasher{digest: ledger.NewDigest([32]byte{})}, at
+		c.hasher, c.stagedTo = &cutHasher{digest: ledger.NewDigest([32]byte{})}, at
 	} else {
 		added.previousPosition = c.kept[len(c.kept)-1].position
 	}
 	c.kept = append(slices.Clone(c.kept[max(len(c.kept)+1-KeptCuts, 0):]), added)
-	c.unqueued = append(c.unqueued, added)
+	c.fresh = append(c.fresh, added)
 }
 
 // markNewCuts sets [groupEntry.newCut], once the group's duplicates are known.
@@ -71,22 +71,6 @@ func (l *lookups) markNewCuts(g *group) {
 			g.entries[slices.IndexFunc(g.entries, func(e groupEntry) bool { return i < e.to })].newCut = true
 		}
 	}
-}
-
-// queueDigests gives the hasher the open segment's records, and the new cuts among them. It runs just before the segment ends.
-func (s *replicatedState) queueDigests() {
-	c := &s.cuts
-	if c.hasher == nil {
-		return
-	}
-	records := hashedRecords{image: s.history.Open().Image(), accounts: s.accounts.Directory(), corruption: s.history.Corruption()}
-	for _, each := range c.unqueued {
-		c.hasher.addRecords(&records, c.queuedTo, each.position)
-		c.hasher.addCut(each, each.source)
-		c.queuedTo = each.position + 1
-	}
-	c.hasher.addRecords(&records, c.queuedTo, records.image.End())
-	c.queuedTo = records.image.End()
 }
 
 const cutsTable = "cuts"
@@ -105,9 +89,10 @@ func (c *cuts) tables() checkpoint.StateSnapshot {
 	if c.hasher == nil {
 		return state
 	}
-	// The list of cuts is encoded first. That finishes the hashing, which the other tables need.
-	kept, hashState := c.kept, c.hasher.stateHere()
-	state.Tables = []checkpoint.TableSnapshot{{Name: cutsTable, Rows: 1, Append: func(b []byte, _, _ int) []byte { return appendCuts(b, hashState(), kept) }}}
+	// When Flush comes to these tables, it has hashed all that precedes the checkpoint, and nothing later.
+	kept, hasher := c.kept, c.hasher
+	appendList := func(b []byte, _, _ int) []byte { return appendCuts(b, hasher.digest.AppendState(nil), kept) }
+	state.Tables = []checkpoint.TableSnapshot{{Name: cutsTable, Rows: 1, Append: appendList}}
 	for _, each := range kept {
 		holds := checkpoint.TableSnapshot{Name: each.holdsTable(), Frozen: true, MaxPartRows: partHolds}
 		accounts := checkpoint.TableSnapshot{Name: each.accountsTable(), Frozen: true}
@@ -117,10 +102,10 @@ func (c *cuts) tables() checkpoint.StateSnapshot {
 		}
 		state.Tables = append(state.Tables, holds, accounts)
 	}
-	for _, each := range c.unqueued {
+	for _, each := range c.fresh {
 		sources, each.source = append(sources, each.source), nil
 	}
-	c.unqueued = nil
+	c.fresh = nil
 	return state
 }
 

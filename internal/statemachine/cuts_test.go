@@ -93,3 +93,44 @@ func TestVerifyComputesTheDigestsAgain(t *testing.T) {
 		t.Errorf("got %q", problems)
 	}
 }
+
+func TestExecutionDoesNotWaitForACut(t *testing.T) {
+	options, disk := Options{MemoryBytes: 1 << 20}, memfs.New()
+	s, log := withAccounts(t, disk, options, 3)
+	settings := s.State().Settings.Successor(1)
+	settings.SegmentBytes = 16 << 10
+	applyAll(t, s, log.next(vsr.KindSettings, settings.Encode()))
+	apply := func(e *vsr.Entry) {
+		if done, _, err := s.Apply([]*vsr.Entry{e}, false); done != 1 {
+			t.Fatalf("entry %d waits: %v", e.Index, err)
+		}
+	}
+	hashed := false // this stands in for a cut of many accounts
+	s.state.history.StageComputation(func() bool { return hashed })
+	apply(log.next(vsr.KindCheckpoint, nil))
+	apply(log.operations(cutNamed(1)))
+	for n := range uint64(2 * options.MemoryBytes / ledger.MaxMemoBytes) {
+		op := transfer(10+n, 0, 1)
+		op.Memo = make([]byte, ledger.MaxMemoBytes)
+		s.Bookmark()
+		apply(log.operations(op))
+		check(t, s.Flush())
+	}
+	hashed = true
+	settle(t, s)
+	s.Bookmark()
+	applyAll(t, s, log.operations())
+	check(t, s.store.Collect())
+
+	restarted := open(t, disk.Clone(), options)
+	check(t, restarted.SkipToBookmark(func(vsr.Point) bool { return true }))
+	if got := restarted.State(); got.Applied != log.head || got.Hash != s.State().Hash {
+		t.Fatalf("a restart reaches entry %d of %d", got.Applied.Index, log.head.Index)
+	}
+	second := log.operations(cutNamed(2))
+	applyAll(t, s, second)
+	applyAll(t, restarted, second)
+	if problems := must(Verify(disk.Clone())).Problems; len(problems) > 0 || restarted.State().Checkpoint != s.State().Checkpoint {
+		t.Errorf("the checkpoints differ, or have problems: %q", problems)
+	}
+}

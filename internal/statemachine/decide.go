@@ -85,7 +85,7 @@ func (s *replicatedState) followUp(out *results, op *ledger.Op, i int, c *ledger
 		c.Position++
 		out.addEnding(ledger.Op{Kind: ledger.HoldEnd, ID: op.Resolve().Hold}, op.Ending(), c)
 	case op.Kind == ledger.Cut:
-		s.cuts.add(op.ID, c.Position, c.Time, s.accounts.BeginCut())
+		s.cuts.add(op.ID, c.Position, c.Time, s.accounts.BeginCut(c.Position, op.ID))
 		c.MayCut = s.cuts.allow(c.Time)
 	}
 }

@@ -41,7 +41,7 @@ func (s *replicatedState) endEntry(e *groupEntry, checkpointed bool) {
 func (s *replicatedState) sealIfDue(checkpointed bool) {
 	if size := s.history.Open().Span().Size; size >= s.settings.SegmentBytes || checkpointed && size > 0 {
 		s.indexNewest()
-		s.queueDigests()
+		s.stageDigests()
 		s.history.Seal(s.chunkBytes())
 	}
 }

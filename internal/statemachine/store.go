@@ -12,6 +12,9 @@ import (
 
 // These methods need no knowledge of money, and only pass the call on to the store.
 
+// Flush does one bounded step of writing or deleting files, or of hashing for a cut. Call it while [State.FlushDue].
+func (m *Machine) Flush() error { return m.store.Flush() }
+
 // Scrub verifies about budgetBytes of the disk, and reports whether it has finished a round.
 func (m *Machine) Scrub(budgetBytes int64) (wrapped bool, err error) {
 	return m.store.Scrub(budgetBytes)

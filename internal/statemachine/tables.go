@@ -86,7 +86,7 @@ func loadAccounts(loader *checkpoint.Loader, manifest *checkpoint.Manifest, opti
 		return ledger.NewAccounts(), cuts{}, nil
 	}
 	b := builder.(*stateBuilder)
-	b.cuts.queuedTo = manifest.End()
+	b.cuts.stagedTo = manifest.End()
 	accounts, err := b.Finish(options.Thresholds.ParallelRestoreRows, options.Scheduler)
 	return accounts, b.cuts, err
 }
