@@ -129,11 +129,16 @@ linters:
           files: ["**/internal/recording/*.go"]
           list-mode: strict
           allow: [$gostd, golang.org/x/sys/unix, github.com/ledgerlog/ledgerlog/internal/wire]
+        books: # the reference model, which the outside checker also compiles
+          files: ["**/internal/testing/books/*.go"]
+          list-mode: strict
+          allow: [$gostd]
         checker: # checks the server, so it shares none of its logic
           files: ["**/internal/testing/checker/*.go"]
           list-mode: lax
           allow:
             - github.com/ledgerlog/ledgerlog/internal/recording
+            - github.com/ledgerlog/ledgerlog/internal/testing/books
           deny:
             - { pkg: github.com/ledgerlog/ledgerlog/, desc: the checker has its own model of the ledger }
         storage-without-money: # its tests too

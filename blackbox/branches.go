@@ -32,7 +32,7 @@ func (c *cluster) lostBranches() (records []*Record) {
 
 func (c *cluster) lostBranch(r *Record, way string) (played bool) {
 	defer c.recoverStuck()
-	c.load = &load{Record: r, endpoints: c.endpoints}
+	c.load = &load{Record: r, endpoints: c.endpoints, admins: c.admins}
 	c.use(c.all()...)
 	c.settle()
 	s, quiet := c.shuffled(c.members), c.draw.IntN(2) == 0
@@ -74,7 +74,7 @@ func (c *cluster) lostBranch(r *Record, way string) (played bool) {
 
 // reload starts a new load on the present record.
 func (c *cluster) reload(at []int) {
-	l, err := startLoad(c.Record, c.endpoints, at, false) // writes of the load before may still be on their way
+	l, err := startLoad(c.Record, c.endpoints, c.admins, at, false) // writes of the load before may still be on their way
 	if err != nil {
 		c.stuck("%v", err)
 	}

@@ -24,9 +24,10 @@ const (
 type sending struct {
 	op       Op
 	sent     time.Duration
-	receipt  *Call // the earliest
-	doubtful *Call // the earliest attempt that was not refused
-	firsts   int   // receipts that were not marked as duplicates
+	receipt  *Call    // the earliest
+	doubtful *Call    // the earliest attempt that was not refused
+	callers  []string // of the attempts that were not refused
+	firsts   int      // receipts that were not marked as duplicates
 }
 
 // A verdict is what the checks made of a record.
@@ -89,6 +90,7 @@ func check(r *Record) verdict {
 		k.checkBatches()
 		k.checkTimes()
 		k.checkReads()
+		k.checkPayments()
 		k.linearize()
 	}
 	return k.verdict
@@ -185,6 +187,9 @@ func (k *checker) collect() {
 		if c.Answer != refused && (w.doubtful == nil || c.Start < w.doubtful.Start) {
 			w.doubtful = c
 		}
+		if c.Answer != refused && !slices.Contains(w.callers, c.Caller) {
+			w.callers = append(w.callers, c.Caller)
+		}
 		if c.Answer == answered && w.receipt == nil {
 			w.receipt = c
 			k.acknowledged++
@@ -265,6 +270,9 @@ func (k *checker) checkWrites() {
 			latest = max(latest, w.sent)
 		}
 		k.notBefore[e.Position] = latest
+		if e.Op.byCluster() { // the books judge it
+			continue
+		}
 		k.tested["phantom"]++
 		if w := k.writes[e.Op.ID]; w == nil || w.op != e.Op {
 			k.fail("phantom", "%+v was never sent in a valid request", e)
@@ -286,7 +294,7 @@ func (k *checker) checkWrites() {
 	}
 	k.tested["lost-write"] = k.acknowledged
 	for _, c := range k.answers {
-		if e := k.byID[c.Op.ID]; c.Kind == write && e != c.Entry {
+		if e := k.byID[c.Op.ID]; c.Kind == write && k.receiptFor(c, e) != c.Entry {
 			k.failAt(c.End, "lost-write", "%s acknowledged %+v at %v, but the log has %+v", c.Via, c.Entry, c.End, e)
 		}
 	}
@@ -346,10 +354,13 @@ func (k *checker) checkReads() {
 	state, log := map[string]group{}, k.log
 	replayTo := func(position uint64) {
 		for ; len(log) > 0 && log[0].Position <= position; log = log[1:] {
-			name := groupOf(log[0].Op.account())
-			g := state[name]
 			k.tested["replay"]++
 			k.tested[log[0].Outcome.String()]++
+			if !log[0].Op.inGroup() {
+				continue
+			}
+			name := groupOf(log[0].Op.account())
+			g := state[name]
 			if want := g.apply(log[0].Op, log[0].Outcome); want != log[0].Outcome {
 				k.fail("replay", "%+v should be %v", log[0], want)
 			}
@@ -361,7 +372,7 @@ func (k *checker) checkReads() {
 		switch c.Kind {
 		case balance:
 			k.reads++
-			if g := state[groupOf(c.Op.ID)]; !g.shows(c) {
+			if g := state[groupOf(c.Op.ID)]; c.Op.inGroup() && !g.shows(c) {
 				k.fail("wrong-read", "%+v should show one of %+v", *c, g)
 			}
 		case lookup:
@@ -390,7 +401,7 @@ func (k *checker) knownSince(position uint64) time.Duration {
 func (k *checker) checkRealTime() {
 	k.tested["real-time"] = len(k.log)
 	for _, c := range k.answers {
-		if (c.Kind == balance || c.Kind == lookup) && c.Position < k.known(c.Start) {
+		if c.readsState() && c.Position < k.known(c.Start) {
 			k.failAt(c.Start, "stale-read", "%+v began when position %d was known", *c, k.known(c.Start))
 		}
 		if c.Kind == page {
@@ -411,8 +422,9 @@ func (k *checker) checkRealTime() {
 func (k *checker) linearize() {
 	histories := map[string][]porcupine.Operation{}
 	add := func(c *Call, start, end time.Duration) {
-		name := groupOf(c.Op.account())
-		histories[name] = append(histories[name], porcupine.Operation{Input: c, Call: int64(start), Return: int64(end)})
+		if name := groupOf(c.Op.account()); c.Op.inGroup() {
+			histories[name] = append(histories[name], porcupine.Operation{Input: c, Call: int64(start), Return: int64(end)})
+		}
 	}
 	for id, w := range k.writes {
 		if w.receipt != nil {

@@ -98,6 +98,7 @@ var observed = []string{
 	"crash", "emptied", "exit-code", "init", "late-copy", "member", "readyz", "rebuild", "removal", "resume", "salvage", "sigterm", "standbys", "swap",
 	"unsafe-change", "verify", "watermark", "wrong-log", "slow-link", "failover", "old-batch", "set-aside", "unanswered", "finalize",
 	"late-retry", "denied", "replaced-disk", "copy-starts", "both-serve", "branch-kept",
+	"cut", "cut-digest", "expiry", "old-reader",
 }
 
 func everyLog(r *Record, change func([]Entry) []Entry) {
@@ -292,7 +293,7 @@ func plants() []plant {
 	for i, rule := range observed {
 		list = append(list, plant{rule, func(r *Record) { r.Observations[i].Got = "1" }})
 	}
-	return list
+	return append(list, paymentPlants()...)
 }
 
 func TestASoundRecordPasses(t *testing.T) {

@@ -21,12 +21,14 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/ledgerlog/ledgerlog/blackbox/pb"
 )
 
 // An endpoint is one replica's client port: by stock gRPC, by gRPC-Web, by JSON over HTTP/1.1, and by the batch stream in both its forms.
 type endpoint struct {
+	caller    string // the name in the certificate
 	grpc      pb.LedgerServiceClient
 	http, web httpConn
 	streams   [2]*stream
@@ -89,7 +91,7 @@ func dial(addresses []string, certs, name string) ([]endpoint, error) {
 			return nil, err
 		}
 		e := &endpoints[i]
-		e.grpc = pb.NewLedgerServiceClient(conn)
+		e.caller, e.grpc = name, pb.NewLedgerServiceClient(conn)
 		e.streams[0] = &stream{open: func(ctx context.Context) (wire, error) { return e.grpc.Stream(ctx) }}
 	}
 	return endpoints, nil
@@ -115,9 +117,17 @@ type request struct {
 	foreign        bool          // it names another log, which only the batch stream can
 	horizon        bool          // it names the horizon of the latest response, which only the batch stream can
 	acceptsExpired bool          // a batch, or a look-up on the stream, may get the outcome ID_EXPIRED
+	oldProgram     bool          // it does not set `understands`
 	after          *uint64       // the highest position that was known before its ids were first sent; every copy names the same
 	limit          uint32        // of the records in a page
 	patience       time.Duration // how long the client waits, if not as long as usual
+}
+
+func (r *request) understands() uint32 {
+	if r.oldProgram {
+		return 0
+	}
+	return understood
 }
 
 // operations returns the writes. The padding comes before the last call, and the malformed transfer anywhere.
@@ -148,7 +158,12 @@ var noise = func() string {
 }()
 
 func (op Op) message() *pb.Operation {
-	if op.Debit == "" {
+	if op.Body != "" {
+		m := new(pb.Operation)
+		must(protojson.Unmarshal([]byte(op.Body), m))
+		return m
+	}
+	if op.opens() {
 		return &pb.Operation{Kind: &pb.Operation_OpenAccount{OpenAccount: &pb.OpenAccountRequest{Id: op.ID, Currency: op.Currency, Overdraft: op.Amount}}}
 	}
 	t := &pb.TransferRequest{Id: op.ID, Debit: op.Debit, Credit: op.Credit, Amount: op.Amount}
@@ -244,13 +259,23 @@ func unary(ctx context.Context, client pb.LedgerServiceClient, r *request) error
 	switch c := &r.calls[0]; c.Kind {
 	case balance:
 		resp, err := client.GetBalance(ctx, &pb.GetBalanceRequest{Id: c.Op.ID})
-		c.Position, c.Found, c.Balance = resp.GetPosition(), resp.GetAccount() != nil, resp.GetAccount().GetBalance()
-		c.Entry.Op = Op{ID: resp.GetAccount().GetId(), Amount: resp.GetAccount().GetOverdraft(), Currency: resp.GetAccount().GetCurrency()}
+		c.Position = resp.GetPosition()
+		c.show(resp.GetAccount())
 		return err
 	case page:
-		return readPage(ctx, client, c, r.limit)
+		return readPage(ctx, client, r)
+	case getHold:
+		resp, err := client.GetHold(ctx, &pb.GetHoldRequest{Hold: &pb.Ref{Id: c.Op.ID}})
+		c.Position, c.Found = resp.GetPosition(), resp.GetHold() != nil
+		if c.Found {
+			c.Entry = entryOf(resp.Hold)
+		}
+		if resp.GetEnd() != nil {
+			c.Ending = new(entryOf(resp.End))
+		}
+		return err
 	case lookup:
-		resp, err := client.Lookup(ctx, &pb.LookupRequest{Id: c.Op.ID})
+		resp, err := client.Lookup(ctx, &pb.LookupRequest{Id: c.Op.ID, Understands: r.understands()})
 		c.Position, c.Found = resp.GetPosition(), resp.GetRecord() != nil
 		if c.Found {
 			c.Entry = entryOf(resp.Record)
@@ -266,7 +291,7 @@ func unary(ctx context.Context, client pb.LedgerServiceClient, r *request) error
 	}
 	var got []*pb.Receipt
 	var err error
-	if first := batch.Operations[0]; len(batch.Operations) > 1 {
+	if first := batch.Operations[0]; len(batch.Operations) > 1 || r.calls[0].Op.Body != "" {
 		resp, failure := client.Submit(ctx, &batch)
 		got, err = resp.GetReceipts(), failure
 	} else if open := first.GetOpenAccount(); open != nil {
@@ -283,7 +308,8 @@ func unary(ctx context.Context, client pb.LedgerServiceClient, r *request) error
 	}
 	var receipts []receipt
 	for _, r := range got {
-		receipts = append(receipts, receipt{Entry{Position: r.GetPosition(), Outcome: r.GetOutcome(), Time: r.GetTime().AsTime().UnixNano()}, r.GetDuplicate()})
+		e := Entry{Position: r.GetPosition(), Outcome: r.GetOutcome(), Time: r.GetTime().AsTime().UnixNano(), Declined: r.GetDeclinedAccount()}
+		receipts = append(receipts, receipt{e, r.GetDuplicate()})
 	}
 	return r.settle(receipts)
 }
@@ -304,12 +330,7 @@ func failed(failure *pb.Failure) error {
 }
 
 func entryOf(r *pb.Record) Entry {
-	t := r.Operation.GetTransfer()
-	op := Op{ID: t.GetId(), Debit: t.GetDebit(), Credit: t.GetCredit(), Amount: t.GetAmount(), Memo: t.GetMemo() + string(t.GetMemoBytes())}
-	if open := r.Operation.GetOpenAccount(); open != nil {
-		op = Op{ID: open.Id, Amount: open.Overdraft, Currency: open.Currency}
-	}
-	return Entry{r.Position, op, r.Outcome, r.Time.AsTime().UnixNano()}
+	return Entry{r.Position, opOf(r.Operation), r.Outcome, r.Time.AsTime().UnixNano(), r.GetDeclinedAccount(), r.Writer, legsText(r.HoldLegs)}
 }
 
 // A standing is a replica's own word. It aims and paces faults, and no safety check rests on it.

@@ -64,7 +64,7 @@ func (c *cluster) commandLineClient() {
 }
 
 func (c *cluster) transferByCommand(op Op, timeout time.Duration, flags ...string) Call {
-	call := Call{Kind: write, Via: viaCommands, Op: op, Start: c.now(), Answer: unknown, Deadline: timeout}
+	call := Call{Kind: write, Via: viaCommands, Caller: "write", Op: op, Start: c.now(), Answer: unknown, Deadline: timeout}
 	code, text := c.command(context.Background(), append([]string{
 		"transfer", op.Debit, op.Credit, strconv.FormatInt(op.Amount, 10), "--id", op.ID, "--memo", op.Memo, "--json", "--timeout", timeout.String(),
 	}, flags...)...)
@@ -84,7 +84,7 @@ func (c *cluster) transferByCommand(op Op, timeout time.Duration, flags ...strin
 	case firstJSON(text, &printed):
 		outcome := pb.Outcome(pb.Outcome_value["OUTCOME_"+strings.ToUpper(strings.ReplaceAll(printed.Outcome, "-", "_"))])
 		call.Answer, call.Position, call.Duplicate = answered, uint64(printed.Position), printed.Duplicate
-		call.Entry = Entry{call.Position, op, outcome, printed.Time.UnixNano()}
+		call.Entry = Entry{Position: call.Position, Op: op, Outcome: outcome, Time: printed.Time.UnixNano()}
 		c.observe("exit-code", map[bool]int{true: 0, false: 2}[outcome == pb.Outcome_OUTCOME_APPLIED], code, "a transfer that printed %s", printed.Outcome)
 	default:
 		c.observe("exit-code", "1 or 3", code, "a transfer that printed %q", text)

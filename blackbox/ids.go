@@ -48,10 +48,10 @@ func (c *Call) expired() bool { return c.Error == idExpired || c.Error == batchE
 // dateAllowance is how far an expired id's date may be after the last record that has expired: 5 s, to the end of a second.
 const dateAllowance = 6 * time.Second
 
-// mayExpire reports whether a call's id is a transfer's UUIDv7 that is older than the retained history.
+// mayExpire reports whether a call's id is a UUIDv7 that is older than the retained history, and not an opening's.
 func (k *checker) mayExpire(c *Call) bool {
 	date, dated := dateOf(c.Op.ID)
-	isOpening := c.Kind != lookup && c.Op.Debit == ""
+	isOpening := c.Op.Currency != ""
 	return dated && !isOpening && k.Retention > 0 && k.latestTimeOfDay(c.End).Sub(date) >= k.Retention-dateAllowance
 }
 
@@ -106,6 +106,16 @@ func (k *checker) checkRetries() {
 	}
 }
 
+// receiptFor returns what a call must be told of an entry. A kept receipt names no declined account.
+func (k *checker) receiptFor(c *Call, e Entry) Entry {
+	if e.Declined != "" && c.Entry.Declined == "" {
+		k.checkExpiry(c.Via, e.Position+1, c.End)
+		e.Declined = ""
+	}
+	e.Writer, e.HoldLegs = "", ""
+	return e
+}
+
 // checkLookup checks a look-up against the log. A kept receipt has no body, and is allowed only once its record may have expired.
 func (k *checker) checkLookup(c *Call) {
 	e, ran := k.byID[c.Op.ID]
@@ -114,6 +124,7 @@ func (k *checker) checkLookup(c *Call) {
 	if ran && c.Entry.Op == (Op{ID: c.Op.ID}) {
 		k.tested["kept receipts in look-ups"]++
 		k.checkExpiry(c.Via, e.Position+1, c.End)
+		e = k.receiptFor(c, e)
 		e.Op = c.Entry.Op
 	}
 	switch {

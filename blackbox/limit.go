@@ -44,7 +44,7 @@ func (k *checker) checkOpenings(log []Entry) {
 	var open int
 	for _, e := range log {
 		declined := e.Outcome == pb.Outcome_OUTCOME_TOO_MANY_ACCOUNTS
-		if e.Op.Debit != "" || len(k.Limits) == 0 && !declined {
+		if !e.Op.opens() || len(k.Limits) == 0 && !declined {
 			continue
 		}
 		k.tested["limit"]++

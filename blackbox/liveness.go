@@ -118,8 +118,7 @@ func (k *checker) checkSteady(begin, end time.Duration) {
 func (k *checker) checkSilence(begin time.Duration, rule string, end time.Duration) {
 	k.tested[rule]++
 	for _, c := range k.answersAfter(begin) {
-		reads := c.Kind == balance || c.Kind == lookup
-		if c.End < end && (k.isNew(c, begin) || reads && c.Start > begin) {
+		if c.End < end && (k.isNew(c, begin) || c.readsState() && c.Start > begin) {
 			k.failAt(c.End, rule, "%+v was answered in the dark from %v to %v", *c, begin, end)
 		}
 	}
@@ -202,10 +201,33 @@ func (k *checker) checkStatuses() {
 			k.failAt(s.End, "status", "it exited with %d, and said that available is %v", s.Exit, s.Available)
 		case twice && s.Available && gap == end-begin:
 			k.failAt(s.End, "status", "it said twice that the cluster is available and %d more may fail, but nothing committed from %v to %v", s.Spare, begin, end)
+		case twice && !s.Available && k.inTwoElections(before, s):
+			k.tested["statuses in two elections"]++
 		case twice && !s.Available && !s.NoSpace && s.Start > before.End+300*time.Millisecond && gap < 250*time.Millisecond:
 			k.failAt(s.End, "status", "it said twice that the cluster takes no writes, but they committed steadily from %v to %v", begin, end)
 		}
 	}
+}
+
+// inTwoElections reports whether two statuses each fell in an election of its own. Each must show members that are electing.
+// And the replicas themselves must have named one new primary between the two statuses, and another just after the second.
+func (k *checker) inTwoElections(first, second Status) bool {
+	const noticed = 500 * time.Millisecond // for an election to end, and for the next poll of the roles
+	var between, after string
+	for _, n := range k.Notes {
+		switch {
+		case n.Kind != role || !strings.HasSuffix(n.Text, " is primary") || n.At < first.Start:
+		case n.At < second.Start:
+			between = n.Text
+		case n.At < second.End+noticed:
+			after = n.Text
+		}
+	}
+	return first.electing() && second.electing() && between != "" && after != "" && between != after
+}
+
+func (s Status) electing() bool {
+	return slices.ContainsFunc(s.Members, func(m Member) bool { return m.Role == "electing" })
 }
 
 // madeIn reports whether a membership shows a change. A swap by the primary can't alter that, except for a swap.

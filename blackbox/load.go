@@ -7,6 +7,7 @@ import (
 	"hash/maphash"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,11 +29,11 @@ const (
 type load struct {
 	*Record
 	endpoints []endpoint
+	admins    []endpoint            // the same, with the admin role; nil if the checker has no such certificate
 	inUse     atomic.Pointer[[]int] // the endpoints at which there may be a process
 	run       string                // begins the name of each of this run's accounts
 	seed      maphash.Seed
 	first     uint64
-	alone     bool // the cluster has no other clients
 	lanes     [lanes]atomic.Int64
 	batches   atomic.Uint64
 	recent    atomic.Pointer[Op]
@@ -41,14 +42,17 @@ type load struct {
 	keepsIDs  atomic.Int64  // as Record.KeepsIDs
 	highest   atomic.Uint64 // a position that an answer gave a moment ago
 	lull      atomic.Bool   // only the command line sends writes
+	ownIDs    sync.Map      // of the operations that may name none of this run's accounts
+	spans     sync.Map      // by the position of the cut that ends each
 	ctx       context.Context
 	stop      context.CancelFunc
 	running   sync.WaitGroup
 	tails     [3]reader // two by Tail, and one by ReadLog
 }
 
-func startLoad(r *Record, endpoints []endpoint, inUse []int, alone bool) (*load, error) {
-	l := &load{Record: r, endpoints: endpoints, alone: alone, run: fmt.Sprintf("%05x.", rand.N(1<<20)), seed: maphash.MakeSeed()}
+func startLoad(r *Record, endpoints, admins []endpoint, inUse []int, alone bool) (*load, error) {
+	l := &load{Record: r, endpoints: endpoints, admins: admins, run: fmt.Sprintf("%05x.", rand.N(1<<20)), seed: maphash.MakeSeed()}
+	r.Shared = !alone
 	l.use(inUse...)
 	l.keepsIDs.Store(int64(r.KeepsIDs))
 	first := l.mark("first")
@@ -64,9 +68,12 @@ func startLoad(r *Record, endpoints []endpoint, inUse []int, alone bool) (*load,
 	}
 	l.running.Go(l.reconcile)
 	l.running.Go(l.vary)
+	l.running.Go(l.pay)
+	l.running.Go(l.holdForLong)
+	l.running.Go(l.audit)
 	l.running.Go(func() { r.watchClock(l.ctx) })
 	for i := range l.tails {
-		l.tails[i] = reader{Log: Log{Name: fmt.Sprint("tail ", i)}, next: l.first, from: l.anywhere, polls: i == 2}
+		l.tails[i] = reader{Log: Log{Name: fmt.Sprint("tail ", i)}, next: l.first, from: l.anywhere, polls: i == 2, span: given(i == 0, span{})}
 		l.running.Go(func() { _ = l.read(l.ctx, &l.tails[i], ^uint64(0)) }) // finish reads on, and reports what is missing
 	}
 	for at, e := range endpoints {
@@ -97,6 +104,7 @@ func (l *load) finish(limit time.Duration) {
 	l.running.Wait()
 	l.note(able, "the load has ended")
 	l.mark("last")
+	l.expireWhileIdle()
 	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
 	replicas := *l.inUse.Load()
@@ -222,6 +230,14 @@ func (l *load) attemptAt(e endpoint, r request, via string, at int) []Call {
 	return calls
 }
 
+// understands returns what a reader says in that field. The earlier build refuses the field in JSON.
+func (l *load) understands(via string) uint32 {
+	if strings.HasPrefix(via, viaJSON) && time.Duration(l.keepsIDs.Load()) == never {
+		return 0
+	}
+	return understood
+}
+
 // exchange is attemptAt without the record.
 func (l *load) exchange(e endpoint, r request, via string, at int) []Call {
 	wait := cmp.Or(r.patience, patience)
@@ -237,11 +253,13 @@ func (l *load) exchange(e endpoint, r request, via string, at int) []Call {
 	}
 	r.calls = slices.Clone(r.calls)
 	r.acceptsExpired = r.acceptsExpired && time.Duration(l.keepsIDs.Load()) != never // the earlier build refuses that field in JSON
+	r.oldProgram = r.oldProgram || l.understands(via) == 0
 	start := l.now()
 	e.send(ctx, via, &r)
 	end, name := l.now(), fmt.Sprint(via, at)
 	for i := range r.calls {
 		c := &r.calls[i]
+		c.Caller = e.caller
 		c.Via, c.Start, c.End, c.Deadline, c.After = name, start, end, r.deadline, r.after != nil
 	}
 	if r.calls[0].Error == pb.Reason_REASON_NO_SPACE.String() {

@@ -249,6 +249,8 @@ func (c *cluster) found() {
 	must(err)
 	c.surgers, err = dial(addresses, c.certs(), "surge")
 	must(err)
+	admins, err := dial(addresses, c.certs(), adminName)
+	must(err)
 	record := &Record{Began: time.Now(), Retention: c.retainAge}
 	if *earlierPath != "" {
 		record.KeepsIDs = never
@@ -256,7 +258,7 @@ func (c *cluster) found() {
 	c.load = &load{Record: record}
 	c.start(c.all()...)
 	run(c.binary(0), "init", "--config", c.config())
-	l, err := startLoad(record, endpoints, c.all(), true)
+	l, err := startLoad(record, endpoints, admins, c.all(), true)
 	must(err)
 	c.load = l
 	c.surge(c.surgers, 2, 8, 200*time.Millisecond, false) // so that there are checkpoints to make, and segments to copy

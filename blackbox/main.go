@@ -123,7 +123,7 @@ func watch(ctx context.Context) (*Record, verdict, error) {
 		return nil, verdict{}, err
 	}
 	r := &Record{Began: time.Now()}
-	l, err := startLoad(r, endpoints, rand.Perm(len(endpoints)), false)
+	l, err := startLoad(r, endpoints, nil, rand.Perm(len(endpoints)), false)
 	if err != nil {
 		return nil, verdict{}, err
 	}

@@ -25,6 +25,9 @@ type group [groupSize]account
 // account names the one that is opened, read or debited.
 func (op Op) account() string { return cmp.Or(op.Debit, op.ID) }
 
+// inGroup reports whether an operation is about a group. Only the books judge the others.
+func (op Op) inGroup() bool { return op.Body == "" && !isDesk(op.account()) }
+
 func groupOf(name string) string { return strings.TrimRight(name, "0123456789") }
 
 func indexOf(name string) int { return int(name[len(name)-1]-'0') % groupSize }

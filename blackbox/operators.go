@@ -164,7 +164,7 @@ func (c *cluster) compareSalvaged(survivor int, oldID string, old []Entry) {
 func (c *cluster) awaitRecords(at int, from uint64) (entries []Entry) {
 	for began := c.now(); c.now() < began+resumeLimit; time.Sleep(pause) {
 		ctx, cancel := context.WithTimeout(context.Background(), pagePatience)
-		resp, err := c.endpoints[at].grpc.ReadLog(ctx, &pb.ReadLogRequest{From: from + uint64(len(entries))})
+		resp, err := c.endpoints[at].grpc.ReadLog(ctx, &pb.ReadLogRequest{From: from + uint64(len(entries)), Understands: understood})
 		cancel()
 		if err == nil && len(resp.Records) == 0 && len(entries) > 0 {
 			return entries

@@ -20,8 +20,9 @@ func pageFrom(position uint64) request {
 	return request{calls: []Call{{Kind: page, From: position}}, patience: pagePatience}
 }
 
-func readPage(ctx context.Context, client pb.LedgerServiceClient, c *Call, limit uint32) error {
-	resp, err := client.ReadLog(ctx, &pb.ReadLogRequest{From: c.From, Limit: limit})
+func readPage(ctx context.Context, client pb.LedgerServiceClient, r *request) error {
+	c := &r.calls[0]
+	resp, err := client.ReadLog(ctx, &pb.ReadLogRequest{From: c.From, Limit: r.limit, Understands: r.understands()})
 	if records := resp.GetRecords(); len(records) > 0 {
 		c.Position = records[len(records)-1].Position
 		if c.From == 0 {
@@ -31,8 +32,9 @@ func readPage(ctx context.Context, client pb.LedgerServiceClient, c *Call, limit
 	return err
 }
 
-func (s *stream) readPage(ctx context.Context, c *Call) error {
-	resp, err := s.exchange(ctx, &pb.StreamRequest{Verb: pb.Verb_VERB_READ_LOG, Payload: binary.AppendUvarint(nil, c.From)})
+func (s *stream) readPage(ctx context.Context, r *request) error {
+	c := &r.calls[0]
+	resp, err := s.exchange(ctx, &pb.StreamRequest{Verb: pb.Verb_VERB_READ_LOG, Payload: binary.AppendUvarint(nil, c.From), Understands: r.understands()})
 	if err != nil {
 		return err
 	}

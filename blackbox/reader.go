@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/ledgerlog/ledgerlog/blackbox/pb"
 )
 
@@ -17,6 +19,7 @@ type reader struct {
 	polls        bool // it uses ReadLog in place of Tail
 	next, digest uint64
 	logID        string
+	span         *span // since the latest cut, if this reader serves the auditor
 }
 
 // read goes on up to last. A replica's final log, and the slower reader of pages, begin again where a replica says that its history does.
@@ -47,7 +50,7 @@ func (l *load) read(ctx context.Context, r *reader, last uint64) (err error) {
 
 func (l *load) tail(ctx context.Context, r *reader, client pb.LedgerServiceClient, via string, last uint64) error {
 	start := l.now()
-	stream, err := client.Tail(ctx, &pb.TailRequest{From: r.next, LogId: r.logID})
+	stream, err := client.Tail(ctx, &pb.TailRequest{From: r.next, LogId: r.logID, Understands: l.understands(via)})
 	for err == nil && r.next <= last {
 		var resp *pb.TailResponse
 		if resp, err = stream.Recv(); len(resp.GetRecords()) > 0 {
@@ -64,10 +67,11 @@ func (l *load) tail(ctx context.Context, r *reader, client pb.LedgerServiceClien
 
 // poll reads pages until it has one that is not full.
 func (l *load) poll(ctx context.Context, r *reader, client pb.LedgerServiceClient, via string, last uint64) error {
-	const fullPageBytes, recordBytes = 60 << 10, 64 // a page is full at about 64 KiB, and no record takes more than this beside its memo
+	const fullPageBytes, recordBytes = 60 << 10, 64 // a page is full at about 64 KiB, and no transfer takes more than this beside its memo
+	const legBytes = 16                             // that a leg may take beyond its size in protobuf, where names are short
 	for full := true; full && r.next <= last; {
 		c := Call{Kind: page, Via: via, Start: l.now(), From: r.next, Answer: answered}
-		resp, err := client.ReadLog(ctx, &pb.ReadLogRequest{From: r.next, LogId: r.logID})
+		resp, err := client.ReadLog(ctx, &pb.ReadLogRequest{From: r.next, LogId: r.logID, Understands: l.understands(via)})
 		if err != nil {
 			l.noteExpiry(r, via, c.Start, err)
 			return err
@@ -76,6 +80,9 @@ func (l *load) poll(ctx context.Context, r *reader, client pb.LedgerServiceClien
 		bytes := 0
 		for _, record := range resp.Records {
 			bytes, c.Position = bytes+recordBytes+len(record.Operation.GetTransfer().GetMemo()), record.Position
+			if record.Operation.GetTransfer() == nil && record.Operation.GetOpenAccount() == nil {
+				bytes += proto.Size(record) + legBytes*(len(record.Operation.GetTransaction().GetLegs())+len(record.HoldLegs))
+			}
 		}
 		full = bytes >= fullPageBytes
 		c.HadRoom = !full
@@ -92,6 +99,11 @@ func (l *load) noteExpiry(r *reader, via string, start time.Duration, err error)
 	}
 }
 
+func (l *load) owns(id string) bool {
+	_, ok := l.ownIDs.Load(id)
+	return ok
+}
+
 // take adds records to a reader's log, up to last.
 func (l *load) take(r *reader, logID string, records []*pb.Record, last uint64) {
 	for _, record := range records {
@@ -104,9 +116,12 @@ func (l *load) take(r *reader, logID string, records []*pb.Record, last uint64) 
 		}
 		entry := entryOf(record)
 		r.next, r.digest = entry.Position+1, r.digest*31+maphash.Comparable(l.seed, entry)
-		if strings.HasPrefix(entry.Op.account(), l.run) {
+		if r.span != nil {
+			l.addToSpan(r.span, entry)
+		}
+		if strings.HasPrefix(entry.Op.account(), l.run) || l.owns(entry.Op.subject()) {
 			r.Entries, r.Digests, r.digest = append(r.Entries, entry), append(r.Digests, r.digest), 0
-		} else if entry.Op.Debit != padding && l.alone {
+		} else if entry.Op.Debit != padding && !l.Shared {
 			r.Faults = append(r.Faults, fmt.Sprintf("it has %+v, which no client sent", entry))
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/blackbox/books"
 	"github.com/ledgerlog/ledgerlog/blackbox/pb"
 )
 
@@ -19,6 +20,7 @@ type Record struct {
 	Replicas     int           // at the end, standbys included
 	Retention    time.Duration // the age at which history may expire; 0 if it never does
 	KeepsIDs     time.Duration // from when on expiry frees no id: 0, or the end of an upgrade to version 5
+	Shared       bool          // the log may have other clients' operations
 	Calls        []Call
 	Logs         []Log
 	Notes        []Note
@@ -34,10 +36,12 @@ type Record struct {
 }
 
 // An Op is a transfer, or with no Debit the opening of account ID with Amount as its overdraft.
+// An operation of any other kind has only an ID and a Body.
 type Op struct {
 	ID, Debit, Credit string
 	Amount            int64
 	Memo, Currency    string `json:",omitempty"`
+	Body              string `json:",omitempty"` // the schema's Operation, as JSON
 }
 
 func opening(id string, overdraft int64) Op { return Op{ID: id, Amount: overdraft, Currency: "EUR"} }
@@ -57,6 +61,8 @@ const (
 	revoked  = "revoked"  // a new write with a certificate that has been revoked
 	balance  = "balance"
 	lookup   = "lookup"
+	getHold  = "hold"
+	readCut  = "cut"    // all its pages
 	page     = "page"   // of the log
 	tailed   = "tailed" // a page of a tail, which need not reach the end of the log
 )
@@ -71,6 +77,7 @@ const (
 // A Call is one attempt at one operation. The calls of one request have the same Start and End.
 type Call struct {
 	Kind, Via  string
+	Caller     string `json:",omitempty"` // the name in its certificate
 	Start, End time.Duration
 	Op         Op            // a read has only the ID
 	Deadline   time.Duration `json:",omitempty"` // if the replica was told of a shorter one than the client's patience
@@ -84,6 +91,9 @@ type Call struct {
 	Duplicate  bool   `json:",omitempty"`
 	Found      bool   `json:",omitempty"`
 	Balance    int64  `json:",omitempty"`
+	Terms      Terms  `json:",omitzero"`  // of the account that was read
+	Ending     *Entry `json:",omitempty"` // of the hold in Entry
+	Cut        *Cut   `json:",omitempty"`
 	From       uint64 `json:",omitempty"` // where a page was to begin
 	HadRoom    bool   `json:",omitempty"` // the page was far from full, or was longer when it was read again
 	Oldest     uint64 `json:",omitempty"` // the first position that the replica had, if From had expired
@@ -95,6 +105,35 @@ type Entry struct {
 	Op       Op
 	Outcome  pb.Outcome
 	Time     int64
+	Declined string `json:",omitempty"` // the account for which a transaction was declined
+	Writer   string `json:",omitempty"`
+	HoldLegs string `json:",omitempty"` // as JSON
+}
+
+// Terms are what holds and amendments have made of an account.
+type Terms struct {
+	Held                                  int64
+	Version                               uint64
+	DebitsBlocked, CreditsBlocked, Closed bool
+}
+
+// readsState reports whether a call is a read that is answered as of a position.
+func (c *Call) readsState() bool { return c.Kind == balance || c.Kind == lookup || c.Kind == getHold }
+
+// show fills in the answer to a read of an account, which may be nil.
+func (c *Call) show(a *pb.Account) {
+	c.Found, c.Balance = a != nil, a.GetBalance()
+	c.Entry.Op = Op{ID: a.GetId(), Amount: a.GetOverdraft(), Currency: a.GetCurrency()}
+	c.Terms = Terms{a.GetHeld(), a.GetVersion(), a.GetDebitsBlocked(), a.GetCreditsBlocked(), a.GetClosed()}
+}
+
+// account returns what show was given.
+func (c *Call) account() books.Account {
+	op, t := c.Entry.Op, c.Terms
+	return books.Account{
+		ID: idOf(op.ID), Currency: currencyOf(op.Currency), Overdraft: op.Amount, Balance: c.Balance,
+		Held: t.Held, Version: t.Version, DebitsBlocked: t.DebitsBlocked, CreditsBlocked: t.CreditsBlocked, Closed: t.Closed,
+	}
 }
 
 // A Log is what one reader saw: a replica's final log, or a tail that moved between replicas.
@@ -143,11 +182,14 @@ type Status struct {
 	Available  bool
 	NoSpace    bool `json:"no_space"`
 	Spare      int
-	Members    []struct {
-		Slot            int
-		Role            string
-		Counts, Lagging bool
-	}
+	Members    []Member
+}
+
+// A Member is one replica in a Status.
+type Member struct {
+	Slot            int
+	Role            string
+	Counts, Lagging bool
 }
 
 // A Membership is an answer to GetMembership.

@@ -98,9 +98,10 @@ func (s *stream) exchange(ctx context.Context, req *pb.StreamRequest) (*pb.Strea
 
 func (s *stream) send(ctx context.Context, r *request) error {
 	if r.calls[0].Kind == page {
-		return s.readPage(ctx, &r.calls[0])
+		return s.readPage(ctx, r)
 	}
 	req := &pb.StreamRequest{Verb: pb.Verb_VERB_SUBMIT, TimeoutMicros: uint64(r.deadline.Microseconds()), AcceptsExpired: r.acceptsExpired, After: r.after}
+	req.Understands = r.understands()
 	if r.horizon {
 		s.mu.Lock()
 		req.Horizon = s.horizon
@@ -109,7 +110,7 @@ func (s *stream) send(ctx context.Context, r *request) error {
 	if r.foreign {
 		req.LogId = packID(nil, randomID())
 	}
-	if verb, reads := map[string]pb.Verb{balance: pb.Verb_VERB_BALANCES, lookup: pb.Verb_VERB_LOOKUPS}[r.calls[0].Kind]; reads {
+	if verb, reads := map[string]pb.Verb{balance: pb.Verb_VERB_BALANCES, lookup: pb.Verb_VERB_LOOKUPS, getHold: pb.Verb_VERB_HOLDS}[r.calls[0].Kind]; reads {
 		req.Verb = verb
 		for _, c := range r.calls {
 			req.Payload = packID(req.Payload, c.Op.ID)
@@ -156,7 +157,10 @@ func packID(to []byte, id string) []byte {
 }
 
 func packOp(to []byte, op Op) []byte {
-	if op.Debit == "" {
+	if op.Body != "" {
+		return packBody(to, op.message())
+	}
+	if op.opens() {
 		return binary.AppendUvarint(append(packID(append(to, 1), op.ID), op.Currency...), uint64(op.Amount+1))
 	}
 	to = packID(packID(packID(append(to, 2), op.ID), op.Debit), op.Credit)
@@ -165,9 +169,10 @@ func packOp(to []byte, op Op) []byte {
 
 // An unpacker reads a packed list. After an error it sets bad, and gives zeros.
 type unpacker struct {
-	rest []byte
-	last Entry // positions and times are differences from the receipt before
-	bad  bool
+	rest   []byte
+	last   Entry  // positions and times are differences from the receipt before
+	writer string // of the record before
+	bad    bool
 }
 
 func (u *unpacker) take(n int) []byte {
@@ -204,34 +209,68 @@ func (u *unpacker) id() string {
 }
 
 func (u *unpacker) receipt(first byte) receipt {
-	u.last.Outcome = pb.Outcome(first &^ 0x80)
+	u.last.Outcome = pb.Outcome(first &^ 0xc0)
 	u.last.Position += uint64(u.signed())
 	u.last.Time += u.signed()
-	return receipt{u.last, first >= 0x80}
+	r := receipt{u.last, first >= 0x80}
+	if first&0x40 != 0 {
+		r.Declined = u.id()
+	}
+	return r
 }
 
-// read takes an account or a record.
+// read takes the answer to one read.
 func (u *unpacker) read(c *Call) {
-	first := u.take(1)[0]
-	c.Found = first != 0
-	if !c.Found {
-		return
-	}
 	if c.Kind == balance {
-		c.Entry.Op = Op{ID: u.id(), Currency: string(u.take(3)), Amount: u.signed()}
-		c.Balance = u.signed()
+		c.show(u.account())
 		return
 	}
-	c.Entry = u.receipt(first).Entry
-	switch u.take(1)[0] {
-	case 0: // the record has expired
-		c.Entry.Op = Op{ID: u.id()}
-	case 1:
-		c.Entry.Op = Op{ID: u.id(), Currency: string(u.take(3)), Amount: int64(u.unsigned()) - 1}
-	default:
-		c.Entry.Op = Op{ID: u.id(), Debit: u.id(), Credit: u.id(), Amount: int64(u.unsigned())}
-		c.Entry.Op.Memo = string(u.take(int(u.unsigned())))
+	if e := u.record(); e != nil {
+		c.Found, c.Entry = true, *e
 	}
+	if c.Kind == getHold {
+		c.Ending = u.record()
+	}
+}
+
+// account returns nil for one that is absent.
+func (u *unpacker) account() *pb.Account {
+	form := u.take(1)[0]
+	if form == 0 {
+		return nil
+	}
+	a := &pb.Account{Id: u.id(), Currency: string(u.take(3)), Overdraft: u.signed(), Balance: u.signed()}
+	if form == 2 {
+		a.Held, a.Version = u.signed(), u.unsigned()
+		flags := u.take(1)[0]
+		a.DebitsBlocked, a.CreditsBlocked, a.Closed = flags&1 != 0, flags&2 != 0, flags&4 != 0
+	}
+	return a
+}
+
+// record returns nil for one that is absent.
+func (u *unpacker) record() *Entry {
+	first := u.take(1)[0]
+	if first == 0 {
+		return nil
+	}
+	e := u.receipt(first).Entry
+	if first&0x80 != 0 {
+		u.writer = u.text()
+	}
+	e.Writer = u.writer
+	switch kind := u.take(1)[0]; kind {
+	case 0: // the record has expired
+		e.Op = Op{ID: u.id()}
+	case 1:
+		e.Op = Op{ID: u.id(), Currency: string(u.take(3)), Amount: int64(u.unsigned()) - 1}
+	case 2:
+		e.Op = Op{ID: u.id(), Debit: u.id(), Credit: u.id(), Amount: int64(u.unsigned()), Memo: u.text()}
+	default:
+		op, legs := u.body(kind)
+		e.Op, e.HoldLegs = op, legsText(legs)
+	}
+	return &e
 }
 
 // An upgraded is the stream without HTTP/2.

@@ -71,6 +71,9 @@ func oddTransfer(group string) Op {
 
 // changed returns an operation with the same id, and one other field altered.
 func changed(op Op) Op {
+	if op.Body != "" {
+		return changedBody(op)
+	}
 	next := func(account string) string { return fmt.Sprint(groupOf(account), (indexOf(account)+1)%groupSize) }
 	switch field := rand.N(4); {
 	case op.Debit == "" || field == 0:

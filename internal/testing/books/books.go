@@ -1,0 +1,214 @@
+// Package books is the reference model of the ledger's rules, against which the simulator, the lab's checker and the
+// outside checker replay a log. It is written from the schema and docs/payments.md, and imports only the standard library.
+//
+// [Books.Enter] judges each record. Where an operation has several reasons to be declined, and the documents don't
+// say which comes first, any of them is accepted. Deduplication is the caller's to check.
+package books
+
+import (
+	"container/heap"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Books are the accounts and the holds after some prefix of a log. Money moves only along legs, and an
+// operation's legs move together. So a ledger that agrees with the books conserves money, and shows no part of a transaction.
+type Books struct {
+	// Partial says that the ledger has accounts or holds whose records the books are not given.
+	Partial bool
+
+	accounts map[ID]*account
+	opened   []*account // in order
+	open     map[ID]*hold
+	queue    deadlines // the open holds
+	ended    map[ID]Ending
+
+	unmarked     *Record // an applied Resolve whose HoldEnd must come next
+	overdueSince int64   // the time of the first record that was written while an expiry was due, or zero
+	cutTime      int64   // of the latest cut
+	cutRows      int     // its accounts and holds
+}
+
+type account struct {
+	Account
+	incoming sum // what posting every open hold that pays the account would add
+	holds    int // the open holds that name the account
+}
+
+// An Ending says how a hold ended.
+type Ending struct {
+	Hold, End uint64  // the positions of the hold, and of its Resolve or expiry
+	Outcome   Outcome // that a later Resolve gets
+}
+
+// Unknown is a limit that may have any value.
+const Unknown = -1
+
+// Terms are what a record's outcome depends on, besides the records before it.
+type Terms struct {
+	Admin                 bool   // the writer has the admin role
+	MaxAccounts, MaxHolds int    // zero is no limit
+	Oldest                uint64 // records before this position may have expired
+}
+
+// New returns the books of an empty ledger.
+func New() *Books {
+	return &Books{accounts: map[ID]*account{}, open: map[ID]*hold{}, ended: map[ID]Ending{}}
+}
+
+// Enter judges the log's next record, and makes its changes. After an error the books are as if the record had been declined.
+func (b *Books) Enter(r *Record, terms Terms) error {
+	if err := b.checkTurn(r); err != nil {
+		return fmt.Errorf("record %d: %w", r.Position, err)
+	}
+	if allowed := b.results(r, terms); !slices.Contains(allowed, r.Result) {
+		return fmt.Errorf("record %d, of kind %c, has %v, and the rules allow only %v", r.Position, r.Kind, r.Result, allowed)
+	}
+	var ends *hold
+	var legs []Leg
+	if r.Outcome == Applied && r.Kind == Resolve {
+		ends = b.open[r.Hold]
+	} else if r.Kind == Expiry {
+		ends = b.open[r.ID]
+	}
+	if ends != nil {
+		legs = ends.Legs
+	}
+	if !slices.Equal(r.HoldLegs, legs) {
+		return fmt.Errorf("record %d has the hold's legs as %x, and they are %x", r.Position, r.HoldLegs, legs)
+	}
+	if ends != nil {
+		b.end(ends, r)
+	} else if r.Outcome == Applied {
+		b.apply(r)
+	}
+	return nil
+}
+
+// expiryLimit is how long the log may go on with other records while an expiry is due.
+const expiryLimit = 5 * time.Second
+
+// checkTurn checks that the cluster writes its own records when they are due, and only then.
+func (b *Books) checkTurn(r *Record) error {
+	resolve := b.unmarked
+	b.unmarked = nil
+	if (resolve != nil) != (r.Kind == HoldEnd) || resolve != nil && (r.ID != resolve.Hold || r.Position != resolve.Position+1) {
+		return fmt.Errorf("the record of kind %c for %x breaks the rule that a hold's end directly follows each applied resolve", r.Kind, r.ID)
+	}
+	due := len(b.queue) > 0 && b.queue[0].Expires <= r.Time
+	switch {
+	case r.Kind == Expiry && (!due || b.queue[0].ID != r.ID):
+		return fmt.Errorf("hold %x expires, but is not the first open hold whose time has passed", r.ID)
+	case r.Kind == Expiry || !due:
+		b.overdueSince = 0
+	case b.overdueSince == 0:
+		b.overdueSince = r.Time
+	case r.Time-b.overdueSince > int64(expiryLimit):
+		b.overdueSince = 0
+		return fmt.Errorf("the log has gone on for over %v without the expiry of hold %x", expiryLimit, b.queue[0].ID)
+	}
+	return nil
+}
+
+func (b *Books) apply(r *Record) {
+	switch {
+	case r.Kind == Opening:
+		a := &account{Account: Account{ID: r.ID, Currency: r.Currency, Overdraft: *r.Overdraft}}
+		b.accounts[r.ID], b.opened = a, append(b.opened, a)
+	case r.Kind == Amend:
+		a := b.accounts[r.Account]
+		a.Version++
+		a.Closed = r.Close
+		set(&a.Overdraft, r.Overdraft)
+		set(&a.DebitsBlocked, r.DebitsBlocked)
+		set(&a.CreditsBlocked, r.CreditsBlocked)
+	case r.Kind == Cut:
+		b.cutTime, b.cutRows = r.Time, len(b.opened)+len(b.open)
+	case r.Expires != 0:
+		b.open[r.ID] = &hold{Record: *r}
+		heap.Push(&b.queue, b.open[r.ID])
+		b.reserve(r.Legs, 1)
+	default:
+		b.move(r.Legs)
+	}
+}
+
+func set[T any](field, value *T) {
+	if value != nil {
+		*field = *value
+	}
+}
+
+// move may wrap a balance around between two legs. The last leg leaves the balance right, since the result fits.
+func (b *Books) move(legs []Leg) {
+	for _, leg := range legs {
+		b.accounts[leg.Debit].Balance -= leg.Amount
+		b.accounts[leg.Credit].Balance += leg.Amount
+	}
+}
+
+// reserve makes a hold's reservations, or with a sign of -1 releases them.
+func (b *Books) reserve(legs []Leg, sign int) {
+	for _, c := range b.netChanges(legs) {
+		c.holds += sign
+		if c.net.negative() {
+			c.Held -= int64(sign) * int64(c.net.low)
+		} else if sign > 0 {
+			c.incoming = c.incoming.plus(c.net)
+		} else {
+			c.incoming = c.incoming.minus(c.net)
+		}
+	}
+}
+
+func (b *Books) end(h *hold, by *Record) {
+	delete(b.open, h.ID)
+	heap.Remove(&b.queue, h.place)
+	b.reserve(h.Legs, -1)
+	ending := Ending{h.Position, by.Position, HoldExpired}
+	if by.Kind == Resolve {
+		ending.Outcome, b.unmarked = HoldVoided, new(*by)
+	}
+	if by.Post {
+		ending.Outcome = HoldPosted
+		b.move(h.Legs)
+	}
+	b.ended[h.ID] = ending
+}
+
+// Account returns an account, if it exists.
+func (b *Books) Account(id ID) (Account, bool) {
+	if a := b.accounts[id]; a != nil {
+		return a.Account, true
+	}
+	return Account{}, false
+}
+
+// Hold returns the positions of a hold and of its end. Each is zero if there is no such record.
+func (b *Books) Hold(id ID) Ending {
+	if h := b.open[id]; h != nil {
+		return Ending{Hold: h.Position}
+	}
+	return b.ended[id]
+}
+
+// NextToExpire returns the id of the open hold that is first to expire, or zero if none is open.
+func (b *Books) NextToExpire() ID {
+	if len(b.queue) == 0 {
+		return ID{}
+	}
+	return b.queue[0].ID
+}
+
+// Contents returns what a cut would now have, in its order.
+func (b *Books) Contents() (c Contents) {
+	for _, h := range slices.SortedFunc(slices.Values(b.queue), byDeadline) {
+		c.Holds = append(c.Holds, h.Record)
+	}
+	c.Accounts = make([]Account, len(b.opened))
+	for i, a := range b.opened {
+		c.Accounts[i] = a.Account
+	}
+	return c
+}

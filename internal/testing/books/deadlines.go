@@ -1,0 +1,35 @@
+package books
+
+import "cmp"
+
+// A hold is an open hold.
+type hold struct {
+	Record
+	place int // in the deadlines
+}
+
+// deadlines are a heap of holds, in the order in which those expire.
+type deadlines []*hold
+
+func byDeadline(a, b *hold) int {
+	return cmp.Or(cmp.Compare(a.Expires, b.Expires), cmp.Compare(a.Position, b.Position))
+}
+
+func (d deadlines) Len() int           { return len(d) }
+func (d deadlines) Less(i, j int) bool { return byDeadline(d[i], d[j]) < 0 }
+
+func (d deadlines) Swap(i, j int) {
+	d[i], d[j] = d[j], d[i]
+	d[i].place, d[j].place = i, j
+}
+
+func (d *deadlines) Push(h any) {
+	h.(*hold).place = len(*d)
+	*d = append(*d, h.(*hold))
+}
+
+func (d *deadlines) Pop() any {
+	last := (*d)[len(*d)-1]
+	*d = (*d)[:len(*d)-1]
+	return last
+}
