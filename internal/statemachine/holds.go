@@ -138,43 +138,41 @@ func (m *Machine) readResolves(snap *snapshot, records []*ledger.Record) error {
 	return worstOf(errs)
 }
 
-// Holds is [Machine.Lookup] for holds. It returns the whole record of an open hold, whatever has expired. It also
-// returns the Resolve or the Expiry that has ended each hold, while that is retained.
+// Holds is [Machine.Lookup] for holds. It also returns the Resolve or the Expiry that has ended each hold, while that is retained.
 func (m *Machine) Holds(ids []ledger.ID) (holds, endings []*ledger.Record, at ledger.Position, err error) {
-	open, before, err := m.openHolds(ids)
+	before, open, err := m.snapshotWithHolds(ids)
 	if err != nil {
 		return nil, nil, 0, err
 	}
-	if holds, at, err = m.Lookup(ids); err != nil {
+	uses, snap, err := m.lookup(ids, true)
+	if err != nil {
 		return nil, nil, 0, err
 	}
-	after := m.snapshot.Load()
-	if endings, err = m.findEndings(new(search), after, ids); err != nil {
+	endings, err = m.findEndings(new(search), snap, ids)
+	if err != nil && m.expiredSince(snap, err) {
+		return m.Holds(ids)
+	} else if err != nil {
 		return nil, nil, 0, err
 	}
-	if after.history.Corruption() != before.history.Corruption() || after.history.Oldest() != before.history.Oldest() {
-		return m.Holds(ids) // the state was replaced, or history expired, between the three steps
-	}
+	holds = recordsOf(ids, uses, snap)
 	for i, hold := range holds {
-		wasMade := hold != nil && hold.Op.IsHold() && hold.Outcome == ledger.Applied && hold.Position <= before.history.Last()
-		switch {
-		case open[i] != nil:
-			holds[i] = open[i]
-		case wasMade && endings[i] == nil:
-			after.history.Corruption().Report(errLostHold)
+		if hold != nil && endings[i] != nil && endings[i].Position < hold.Position {
+			endings[i] = nil // it ended an earlier hold, whose id the cluster has forgotten
 		}
-		if end := endings[i]; end != nil && (end.Position > at || holds[i] != nil && end.Position < holds[i].Position) {
-			endings[i] = nil
+		// No peer confirms that a hold has no ending, so the table of open holds must agree.
+		wasMade := hold != nil && hold.Op.IsHold() && hold.Outcome == ledger.Applied && hold.Position <= before.history.Last()
+		if wasMade && endings[i] == nil && open[i] == nil {
+			before.history.Corruption().Report(errLostHold)
 		}
 	}
-	if after.corruption() != nil {
+	if before.corruption() != nil || snap.corruption() != nil {
 		return nil, nil, 0, storage.ErrDamaged
 	}
-	return holds, endings, at, nil
+	return holds, endings, snap.history.Last(), nil
 }
 
-// openHolds returns the record of each hold that is open, and the snapshot of the same moment.
-func (m *Machine) openHolds(ids []ledger.ID) ([]*ledger.Record, *snapshot, error) {
+// snapshotWithHolds returns the latest snapshot, and the record of each id that is an open hold at the same moment.
+func (m *Machine) snapshotWithHolds(ids []ledger.ID) (*snapshot, []*ledger.Record, error) {
 	m.executing.RLock()
 	defer m.executing.RUnlock()
 	if m.state.unloaded != nil {
@@ -184,5 +182,13 @@ func (m *Machine) openHolds(ids []ledger.ID) ([]*ledger.Record, *snapshot, error
 	for i, id := range ids {
 		open[i] = m.state.accounts.OpenHold(id)
 	}
-	return open, m.snapshot.Load(), nil
+	return m.snapshot.Load(), open, nil
+}
+
+// snapshotWithOldHolds is [Machine.snapshotWithHolds], but takes no lock and returns no records if no open hold can have outlived its record.
+func (m *Machine) snapshotWithOldHolds(ids []ledger.ID) (*snapshot, []*ledger.Record, error) {
+	if snap := m.snapshot.Load(); snap.openHolds == 0 || snap.history.Oldest() == 1 {
+		return snap, nil, nil
+	}
+	return m.snapshotWithHolds(ids)
 }

@@ -56,8 +56,8 @@ func TestAnOpenHoldOutlivesAllTraceOfItsID(t *testing.T) {
 			log.wait(2 * MinRetainIDs)
 			applyAll(t, s, log.next(vsr.KindCheckpoint, nil))
 		}
-		if found, _, _ := s.Lookup([]ledger.ID{hold.ID}); found[0] != nil && found[0].Position != 0 {
-			t.Fatalf("history still has %+v", found[0])
+		if found, _, err := s.Lookup([]ledger.ID{hold.ID}); err != nil || found[0] == nil || !found[0].Op.Equal(&hold) || must(s.LookupReceipts([]*ledger.Op{&hold}))[0] != want {
+			t.Fatalf("a look-up gives %+v, %v", found, err)
 		}
 		if found, _, _, err := s.Holds([]ledger.ID{hold.ID}); err != nil || !found[0].Op.Equal(&hold) {
 			t.Fatalf("the hold reads as %+v, %v", found, err)

@@ -26,6 +26,7 @@ func init() {
 		rule("ending-answers-for-an-id", "statemachine/search.go", ` && op.Kind.EndsHold() == m.endings`, ``),
 		rule("group-forgets-its-endings", "statemachine/holds.go", `c.Endings[op.ID] = ending`, ``),
 		rule("open-hold-runs-again", "statemachine/holds.go", ` || receipt.Outcome == 0 && forgetsIDs`, ``),
+		rule("look-up-denies-an-open-hold", "statemachine/holds.go", `snap.history.Oldest() == 1`, `true`),
 		rule("cut-waits-for-a-checkpoint", "statemachine/schedule.go", `e.newCut && s.cuts.allow(e.Time)`, `false`),
 		rule("bookmark-skips-the-digest", "statemachine/bookmark.go", `hasher != nil && !hashRecords`, `false && !hashRecords`),
 		rule("checkpoint-drops-older-cuts", "storage/checkpoint/writer.go", `source.Frozen && source.Rows == 0`, `false`),
