@@ -4,8 +4,8 @@ import "sync"
 
 // A loop is an event loop without a goroutine of its own, in the style of flat combining. It runs
 // events one at a time, in the order in which they were added. A goroutine that adds an event to
-// an idle loop runs the loop itself. A goroutine that finds the loop busy leaves its event to the
-// one that is running it. A turn is one batch of events, followed by endTurn.
+// an idle loop may run the loop itself. Whatever is left is scheduled on the node's thread. A turn
+// is one batch of events, followed by endTurn.
 //
 // The purpose is to avoid waking threads. A commit passes through the loop about six times, and
 // each pass takes a few microseconds. Waking a thread takes ten times as long, and sometimes far
@@ -13,63 +13,104 @@ import "sync"
 type loop struct {
 	endTurn   func() bool // runs after each batch of events; returns false to stop the loop
 	afterTurn func()      // runs after the loop is released, so it may overlap the next turn
+	schedule  func()      // makes another goroutine call scheduledTurn
 	closed    chan struct{}
 
-	mu       sync.Mutex
-	events   []func() // waiting for the next turn
-	spare    []func() // an empty slice to reuse for events
-	running  bool     // some goroutine is responsible for running the loop
-	isClosed bool     // close has been called
+	mu        sync.Mutex
+	released  sync.Cond // signalled when running is cleared, or the loop is closed
+	events    []func()  // waiting for the next turn
+	spare     []func()  // an empty slice to reuse for events
+	running   bool      // a turn is running, or the loop has not begun, or it has stopped
+	scheduled bool      // scheduledTurn will be called
+	isClosed  bool      // close has been called
 }
 
-// newLoop returns a loop that only queues events until run is first called.
-func newLoop(endTurn func() bool, afterTurn func()) *loop {
-	return &loop{endTurn: endTurn, afterTurn: afterTurn, closed: make(chan struct{}), running: true}
+// newLoop returns a loop that only queues events until begin is called. later runs a function on another goroutine.
+func newLoop(endTurn func() bool, afterTurn func(), later func(func())) *loop {
+	l := &loop{endTurn: endTurn, afterTurn: afterTurn, closed: make(chan struct{}), running: true}
+	turn := l.scheduledTurn
+	l.schedule = func() { later(turn) }
+	l.released.L = &l.mu
+	return l
+}
+
+func (l *loop) begin() {
+	l.mu.Lock()
+	l.running = false
+	l.events = append(l.events, func() {})
+	l.released.Broadcast()
+	l.unlockAndSchedule()
 }
 
 // put adds an event, and runs one turn on the caller's goroutine if the loop was idle. It returns
 // false if the loop is closed, in which case the event never runs.
 func (l *loop) put(event func()) bool {
-	taken, idle := l.add(event)
-	// The caller has its own work to return to, so a new goroutine runs any further turns.
-	if idle && l.turn() {
-		go l.run()
+	if !l.lockAndAdd(event) {
+		return false
 	}
-	return taken
+	l.turnAndUnlock()
+	return true
 }
 
 // putAsync is like put, but never runs the loop on the caller's goroutine.
 func (l *loop) putAsync(event func()) {
-	if _, idle := l.add(event); idle {
-		go l.run()
+	if l.lockAndAdd(event) {
+		l.unlockAndSchedule()
 	}
 }
 
-// add queues an event. If the loop was idle, the caller must now run it.
-func (l *loop) add(event func()) (taken, idle bool) {
+// putBounded is like putAsync while fewer than limit events are waiting. Otherwise it applies
+// backpressure: it returns once a turn has taken them, and runs that turn if nobody else does.
+func (l *loop) putBounded(event func(), limit int) {
+	if !l.lockAndAdd(event) {
+		return
+	}
+	for len(l.events) >= limit && l.running && !l.isClosed {
+		l.released.Wait()
+	}
+	if len(l.events) >= limit {
+		l.turnAndUnlock()
+	} else {
+		l.unlockAndSchedule()
+	}
+}
+
+// lockAndAdd queues an event, and returns with the lock held. If the loop is closed it does neither.
+func (l *loop) lockAndAdd(event func()) bool {
 	l.mu.Lock()
-	defer l.mu.Unlock()
 	if l.isClosed {
-		return false, false
+		l.mu.Unlock()
+		return false
 	}
-	idle = !l.running
 	l.events = append(l.events, event)
-	l.running = true
-	return true, idle
+	return true
 }
 
-func (l *loop) run() {
-	for l.turn() {
+// unlockAndSchedule makes sure that the waiting events will be run.
+func (l *loop) unlockAndSchedule() {
+	needed := len(l.events) > 0 && !l.running && !l.scheduled
+	l.scheduled = l.scheduled || needed
+	l.mu.Unlock()
+	if needed {
+		l.schedule()
 	}
 }
 
-// turn runs the queued events. If more have arrived meanwhile it returns true, and the caller
-// must arrange for another turn.
-func (l *loop) turn() (more bool) {
-	defer crashOnPanic() // the turn may be running on the goroutine of an HTTP handler
+func (l *loop) scheduledTurn() {
 	l.mu.Lock()
+	l.scheduled = false
+	l.turnAndUnlock()
+}
+
+// turnAndUnlock runs the waiting events, unless another turn is running.
+func (l *loop) turnAndUnlock() {
+	if l.running || len(l.events) == 0 {
+		l.mu.Unlock()
+		return
+	}
+	defer crashOnPanic() // the turn may be running on the goroutine of an HTTP handler
 	events := l.events
-	l.events = l.spare
+	l.events, l.running = l.spare, true
 	l.mu.Unlock()
 
 	for _, event := range events {
@@ -77,16 +118,14 @@ func (l *loop) turn() (more bool) {
 	}
 	clear(events)
 	if !l.endTurn() {
-		return false // running stays true, so that no other goroutine runs the loop
+		return // running stays true, so that no other goroutine runs the loop
 	}
 
 	l.mu.Lock()
-	more = len(l.events) > 0
-	l.spare = events[:0]
-	l.running = more
-	l.mu.Unlock()
+	l.spare, l.running = events[:0], false
+	l.released.Broadcast()
+	l.unlockAndSchedule()
 	l.afterTurn()
-	return more
 }
 
 // close must be called after the last turn. It returns the events that were added too late to
@@ -96,5 +135,6 @@ func (l *loop) close() []func() {
 	defer l.mu.Unlock()
 	l.isClosed = true
 	close(l.closed)
+	l.released.Broadcast()
 	return l.events
 }

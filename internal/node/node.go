@@ -1,9 +1,9 @@
 // Package node runs a deterministic replica in a real process. It supplies what the simulator
-// supplies in tests: an event loop, a goroutine for each lane of background jobs, clocks,
+// supplies in tests: an event loop, goroutines for the lanes of background jobs, clocks,
 // randomness, and connections to the peers. A [Node] may be called from any goroutine.
 //
-// Start with [Start] and [Node.endTurn] in this file. loop.go has the event loop, backend.go the
-// methods that the API calls, and failstop.go the handling of panics and of a stuck loop.
+// Start with [Start] and [Node.endTurn] in this file. loop.go has the event loop, lane.go the lanes,
+// backend.go the methods that the API calls, and failstop.go the handling of panics and of a stuck loop.
 package node
 
 import (
@@ -19,6 +19,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/reactor"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/status"
@@ -52,9 +53,10 @@ type Node struct {
 	closeTimeout time.Duration // how long close waits for the lanes and the disk
 
 	loop    *loop
-	lanes   [work.Lanes]*queue[work.Job]
-	workers sync.WaitGroup // one goroutine for each lane
-	frames  chan struct{}  // a semaphore with one token for each peer's frame that waits for the loop
+	thread  *reactor.Thread // reads the peers' frames, and runs turns of the loop and short jobs
+	pool    reactor.Pool    // runs all other jobs
+	lanes   [work.Lanes]*lane
+	workers sync.WaitGroup // counts the running jobs
 	backlog atomic.Int64   // bytes of client requests that wait for the loop
 
 	published atomic.Pointer[snapshot]
@@ -90,19 +92,19 @@ func Start(config Config) (*Node, error) {
 	}
 	config.Replica.Certificates = certificates{config.Credentials}
 
-	n := &Node{began: time.Now(), frames: make(chan struct{}, 256), done: make(chan struct{})}
+	n := &Node{began: time.Now(), done: make(chan struct{})}
 	n.wall = config.Wall
 	if n.wall == nil {
 		n.wall = time.Now
 	}
 	n.closeTimeout = 5 * max(config.Replica.Protocol.WithDefaults().Stall, time.Second)
-	n.loop = newLoop(n.endTurn, func() { n.transport.Push() })
-	for lane := range n.lanes {
-		n.lanes[lane] = newQueue[work.Job]()
+	if err := n.startThreads(config.Replica.Logger); err != nil {
+		return nil, err
 	}
 	config.Replica.AskPeers = config.askPeers
 	var err error
 	if n.replica, err = replica.Open(config.Replica, env{n}); err != nil {
+		n.closeThreads()
 		return nil, err
 	}
 	n.revoker = revoker{credentials: config.Credentials, logger: config.Replica.Logger}
@@ -110,74 +112,53 @@ func Start(config Config) (*Node, error) {
 	n.transport, err = transport.New(transport.Config{
 		Self: config.Replica.Slot, Listener: config.PeerListener, Dial: config.DialPeer,
 		Credentials: config.Credentials, Logger: config.Replica.Logger, CongestionControl: config.CongestionControl,
-		Deliver: n.deliver,
-		Down:    func(peer vsr.Slot) { n.loop.put(func() { n.replica.PeerDown(peer) }) },
-		Up:      func(peer vsr.Slot) { n.loop.put(func() { n.replica.PeerUp(peer) }) },
+		Thread: n.thread, Deliver: n.deliver,
+		Down: func(peer vsr.Slot) { n.loop.put(func() { n.replica.PeerDown(peer) }) },
+		Up:   func(peer vsr.Slot) { n.loop.put(func() { n.replica.PeerUp(peer) }) },
 
 		RemovalOf: n.removalOf,
 		Removed:   func(by vsr.Slot, removal vsr.Removal) { n.loop.put(func() { n.replica.OnRemoval(by, removal) }) },
 	})
 	if err != nil {
+		n.closeThreads()
 		return nil, errors.Join(err, n.replica.Close())
 	}
 	n.replica.SetClusterFile(config.ClusterFile)
 	n.followPeers()
 	n.publish()
-	for name, lane := range n.lanes {
-		if width := work.Lane(name).Width(); width > 1 {
-			for range width {
-				n.workers.Go(func() { n.runWideLane(lane) })
-			}
-			continue
-		}
-		n.workers.Go(func() { n.runLane(lane, &slowJobLog{logger: config.Replica.Logger, task: tasks[work.Lane(name)]}) })
-	}
 	go n.tick()
 	go n.watchLoop(config.Replica.Logger)
-	go n.loop.run()
+	n.loop.begin()
 	return n, nil
 }
+
+// maxWaitingEvents bounds the peers' frames that wait for the loop.
+const maxWaitingEvents = 256
 
 // deliver passes a peer's frame to the loop. It blocks while too many frames are waiting, which
 // applies backpressure to the peer's connection.
 func (n *Node) deliver(from vsr.Slot, frame []byte, reply func(parts ...[]byte)) {
-	select {
-	case n.frames <- struct{}{}:
-		n.loop.put(func() {
-			<-n.frames
-			n.replica.Receive(from, frame, reply)
-		})
-	case <-n.loop.closed:
-	}
+	n.loop.putBounded(func() { n.replica.Receive(from, frame, reply) }, maxWaitingEvents)
 }
 
-// runLane runs one lane's jobs in order, and passes each job's completion to the loop. It runs
-// the loop itself only when the lane has no other job waiting.
-func (n *Node) runLane(lane *queue[work.Job], slowJobs *slowJobLog) {
-	var jobs []work.Job
-	for lane.wait() {
-		jobs = lane.take(jobs)
-		for i, job := range jobs {
-			switch then := slowJobs.run(job); {
-			case then == nil:
-			case i+1 < len(jobs) || !lane.empty():
-				n.loop.putAsync(then)
-			default:
-				n.loop.put(then)
-			}
-		}
+// startThreads makes the loop and the lanes, and the threads that run them.
+func (n *Node) startThreads(logger *slog.Logger) (err error) {
+	if n.thread, err = reactor.NewThread(); err != nil {
+		return err
 	}
+	n.loop = newLoop(n.endTurn, func() { n.transport.Push() }, n.thread.Go)
+	for name := range work.Lanes {
+		n.lanes[name] = &lane{loop: n.loop, width: name.Width(), workers: &n.workers, onWorker: n.pool.Go, slowJobs: slowJobLog{logger: logger, task: tasks[name]}}
+	}
+	for _, name := range []work.Lane{work.Apply, work.Prefetch, work.Read} {
+		n.lanes[name].onThread = n.thread.Go
+	}
+	return nil
 }
 
-// runWideLane is one of several goroutines that share a lane.
-func (n *Node) runWideLane(lane *queue[work.Job]) {
-	for lane.wait() {
-		if job, ok := lane.takeOne(); !ok {
-			continue
-		} else if then := job(); then != nil {
-			n.loop.put(then)
-		}
-	}
+func (n *Node) closeThreads() {
+	n.thread.Close()
+	n.pool.Close()
 }
 
 // tick makes a tick due at every interval, until the loop closes.
@@ -188,6 +169,7 @@ func (n *Node) tick() {
 	// messages that have queued up may show that no timeout is due.
 	markDue := func() { n.tickDue = true }
 	for range ticker.C {
+		n.thread.Rescue()
 		if !n.loop.put(markDue) {
 			return
 		}
@@ -255,6 +237,7 @@ func (n *Node) close() {
 	case <-time.After(n.closeTimeout):
 		n.err = errors.Join(n.err, ErrHungDisk)
 	}
+	n.closeThreads()
 	close(n.done)
 }
 

@@ -21,19 +21,13 @@ var tasks = map[work.Lane]string{
 // election would otherwise leave no record of which replica caused it, or why.
 type slowJobLog struct {
 	logger   *slog.Logger
-	task     string // empty for a lane that writes don't wait for, which is not timed
+	task     string // empty for a lane that writes don't wait for, which is not logged
 	warnedAt time.Time
 }
 
-func (w *slowJobLog) run(job work.Job) (then func()) {
-	if w.task == "" {
-		return job()
-	}
-	began := time.Now()
-	then = job()
-	if took := time.Since(began); took > slowJob && began.Sub(w.warnedAt) > warningInterval {
+func (w *slowJobLog) observe(began time.Time, took time.Duration) {
+	if w.task != "" && took > slowJob && began.Sub(w.warnedAt) > warningInterval {
 		w.warnedAt = began
 		w.logger.Warn("a slow step may have held writes up: look at this machine's disk and memory", "step", w.task, "took", took.Round(time.Millisecond))
 	}
-	return then
 }

@@ -58,6 +58,9 @@ func (t *Transport) accept(raw net.Conn, limited *preauth.Conn) {
 		t.acceptStripe(p, c)
 		return
 	}
+	if c.class == protocolClass && t.config.Thread != nil {
+		socket.moveTo(t.config.Thread)
+	}
 	p.accepted.add(c)
 	defer p.accepted.remove(c)
 	signal(p.redial[c.class]) // the peer is reachable again, so dial it without waiting

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/reactor"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -163,7 +164,8 @@ func (c *connection) run(ctx context.Context, deliver func(frame []byte)) error 
 			deliver(frame)
 		}
 	}
-	err := readFrames(c.secure, deliverUnlessClosing)
+	var err error
+	reactor.Serve(c.socket.Conn, func() { err = readFrames(c.secure, deliverUnlessClosing) })
 	if errors.Is(err, errStripesFollow) {
 		err = c.readStripes(deliverUnlessClosing)
 	}

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/reactor"
 )
 
 const (
@@ -31,7 +33,7 @@ var errSilent = fmt.Errorf("heard nothing for %v", silentBeats*heartbeatInterval
 // it can tell a slow link from a dead one even in the middle of a record.
 type socket struct {
 	net.Conn
-	raw    syscall.RawConn // nil if the connection is not a TCP socket
+	raw    syscall.RawConn // nil if the connection is not a TCP socket, or has moved to a thread
 	reader io.Reader
 	reads  atomic.Uint64 // incremented before and after each read, so it is odd during a read
 
@@ -43,6 +45,7 @@ type socket struct {
 	pending     []byte // ciphertext that has not been written yet
 	pacer       pacer
 
+	moving  sync.Mutex // keeps close from overlapping moveTo, which replaces Conn
 	closing sync.Once
 	reason  error // why the socket was closed; set before closed is closed
 	closed  chan struct{}
@@ -78,6 +81,19 @@ func (s *socket) closeIfSilent() {
 		}
 	}
 	s.close(errSilent)
+}
+
+// moveTo hands the socket to a thread, before its reader and writer begin. If that fails, it closes the socket.
+func (s *socket) moveTo(thread *reactor.Thread) {
+	s.moving.Lock()
+	adopted, err := thread.Adopt(s.Conn)
+	if err == nil {
+		s.Conn, s.reader, s.raw = adopted, adopted, nil
+	}
+	s.moving.Unlock()
+	if err != nil {
+		s.close(err)
+	}
 }
 
 // addReadBuffer makes reads buffered. It is called after the handshake, so that an
@@ -162,6 +178,8 @@ func (s *socket) close(reason error) {
 	s.closing.Do(func() {
 		s.reason = reason
 		close(s.closed)
+		s.moving.Lock()
+		defer s.moving.Unlock()
 		_ = s.Close()
 	})
 }

@@ -34,6 +34,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/pki"
 	"github.com/ledgerlog/ledgerlog/internal/preauth"
+	"github.com/ledgerlog/ledgerlog/internal/reactor"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -53,6 +54,8 @@ type Config struct {
 	// transport is closing. reply sends on the connection by which the frame came. reply never
 	// blocks, and may be kept and called later.
 	Deliver func(from vsr.Slot, frame []byte, reply func(parts ...[]byte))
+	// Thread, if set, reads the connections that carry the peers' protocol frames, and calls Deliver for them.
+	Thread *reactor.Thread
 	// Down, if set, is a hint that a peer is unreachable. It is called when the last protocol
 	// connection with the peer has ended and its frames have been delivered, or when the first
 	// connection could not be made. It is called once for each outage.

@@ -2,7 +2,7 @@
 //
 // A replica makes all its decisions on the loop. Anything that blocks or takes long is a [Job] on a
 // [Lane]. The jobs of one lane run one at a time and in order. Lanes run concurrently with each
-// other and with the loop. A server gives each lane a goroutine. The simulator runs the same jobs
+// other and with the loop. A server runs them on goroutines. The simulator runs the same jobs
 // from its event queue, which makes its runs deterministic.
 //
 // A large job may split itself into concurrent pieces. It does so through a [Scheduler], so that the

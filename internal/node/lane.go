@@ -1,0 +1,105 @@
+package node
+
+import (
+	"sync"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/work"
+)
+
+// shortJob is about what it costs to hand a job to another thread and to get the result back.
+// 400 µs measured the same (journal/one-thread-for-the-commit-path.md).
+const shortJob = 150 * time.Microsecond
+
+// A lane is a bounded worker pool. It begins jobs in order, and passes each job's completion to the
+// loop. Adding a job never blocks, so the loop and the lanes can feed each other without deadlock.
+// The producers must bound how much they add.
+//
+// While all of a lane's recent jobs were short, the node's thread runs them, because a hand-off
+// would cost more than the job.
+type lane struct {
+	loop     *loop
+	width    int // how many jobs may run at once
+	slowJobs slowJobLog
+	workers  *sync.WaitGroup // counts the running jobs of all lanes
+	onThread func(func())    // runs short jobs; nil if the lane's jobs usually wait for the disk
+	onWorker func(func())    // runs all other jobs
+
+	mu      sync.Mutex
+	waiting []work.Job
+	running int
+	cost    time.Duration // of the longest recent job; it decays by a sixteenth with each job
+	closed  bool
+}
+
+func (l *lane) put(job work.Job) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case l.closed:
+	case l.running == l.width:
+		l.waiting = append(l.waiting, job)
+	default:
+		l.running++
+		l.workers.Add(1)
+		l.start(job)
+	}
+}
+
+// start hands a job to a goroutine. The caller holds l.mu.
+func (l *lane) start(job work.Job) {
+	if l.onThread == nil || l.cost >= shortJob {
+		l.onWorker(func() {
+			for job != nil {
+				job = l.run(job)
+			}
+		})
+		return
+	}
+	// The thread takes one job at a time, so that it reads its sockets in between.
+	l.onThread(func() {
+		if next := l.run(job); next != nil {
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			l.start(next)
+		}
+	})
+}
+
+// run runs a job, and returns the job that takes its place, if any. It runs the loop itself only if no job is waiting.
+func (l *lane) run(job work.Job) (next work.Job) {
+	began := time.Now()
+	then := job()
+	took := time.Since(began)
+	l.slowJobs.observe(began, took)
+
+	l.mu.Lock()
+	l.cost = max(min(took, 4*shortJob), l.cost-l.cost/16)
+	busy := len(l.waiting) > 0
+	l.mu.Unlock()
+	switch {
+	case then == nil:
+	case busy:
+		l.loop.putAsync(then)
+	default:
+		l.loop.put(then)
+	}
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.waiting) == 0 {
+		l.running--
+		l.workers.Done()
+		return nil
+	}
+	next, l.waiting[0] = l.waiting[0], nil
+	l.waiting = l.waiting[1:]
+	return next
+}
+
+// close drops the waiting jobs, and makes put drop later ones.
+func (l *lane) close() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.waiting, l.closed = nil, true
+}

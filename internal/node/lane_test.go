@@ -1,0 +1,63 @@
+package node
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func onGoroutine(task func()) { go task() }
+
+func TestALaneKeepsItsOrderAndLeavesTheThreadAfterALongJob(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop := newLoop(func() bool { return true }, func() {}, onGoroutine)
+		loop.begin()
+		onThread := 0
+		l := &lane{loop: loop, width: 1, workers: new(sync.WaitGroup), onWorker: onGoroutine, onThread: func(task func()) { onThread++; go task() }}
+		var finished []int
+		jobs := 0
+		run := func(took ...time.Duration) (jobsOnThread int) {
+			onThread = 0
+			for _, d := range took {
+				job := jobs
+				jobs++
+				l.put(func() func() { time.Sleep(d); return func() { finished = append(finished, job) } })
+			}
+			l.workers.Wait()
+			synctest.Wait()
+			return onThread
+		}
+		if got := run(shortJob/2, shortJob/2, time.Second, 0, 0); got != 3 {
+			t.Errorf("the thread ran %d jobs, and not just those through the long one", got)
+		}
+		if run(0) != 0 {
+			t.Error("the thread ran a job soon after a long one")
+		}
+		run(make([]time.Duration, 30)...)
+		if run(0) != 1 {
+			t.Error("the lane did not return to the thread")
+		}
+		if len(finished) != jobs || !slices.IsSorted(finished) {
+			t.Errorf("of %d jobs, these finished: %v", jobs, finished)
+		}
+	})
+}
+
+// The node's thread both delivers frames and runs scheduled turns, so it must not wait for such a turn.
+func TestAFullLoopIsRunByTheGoroutineThatWaitsForIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop := newLoop(func() bool { return true }, func() {}, func(func()) {})
+		loop.begin()
+		go loop.put(func() { time.Sleep(time.Second) })
+		synctest.Wait()
+		began, ran := time.Now(), 0
+		for range 3 {
+			loop.putBounded(func() { ran++ }, 3)
+		}
+		if ran != 3 || time.Since(began) != time.Second {
+			t.Errorf("%d events had run after %v", ran, time.Since(began))
+		}
+	})
+}
