@@ -153,6 +153,17 @@ func (a *Admission) Unanswered(now time.Duration, oldest Batch, log Log) {
 	}
 }
 
+// Idle is told at each tick at which this gateway has no batch, and its log follows the primary's. The limit is the whole cluster's, so
+// it must follow the other gateways' throughput too. Otherwise a rebuilt replica would greet its returning clients with the limit of an idle cluster.
+func (a *Admission) Idle(now time.Duration, log Log) {
+	switch {
+	case !a.following: // what a replica has pulled says nothing of the cluster's pace
+		a.period = period{began: now, finishedBytes: log.Bytes}
+	case log.finishedBytes() > a.period.finishedBytes && now-a.period.began >= a.targetDelay/3:
+		a.advance(now, log, 0)
+	}
+}
+
 // Tick notes the log's length, and whether this replica's log is following the primary's.
 func (a *Admission) Tick(logBytes int64, following bool) {
 	a.logBytes = logBytes

@@ -97,3 +97,20 @@ func TestEntriesThatWaitForExecutionAreNotThroughput(t *testing.T) {
 		}
 	}
 }
+
+// At 45 MB/s and 100 ms, the other gateways' writes alone are more than the limit of an idle cluster.
+func TestAGatewayWithoutClientsKnowsTheClustersThroughput(t *testing.T) {
+	const bytesPerTick, inFlightBytes = 450_000, 4_500_000
+	a, log := NewAdmission(tuning), Log{Bytes: 1 << 30} // it has pulled that much
+	for now := tick; now < time.Second; now += tick {
+		log.Bytes += bytesPerTick
+		a.Idle(now, log)
+		a.Tick(log.Bytes, true)
+		if a.Window() > 4*inFlightBytes {
+			t.Fatalf("after %v the window is %d bytes", now, a.Window())
+		}
+	}
+	if a.Window() < 2*inFlightBytes {
+		t.Errorf("the window is %d bytes, and the limit %d", a.Window(), a.Limit())
+	}
+}
