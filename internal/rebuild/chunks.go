@@ -1,94 +1,79 @@
 package rebuild
 
-import (
-	"slices"
+import "github.com/ledgerlog/ledgerlog/internal/work"
 
-	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
-	"github.com/ledgerlog/ledgerlog/internal/work"
-)
+// A download passes through a pipeline, in which no stage waits for the next:
+//
+//	storeTable (Receive lane) → storeChunk (Serve lane, several at once) → commit (Receive lane)
+//
+// So one blob's sync holds up no chunk of the next.
 
-const (
-	// chunkWorkers is how many chunks are verified and written at once. One worker needs about
-	// 2 s for a gigabyte, half to hash and half to write (journal/store-chunks-in-parallel.md).
-	chunkWorkers = 4
-	// maxBatchChunks keeps a job short, so that room for new requests comes back steadily.
-	maxBatchChunks = 32
-)
-
-// A chunkQueue holds the chunks that have arrived, and wait to be stored. Like a group commit, each
-// job takes whatever arrived during the job before it. So a slow copy stores one chunk at a time,
-// and only a copy that one worker can't keep up with uses more.
-type chunkQueue struct {
-	storing bool // a job is under way
-	waiting []*arrivedChunk
-}
-
-// An arrivedChunk is one chunk of a download, on its way to the disk.
-type arrivedChunk struct {
-	from     *peer
-	download *download
-	reply    pieceReply
-
-	// The job sets these.
-	data      []byte // after decompression
-	completed bool   // the blob has been committed, and this was its last chunk
-	err       error
-}
-
-// store verifies and writes the chunk. It may run beside the same call for other chunks.
-func (c *arrivedChunk) store() {
-	c.data = c.reply.decompressed()
-	var verified blob.Chunk
-	verified, c.err = c.download.file.Verify(c.reply.Piece, c.data)
-	if c.err == nil {
-		c.err = c.download.file.Write(verified)
-	}
-}
-
-// storeChunks starts a job on the Receive lane, if chunks are waiting and no job is under way.
-func (r *Receiver) storeChunks() {
-	q := &r.chunks
-	if q.storing || len(q.waiting) == 0 {
-		return
-	}
-	var batch []*arrivedChunk
-	for len(q.waiting) > 0 && len(batch) < maxBatchChunks {
-		next := q.waiting[0]
-		q.waiting = slices.Delete(q.waiting, 0, 1)
-		if next.download.dropped { // its file is being closed
-			r.storingBytes -= next.reply.size()
-		} else {
-			batch = append(batch, next)
-		}
-	}
-	q.storing = true
+// storeTable opens a download's file, and finds which chunks the disk lacks.
+func (r *Receiver) storeTable(d *download, table []byte, done func(error)) {
 	r.host.Go(work.Receive, func() func() {
-		r.config.Scheduler.Parallel("storing of copied chunks", chunkWorkers, len(batch), func(_, i int) { batch[i].store() })
-		commitCompleted(batch)
-		return func() { r.onChunksStored(batch) }
+		var missing []int
+		var err error
+		if d.file, err = r.blobs.Download(d.ref, table); err == nil {
+			missing = d.file.Missing()
+		}
+		return func() {
+			if err == nil {
+				d.onTableStored(missing)
+				if d.bytesLeft < d.ref.Size {
+					r.host.Probe("rebuild: kept chunks that were on the disk")
+				}
+				r.commitIfComplete(d)
+			}
+			done(err)
+		}
 	})
 }
 
-// commitCompleted commits each blob that a batch has completed.
-func commitCompleted(batch []*arrivedChunk) {
-	for i, c := range batch {
-		isLast := !slices.ContainsFunc(batch[i+1:], func(later *arrivedChunk) bool { return later.download == c.download })
-		if isLast && c.err == nil && c.download.file.Complete() {
-			c.completed = true
-			c.err = c.download.file.Commit()
+// storeChunk verifies and writes one chunk.
+func (r *Receiver) storeChunk(d *download, m pieceReply, done func(error)) {
+	r.host.Go(work.Serve, func() func() {
+		data := m.decompressed()
+		verified, err := d.file.Verify(m.Piece, data)
+		if err == nil {
+			err = d.file.Write(verified)
 		}
-	}
+		return func() {
+			if d.dropped { // its file may have been closed first
+				err = nil
+			} else if err == nil {
+				r.downloads.cacheChunk(d, m.Piece, data)
+				d.onChunkStored(m.Piece)
+				r.commitIfComplete(d)
+			}
+			done(err)
+		}
+	})
 }
 
-func (r *Receiver) onChunksStored(batch []*arrivedChunk) {
-	for _, c := range batch {
-		r.storingBytes -= c.reply.size()
-		if c.err == nil {
-			r.downloads.cacheChunk(c.download, c.reply.Piece, c.data)
-		}
-		r.onPieceStored(c.from, c.download, c.reply.Piece, nil, c.completed, c.err)
+// commitIfComplete makes a blob durable, if all its chunks are written.
+func (r *Receiver) commitIfComplete(d *download) {
+	if len(d.pieces) > 0 || d.dropped {
+		return
 	}
-	r.chunks.storing = false
-	r.storeChunks()
-	r.fillWindows()
+	r.host.Go(work.Receive, func() func() {
+		err := d.file.Commit()
+		return func() {
+			if err != nil {
+				r.host.Fail(err)
+				return
+			}
+			r.onDownloaded(d)
+			r.fillWindows()
+		}
+	})
+}
+
+// onDownloaded takes a blob that is durable off the queue.
+func (r *Receiver) onDownloaded(d *download) {
+	r.downloads.remove(d)
+	r.copy.onDownloaded(d)
+	if r.repairs.contains(d.ref) {
+		r.host.Probe("rebuild: repaired a blob")
+		r.repairs.markRepaired(d.ref)
+	}
 }

@@ -1,6 +1,10 @@
 package rebuild
 
-import "github.com/klauspost/compress/s2"
+import (
+	"sync/atomic"
+
+	"github.com/klauspost/compress/s2"
+)
 
 const (
 	// maxCompressedRate is the highest rate at which chunks are compressed, in bytes a second.
@@ -16,9 +20,9 @@ const (
 // link, and compression saves about a quarter if memos are text, though nothing if they are random.
 // Only the original chunk is hashed and stored, so replicas need not agree on how to compress.
 //
-// A compressor belongs to the Serve lane.
+// A compressor is safe for concurrent use.
 type compressor struct {
-	skip int // how many more chunks to send without trying
+	skip atomic.Int64 // how many more chunks to send without trying
 }
 
 // compress returns the data to send for a chunk. rate is how fast the receiver wants data,
@@ -27,15 +31,15 @@ func (c *compressor) compress(chunk []byte, rate int64) (data []byte, compressed
 	if rate == 0 || rate > maxCompressedRate {
 		return chunk, false
 	}
-	if c.skip > 0 {
-		c.skip--
+	if c.skip.Load() > 0 {
+		c.skip.Add(-1)
 		return chunk, false
 	}
 	data = s2.Encode(nil, chunk)
 	if float64(len(data)) < (1-minSaving)*float64(len(chunk)) {
 		return data, true
 	}
-	c.skip = skippedChunks
+	c.skip.Store(skippedChunks)
 	return chunk, false
 }
 

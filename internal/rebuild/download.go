@@ -97,62 +97,27 @@ func (r *Receiver) onPiece(p *peer, m pieceReply) {
 	}
 	piece.arrived = true
 	r.storingBytes += m.size()
-	done := func(missing []int, complete bool, err error) {
+	done := func(err error) {
 		r.storingBytes -= m.size()
-		r.onPieceStored(p, d, m.Piece, missing, complete, err)
+		switch {
+		case errors.Is(err, blob.ErrDamaged):
+			r.host.Probe("rebuild: a donor sent a wrong piece")
+			p.flow.Distrust(r.now)
+			d.refusedUntil[p.slot] = r.peers.retryAt(r.now)
+			d.piece(m.Piece).assignment = assignment{}
+		case err != nil:
+			r.host.Fail(err)
+		case d.small():
+			r.onDownloaded(d)
+		}
 		r.fillWindows()
 	}
 	switch {
 	case d.small():
-		r.onSmallBlob(m, func(err error) { done(nil, err == nil, err) })
+		r.onSmallBlob(m, done)
 	case m.Piece == tablePiece:
 		r.storeTable(d, m.Data, done)
 	default:
-		r.chunks.waiting = append(r.chunks.waiting, &arrivedChunk{from: p, download: d, reply: m})
-		r.storeChunks()
-	}
-}
-
-// storeTable opens a download's file on the Receive lane. It commits the blob if the disk already
-// has every chunk, and otherwise tells done which chunks are missing.
-func (r *Receiver) storeTable(d *download, table []byte, done func(missing []int, complete bool, err error)) {
-	r.host.Go(work.Receive, func() func() {
-		var missing []int
-		var err error
-		d.file, err = r.blobs.Download(d.ref, table)
-		complete := err == nil && d.file.Complete()
-		if complete {
-			err = d.file.Commit()
-		} else if err == nil {
-			missing = d.file.Missing()
-		}
-		return func() { done(missing, complete, err) }
-	})
-}
-
-// onPieceStored handles the result of verifying and writing a piece that p sent.
-func (r *Receiver) onPieceStored(p *peer, d *download, number int, missing []int, complete bool, err error) {
-	switch {
-	case errors.Is(err, blob.ErrDamaged):
-		r.host.Probe("rebuild: a donor sent a wrong piece")
-		p.flow.Distrust(r.now)
-		d.refusedUntil[p.slot] = r.peers.retryAt(r.now)
-		d.piece(number).assignment = assignment{}
-	case err != nil:
-		r.host.Fail(err)
-	case complete:
-		r.downloads.remove(d)
-		r.copy.onDownloaded(d)
-		if r.repairs.contains(d.ref) {
-			r.host.Probe("rebuild: repaired a blob")
-			r.repairs.markRepaired(d.ref)
-		}
-	case number == tablePiece:
-		d.onTableStored(missing)
-		if d.bytesLeft < d.ref.Size {
-			r.host.Probe("rebuild: kept chunks that were on the disk")
-		}
-	default:
-		d.onChunkStored(number)
+		r.storeChunk(d, m, done)
 	}
 }

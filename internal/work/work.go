@@ -23,8 +23,8 @@ const (
 	Flush                 // writes segments and checkpoints
 	Compact               // flushes and compacts the id index
 	Scrub                 // rereads stored data to find corruption
-	Serve                 // reads bulk data for a peer, and verifies small blobs that come from one
-	Receive               // stores bulk data from a peer
+	Serve                 // reads chunks and entries for a peer, and verifies and writes the chunks that come from one
+	Receive               // opens and commits the files that are copied from a peer
 	Index                 // indexes the ids of copied segments
 	Space                 // measures free space
 	Watermark             // writes the watermark, which is on another device
@@ -37,6 +37,9 @@ const (
 func (l Lane) Width() int {
 	if l == Lookup {
 		return 5 // two for light tenants, two for heavy ones, and one for peers
+	}
+	if l == Serve {
+		return 6 // a chunk of 256 KiB takes up to a millisecond to hash and to read or write, and 10 Gbit/s brings 4.5 in that time
 	}
 	return 1
 }

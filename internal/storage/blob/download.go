@@ -10,8 +10,8 @@ import (
 )
 
 // A Download is a resumable copy of a blob whose Ref is known, and whose chunks arrive in any
-// order. It allows one caller at a time, except that different chunks may be written at once. It
-// must end with Commit or Close. A blob may have only one open Download.
+// order. It allows one caller at a time, except that different chunks may be written at once, and that
+// a Write may race with Close. That Write may then fail. A Download must end with Commit or Close. A blob may have only one open Download.
 //
 // Progress is not recorded on disk. A resumed Download hashes the partial file to find the chunks
 // that are there. That is correct after any crash, and needs no sync before Commit.
@@ -19,7 +19,8 @@ type Download struct {
 	store   *Store
 	ref     Ref
 	table   Table
-	file    vfs.File // the partial file; nil after Commit or Close
+	file    vfs.File // the partial file
+	ended   bool     // by Commit or Close
 	present []bool   // for each chunk, whether the file holds it
 }
 
@@ -161,18 +162,17 @@ func (d *Download) Commit() error {
 			return err
 		}
 	}
-	file := d.file
-	d.file = nil
-	return d.store.publish(file, d.path(), d.ref)
+	d.ended = true
+	return d.store.publish(d.file, d.path(), d.ref)
 }
 
 // Close keeps the partial file, for a later Download to resume or for collection to delete. After
 // Commit it does nothing.
 func (d *Download) Close() {
-	if d.file == nil {
+	if d.ended {
 		return
 	}
 	_ = d.file.Close() // an error is harmless: a resumed Download verifies every chunk
 	d.store.release(d.path())
-	d.file = nil
+	d.ended = true
 }
