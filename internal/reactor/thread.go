@@ -47,6 +47,9 @@ func countSleepers(change int) {
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + change)
 }
 
+// AddProcessors changes GOMAXPROCS for background work that will end. [Processors] does not count the change.
+func AddProcessors(change int) { countSleepers(change) }
+
 // Processors returns GOMAXPROCS, without the processors that were added for Threads.
 func Processors() int {
 	sleepers.Lock()

@@ -168,7 +168,7 @@ func (c *checkpointCopy) onDownloaded(d *download) {
 	}
 }
 
-// maxUnindexed is how many segments may wait to be indexed before the copy slows down. Running
+// maxUnindexed is how many segments may wait to be indexed before the copy pauses. Running
 // further ahead would not end the copy sooner. It would only load the donors, and make the
 // receiver stage the log for as long as the indexing took.
 const maxUnindexed = 12
@@ -182,6 +182,6 @@ type indexer struct {
 	inMemory storage.InMemorySegments // the contents of new segments, for the next job
 }
 
-// backlogged reports whether the copy should slow down for the indexing. The backlog counts only
+// backlogged reports whether the copy should wait for the indexing. The backlog counts only
 // while a job is running, because the last job of an abandoned copy leaves a stale count behind.
 func (x *indexer) backlogged() bool { return x.running && x.backlog > maxUnindexed }

@@ -8,9 +8,12 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/reactor"
 )
 
 // Build returns this program's module version and Go version, if the Go tool recorded them.
@@ -26,7 +29,7 @@ func Build() string {
 // being woken. journal/fewer-thread-wake-ups.md has the measurements.
 const maxProcessors = 6
 
-// limitProcessors applies maxProcessors, unless the operator has set GOMAXPROCS.
+// limitProcessors applies maxProcessors, unless the operator has set GOMAXPROCS. If it lowers the number, it returns the old one.
 //
 // GOMAXPROCS in the environment overrides the cap.
 // Gain: four processors saved about 0.2 cores at 120,000 transfers a second. No gain was measured from more
@@ -35,9 +38,34 @@ const maxProcessors = 6
 // ms.
 // Turn it on if processor time matters more than that latency, or to measure another number.
 // Journal: journal/fewer-thread-wake-ups.md.
-func limitProcessors() {
+var limitProcessors = sync.OnceValue(func() (available int) {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxProcessors {
-		runtime.GOMAXPROCS(maxProcessors)
+		return runtime.GOMAXPROCS(maxProcessors)
+	}
+	return 0
+})
+
+// maxCopyProcessors replaces maxProcessors while a replica copies a checkpoint. At 10 Gbit/s the copy keeps about six busy.
+// Without idle ones, the answers to its polls would wait for a processor, and that looks like a full link.
+const maxCopyProcessors = 16
+
+// addProcessorsForCopies applies maxCopyProcessors whenever copying reports true, until ctx ends. available is what [limitProcessors] returned.
+func addProcessorsForCopies(ctx context.Context, available int, copying func() bool) {
+	ticker := time.NewTicker(100 * time.Millisecond)
+	defer ticker.Stop()
+	for added := 0; available > maxProcessors && ctx.Err() == nil; {
+		wanted := 0
+		select {
+		case <-ticker.C:
+			if copying() {
+				wanted = min(available, maxCopyProcessors) - maxProcessors
+			}
+		case <-ctx.Done():
+		}
+		if wanted != added {
+			reactor.AddProcessors(wanted - added)
+			added = wanted
+		}
 	}
 }
 
