@@ -34,6 +34,12 @@ const (
 	minGrowth   = 0.05
 	maxGrowth   = 1.2
 	growthSlope = 4
+
+	// Slow start ends noticeTime, plus a round trip, after the rate has crossed the capacity. On a short path
+	// startGrowth reaches 10 Gbit/s within a second, and builds a queue of about 5 ms, once. A longer path grows
+	// more slowly, so that the queue is the same.
+	startGrowth = 4
+	noticeTime  = 50 * time.Millisecond
 )
 
 // A Controller is a delay-based congestion controller. It finds the highest rate that one
@@ -174,7 +180,8 @@ func (c *Controller) growth(gain float64) float64 {
 	case gain == 0:
 		return 0
 	case c.lastMax == 0: // slow start: the flow has yet to find the limit of its path
-		return maxGrowth
+		nearness := noticeTime.Seconds() / (noticeTime + c.baseTrip()).Seconds()
+		return max(startGrowth*nearness*nearness, maxGrowth)
 	}
 	distance := max(c.rate/c.lastMax-1.01, cutFactor-c.rate/c.lastMax, 0)
 	return min(gain*(minGrowth+growthSlope*distance), maxGrowth)
