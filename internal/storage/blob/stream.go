@@ -20,6 +20,15 @@ func (s *Store) Stream(ref Ref) io.Reader {
 	})
 }
 
+// ReadUncached is [Store.ReadAt] for a range that will not be read again. It bypasses the page cache.
+func (s *Store) ReadUncached(ref Ref, offset int64, length int) (data []byte, err error) {
+	err = s.read(ref, vfs.Direct, func(r *reader) error {
+		data, err = readBlocks(r.file, offset, length)
+		return err
+	})
+	return data, err
+}
+
 // StreamDraft is Stream for the first size bytes of a draft. The size must be one that
 // [Writer.Sync] returned.
 func (s *Store) StreamDraft(name string, size int64) (io.ReadCloser, error) {
