@@ -1,5 +1,7 @@
 package idindex
 
+import "sync"
+
 // A slicedList is an idList whose entries are grouped by class and by slice, for a [merger].
 //
 // Sorting a segment's million ids at once would miss the cache for each id, and hold a processor
@@ -66,23 +68,30 @@ func resized[T any](s []T, length int) []T {
 	return s[:length]
 }
 
-// A keyPool is a free list of key slices. It keeps the two that indexing one segment needs. Without
-// it, a rebuild would make 30 MB of garbage a second, and the page faults that go with that.
-type keyPool chan []key
+// A keyPool is a free list of key slices. Without it, a rebuild would make 16 bytes of garbage for each id,
+// and the page faults that go with that.
+type keyPool struct {
+	kept   chan []key // the two that indexing one segment needs
+	others sync.Pool  // those of parallel indexing, until that has ended
+}
 
-func newKeyPool() keyPool { return make(keyPool, 2) }
+func newKeyPool() keyPool { return keyPool{kept: make(chan []key, 2)} }
 
-func (p keyPool) borrow(length int) (keys []key) {
+func (p *keyPool) borrow(length int) (keys []key) {
 	select {
-	case keys = <-p:
+	case keys = <-p.kept:
 	default:
+		if other, ok := p.others.Get().(*[]key); ok {
+			keys = *other
+		}
 	}
 	return resized(keys, length)
 }
 
-func (p keyPool) giveBack(keys []key) {
+func (p *keyPool) giveBack(keys []key) {
 	select {
-	case p <- keys:
+	case p.kept <- keys:
 	default:
+		p.others.Put(&keys)
 	}
 }

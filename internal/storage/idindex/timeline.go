@@ -64,17 +64,27 @@ func (l timeline) idsDuring(other timeline) (ids uint64) {
 	return ids
 }
 
-// add records one id with the given time.
-func (l *timeline) add(t timeBucket) {
+// add records one id with the given time, and returns about where its period is.
+func (l *timeline) add(t timeBucket) int {
 	i := l.search(t)
 	if i < len(*l) && (*l)[i].from <= t {
 		(*l)[i].ids++
-		return
+		return i
 	}
 	*l = slices.Insert(*l, i, period{t, t, 1})
 	if len(*l) > maxPeriods {
 		*l = l.simplified(maxPeriods / 2)
 	}
+	return i
+}
+
+// addNear is add with a guess at the index of the time's period. It returns a guess for the next call.
+func (l *timeline) addNear(guess int, t timeBucket) int {
+	if guess < len(*l) && (*l)[guess].from <= t && t <= (*l)[guess].to {
+		(*l)[guess].ids++
+		return guess
+	}
+	return l.add(t)
 }
 
 // simplified returns a timeline of at most limit periods that contains all of l's periods. The

@@ -53,15 +53,23 @@ func Scan(r io.Reader, span Span, decode Decoder, verified func() error) error {
 	return nil
 }
 
-// ScanIDs is [Scan] for the ids alone. It passes visit the ids of each verified block.
+// visitIDs is how many ids [ScanIDs] gathers for one call of visit.
+const visitIDs = 32 * BlockRecords
+
+// ScanIDs is [Scan] for the ids alone. It passes visit the ids of a few verified blocks at a time.
 func ScanIDs(r io.Reader, span Span, decodeIDs IDDecoder, visit func(ids [][16]byte)) error {
-	ids := make([][16]byte, BlockRecords)
+	ids := make([][16]byte, min(span.Count, visitIDs))
+	gathered, decoded, left := 0, 0, span.Count
 	decode := func(b Block) ([]byte, bool) {
-		ids = ids[:b.Count]
-		return decodeIDs(ids, b.Data)
+		decoded = b.Count
+		return decodeIDs(ids[gathered:][:decoded], b.Data)
 	}
 	return Scan(r, span, decode, func() error {
-		visit(ids)
+		gathered, left = gathered+decoded, left-decoded
+		if gathered == len(ids) || left == 0 {
+			visit(ids[:gathered])
+			gathered = 0
+		}
 		return nil
 	})
 }
