@@ -49,7 +49,7 @@ func (r *Receiver) refreshDownloads() {
 
 // requestPiece asks p for one piece. It returns false if there is no piece to ask p for.
 func (r *Receiver) requestPiece(p *peer) bool {
-	if r.unwrittenBytes() >= maxUnwrittenBytes || r.copy.phase == copyingSegments && r.copy.indexer.backlogged() {
+	if r.unwrittenBytes() >= maxUnwrittenBytes {
 		return false
 	}
 	d, piece := r.downloads.pick(r.now, r.peers, p, r.credit.left())

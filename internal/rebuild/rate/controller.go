@@ -60,8 +60,9 @@ const (
 // whereas a real queue never lets a quick sample through. So a sudden delay at first only takes
 // back the latest growth. The cut follows if the delay is still there after reactionTime.
 type Controller struct {
-	rate    float64 // bytes a second
-	lastMax float64 // the rate just before the last cut; zero until the first cut
+	rate      float64 // bytes a second
+	lastMax   float64 // the rate just before the last cut; zero until the first cut
+	backedOff bool    // the flow has met a limit other than its path
 
 	trips        [4]time.Duration // the latest round trips, newest first
 	observedAt   time.Duration    // when trips[0] was measured
@@ -179,6 +180,8 @@ func (c *Controller) growth(gain float64) float64 {
 	switch {
 	case gain == 0:
 		return 0
+	case c.lastMax == 0 && c.backedOff:
+		return maxGrowth
 	case c.lastMax == 0: // slow start: the flow has yet to find the limit of its path
 		nearness := noticeTime.Seconds() / (noticeTime + c.baseTrip()).Seconds()
 		return max(startGrowth*nearness*nearness, maxGrowth)

@@ -185,7 +185,7 @@ func (s *Scheduler) activate(now time.Duration, f *Flow) {
 		other.controller.lastMax *= 1 - share
 	}
 	f.controller.rate = share * total
-	f.controller.lastMax = 0
+	f.controller.lastMax, f.controller.backedOff = 0, false
 	f.growth = min(f.growth, 0)
 	s.applyLimits(now)
 }
@@ -193,8 +193,9 @@ func (s *Scheduler) activate(now time.Duration, f *Flow) {
 // Tick times out requests and updates every rate.
 //
 // A flow has one input besides its round trips, which tells it to back off. Its rate then decays.
-// That input is slow commits: at the receiver, at the flow's donor, or at the primary.
-func (s *Scheduler) Tick(now time.Duration, commitsSlow bool) {
+// The caller sets backpressure if its own commits are slow, or if it can't store or index the data
+// as fast as it arrives. A flow also backs off if commits are slow at its donor, or at the primary.
+func (s *Scheduler) Tick(now time.Duration, backpressure bool) {
 	elapsed := min(now-s.tickedAt, maxElapsed)
 	s.tickedAt = now
 	primarySlow := s.anyFresh(now, func(f *Flow) bool { return f.report.Leading && f.report.CommitsSlow })
@@ -205,10 +206,11 @@ func (s *Scheduler) Tick(now time.Duration, commitsSlow bool) {
 			f.Distrust(now)
 		}
 		f.active = f.active && (f.Busy() || now-f.requestedAt < IdleTime)
-		f.backingOff = commitsSlow || primarySlow || f.report.CommitsSlow
+		f.backingOff = backpressure || primarySlow || f.report.CommitsSlow
 		switch {
 		case !f.active:
 		case f.backingOff:
+			f.controller.backedOff = true
 			f.controller.rate *= 1 - decay*elapsed.Seconds()
 		case rateLimited:
 			f.controller.adjust(now, elapsed, s.gain(f))
