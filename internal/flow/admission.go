@@ -45,6 +45,7 @@ type Admission struct {
 	latestBytes    float64 // the same, by the last period alone
 	burstLeftBytes float64 // what is left of the burst allowance
 	period         period
+	idle           period        // the same, until the first batch is answered
 	saturatedUntil time.Duration // until then, the throughput is known to be the cluster's capacity
 
 	syncs, executions jobTimer
@@ -153,15 +154,19 @@ func (a *Admission) Unanswered(now time.Duration, oldest Batch, log Log) {
 	}
 }
 
-// Idle is told at each tick at which this gateway has no batch, and its log follows the primary's. The limit is the whole cluster's, so
-// it must follow the other gateways' throughput too. Otherwise a rebuilt replica would greet its returning clients with the limit of an idle cluster.
+// Idle is told at each tick at which this gateway has no batch, and its log follows the primary's. The limit is the whole cluster's, so until
+// a batch has been answered it follows the other gateways' throughput.
+// Otherwise a rebuilt replica would greet its returning clients with the limit of an idle cluster.
 func (a *Admission) Idle(now time.Duration, log Log) {
-	switch {
-	case !a.following: // what a replica has pulled says nothing of the cluster's pace
-		a.period = period{began: now, finishedBytes: log.Bytes}
-	case log.finishedBytes() > a.period.finishedBytes && now-a.period.began >= a.targetDelay/3:
-		a.advance(now, log, 0)
+	length := now - a.idle.began
+	if a.period.began != 0 || a.following && length < a.targetDelay/3 {
+		return
 	}
+	// What a replica has pulled says nothing of the cluster's pace.
+	if a.following {
+		a.doneBytes = float64(max(log.finishedBytes()-a.idle.finishedBytes, 0)) / a.inTargetDelays(length)
+	}
+	a.idle = period{began: now, finishedBytes: log.finishedBytes()}
 }
 
 // Tick notes the log's length, and whether this replica's log is following the primary's.
