@@ -337,3 +337,15 @@ func TestWritesStopSlowingForAReturningSpareThatNeverBecomesLevel(t *testing.T) 
 		}
 	}
 }
+
+func TestOnlyASlowCopySlowsAnOverload(t *testing.T) {
+	const capacity = 50e6
+	for fetching, slows := range map[float64]bool{10 * capacity: false, capacity: true} {
+		var b comeback
+		blank := Follower{Lag: Lag{Delay: time.Minute, WorkingFor: time.Second}, FetchBytesPerSecond: fetching}
+		b.tick(tick, blank, true)
+		if rate := b.overloadRate(blank, capacity); rate < capacity != slows {
+			t.Errorf("a copy at %.0f bytes a second limits the log to %.0f", fetching, rate)
+		}
+	}
+}

@@ -91,7 +91,7 @@ func (b *comeback) overloadRate(f Follower, capacity float64) float64 {
 	switch {
 	case f.Votes:
 		rate = f.rateAt(catchUpShare)
-	case f.WorkingFor == 0:
+	case f.WorkingFor == 0 || f.BytesPerSecond == 0: // a new process counts as working from its first report, but a copy executes nothing
 		rate = catchUpShare * f.FetchBytesPerSecond
 	case f.FetchBytesPerSecond > 0:
 		// Entries that came out of order are done in a burst, which says nothing of the link.
