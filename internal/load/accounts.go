@@ -77,7 +77,7 @@ func (o *opener) open(ctx context.Context, c *client.Client, first, end uint64) 
 		o.mutex.Lock()
 		for call.Subject = first; call.Subject < end; call.Subject++ {
 			if err == nil {
-				setReceipt(&call, receipts[call.Subject-first])
+				setReceipt(&call, o.script, receipts[call.Subject-first])
 			}
 			o.recorder.call(&call)
 		}

@@ -111,6 +111,9 @@ func (b *Bench) measure(ctx context.Context, watcher *watcher) (*Result, error) 
 	if w.processes() == 1 {
 		command = nil
 	}
+	if err := b.Plan.FixPace(); err != nil {
+		return nil, err
+	}
 	run, err := Start(ctx, b.Plan, command)
 	if err != nil {
 		return nil, err

@@ -25,6 +25,7 @@ type dispatcher struct {
 	mutex    sync.Mutex
 	schedule *schedule
 	queues   [][]scheduledCall // by pacer
+	resolves []scheduledCall   // that are not due yet, in order of time
 }
 
 // A scheduledCall is a call that has not been sent yet.
@@ -49,14 +50,35 @@ func (d *dispatcher) take(pacer int, spent []scheduledCall, until time.Duration)
 	}
 	for s.due <= float64(until) && fullest < maxQueuedCalls {
 		due, connection := s.advance()
+		for ; len(d.resolves) > 0 && d.resolves[0].due <= due; d.resolves = d.resolves[1:] {
+			to := d.pacerOf[d.resolves[0].connection]
+			d.queues[to] = append(d.queues[to], d.resolves[0])
+		}
 		if to := d.pacerOf[connection]; to >= 0 {
 			call := s.call()
 			d.queues[to] = append(d.queues[to], scheduledCall{due, call.Subject, int32(connection), call.Kind, call.Body, call.Retry, s.waits() && connection < int(s.connections)})
 			fullest = max(fullest, len(d.queues[to]))
+			if call.Kind == recording.Write && s.script.Kind(call.Subject) == recording.Hold {
+				d.resolveLater(&call, due, connection)
+			}
 		}
 	}
 	queue, d.queues[pacer] = d.queues[pacer], spent[:0]
 	return queue
+}
+
+// resolveLater schedules the resolves of a hold, on the hold's connection. A retry of the hold is followed by retries of those.
+func (d *dispatcher) resolveLater(hold *recording.Call, due time.Duration, connection int) {
+	script := d.schedule.script
+	due += time.Duration(script.Shape.Payments.ResolveSeconds * float64(time.Second))
+	add := func(sent bool, kind recording.Kind) {
+		if sent {
+			d.resolves = append(d.resolves, scheduledCall{due: due, subject: recording.Sequel(hold.Subject, kind), connection: int32(connection), retry: hold.Retry})
+		}
+	}
+	post, void := script.Resolves(hold.Subject)
+	add(post, recording.Post)
+	add(void, recording.Void)
 }
 
 func (d *dispatcher) change(step Step) {

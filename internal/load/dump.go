@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,7 +26,7 @@ type DumpOptions struct {
 // dumpStreams is how many requests a dump keeps going at once.
 const dumpStreams = 4
 
-// Dump records one replica's balances and its whole log, for the checker. It
+// Dump records one replica's balances, its whole log and its latest cut, for the checker. It
 // reads them through the public API at address, and from no other replica. Call
 // it after the load has ended.
 func Dump(ctx context.Context, plan Plan, slot int, address string, options DumpOptions) error {
@@ -62,6 +63,7 @@ type dump struct {
 	mutex    sync.Mutex
 	recorder optionalRecorder
 	watchdog *time.Timer
+	lastCut  uint64 // the highest number of a cut in the log that was read
 }
 
 func (d *dump) run(ctx context.Context, options DumpOptions) (err error) {
@@ -88,7 +90,21 @@ func (d *dump) run(ctx context.Context, options DumpOptions) (err error) {
 			return err
 		}
 	}
-	return d.log(ctx, max(min(options.From, last), 1), last)
+	if err := d.log(ctx, max(min(options.From, last), 1), last); err != nil || d.lastCut == 0 {
+		return err
+	}
+	return d.cut(ctx)
+}
+
+func (d *dump) cut(ctx context.Context) error {
+	for ; ctx.Err() == nil; pause(ctx) {
+		call := readCut(ctx, d.client, d.script, d.lastCut, func() { d.watchdog.Reset(d.timeout) })
+		if call.Status == recording.Answered {
+			d.recorder.call(call)
+			return nil
+		}
+	}
+	return errors.New("reading the latest cut")
 }
 
 // recordExpiry records how much history has expired, which a dump from a later position would not
@@ -152,7 +168,12 @@ func (d *dump) statement(ctx context.Context, first, end uint64) error {
 func (d *dump) log(ctx context.Context, first, last uint64) error {
 	// Reading one position first skips what has expired, so that the streams get
 	// equal shares of the rest.
-	deliver := func(page *recording.Page) { d.record(func() { d.recorder.page(page) }) }
+	deliver := func(page *recording.Page) {
+		d.record(func() {
+			d.recorder.page(page)
+			d.lastCut = slices.Max(append(cutsIn(d.script, page), d.lastCut))
+		})
+	}
 	err := follow(ctx, d.client, d.script, first, min(first, last), func(page *recording.Page) {
 		first = max(page.Oldest, page.From+uint64(len(page.Records)))
 		deliver(page)

@@ -7,6 +7,8 @@ import (
 	"math"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/recording"
 )
@@ -30,18 +32,30 @@ func (g *generator) read(ctx context.Context, i int) error {
 	}
 	defer c.Close()
 	if i >= w.Readers {
-		_ = c.Tail(ctx, g.first, func([]client.Record) error { <-ctx.Done(); return nil }) // a stuck reader may end in any way
+		_ = c.ReadLog(ctx, client.LogQuery{From: g.first, Follow: true}, func(client.LogPage) error { <-ctx.Done(); return nil }) // a stuck reader may end in any way
 		return nil
 	}
 	recorder, err := g.plan.recorder(recording.Witness{Name: fmt.Sprintf("tail-%d", i)})
 	if err != nil {
 		return err
 	}
+	cuts := make(chan uint64, 1)
+	var auditor errgroup.Group
+	if w.Payments.CutSeconds > 0 {
+		auditor.Go(func() error { return g.audit(ctx, c, i, cuts) })
+	}
 	_ = follow(ctx, c, g.script, g.first, math.MaxUint64, func(page *recording.Page) { // it ends only with ctx
 		g.tailed.Add(int64(len(page.Records)))
 		recorder.page(page)
+		for _, cut := range cutsIn(g.script, page) {
+			select {
+			case cuts <- cut:
+			default: // the auditor is behind
+			}
+		}
 	})
-	return recorder.close(nil)
+	close(cuts)
+	return recorder.close(auditor.Wait())
 }
 
 // position returns the end of the log, trying until ctx ends.
@@ -63,7 +77,8 @@ var errEnough = errors.New("the reader has all that it wants")
 func follow(ctx context.Context, c *client.Client, script *recording.Script, first, last uint64, deliver func(*recording.Page)) error {
 	page, next := recording.Page{}, first
 	for next <= last {
-		err := c.Tail(ctx, next, func(records []client.Record) error {
+		err := c.ReadLog(ctx, client.LogQuery{From: next, Follow: true}, func(read client.LogPage) error {
+			records := read.Records
 			page = recording.Page{From: next, Done: recording.Now(), Records: page.Records[:0]}
 			for i := 0; i < len(records) && next <= last; i++ {
 				page.Records = append(page.Records, toRecord(script, &records[i]))

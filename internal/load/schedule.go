@@ -116,18 +116,23 @@ func (s *schedule) call() recording.Call {
 	switch {
 	case within(mix.OldLookups):
 		return recording.Call{Kind: recording.Lookup, Subject: s.operationAtOrBefore(recording.Below(pick, s.number))}
+	case s.script.Shape.Payments.CutSeconds > 0 && s.script.Kind(s.number) == recording.MakeCut: // whatever the draw
 	case within(mix.Retries):
 		return recording.Call{Kind: recording.Write, Subject: s.earlier(pick), Retry: true}
 	case within(mix.ChangedRetries):
 		subject := s.earlier(pick)
-		if subject < s.script.Shape.Accounts { // only a transfer has another body
+		if kind := s.script.Kind(subject); kind == recording.Opening || kind == recording.MakeCut { // these have no other body
 			return recording.Call{Kind: recording.Write, Subject: subject, Retry: true}
 		}
 		return recording.Call{Kind: recording.Write, Subject: subject, Retry: true, Body: recording.Changed}
 	case within(mix.BalanceReads):
 		return recording.Call{Kind: recording.ReadBalance, Subject: s.script.PickAccount(pick)}
 	case within(mix.Lookups):
-		return recording.Call{Kind: recording.Lookup, Subject: s.earlier(pick)}
+		subject := s.earlier(pick)
+		if s.script.Kind(subject) == recording.Hold && pick&3 != 0 {
+			return recording.Call{Kind: recording.GetHold, Subject: subject}
+		}
+		return recording.Call{Kind: recording.Lookup, Subject: subject}
 	case within(mix.AbsentLookups):
 		return recording.Call{Kind: recording.Lookup, Subject: recording.Unsent + recording.Below(pick, s.number)}
 	}

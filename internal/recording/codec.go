@@ -28,6 +28,23 @@ func readDelta[T int64 | uint64](r *wire.Reader, previous *T) T {
 	return *previous
 }
 
+// namesParty is stored before an outcome that the declined party follows.
+const namesParty = 255
+
+func appendOutcome(b []byte, outcome Outcome, declined uint16) []byte {
+	if declined == 0 && outcome != namesParty {
+		return append(b, byte(outcome))
+	}
+	return binary.AppendUvarint(append(b, namesParty, byte(outcome)), uint64(declined))
+}
+
+func readOutcome(r *wire.Reader) (Outcome, uint16) {
+	if first := r.Byte(); first != namesParty {
+		return Outcome(first), 0
+	}
+	return Outcome(r.Byte()), uint16(r.Uvarint())
+}
+
 // hasRecord reports whether the answer names an operation's place in the log.
 func (c *Call) hasRecord() bool {
 	return c.Status == Answered && (c.Kind == Write || c.Kind == Lookup && c.Found)
@@ -51,7 +68,16 @@ func appendCall(b []byte, c, previous *Call) []byte {
 	if c.Follows {
 		kind = following
 	}
-	b = append(b, byte(kind)|byte(status)<<2|byte(c.Body)<<4|bit(c.Retry || c.Kept, 6)|bit(c.Found || c.Duplicate, 7))
+	extended := c.Kind > Lookup || c.Sum != 0
+	if extended {
+		kind = ReadBalance
+	}
+	b = append(b, byte(kind)|byte(status)<<2|byte(c.Body)<<4|bit(c.Retry || c.Kept || extended, 6)|bit(c.Found || c.Duplicate, 7))
+	if extended { // it is flagged as a balance read that is a retry, which no call is
+		for _, v := range [...]uint64{uint64(c.Kind), c.Position, c.End, uint64(c.Sum)} {
+			b = binary.AppendUvarint(b, v)
+		}
+	}
 	if c.Kind == Write && !c.Retry {
 		b = appendDelta(b, c.Subject, &previous.Subject)
 	} else {
@@ -60,7 +86,7 @@ func appendCall(b []byte, c, previous *Call) []byte {
 	b = appendDelta(b, c.Sent, &previous.Sent)
 	b = appendDelta(b, c.Done, &previous.Done)
 	if c.hasRecord() {
-		b = append(b, byte(c.Outcome))
+		b = appendOutcome(b, c.Outcome, c.Declined)
 		b = appendDelta(b, c.Position, &previous.Position)
 		b = appendDelta(b, c.Time, &previous.Time)
 	}
@@ -80,6 +106,9 @@ func readCall(r *wire.Reader, c, previous *Call) {
 	if c.Kind == following {
 		c.Kind, c.Follows = Write, true
 	}
+	if c.Kind == ReadBalance && c.Retry {
+		c.Retry, c.Kind, c.Position, c.End, c.Sum = false, CallKind(r.Uvarint()), r.Uvarint(), r.Uvarint(), Sum(r.Uvarint())
+	}
 	c.Duplicate, c.Found = flags>>7 == 1 && c.Kind == Write, flags>>7 == 1 && c.Kind != Write
 	if c.Kind == Write && !c.Retry {
 		c.Subject = readDelta(r, &previous.Subject)
@@ -88,7 +117,7 @@ func readCall(r *wire.Reader, c, previous *Call) {
 	}
 	c.Sent, c.Done = readDelta(r, &previous.Sent), readDelta(r, &previous.Done)
 	if c.hasRecord() {
-		c.Outcome = Outcome(r.Byte())
+		c.Outcome, c.Declined = readOutcome(r)
 		c.Position, c.Time = readDelta(r, &previous.Position), readDelta(r, &previous.Time)
 	}
 	if c.Kind != Write && c.Status == Answered {
@@ -106,8 +135,9 @@ func readCall(r *wire.Reader, c, previous *Call) {
 
 // A record's flags hold its outcome, in four bits, its body, and these.
 const (
-	jumps   = 1 << 6 // the record's position does not follow the previous record's
-	newTime = 1 << 7 // the record's timestamp differs from the previous record's
+	longOutcome = 15     // in place of an outcome that follows the operation's number
+	jumps       = 1 << 6 // the record's position does not follow the previous record's
+	newTime     = 1 << 7 // the record's timestamp differs from the previous record's
 )
 
 func appendPage(b []byte, p *Page) []byte {
@@ -117,9 +147,16 @@ func appendPage(b []byte, p *Page) []byte {
 	previous := Record{Position: p.From - 1}
 	for _, record := range p.Records {
 		previous.Position++
-		flags := byte(min(record.Outcome, 15)) | byte(record.Body)<<4 |
+		outcome := min(record.Outcome, longOutcome)
+		if record.Declined != 0 {
+			outcome = longOutcome
+		}
+		flags := byte(outcome) | byte(record.Body)<<4 |
 			bit(record.Position != previous.Position, 6) | bit(record.Time != previous.Time, 7)
 		b = appendDelta(append(b, flags), record.Operation, &previous.Operation)
+		if outcome == longOutcome {
+			b = appendOutcome(b, record.Outcome, record.Declined)
+		}
 		if flags&jumps != 0 {
 			b = appendDelta(b, record.Position, &previous.Position)
 		}
@@ -137,8 +174,11 @@ func readPage(r *wire.Reader, p *Page) {
 	for range r.Count(2) {
 		flags := r.Byte()
 		record.Position++
-		record.Outcome, record.Body = Outcome(flags&15), Body(flags>>4&3)
+		record.Outcome, record.Body, record.Declined = Outcome(flags&15), Body(flags>>4&3), 0
 		r.Require(readDelta(r, &record.Operation) < 1<<OperationBits)
+		if record.Outcome == longOutcome {
+			record.Outcome, record.Declined = readOutcome(r)
+		}
 		if flags&jumps != 0 {
 			readDelta(r, &record.Position)
 		}
@@ -154,7 +194,10 @@ func appendStatement(b []byte, s *Statement) []byte {
 		b = binary.AppendUvarint(b, v)
 	}
 	for _, holding := range s.Holdings {
-		b = binary.AppendVarint(append(b, byte(holding.Body)|bit(holding.Found, 2)), holding.Balance)
+		b = binary.AppendVarint(append(b, byte(holding.Body)|bit(holding.Found, 2)|bit(holding.Standing != 0, 3)), holding.Balance)
+		if holding.Standing != 0 {
+			b = binary.AppendUvarint(b, uint64(holding.Standing))
+		}
 	}
 	return b
 }
@@ -165,6 +208,10 @@ func readStatement(r *wire.Reader, s *Statement) {
 	r.Require(s.First < 1<<OperationBits)
 	for range r.Count(2) {
 		flags := r.Byte()
-		s.Holdings = append(s.Holdings, Holding{Found: flags&4 != 0, Body: Body(flags & 3), Balance: r.Varint()})
+		holding := Holding{Found: flags&4 != 0, Body: Body(flags & 3), Balance: r.Varint()}
+		if flags&8 != 0 {
+			holding.Standing = uint32(r.Uvarint())
+		}
+		s.Holdings = append(s.Holdings, holding)
 	}
 }

@@ -130,11 +130,7 @@ func Create(dir string, meta Meta) (*Journal, error) {
 	if err != nil {
 		return nil, err
 	}
-	data, err := json.MarshalIndent(meta, "", "  ")
-	if err == nil {
-		err = os.WriteFile(filepath.Join(dir, metaFile), append(data, '\n'), 0o644)
-	}
-	if err != nil {
+	if err := writeMeta(dir, meta); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	j := &Journal{file: file, out: bufio.NewWriter(file), wallOffset: wallOffset, lastCheckedAt: Now()}

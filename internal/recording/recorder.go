@@ -41,9 +41,10 @@ type Statement struct {
 
 // A Holding is an account as it was read.
 type Holding struct {
-	Found   bool
-	Body    Body
-	Balance int64
+	Found    bool
+	Body     Body
+	Standing uint32 // a hash of the account, or zero if no hold or amendment has changed it
+	Balance  int64
 }
 
 // A BlockKind says what a block of a trace holds.

@@ -62,7 +62,16 @@ const (
 	IDConflict
 	_
 	idExpired // stored in place of [Call.Expired]
+
+	// The outcomes of payments lie between these two.
+	debitsBlocked
+	tooManyCuts Outcome = 23
 )
+
+// Recordable reports whether a record in the log can have the outcome.
+func (o Outcome) Recordable() bool {
+	return o >= Applied && o < IDConflict || o >= debitsBlocked && o <= tooManyCuts
+}
 
 func (o Outcome) String() string {
 	if o < Applied || o > IDConflict {
@@ -92,6 +101,7 @@ type Record struct {
 	Operation uint64
 	Body      Body
 	Outcome   Outcome
+	Declined  uint16 // the [Script.Party] for which a transaction was declined
 }
 
 // A CallKind is what a call asked for.
@@ -102,6 +112,8 @@ const (
 	Write CallKind = iota
 	ReadBalance
 	Lookup
+	GetHold
+	ReadCut // all its pages
 )
 
 // A Status is how a call ended.
@@ -131,17 +143,21 @@ type Call struct {
 	Position  uint64  // of the operation that was written or found
 	Time      int64   // the log's timestamp of that operation, in Unix nanoseconds
 	Outcome   Outcome // the outcome of that operation
+	Declined  uint16  // as in [Record]
 	Duplicate bool    // the receipt said that the operation had already run
 
 	ReadAt  uint64 // the position as of which a read was answered
 	Found   bool
 	Kept    bool // a look-up found only the kept receipt of an expired record, and so no body
 	Balance int64
+
+	End uint64 // the position of the record that ended a hold
+	Sum Sum    // of a cut, or of a hold's two records; for a balance read, its [Holding.Standing]
 }
 
 // Record returns what the call's answer says about the log.
 func (c *Call) Record() Record {
-	return Record{c.Position, c.Time, c.Subject, c.Body, c.Outcome}
+	return Record{c.Position, c.Time, c.Subject, c.Body, c.Outcome, c.Declined}
 }
 
 // Retention is how much history the cluster was told to keep; zero is all.
@@ -193,6 +209,24 @@ func readMeta(dir string) (Meta, error) {
 		return meta, fmt.Errorf("%s: %w", metaFile, err)
 	}
 	return meta, meta.validate()
+}
+
+func writeMeta(dir string, meta Meta) error {
+	data, err := json.MarshalIndent(meta, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, metaFile), append(data, '\n'), 0o644)
+}
+
+// SetPace adds the pace to the recording in dir, once the load is about to begin.
+func SetPace(dir string, pace Pace) error {
+	meta, err := readMeta(dir)
+	if err != nil {
+		return err
+	}
+	meta.Shape.Pace = pace
+	return writeMeta(dir, meta)
 }
 
 func (m Meta) validate() error {

@@ -62,7 +62,7 @@ func (b *Books) Enter(r *Record, terms Terms) error {
 	if err := b.checkTurn(r); err != nil {
 		return fmt.Errorf("record %d: %w", r.Position, err)
 	}
-	if allowed := b.results(r, terms); !slices.Contains(allowed, r.Result) {
+	if allowed := b.Results(r, terms); !slices.Contains(allowed, r.Result) {
 		return fmt.Errorf("record %d, of kind %c, has %v, and the rules allow only %v", r.Position, r.Kind, r.Result, allowed)
 	}
 	var ends *hold

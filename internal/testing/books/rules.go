@@ -25,8 +25,8 @@ func (r reasons) orApplied(others reasons) []Result {
 	return append(slices.Clip(r), others...)
 }
 
-// results returns the results that the rules allow for a record's operation.
-func (b *Books) results(r *Record, terms Terms) []Result {
+// Results returns the results that the rules allow for a record's operation.
+func (b *Books) Results(r *Record, terms Terms) []Result {
 	var must, may reasons
 	limit := func(limit, count int, outcome Outcome) {
 		must.add(limit > 0 && count >= limit, outcome, ID{})

@@ -531,10 +531,22 @@ var mutations = map[string]struct {
 		s.finals[4] = nil
 	}},
 
+	// Package load plants more of these two, in a recording of real payments.
+	"P2: a hold that was never made is read": {[]rule{holdsMatch}, func(s *fixture) { readMadeUp(s, recording.GetHold) }},
+	"P2: a cut that was never made is read":  {[]rule{cutsMatch}, func(s *fixture) { readMadeUp(s, recording.ReadCut) }},
+
 	"nobody saw a position": {[]rule{recordIsComplete}, func(s *fixture) {
 		s.meta.Retention.Bytes, s.tail, s.calls = 10_000, nil, s.calls[fixtureCalls/2:]
 		s.expire(100)
 	}},
+}
+
+// readMadeUp lets payments begin after the last call, and adds a read that finds one.
+func readMadeUp(s *fixture, kind recording.CallKind) {
+	const first = 2 * fixtureCalls
+	s.meta.Shape.Pace.First = first
+	last, end := s.calls[len(s.calls)-1], uint64(len(s.log))
+	s.calls = append(s.calls, recording.Call{Kind: kind, Subject: first, Sent: last.Sent, Done: last.Done, Found: true, Position: end, ReadAt: end, Sum: 1})
 }
 
 func TestRejectsMutatedHistories(t *testing.T) {

@@ -82,6 +82,7 @@ func newFixture(calls int) *fixture {
 func (n fakeCluster) answer(call *recording.Call, now int64) {
 	record, found := n.first[call.Subject]
 	switch call.Kind {
+	case recording.GetHold, recording.ReadCut: // the fixture has no payments
 	case recording.Write:
 		if !found {
 			record = recording.Record{Position: uint64(len(n.log) + 1), Time: now, Operation: call.Subject, Body: call.Body, Outcome: n.execute(call)}

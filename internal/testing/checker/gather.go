@@ -46,12 +46,12 @@ func (x contradiction) String() string {
 // claim records that r is in the log, and sets flags on the cell of r's position. It returns the
 // cell's previous value, and whether the claim agrees with that value.
 func (c *checker) claim(r recording.Record, flags cell) (was cell, ok bool) {
-	if !c.possible(r) {
+	if !c.possible(r) || !c.claimDeclined(r) {
 		return 0, false
 	}
 	word, claimed := c.cells.at(r.Position), cellOf(r)
 	if word.Load() == 0 && word.CompareAndSwap(0, uint64(claimed|flags)) {
-		if c.meta.Retention.Age > 0 {
+		if c.meta.Retention.Age > 0 || c.script.HasPayments() {
 			c.timestamps.at(r.Position).Store(uint64(r.Time))
 		}
 		return 0, true
@@ -71,7 +71,7 @@ func (c *checker) possible(r recording.Record) bool {
 	if r.Position <= c.meta.Preloaded && (r.Operation != r.Position-1 || r.Body != recording.Original) {
 		return false
 	}
-	return r.Position > 0 && r.Position < recording.MaxPosition && r.Body != recording.Garbled && r.Outcome >= recording.Applied && r.Outcome < recording.IDConflict
+	return r.Position > 0 && r.Position < recording.MaxPosition && r.Body != recording.Garbled && r.Outcome.Recordable()
 }
 
 // observe records that a witness knew of a position by the given time.
@@ -159,7 +159,10 @@ func (c *checker) gatherCalls() error {
 			case recording.Lookup:
 				c.gatherLookup(w, call)
 			case recording.ReadBalance:
-				w.reads = append(w.reads, balanceRead{call.ReadAt, call.Subject, recording.Holding{Found: call.Found, Body: call.Body, Balance: call.Balance}})
+				holding := recording.Holding{Found: call.Found, Body: call.Body, Standing: uint32(call.Sum), Balance: call.Balance}
+				w.reads = append(w.reads, balanceRead{call.ReadAt, call.Subject, holding})
+			case recording.GetHold, recording.ReadCut:
+				w.paymentReads = append(w.paymentReads, *call)
 			}
 		})
 	})

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"errors"
 	"math"
 
 	"github.com/ledgerlog/ledgerlog/internal/recording"
@@ -62,6 +63,19 @@ func (m *model) prefetch(steps []step) {
 		m.fetched += m.account(steps[i].terms.Debit).balance + m.account(steps[i].terms.Credit).balance
 	}
 }
+
+func (m *model) enter(_ uint64, s step) error {
+	if outcome := m.apply(s.held.operation(), s.terms); outcome != s.held.outcome() && s.held.outcome() != 0 {
+		return errors.New(outcome.String())
+	}
+	return nil
+}
+
+func (m *model) holding(n uint64) recording.Holding {
+	return recording.Holding{Found: m.account(n).open, Balance: m.account(n).balance}
+}
+
+func (m *model) finish() {}
 
 // apply executes operation n, whose terms are t if it is a transfer.
 func (m *model) apply(n uint64, t recording.Terms) recording.Outcome {

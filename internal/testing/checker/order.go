@@ -22,7 +22,7 @@ func (c *checker) checkCalls() error {
 			}
 			if call.Kind == recording.Write {
 				c.checkWrite(w, call, seenBefore(call.Sent))
-			} else if call.Status == recording.Answered {
+			} else if call.Status == recording.Answered && call.Kind != recording.ReadCut {
 				c.checkRead(w, call.Sent, call.ReadAt, seenBefore(call.Sent))
 				if call.Kind == recording.Lookup && !call.Found {
 					c.checkAbsence(call)

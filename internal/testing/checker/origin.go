@@ -76,6 +76,9 @@ func (c *checker) checkOrigin(w *worker, position uint64, held cell) {
 	if position <= max(c.meta.Preloaded, c.meta.Before) || held.body() == recording.Foreign && c.meta.Shared {
 		return
 	}
+	if held.body() != recording.Foreign && c.script.Kind(held.operation()) >= recording.Expiry {
+		return // the cluster wrote it, and the replay judges it
+	}
 	w.checked[recordsWereSent]++
 	w.checked[writesInRealTime]++
 	w.checked[noStrayCopyRuns]++

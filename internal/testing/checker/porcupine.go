@@ -88,7 +88,7 @@ func (p *prefix) step(s *recording.Script, call *recording.Call) (bool, *prefix)
 	return call.Position == first.length && call.Outcome == first.outcome && call.Body == first.body, p
 }
 
-// crossCheck checks linearizability independently, with Porcupine. It runs only on a small recording
+// crossCheck checks linearizability independently, with Porcupine. It runs only on a small recording of transfers
 // that began with an empty ledger, used one clock, and saw nothing expire.
 func (c *checker) crossCheck() error {
 	blocks, bytes := c.blocks(recording.CallsBlock), 0
@@ -96,7 +96,7 @@ func (c *checker) crossCheck() error {
 		bytes += b.Length
 	}
 	partial := c.meta.Preloaded+c.meta.Before > 0 || c.meta.Shared || c.oldest.Load() > 1
-	if bytes > crossCheckBytes || partial || len(c.frontiers) > 1 {
+	if bytes > crossCheckBytes || partial || len(c.frontiers) > 1 || c.script.HasPayments() {
 		return nil
 	}
 	w := c.workers[0]

@@ -34,13 +34,28 @@ const (
 	stepsPerPrefetch = 128
 )
 
+// A replayer is a model of the ledger that is given the log in order.
+type replayer interface {
+	prefetch([]step)
+	enter(position uint64, s step) error // it fails if the recorded outcome is wrong
+	holding(account uint64) recording.Holding
+	finish()
+}
+
+func (c *checker) newReplayer() replayer {
+	if c.script.HasPayments() {
+		return c.newPaymentModel()
+	}
+	return newModel(c.script)
+}
+
 // replay executes the whole log in the model.
 func (c *checker) replay() error {
 	stops, err := c.findStatementChecks()
 	if err != nil {
 		return err
 	}
-	reads, model, w := c.sortedReads(), newModel(c.script), c.workers[0]
+	reads, model, w := c.sortedReads(), c.newReplayer(), c.workers[0]
 	// compare checks every balance that was read as of this position or earlier.
 	compare := func(position uint64) error {
 		for ; len(reads) > 0 && reads[0].at <= position; reads = reads[1:] {
@@ -76,11 +91,12 @@ func (c *checker) replay() error {
 			}
 		}
 	}
+	model.finish()
 	return compare(forever)
 }
 
 // replayStep applies one step, checks its outcome, and reports whether the replay can continue.
-func (c *checker) replayStep(w *worker, model *model, position uint64, s step) bool {
+func (c *checker) replayStep(w *worker, model replayer, position uint64, s step) bool {
 	w.checked[recordIsComplete]++
 	switch {
 	case s.held == 0:
@@ -89,13 +105,13 @@ func (c *checker) replayStep(w *worker, model *model, position uint64, s step) b
 	case s.held.body() == recording.Foreign:
 		return true
 	}
-	outcome := model.apply(s.held.operation(), s.terms)
+	err := model.enter(position, s)
 	if s.held.outcome() == 0 {
 		return true // preloaded, and never read
 	}
 	w.checked[outcomesMatch]++
-	if outcome != s.held.outcome() {
-		c.fail(outcomesMatch, "position %d holds %s, but the replay gives: %v", position, c.describe(s.held), outcome)
+	if err != nil {
+		c.fail(outcomesMatch, "position %d holds %s, but the replay gives: %v", position, c.describe(s.held), err)
 	}
 	return true
 }
@@ -169,7 +185,7 @@ func (c *checker) findStatementChecks() ([]statementCheck, error) {
 	return stops, err
 }
 
-func (c *checker) checkStatements(w *worker, model *model, s statementCheck) error {
+func (c *checker) checkStatements(w *worker, model replayer, s statementCheck) error {
 	return w.Statements(s.block, func(statement *recording.Statement) {
 		if statement.ReadAt == s.at {
 			for i, holding := range statement.Holdings {
@@ -179,10 +195,9 @@ func (c *checker) checkStatements(w *worker, model *model, s statementCheck) err
 	})
 }
 
-func (c *checker) checkHolding(w *worker, model *model, read balanceRead) {
+func (c *checker) checkHolding(w *worker, model replayer, read balanceRead) {
 	w.checked[balancesMatch]++
-	account := model.account(read.account)
-	if want := (recording.Holding{Found: account.open, Balance: account.balance}); read.holding != want {
+	if want := model.holding(read.account); read.holding != want {
 		c.fail(balancesMatch, "as of position %d, the account of %s read %+v, but the replay gives %+v", read.at, c.name(read.account), read.holding, want)
 	}
 }

@@ -3,6 +3,7 @@ package checker
 import (
 	"fmt"
 	"io"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"text/tabwriter"
@@ -31,6 +32,8 @@ const (
 	lookupsMatch
 	outcomesMatch
 	balancesMatch
+	holdsMatch
+	cutsMatch
 	statesAgree
 	linearizable
 
@@ -67,6 +70,8 @@ var rules = [ruleCount]struct{ promise, text, unit string }{
 	lookupsMatch:          {"P2", "a look-up finds what the log holds", "look-ups"},
 	outcomesMatch:         {"P2", "outcomes match a replay", "operations"},
 	balancesMatch:         {"P2", "balances match a replay", "balances"},
+	holdsMatch:            {"P2", "a hold is read as the log has it", "holds"},
+	cutsMatch:             {"P2", "a cut and its digest match a replay", "cuts"},
 	statesAgree:           {"P2", "replicas at one entry have one state", "samples"},
 	linearizable:          {"P2", "Porcupine finds the calls linearizable", "calls"},
 	onlyVotersLead:        {"P3", "a view has one primary, and it is a voter", "samples"},
@@ -108,6 +113,9 @@ type Report struct {
 	Coverage   []Coverage  `json:"coverage"`
 	Notes      []string    `json:"notes,omitempty"`
 
+	// Applied counts the applied records of each kind, if the workload has payments.
+	Applied map[string]int64 `json:"applied,omitempty"`
+
 	// These fields count writes. A lost write was acknowledged, but the log contradicts its receipt,
 	// or no replica's final log reaches its position.
 	Acknowledged int64 `json:"acknowledged"`
@@ -129,6 +137,9 @@ func (r *Report) Print(out io.Writer) {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%d %s\n", c.Promise, c.Rule, verdict, c.Checked, c.Unit)
 	}
 	_ = table.Flush() // like the other writes here, it can be reported nowhere
+	if r.Applied != nil {
+		fmt.Fprintln(out, "applied:", strings.TrimPrefix(fmt.Sprint(r.Applied), "map"))
+	}
 	for _, note := range r.Notes {
 		fmt.Fprintln(out, "note:", note)
 	}
@@ -146,6 +157,7 @@ type findings struct {
 	mutex    sync.Mutex
 	examples [ruleCount][]string
 	notes    []string
+	applied  map[string]int64
 }
 
 func (f *findings) fail(r rule, format string, args ...any) {
@@ -170,7 +182,7 @@ type tally struct {
 }
 
 func (f *findings) report(tallies []*tally) *Report {
-	report := &Report{Violations: []Violation{}, Notes: f.notes}
+	report := &Report{Violations: []Violation{}, Notes: f.notes, Applied: f.applied}
 	for r, about := range rules {
 		coverage := Coverage{Promise: about.promise, Rule: about.text, Unit: about.unit, Failed: f.failed[r].Load()}
 		for _, t := range tallies {

@@ -44,8 +44,8 @@ type cell uint64
 const (
 	bodyShift    = recording.OperationBits
 	outcomeShift = bodyShift + 2
-	timeShift    = outcomeShift + 4
-	timeBits     = 16
+	timeShift    = outcomeShift + 5
+	timeBits     = 15
 
 	facts cell = 1<<(timeShift+timeBits) - 1
 )
@@ -71,13 +71,13 @@ const (
 func cellOf(r recording.Record) cell {
 	const multiplier = 0xbf58476d1ce4e5b9 // any odd number with well-mixed bits
 	fingerprint := uint64(r.Time) * multiplier >> (64 - timeBits)
-	return known | cell(r.Operation|uint64(r.Body)<<bodyShift|uint64(min(r.Outcome, 15))<<outcomeShift|fingerprint<<timeShift)
+	return known | cell(r.Operation|uint64(r.Body)<<bodyShift|uint64(min(r.Outcome, 31))<<outcomeShift|fingerprint<<timeShift)
 }
 
 func (c cell) operation() uint64          { return uint64(c) & (1<<recording.OperationBits - 1) }
 func (c cell) body() recording.Body       { return recording.Body(c >> bodyShift & 3) }
 func (c cell) origin() origin             { return origin(c >> originShift) }
-func (c cell) outcome() recording.Outcome { return recording.Outcome(c >> outcomeShift & 15) }
+func (c cell) outcome() recording.Outcome { return recording.Outcome(c >> outcomeShift & 31) }
 
 // hasBody reports whether the cell is filled, by an operation with the given body.
 func (c cell) hasBody(body recording.Body) bool { return c != 0 && c.body() == body }

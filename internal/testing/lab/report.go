@@ -51,6 +51,7 @@ type Report struct {
 
 	Steps    []Taken            `json:"steps"`
 	Coverage []checker.Coverage `json:"coverage"`
+	Applied  map[string]int64   `json:"applied,omitempty"` // see [checker.Report]
 	Notes    []string           `json:"notes,omitempty"`
 	Preload  Preloaded          `json:"preload"`
 	Emulator *Emulator          `json:"emulator,omitempty"`
@@ -164,6 +165,7 @@ func (l *lab) summarize(stats *load.Stats, verdict *checker.Report) {
 	end := time.Duration(r.Seconds * float64(time.Second))
 	r.Violations = append(verdict.Violations, r.Violations...)
 	r.Acknowledged, r.Lost, r.Refused, r.Unknown = verdict.Acknowledged, verdict.Lost, verdict.Refused, verdict.Unknown
+	r.Applied = verdict.Applied
 	r.Coverage, r.Notes, r.Steps, r.timeline = verdict.Coverage, verdict.Notes, l.taken, l.timeline
 	r.LongestGapMs, r.ViewChanges = stats.Summary(0, end, "").LongestGapMs, l.viewChanges(0, end)
 

@@ -41,7 +41,7 @@ func TestRuns(t *testing.T) {
 	}
 	names := []string{
 		"moving-target", "amnesia", "site-fire", "rebuild-20g", "chaos", "zombie",
-		"second-failure", "rolling-wipe", "power-cut", "rebuild", "failover", "steady", "hostile/strangers",
+		"second-failure", "payments", "rolling-wipe", "power-cut", "rebuild", "failover", "steady", "hostile/strangers",
 		"wrong-clocks",
 	}
 	if testing.Short() {

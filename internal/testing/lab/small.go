@@ -34,6 +34,7 @@ func (s *Scenario) Shrink() {
 	s.Load.Accounts = max(s.Load.Accounts/shrinkCheckpoint, 100)
 	s.Load.HotAccounts = min(s.Load.HotAccounts, s.Load.Accounts)
 	s.Load.Connections, s.Load.Processes = min(s.Load.Connections, 10), min(s.Load.Processes, 2)
+	s.Load.Payments.CutSeconds = min(s.Load.Payments.CutSeconds, 1)
 	for i := range s.Load.Neighbours {
 		s.Load.Neighbours[i].Rate /= shrinkRate
 	}
