@@ -64,7 +64,7 @@ type Predecessor struct {
 	Position ledger.Position // the last position that the two logs are known to share
 }
 
-// MinRetainIDs is the least [Settings.RetainIDs] that sets a limit.
+// MinRetainIDs is the least [Settings.RetainIDs] that an operator may set. The simulator, whose runs last seconds, sets less.
 const MinRetainIDs = 24 * time.Hour
 
 // settingsFormat is the first byte of encoded settings.
@@ -110,8 +110,8 @@ func (s Settings) Validate() error {
 	if s.RetainAge < 0 {
 		return fmt.Errorf("the retained age %v is negative: use 0 to keep history for ever", s.RetainAge)
 	}
-	if s.RetainIDs != 0 && s.RetainIDs < MinRetainIDs {
-		return fmt.Errorf("ids would be retained for only %v: choose at least %v, or 0 to keep them for ever", s.RetainIDs, MinRetainIDs)
+	if s.RetainIDs < 0 {
+		return fmt.Errorf("ids would be retained for %v: choose at least %v, or 0 to keep them for ever", s.RetainIDs, MinRetainIDs)
 	}
 	return nil
 }

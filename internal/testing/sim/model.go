@@ -1,34 +1,51 @@
 package sim
 
 import (
-	"math/big"
+	"crypto/sha256"
+	"hash"
+	"slices"
 	"sort"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
-	"github.com/ledgerlog/ledgerlog/internal/testing/nextversion"
+	"github.com/ledgerlog/ledgerlog/internal/testing/books"
 )
 
-// A model is a reference implementation of the ledger, written from the documentation for clarity.
-// It shares no logic with the real ledger. It keeps every version of everything, so it can give the
-// right answer as of any position.
+// A model is the history of the ledger, as package books has judged it. It shares no logic with the real ledger.
+// It keeps every version of everything, so it can give the right answer as of any position.
 type model struct {
+	books    *books.Books
 	records  []ledger.Record // position p is at p-1
 	uses     map[ledger.ID][]ledger.Position
 	accounts map[ledger.ID][]version
-	opened   []ledger.ID // in order
-	limit    int64       // the most accounts that may be opened; zero is no limit
-
-	nextVersion bool // the cluster has been upgraded to the version that exists only in tests
+	opened   []ledger.ID                  // in order
+	holds    map[ledger.ID][]books.Ending // an id that is forgotten may make a second hold
+	cuts     []cut
+	digest   hash.Hash // of the next cut, so far
 }
 
 // A version is an account from a position on.
 type version struct {
 	since ledger.Position
-	ledger.Account
+	books.Account
+}
+
+// A cut is what ReadCut must give.
+type cut struct {
+	id       ledger.ID
+	position ledger.Position
+	digest   [32]byte
+	books.Contents
 }
 
 func newModel() *model {
-	return &model{uses: map[ledger.ID][]ledger.Position{}, accounts: map[ledger.ID][]version{}}
+	m := &model{books: books.New(), uses: map[ledger.ID][]ledger.Position{}, accounts: map[ledger.ID][]version{}, holds: map[ledger.ID][]books.Ending{}}
+	m.beginDigest([32]byte{})
+	return m
+}
+
+func (m *model) beginDigest(previous [32]byte) {
+	m.digest = sha256.New()
+	m.digest.Write(previous[:])
 }
 
 func (m *model) position() ledger.Position { return ledger.Position(len(m.records)) }
@@ -43,79 +60,153 @@ func (m *model) lookup(id ledger.ID, oldest, at ledger.Position) *ledger.Record 
 	return &m.records[uses[i-1]-1]
 }
 
-// account returns a copy of an account as it was at a position.
-func (m *model) account(id ledger.ID, at ledger.Position) *ledger.Account {
+// account returns an account as it was at a position. The zero value stands for one that did not exist.
+func (m *model) account(id ledger.ID, at ledger.Position) books.Account {
 	versions := m.accounts[id]
 	i := sort.Search(len(versions), func(i int) bool { return versions[i].since > at })
 	if i == 0 {
-		return nil
+		return books.Account{}
 	}
-	return new(versions[i-1].Account)
+	return versions[i-1].Account
 }
 
-// execute executes the log's next operation. The ids at positions before oldest have expired.
-func (m *model) execute(op ledger.Op, time int64, oldest ledger.Position) ledger.Receipt {
-	if first := m.lookup(op.ID, oldest, m.position()); first != nil {
-		if !sameOp(first.Op, op) {
-			return ledger.Receipt{Position: first.Position, Time: first.Time, Outcome: ledger.IDConflict}
+// hold returns the latest hold with an id, and the record that ended that hold, as of a position. Either may be nil.
+func (m *model) hold(id ledger.ID, at ledger.Position) (hold, end *ledger.Record) {
+	for _, h := range slices.Backward(m.holds[id]) {
+		if h.End != 0 && h.End <= uint64(at) {
+			end = &m.records[h.End-1]
 		}
-		return ledger.Receipt{Position: first.Position, Time: first.Time, Outcome: first.Outcome, Duplicate: true}
-	}
-	at := m.position() + 1
-	outcome, changed := m.decide(op, at)
-	if op.Kind == ledger.OpenAccount && outcome == ledger.Applied {
-		m.opened = append(m.opened, op.ID)
-	}
-	for _, account := range changed {
-		m.accounts[account.ID] = append(m.accounts[account.ID], version{at, *account})
-	}
-	m.uses[op.ID] = append(m.uses[op.ID], at)
-	m.records = append(m.records, ledger.Record{Position: at, Time: time, Outcome: outcome, Op: op})
-	return ledger.Receipt{Position: at, Time: time, Outcome: outcome}
-}
-
-func (m *model) decide(op ledger.Op, at ledger.Position) (ledger.Outcome, []*ledger.Account) {
-	if op.Kind == ledger.OpenAccount {
-		if m.account(op.ID, at) != nil {
-			return ledger.AccountExists, nil
-		} else if m.limit > 0 && int64(len(m.opened)) >= m.limit {
-			return ledger.TooManyAccounts, nil
-		} else if m.nextVersion && nextversion.Declines(op.ID) {
-			return ledger.TooManyAccounts, nil
+		if h.Hold <= uint64(at) {
+			return &m.records[h.Hold-1], end
 		}
-		return ledger.Applied, []*ledger.Account{{ID: op.ID, Currency: op.Currency, Overdraft: op.Overdraft}}
 	}
-	debit, credit := m.account(op.Debit, at), m.account(op.Credit, at)
-	switch {
-	case op.Debit == op.Credit:
-		return ledger.SameAccount, nil
-	case debit == nil:
-		return ledger.UnknownDebitAccount, nil
-	case credit == nil:
-		return ledger.UnknownCreditAccount, nil
-	case debit.Currency != credit.Currency:
-		return ledger.CurrencyMismatch, nil
-	}
-	lower := new(big.Int).Sub(big.NewInt(debit.Balance), big.NewInt(op.Amount))
-	higher := new(big.Int).Add(big.NewInt(credit.Balance), big.NewInt(op.Amount))
-	switch {
-	case !lower.IsInt64() || !higher.IsInt64():
-		return ledger.Overflow, nil
-	case debit.Overdraft != ledger.Unlimited && lower.Int64() < -debit.Overdraft:
-		return ledger.InsufficientFunds, nil
-	}
-	debit.Balance, credit.Balance = lower.Int64(), higher.Int64()
-	return ledger.Applied, []*ledger.Account{debit, credit}
+	return nil, nil
 }
 
-func sameOp(a, b ledger.Op) bool {
-	return a.Kind == b.Kind && a.ID == b.ID && a.Debit == b.Debit && a.Credit == b.Credit && a.Amount == b.Amount &&
-		string(a.Memo) == string(b.Memo) && a.Currency == b.Currency && a.Overdraft == b.Overdraft
+// openHold returns nil unless a hold with the id is open at a position.
+func (m *model) openHold(id ledger.ID, at ledger.Position) *ledger.Record {
+	if hold, end := m.hold(id, at); end == nil {
+		return hold
+	}
+	return nil
 }
+
+// enter gives a record the next position, and has the books judge its outcome. The model supplies a hold's legs and its end.
+func (m *model) enter(r ledger.Record, terms books.Terms) {
+	r.Position, terms.Admin = m.position()+1, r.Writer.Admin
+	applied, hold := r.Outcome == ledger.Applied, r.Op.ID
+	if r.Op.Kind == ledger.Resolve {
+		hold = r.Op.Resolve().Hold
+	}
+	ends := applied && (r.Op.Kind == ledger.Resolve || r.Op.Kind == ledger.Expiry)
+	if open := m.openHold(hold, r.Position); ends && open != nil {
+		r.HoldLegs = open.Op.Transaction().Legs
+	}
+	entered := booked(&r)
+	if err := m.books.Enter(&entered, terms); err != nil {
+		violate(order, "%v, for %x", err, entered.Legs)
+	}
+	m.records = append(m.records, r)
+	if !r.Op.Kind.EndsHold() {
+		m.uses[r.Op.ID] = append(m.uses[r.Op.ID], r.Position)
+	}
+	m.addToDigest(&entered)
+	if !applied {
+		return
+	}
+	m.addVersions(&entered)
+	switch {
+	case r.Op.Kind == ledger.OpenAccount:
+		m.opened = append(m.opened, r.Op.ID)
+	case entered.Expires != 0:
+		m.holds[hold] = append(m.holds[hold], m.books.Hold(hold))
+	case ends:
+		m.holds[hold][len(m.holds[hold])-1] = m.books.Hold(hold)
+	}
+	if r.Op.Kind == ledger.Resolve {
+		m.enter(ledger.Record{Time: r.Time, Outcome: ledger.Applied, Op: ledger.Op{Kind: ledger.HoldEnd, ID: hold}}, terms)
+	}
+}
+
+func (m *model) addVersions(r *books.Record) {
+	add := func(id ledger.ID) {
+		if a, exists := m.books.Account(id); exists && a != m.account(id, m.position()) {
+			m.accounts[id] = append(m.accounts[id], version{m.position(), a})
+		}
+	}
+	add(r.ID)
+	add(r.Account)
+	for _, leg := range append(r.Legs, r.HoldLegs...) {
+		add(leg.Debit)
+		add(leg.Credit)
+	}
+}
+
+func (m *model) addToDigest(r *books.Record) {
+	if r.Kind == books.Cut && r.Outcome == books.Applied {
+		c := cut{id: r.ID, position: m.position(), Contents: m.books.Contents()}
+		c.digest = c.Digest(m.digest, r.Position, r.ID)
+		m.cuts = append(m.cuts, c)
+		m.beginDigest(c.digest)
+	} else if len(m.cuts) > 0 {
+		m.digest.Write(r.Append(nil))
+	}
+}
+
+var bookKinds = [...]books.Kind{
+	ledger.OpenAccount: books.Opening, ledger.Transfer: books.Transfer, ledger.Transaction: books.Transaction, ledger.Resolve: books.Resolve,
+	ledger.Amend: books.Amend, ledger.Cut: books.Cut, ledger.Expiry: books.Expiry, ledger.HoldEnd: books.HoldEnd,
+}
+
+// booked converts a record to the books' types.
+func booked(r *ledger.Record) books.Record {
+	op := books.Op{Kind: bookKinds[r.Op.Kind], ID: r.Op.ID, Memo: string(r.Op.Memo)}
+	switch r.Op.Kind {
+	case ledger.OpenAccount:
+		op.Currency, op.Overdraft = r.Op.Currency, new(r.Op.Overdraft)
+	case ledger.Transfer:
+		op.Legs = []books.Leg{{Debit: r.Op.Debit, Credit: r.Op.Credit, Amount: r.Op.Amount}}
+	case ledger.Transaction:
+		t := r.Op.Transaction()
+		op.Legs, op.Expires, op.Reference, op.RefersTo = bookLegs(t.Legs), t.Expires, t.Reference, t.RefersTo
+	case ledger.Resolve:
+		t := r.Op.Resolve()
+		op.Hold, op.Post = t.Hold, t.Action == ledger.Post
+	case ledger.Amend:
+		t := r.Op.Amend()
+		op.Account, op.IfVersion, op.Overdraft = t.Account, t.IfVersion, t.Overdraft
+		op.DebitsBlocked, op.CreditsBlocked, op.Close = t.DebitsBlocked, t.CreditsBlocked, t.Close
+	case ledger.Cut, ledger.Expiry, ledger.HoldEnd:
+	}
+	result := books.Result{Outcome: books.Outcome(r.Outcome), DeclinedAccount: r.DeclinedAccount}
+	return books.Record{Op: op, Position: uint64(r.Position), Time: r.Time, Writer: r.Writer.Name, Result: result, HoldLegs: bookLegs(r.HoldLegs)}
+}
+
+func bookLegs(legs []ledger.Leg) (converted []books.Leg) {
+	for _, leg := range legs {
+		converted = append(converted, books.Leg{Debit: leg.Debit, Credit: leg.Credit, Amount: leg.Amount})
+	}
+	return converted
+}
+
+// bookAccount converts nil to the zero value.
+func bookAccount(a *ledger.Account) books.Account {
+	if a == nil {
+		return books.Account{}
+	}
+	return books.Account{
+		ID: a.ID, Currency: a.Currency, Overdraft: a.Overdraft, Balance: a.Balance, Held: a.Held,
+		Version: a.Version, DebitsBlocked: a.DebitsBlocked, CreditsBlocked: a.CreditsBlocked, Closed: a.Closed,
+	}
+}
+
+func sameOp(a, b ledger.Op) bool { return sameRecord(&ledger.Record{Op: a}, &ledger.Record{Op: b}) }
 
 func sameRecord(a, b *ledger.Record) bool {
 	if a == nil || b == nil {
 		return a == b
 	}
-	return a.Position == b.Position && a.Time == b.Time && a.Outcome == b.Outcome && sameOp(a.Op, b.Op)
+	var first, second [256]byte
+	return a.DeclinedAccount == b.DeclinedAccount && slices.Equal(a.HoldLegs, b.HoldLegs) &&
+		slices.Equal(new(booked(a)).Append(first[:0]), new(booked(b)).Append(second[:0]))
 }

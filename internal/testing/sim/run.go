@@ -23,7 +23,9 @@
 //	replaced_disks.go          the one wait for an operator that P5 allows
 //	upgrade.go                 mixed builds, rollbacks, and the cluster version
 //	fault_budget.go            how many disks may forget while the promises still hold
+//	workload.go                the requests that clients draw
 //	clients.go, model.go       checks of the promises as a client sees them
+//	payments.go                transactions, holds, amendments and cuts, and their checks
 //	oracle*.go, reference.go   checks that need global knowledge
 //	spare.go                   the check that as many replicas may fail as status says
 //	heal.go                    the end of the faults, and the checks of liveness (P5)
@@ -92,6 +94,7 @@ func drawWholePlan(seed uint64, random *rand.Rand) plan {
 	p.drawMembership(seed)
 	p.drawUpgrade(seed)
 	p.drawColdStart(seed)
+	p.drawPayments(seed)
 	return p
 }
 

@@ -88,6 +88,9 @@ func (w *world) executeSettings(e *vsr.Entry, before, after statemachine.Setting
 
 // editSettings makes one of the changes that an operator can.
 func (w *world) editSettings(next *statemachine.Settings) {
+	if w.oracle.reference.keepsIDs() && w.chance(w.plan.payments/2) {
+		next.MaxHolds, next.RetainIDs = pick[int64](w.rand, 0, 2, 10), pick(w.rand, 0, w.plan.retainIDs, w.plan.retainIDs)
+	}
 	switch w.rand.IntN(4) {
 	case 0:
 		next.MaxAccounts = int64(len(w.oracle.reference.opened) + 1 + w.rand.IntN(5))

@@ -151,6 +151,9 @@ func (w *world) fillDisks(bytes int) (saved *operation) {
 
 func (w *world) lastCommitted() *operation {
 	records := w.oracle.reference.records
+	for records[len(records)-1].Op.Kind.EndsHold() {
+		records = records[:len(records)-1]
+	}
 	return w.clients.operation(records[len(records)-1].Op)
 }
 
