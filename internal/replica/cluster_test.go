@@ -50,6 +50,8 @@ type machine struct {
 	distance time.Duration // a frame takes the sum of its two ends' distances
 	forwards int           // how many batches it has sent to the primary
 
+	lookupTime time.Duration // how long a look-up job waits before it runs
+
 	losesForwards bool
 	losesReports  bool // those that it sends
 	losesBulk     bool // the bulk frames that are sent to it
@@ -159,7 +161,11 @@ func (m *machine) Go(lane work.Lane, job work.Job) {
 	if m.hangs && lane == work.Apply {
 		return
 	}
-	m.after(0, func() {
+	var delay time.Duration
+	if lane == work.Lookup {
+		delay = m.lookupTime
+	}
+	m.after(delay, func() {
 		if then := job(); then != nil {
 			then()
 		}

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/flow"
@@ -20,9 +21,10 @@ type search struct {
 	covers    vsr.Index           // an entry that was executed before the search began; zero if there has been no search
 	expiry    statemachine.Expiry // at that time
 	idsLeft   int                 // that have yet to be searched for
+	skewed    bool                // the parts were read at different positions, and the answer names the earliest
 }
 
-// plain reports whether a read asks only for records. A record never changes, so such a read's
+// plain reports whether a read asks only for records. A retained record never changes, so such a read's
 // ids may be searched for early, in parts, or together with those of other reads.
 func (q *read) plain() bool {
 	return len(q.Operations) > 0 && len(q.Accounts) == 0 && !q.Holds && q.retries == nil
@@ -167,29 +169,23 @@ func (s *reader) onSearched(part *partResult, through vsr.Point) {
 	if q.plain() {
 		copy(q.answer.Operations[part.from:], part.found.Operations)
 		copy(q.answer.digests[part.from:], part.found.digests)
+		q.skewed = q.skewed || q.idsLeft < len(q.Operations) && part.found.OperationsAt != q.answer.OperationsAt
 		q.answer.OperationsAt = min(q.answer.OperationsAt, part.found.OperationsAt)
 	} else {
 		q.answer = part.found
 	}
 	q.idsLeft -= part.to - part.from
-	if q.idsLeft > 0 {
-		return
+	if q.idsLeft == 0 {
+		s.confirmAbsences(q)
 	}
-	// The answer is that of the earliest part's position.
-	for i, record := range q.answer.Operations {
-		if record != nil && record.Position > q.answer.OperationsAt {
-			q.answer.replaceRecord(i, nil)
-		}
-	}
-	s.confirmAbsences(q)
 }
 
-// extend brings the answers of early searches up to date. It runs in a job, and reports false if the searches must be repeated.
+// extend brings the answers of early or skewed searches up to date. It runs in a job, and reports false if the searches must be repeated.
 func (s *reader) extend(reads []*read) bool {
 	var absent []ledger.ID
 	after := ledger.Position(math.MaxUint64)
 	for _, q := range reads {
-		if q.expiry != reads[0].expiry {
+		if q.expiry != reads[0].expiry || slices.ContainsFunc(q.answer.Operations, q.expiry.MayChange) {
 			return false
 		}
 		absent = append(absent, missing(q.Operations, q.answer.Operations)...)

@@ -110,7 +110,7 @@ func (t *tenantQueue) take() *lookupJob {
 	job, limit := &lookupJob{queue: t}, max(t.jobIDs, minJobIDs)
 	for len(t.reads) > 0 && job.ids < limit {
 		part := lookupPart{t.reads[0], t.taken, len(t.reads[0].Operations)}
-		if part.plain() && part.to-part.from > limit {
+		if part.plain() && !part.repeated && part.to-part.from > limit {
 			part.to = part.from + limit - job.ids
 			t.taken = part.to
 		} else {

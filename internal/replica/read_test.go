@@ -110,3 +110,21 @@ func TestAStormOfLookUpsDelaysNoLightTenantAndSharesWithAHeavyOne(t *testing.T) 
 		t.Errorf("the tenants have had %v ids, and the queue is %+v", served, queue)
 	}
 }
+
+// The second half of the look-up waits for its job, while the ids of both halves are written.
+func TestALookUpInPartsIsOfOnePosition(t *testing.T) {
+	c := newCluster(t, farSite)
+	m, ids := c.machines[1], make([]ledger.ID, 4*minJobIDs)
+	ids[0], ids[len(ids)-1] = ledger.ID{1, 0, 1}, ledger.ID{1, 0, 2}
+	m.lookupTime = 20 * ms
+	var got Answer
+	m.read(Query{Operations: ids}, func(answer Answer, _ time.Duration) { got = answer })
+	c.runFor(25 * ms)
+	for range 2 {
+		m.write(func(time.Duration) {})
+	}
+	c.runFor(time.Second)
+	if got.OperationsAt != 2 || got.Operations[0] == nil || got.Operations[len(ids)-1] == nil {
+		t.Errorf("got %+v", got)
+	}
+}

@@ -10,8 +10,14 @@ import (
 // maxScanned bounds the records that [Machine.Extend] reads, to about a third of a millisecond.
 const maxScanned = 16 << 10
 
-// An Expiry says how far history has expired. While it stays the same, a look-up's answer can only change from absent to a new record.
+// An Expiry says how far history has expired.
 type Expiry struct{ oldest, firstRecord, firstID ledger.Position }
+
+// MayChange reports whether what a look-up has found may change without more expiry. That is so of anything but a retained record:
+// an account may be opened with an expired id, and a hold that has outlived its record may end.
+func (e Expiry) MayChange(found *ledger.Record) bool {
+	return found != nil && found.Position < e.oldest
+}
 
 // Expiry returns how far history has expired now.
 func (m *Machine) Expiry() Expiry { return m.snapshot.Load().expiry() }

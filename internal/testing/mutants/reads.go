@@ -8,7 +8,7 @@ func init() {
 	mutants = append(mutants,
 		mutant{name: "own-head-serves-a-read", patches: []patch{{"vsr/read.go", `if !majority(passed, members) {`, `if false {`}}},
 		traced("voter-replies-with-its-commit", `m.Ticket, r.log.durable}`, `m.Ticket, r.log.committed.Index}`),
-		mutant{name: "early-search-is-not-extended", patches: []patch{{"replica/read.go", `case q.covers >= q.index:`, `case q.covers != 0:`}}},
+		mutant{name: "early-search-is-not-extended", patches: []patch{{"replica/read.go", `case q.covers >= q.index &&`, `case q.covers != 0 &&`}}},
 		traced("any-reply-serves-a-read", `m.Asker != r.incarnation || `, ``),
 		traced("reads-are-not-relayed", `if r.lead == nil && (`, `if false && (`),
 	)
