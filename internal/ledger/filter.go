@@ -18,3 +18,46 @@ func (r *Record) Names(account ID) bool {
 	}
 	return slices.ContainsFunc(legs, func(leg Leg) bool { return leg.Debit == account || leg.Credit == account })
 }
+
+// Prefilter removes from some records most of those that do not name an account. It compares ordinals, and so
+// avoids the cache misses of expanding each record. If the account is not found it removes nothing, so that
+// corruption of the table of accounts cannot hide a record.
+func (d Directory) Prefilter(records []StoredRecord, account ID) []StoredRecord {
+	ordinal, kept := d.find(&account), records[:0]
+	if ordinal == 0 {
+		return records
+	}
+	for i := range records {
+		if records[i].mayName(&account, ordinal) {
+			kept = append(kept, records[i])
+		}
+	}
+	return kept
+}
+
+func (r *StoredRecord) mayName(account *ID, ordinal Ordinal) bool {
+	switch {
+	case r.Op.shortLegs:
+		return shortLegsName(r.Op.terms, ordinal)
+	case r.Op.Kind == Resolve || r.Op.Kind == Expiry:
+		return shortLegsName(r.details, ordinal)
+	case r.Op.Kind == Transfer && r.Parties.Known():
+		return r.Parties.Debit == ordinal || r.Parties.Credit == ordinal
+	}
+	return r.Names(*account)
+}
+
+// shortLegsName searches a list that [skipLegs] has accepted, or that is missing.
+func shortLegsName(b []byte, account Ordinal) bool {
+	count, b, _ := uvarint(b)
+	for range count {
+		var debit, credit uint64
+		debit, b, _ = uvarint(b)
+		credit, b, _ = uvarint(b)
+		if Ordinal(debit) == account || Ordinal(credit) == account {
+			return true
+		}
+		_, b, _ = uvarint(b)
+	}
+	return false
+}

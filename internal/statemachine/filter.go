@@ -1,7 +1,7 @@
 package statemachine
 
 import (
-	"slices"
+	"math"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 )
@@ -15,16 +15,24 @@ const (
 // RecordsOf scans history from a position, and returns the records that name an account, and the first position
 // that it has not covered. It stops after last, or with about maxBytes, and sooner if the records are large.
 func (m *Machine) RecordsOf(account ledger.ID, from, last ledger.Position, maxBytes int) (found []ledger.Record, next ledger.Position, _ error) {
+	stored := recordBuffers.Get().(*recordList)
+	defer recordBuffers.Put(stored)
 	for steps := (last-from)/scanStepRecords + 1; steps > 0 && from <= last && maxBytes > 0; steps-- {
-		records, err := m.RecordsThrough(from, last, scanStepBytes)
-		if err != nil || len(records) == 0 {
+		snap, err := m.readRetained(stored, from, int(min(last-from+1, scanStepRecords)), scanStepBytes)
+		if err != nil || len(*stored) == 0 {
 			return found, from, err
 		}
-		from += ledger.Position(len(records))
-		for _, r := range slices.DeleteFunc(records, func(r ledger.Record) bool { return !r.Names(account) }) {
-			r.Op.Detach() // or each record would keep its whole block in memory
-			found = append(found, r)
-			maxBytes -= recordBytes + r.VariableBytes()
+		from += ledger.Position(len(*stored))
+		records, err := expandRecords(snap.accounts.Prefilter(*stored, account), snap, math.MaxInt)
+		if err != nil {
+			return nil, 0, err
+		}
+		for i := range records {
+			if r := &records[i]; r.Names(account) {
+				r.Op.Detach() // or each record would keep its whole block in memory
+				found = append(found, *r)
+				maxBytes -= recordBytes + r.VariableBytes()
+			}
 		}
 	}
 	return found, from, nil
