@@ -113,3 +113,19 @@ func (d Directory) WarmRecords(records []StoredRecord) {
 	}
 	runtime.KeepAlive(touched)
 }
+
+// WarmParties is [Directory.WarmRecords], and also loads the cells that [Directory.VerifyParties] will need.
+func (d Directory) WarmParties(records []StoredRecord) {
+	d.WarmRecords(records)
+	hashes := make([]uint64, 0, 2*Stride)
+	for i := range records {
+		if p := records[i].Parties; records[i].Op.Kind == Transfer && p.Known() && d.Holds(p) {
+			hashes = append(hashes, d.table.hash(&d.attributes(p.Debit).id), d.table.hash(&d.attributes(p.Credit).id))
+		}
+	}
+	touched := Ordinal(0)
+	for _, hash := range hashes {
+		touched += d.table.first(hash).ordinal()
+	}
+	runtime.KeepAlive(touched)
+}
