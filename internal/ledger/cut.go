@@ -150,10 +150,10 @@ func (c *CutSource) AppendAccounts(b []byte, skip, count int) []byte {
 }
 
 // CutAccounts decodes what [CutSource.AppendAccounts] encoded after skipping some accounts. It passes over the first
-// few of those rows, and returns the next count. It reports false if the rows are malformed.
-func (d Directory) CutAccounts(encoded []byte, skipped, pass, count int) ([]Account, bool) {
+// few of those rows, and returns the next count and the bytes after them. It reports false if the rows are malformed.
+func (d Directory) CutAccounts(encoded []byte, skipped, pass, count int) (_ []Account, rest []byte, ok bool) {
 	if skipped+pass+count > d.count {
-		return nil, false
+		return nil, nil, false
 	}
 	rows, accounts := wire.NewReader(encoded), make([]Account, 0, count)
 	for i := range pass + count {
@@ -165,17 +165,17 @@ func (d Directory) CutAccounts(encoded []byte, skipped, pass, count int) ([]Acco
 			accounts = append(accounts, accountOf(d.checked(Ordinal(skipped+i+1)), balance, int64(word>>1), c))
 		}
 	}
-	return accounts, rows.Err() == nil
+	return accounts, rows.Take(rows.Len()), rows.Err() == nil
 }
 
-// CutHolds decodes what [CutSource.AppendHolds] encoded. It passes over the first few rows, and gives the others to take
-// until that returns false. It reports false if the rows are malformed.
-func (d Directory) CutHolds(encoded []byte, pass int, take func(Record) bool) bool {
+// CutHolds decodes what [CutSource.AppendHolds] encoded. It passes over the first few rows, and offers the others to take.
+// It returns the bytes from the first row that take declines, and reports false if the rows are malformed.
+func (d Directory) CutHolds(encoded []byte, pass int, take func(Record) bool) (rest []byte, ok bool) {
 	for i := 0; len(encoded) > 0; i++ {
 		var r StoredRecord
 		h, ok := decodeHold(encoded, &r)
 		if !ok || i >= pass && !r.Expand(d) {
-			return false
+			return nil, false
 		}
 		if i >= pass {
 			r.Detach()
@@ -185,5 +185,5 @@ func (d Directory) CutHolds(encoded []byte, pass int, take func(Record) bool) bo
 		}
 		encoded = encoded[len(h.row):]
 	}
-	return true
+	return encoded, true
 }

@@ -34,21 +34,23 @@ func (m *Machine) ReadCut(id ledger.ID, from uint64, maxBytes int) (page ledger.
 	rows := holds.Rows() + accounts.Rows()
 	next, room := int(min(from, uint64(rows))), max(maxBytes, 1)
 	if next < holds.Rows() {
-		err = m.readCutPart(holds, next, func(encoded []byte, first, _ int) bool {
-			return snap.accounts.CutHolds(encoded, next-first, func(hold ledger.Record) bool {
+		err = m.readCutPart(holds, next, func(encoded []byte, first, _ int) (int, []byte, bool) {
+			rest, ok := snap.accounts.CutHolds(encoded, next-first, func(hold ledger.Record) bool {
 				room -= recordBytes + hold.VariableBytes()
-				if room >= 0 || len(page.OpenHolds) == 0 {
+				fits := room >= 0 || len(page.OpenHolds) == 0
+				if fits {
 					page.OpenHolds = append(page.OpenHolds, hold)
 				}
-				return room > 0
+				return fits
 			})
+			return len(page.OpenHolds), rest, ok
 		})
 		next += len(page.OpenHolds)
 	}
 	if row := next - holds.Rows(); err == nil && row >= 0 && next < rows && room > 0 {
-		err = m.readCutPart(accounts, row, func(encoded []byte, first, end int) (ok bool) {
-			page.Accounts, ok = snap.accounts.CutAccounts(encoded, first, row-first, min(end-row, max(room/accountBytes, 1)))
-			return ok
+		err = m.readCutPart(accounts, row, func(encoded []byte, first, end int) (taken int, rest []byte, ok bool) {
+			page.Accounts, rest, ok = snap.accounts.CutAccounts(encoded, first, row-first, min(end-row, max(room/accountBytes, 1)))
+			return len(page.Accounts), rest, ok
 		})
 		next += len(page.Accounts)
 	}
@@ -78,9 +80,9 @@ func (m *Machine) findCut(snap *snapshot, stored *storage.OpenCheckpoint, id led
 		return nil, ErrCutPending
 	}
 	var list cuts
-	err := m.readCutPart(stored.Contents.Table(cutsTable), 0, func(row []byte, _, _ int) bool {
+	err := m.readCutPart(stored.Contents.Table(cutsTable), 0, func(row []byte, _, _ int) (int, []byte, bool) {
 		list, _ = decodeCuts(row)
-		return true
+		return 1, nil, true
 	})
 	if i := slices.IndexFunc(list.kept, func(c *cut) bool { return c.position == at && c.id == id }); i >= 0 {
 		return list.kept[i], nil
@@ -88,19 +90,30 @@ func (m *Machine) findCut(snap *snapshot, stored *storage.OpenCheckpoint, id led
 	return nil, cmp.Or(err, storage.ErrDamaged)
 }
 
-// readCutPart passes decode the part of a table that has a row, and the range of the part's rows.
-func (m *Machine) readCutPart(table checkpoint.Table, row int, decode func(encoded []byte, first, end int) bool) error {
+// readCutPart passes decode some encoded rows of a table, which include a given row, and their range. decode returns
+// how many rows it has taken from that row on, and the bytes after those.
+func (m *Machine) readCutPart(table checkpoint.Table, row int, decode func(encoded []byte, first, end int) (taken int, rest []byte, ok bool)) error {
 	first := 0
 	for _, part := range table.Parts {
 		if row >= first+part.Rows {
 			first += part.Rows
 			continue
 		}
-		encoded, err := m.store.Blobs().ReadAll(part.Ref)
-		if err != nil || decode(encoded, first, first+part.Rows) {
-			return storage.AsDamage(err)
+		from, found := m.cutCursors.take(part.Ref, row-first)
+		if !found {
+			encoded, err := m.store.Blobs().ReadAll(part.Ref)
+			if err != nil {
+				return storage.AsDamage(err)
+			}
+			from = newCutCursor(part.Ref, 0, encoded)
 		}
-		break
+		taken, rest, ok := decode(from.rest, first+from.row, first+part.Rows)
+		next := newCutCursor(part.Ref, row-first+taken, rest) // before the check, so that no moment is uncovered
+		if !ok || !from.intact() {
+			break
+		}
+		m.cutCursors.put(next)
+		return nil
 	}
 	return storage.ErrDamaged
 }
