@@ -114,18 +114,27 @@ func (d Directory) WarmRecords(records []StoredRecord) {
 	runtime.KeepAlive(touched)
 }
 
-// WarmParties is [Directory.WarmRecords], and also loads the cells that [Directory.VerifyParties] will need.
+// WarmParties is [Directory.WarmRecords] for legs too, and also loads the cells that [Directory.VerifyParties] will need.
 func (d Directory) WarmParties(records []StoredRecord) {
 	d.WarmRecords(records)
+	legs := make([]shortLeg, 0, 4*Stride)
+	for i := range records {
+		if r := &records[i]; r.Op.shortLegs && d.Holds(r.Parties) {
+			legs = decodeShortLegs(legs, r.Op.terms, MaxLegs)
+		}
+	}
+	touched := int64(0)
+	for _, leg := range legs {
+		touched += d.attributes(leg.Debit).overdraft + d.attributes(leg.Credit).overdraft
+	}
 	hashes := make([]uint64, 0, 2*Stride)
 	for i := range records {
 		if p := records[i].Parties; records[i].Op.Kind == Transfer && p.Known() && d.Holds(p) {
 			hashes = append(hashes, d.table.hash(&d.attributes(p.Debit).id), d.table.hash(&d.attributes(p.Credit).id))
 		}
 	}
-	touched := Ordinal(0)
 	for _, hash := range hashes {
-		touched += d.table.first(hash).ordinal()
+		touched += int64(d.table.first(hash))
 	}
 	runtime.KeepAlive(touched)
 }
