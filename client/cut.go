@@ -68,13 +68,29 @@ func (c *Client) Cut(ctx context.Context, id ID) (Receipt, error) {
 // fails, ReadCut resumes at another. It waits [Options.Timeout] for each page, on a connection of its own.
 // The error is that of ctx or of visit, or may match [ErrNoCut] or [ErrCutExpired].
 func (c *Client) ReadCut(ctx context.Context, id ID, visit func(CutPage) error) error {
-	return c.readCut(ctx, id, func(p *page) error { return visit(CutPage{p.cutHeader(), p.records, p.accounts}) })
+	return c.readCut(ctx, id, ID{}, func(p *page) error { return visit(CutPage{p.cutHeader(), p.records, p.accounts}) })
 }
 
-func (c *Client) readCut(ctx context.Context, id ID, visit func(*page) error) error {
+// BalanceAt reads one account of a cut, as for a statement. It returns nil, and no error, if the account had not been
+// opened by then. The position is the cut's, and the errors are those of [Client.ReadCut].
+func (c *Client) BalanceAt(ctx context.Context, cut, id ID) (account *Account, position uint64, err error) {
+	if id == (ID{}) {
+		return nil, 0, invalid(errors.New("the account's id is all zeros"))
+	}
+	err = c.readCut(ctx, cut, id, func(p *page) error {
+		position = p.cut.GetPosition()
+		if len(p.accounts) > 0 {
+			account = &p.accounts[0]
+		}
+		return nil
+	})
+	return account, position, err
+}
+
+func (c *Client) readCut(ctx context.Context, id, account ID, visit func(*page) error) error {
 	var visitErr error
 	err := pager{
-		variant: variant{verb: pb.Verb_VERB_READ_CUT}, first: id[:],
+		variant: variant{verb: pb.Verb_VERB_READ_CUT, account: account}, first: id[:],
 		advance: func(p *page) ([]byte, error) {
 			if len(p.cut.GetNextPage()) == 0 {
 				return nil, nil
@@ -106,7 +122,7 @@ func (p *page) cutHeader() CutHeader {
 // An auditor then compares the header's digest with the one that was handed over when the cut was made.
 func (c *Client) VerifyCut(ctx context.Context, id ID, visit func(CutPage) error) (header CutHeader, err error) {
 	var digest *ledger.Digest
-	err = c.readCut(ctx, id, func(p *page) error {
+	err = c.readCut(ctx, id, ID{}, func(p *page) error {
 		if digest == nil {
 			header = p.cutHeader()
 			digest = ledger.NewDigest(header.PreviousDigest)

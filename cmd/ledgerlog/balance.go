@@ -12,6 +12,7 @@ import (
 
 type balanceVerb struct {
 	Accounts []client.ID `arg:"" name:"account" help:"All are read at one position."`
+	Cut      *client.ID  `placeholder:"ID" help:"Read them as they were at this cut."`
 	format
 	target
 }
@@ -59,7 +60,7 @@ func (v *balanceVerb) Run(ctx context.Context) error {
 		return err
 	}
 	defer c.Close()
-	accounts, position, err := c.Balances(ctx, v.Accounts)
+	accounts, position, err := v.read(ctx, c)
 	if err != nil {
 		return err
 	}
@@ -75,4 +76,15 @@ func (v *balanceVerb) Run(ctx context.Context) error {
 		return exitError{missing, exitDeclined}
 	}
 	return nil
+}
+
+func (v *balanceVerb) read(ctx context.Context, c *client.Client) (accounts []*client.Account, position uint64, err error) {
+	if v.Cut == nil {
+		return c.Balances(ctx, v.Accounts)
+	}
+	accounts = make([]*client.Account, len(v.Accounts))
+	for i := 0; i < len(accounts) && err == nil; i++ {
+		accounts[i], position, err = c.BalanceAt(ctx, *v.Cut, v.Accounts[i])
+	}
+	return accounts, position, cutError(err)
 }

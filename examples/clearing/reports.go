@@ -47,15 +47,17 @@ func post(balances map[client.ID]int64, records []client.Record) {
 // statement is one account's balance in two cuts, and its records between them.
 func (d *day) statement(ctx context.Context) (string, error) {
 	account, lines, change := d.euros(4), 0, map[client.ID]int64{}
-	opening, openingErr := d.balancesAt(ctx, "opening")
-	closing, closingErr := d.balancesAt(ctx, "closing")
-	err := d.payments.ReadLog(ctx, client.LogQuery{From: d.opening, Through: d.closing, Account: account}, func(page client.LogPage) error {
+	opening, from, openingErr := d.payments.BalanceAt(ctx, d.id("opening"), account)
+	closing, through, closingErr := d.payments.BalanceAt(ctx, d.id("closing"), account)
+	if opening == nil || closing == nil {
+		return "", errors.Join(errors.New("the account was not found in both cuts"), openingErr, closingErr)
+	}
+	err := d.payments.ReadLog(ctx, client.LogQuery{From: from, Through: through, Account: account}, func(page client.LogPage) error {
 		lines += len(page.Records)
 		post(change, page.Records)
 		return nil
 	})
-	return fmt.Sprintf("bank 4 opened with %d, changed by %d in %d records, and closed with %d", opening[account], change[account], lines, closing[account]),
-		errors.Join(openingErr, closingErr, err)
+	return fmt.Sprintf("bank 4 opened with %d, changed by %d in %d records, and closed with %d", opening.Balance, change[account], lines, closing.Balance), err
 }
 
 // feed keeps a copy of the balances, as a reporting database would. It starts from a cut, and stores its cursor

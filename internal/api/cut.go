@@ -23,6 +23,8 @@ type cutQuery struct {
 	token  []byte // empty for the first page
 	format pageFormat
 	seen   *pb.Seen // nil unless the reader has said
+
+	account ledger.ID // unless it is zero, the page has only this account
 }
 
 // A page's token is the start of the cut's digest, and then the page's offset as a uvarint. So a reader
@@ -40,7 +42,7 @@ func nextToken(page *ledger.CutPage) []byte {
 
 func (q *cutQuery) offset() (_ uint64, ok bool) {
 	offset, n := binary.Uvarint(q.token[min(tokenDigestBytes, len(q.token)):])
-	return offset, len(q.token) == 0 || offset > 0 && len(q.token) == tokenDigestBytes+n
+	return offset, len(q.token) == 0 || offset > 0 && len(q.token) == tokenDigestBytes+n && q.account == ledger.ID{}
 }
 
 // readCut returns a page of a cut. A cut never changes, so a later page needs a linearizable read only to
@@ -64,7 +66,35 @@ func (s *Server) readCut(ctx context.Context, memory *reservation, q cutQuery) (
 	if errors.Is(err, statemachine.ErrNoCut) {
 		return nil, failureError{missingCut(q.id, answer.Operations[0])}
 	}
-	return page, err
+	if err == nil && q.account != (ledger.ID{}) {
+		err = s.narrowToAccount(ctx, memory.tenant, q, page)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return page, nil
+}
+
+// narrowToAccount replaces the contents of a cut's page by the query's account. The cut is already known
+// to exist, so an account that a linearizable read does not find is not in the cut.
+func (s *Server) narrowToAccount(ctx context.Context, t *tenant, q cutQuery, page *ledger.CutPage) error {
+	page.OpenHolds, page.Accounts, page.Next = nil, nil, 0
+	answer, err := s.awaitRead(ctx, replica.Query{Accounts: []ledger.ID{q.account}, Tenant: t.id})
+	if err != nil || answer.Accounts[0] == nil {
+		return err
+	}
+	page.Accounts, err = inTurn(ctx, s.pages, t, q.format, func() ([]ledger.Account, int, error) {
+		offset, err := s.backend.OffsetInCut(q.id, q.account)
+		if err != nil {
+			return nil, 0, err
+		}
+		one, err := s.backend.ReadCut(q.id, offset, 1)
+		if err == nil && (one.Digest != page.Digest || len(one.Accounts) > 0 && one.Accounts[0].ID != q.account) {
+			err = errCorruptResult
+		}
+		return one.Accounts, 0, err
+	})
+	return err
 }
 
 // awaitCut reads a page, and waits for up to readWait if the cut is still being stored.
@@ -72,6 +102,9 @@ func (s *Server) awaitCut(ctx context.Context, t *tenant, q cutQuery) (*ledger.C
 	offset, ok := q.offset()
 	if !ok {
 		return nil, errWrongToken
+	}
+	if q.account != (ledger.ID{}) {
+		q.format.maxBytes = 1 // only the header is wanted
 	}
 	for began := time.Now(); ; time.Sleep(cutPoll) {
 		page, err := inTurn(ctx, s.pages, t, q.format, func() (*ledger.CutPage, int, error) {

@@ -76,11 +76,8 @@ func (s *session) readLog(r reply, request *pb.StreamRequest) *pb.Failure {
 		return failf(pb.Reason_REASON_INVALID, "reading the log takes one position, as a varint")
 	}
 	query := pageQuery{from: ledger.Position(from), format: packedPages, follow: request.GetFollow(), seen: request.GetSeen(), understands: r.understands}
-	if account := request.GetAccount(); len(account) > 0 {
-		copy(query.account[:], account)
-		if len(account) != idBytes || query.account == (ledger.ID{}) {
-			return failf(pb.Reason_REASON_INVALID, "the account must be an id of %d bytes, not all zeros", idBytes)
-		}
+	if f := unpackFilter(&query.account, request.GetAccount()); f != nil {
+		return f
 	}
 	s.sendPage(r, func(r *reply) int {
 		r.logPage, r.err = s.server.readPage(s.server.closed, s.memory, query)
@@ -96,6 +93,9 @@ func (s *session) readCut(r reply, request *pb.StreamRequest) *pb.Failure {
 		return failf(pb.Reason_REASON_INVALID, "reading a cut takes its id, and then the page")
 	}
 	query := cutQuery{id: ledger.ID(payload), token: bytes.Clone(payload[idBytes:]), format: packedPages, seen: request.GetSeen()}
+	if f := unpackFilter(&query.account, request.GetAccount()); f != nil {
+		return f
+	}
 	if _, ok := query.offset(); !ok {
 		return errWrongToken.Failure
 	}
@@ -107,6 +107,15 @@ func (s *session) readCut(r reply, request *pb.StreamRequest) *pb.Failure {
 		}
 		return costOfCut(r.cut)
 	})
+	return nil
+}
+
+// unpackFilter is [parseFilter] for the batch stream.
+func unpackFilter(account *ledger.ID, packed []byte) *pb.Failure {
+	copy(account[:], packed)
+	if len(packed) > 0 && (len(packed) != idBytes || *account == ledger.ID{}) {
+		return failf(pb.Reason_REASON_INVALID, "the account must be an id of %d bytes, not all zeros", idBytes)
+	}
 	return nil
 }
 

@@ -23,7 +23,7 @@ func (r *Record) Names(account ID) bool {
 // avoids the cache misses of expanding each record. If the account is not found it removes nothing, so that
 // corruption of the table of accounts cannot hide a record.
 func (d Directory) Prefilter(records []StoredRecord, account ID) []StoredRecord {
-	ordinal, kept := d.find(&account), records[:0]
+	ordinal, kept := d.Find(account), records[:0]
 	if ordinal == 0 {
 		return records
 	}
@@ -61,3 +61,6 @@ func shortLegsName(b []byte, account Ordinal) bool {
 	}
 	return false
 }
+
+// Find returns an account's ordinal, or zero.
+func (d Directory) Find(account ID) Ordinal { return d.find(&account) }

@@ -63,6 +63,22 @@ func (m *Machine) ReadCut(id ledger.ID, from uint64, maxBytes int) (page ledger.
 	return page, err
 }
 
+// OffsetInCut returns how many holds and accounts precede an account in a cut. For an account that was opened
+// later, the offset is beyond the cut's end. The caller must have seen that the account exists.
+func (m *Machine) OffsetInCut(id, account ledger.ID) (uint64, error) {
+	stored := m.store.Newest()
+	snap := m.snapshot.Load()
+	c, err := m.findCut(snap, stored, id)
+	if err != nil {
+		return 0, err
+	}
+	ordinal := snap.accounts.Find(account)
+	if ordinal == 0 {
+		return 0, storage.ErrBusy // a repair has taken the state back
+	}
+	return uint64(stored.Contents.Table(c.holdsTable()).Rows()) + uint64(ordinal-1), nil
+}
+
 // findCut returns the latest cut with an id, as a checkpoint describes it. The checkpoint may be nil.
 func (m *Machine) findCut(snap *snapshot, stored *storage.OpenCheckpoint, id ledger.ID) (*cut, error) {
 	var at ledger.Position

@@ -274,6 +274,24 @@ func readWholeCut(s *Machine, id ledger.ID, pageBytes int) (whole ledger.CutPage
 	return whole, err
 }
 
+// compareStatements checks each account's filtered records against all that are retained.
+func (r *paymentsRun) compareStatements(s *Machine) {
+	for _, account := range r.model.accounts {
+		var got, want []ledger.Record
+		for from := r.model.oldest; from <= s.Last(); {
+			records, next, err := s.RecordsOf(account.ID, from, min(from+6, s.Last()), 100)
+			check(r.t, err)
+			got, from = append(got, records...), next
+		}
+		for _, record := range r.model.records[r.model.oldest-1:] {
+			if record.Names(account.ID) {
+				want = append(want, record)
+			}
+		}
+		r.requireEqual("a statement", got, want)
+	}
+}
+
 func (r *paymentsRun) compareCuts(s *Machine) {
 	seen := map[ledger.ID]bool{}
 	for i, want := range slices.Backward(r.model.cuts) {
@@ -317,6 +335,7 @@ func (r *paymentsRun) shake() {
 	r.requireEqual("the state hash", r.shaken.State().Hash, r.steady.State().Hash)
 	r.compareReads(r.shaken)
 	r.compareCuts(r.shaken)
+	r.compareStatements(r.shaken)
 }
 
 func (r *paymentsRun) catchUp() {

@@ -154,6 +154,14 @@ func BenchmarkReports(b *testing.B) {
 			request.Page = page.Msg.GetNextPage()
 		}
 	}, "cut", "show", cut.ID.String())
+	last := k.accounts[len(k.accounts)-1]
+	k.each(b, "one-account-of-cut", func() error {
+		_, _, err := k.ledger.BalanceAt(ctx, cut.ID, last)
+		return err
+	}, func(s stock) error {
+		_, err := s.ReadCut(ctx, connect.NewRequest(&pb.ReadCutRequest{Id: cut.ID.String(), Account: last.String()}))
+		return err
+	}, "balance", last.String(), "--cut", cut.ID.String())
 	b.Run("verify/command", func(b *testing.B) {
 		for b.Loop() {
 			k.Must(exec.Command(testcluster.Program, "cut", "verify", cut.ID.String(), "--config", k.ConfigPath()).Run())
