@@ -422,7 +422,8 @@ func TestKeptReceiptsStopUndatedIDsBeforeTheyFillTheDisks(t *testing.T) {
 	// Refusals come and go until all that can be freed has been, so the limit is on the ids that are taken, and not on time.
 	taken, began := 0, c.now
 	for !refusing() || c.runUntil(3*time.Second, func() bool { return !refusing() }) {
-		if taken += c.offer(rate, 100*time.Millisecond).timely; taken > 20*rate || c.now-began > time.Minute {
+		taken += c.offer(rate, 100*time.Millisecond).timely
+		if taken > 20*rate || c.now-began > time.Minute {
 			t.Fatalf("%d undated ids were taken, and they are still not refused for good\n  %s", taken, c.describeAll())
 		}
 		if c.outOfSpace() {
