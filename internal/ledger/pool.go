@@ -3,8 +3,8 @@ package ledger
 // A slot is the index of a row in a [pool], counted from 1. Zero means no row.
 type slot uint32
 
-// poolPageRows is the number of rows in a page of a [pool].
-const poolPageRows = 128
+// poolPageRows is large enough that the list of pages for millions of rows stays in the processor's cache.
+const poolPageRows = 1024
 
 // A pool is a slab allocator for rows that have no pointers. A row never moves, so a copy of
 // the pool can read its rows from another goroutine while more are allocated.
