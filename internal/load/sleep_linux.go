@@ -1,27 +1,36 @@
 package load
 
 import (
-	"runtime"
+	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// Go's timers wake through epoll, whose timeout is in whole milliseconds. That
-// would add up to a millisecond to every latency, so a pacer sleeps in the kernel.
+// A sleeper suspends one goroutine for precise, short times.
+//
+// Go's timers wake through epoll's timeout, which is in whole milliseconds, and that would add to every
+// latency. A sleep in the kernel would keep the processor from the goroutines that the sleeper has just
+// started. A timerfd has neither fault: Go polls it like a socket.
+type sleeper struct {
+	fd    int
+	timer *os.File
+	count [8]byte // of expirations, which nothing needs
+}
 
-// sleepPrecisely prepares the calling goroutine for sleep, until it calls undo.
-func sleepPrecisely() (undo func()) {
-	runtime.LockOSThread()
-	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0) // without it, sleeps run 50 µs over
-	return func() {
-		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0) // the default
-		runtime.UnlockOSThread()
+func newSleeper() (*sleeper, error) {
+	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("timerfd_create", err)
 	}
+	return &sleeper{fd: fd, timer: os.NewFile(uintptr(fd), "timer")}, nil
 }
 
 // sleep may return early.
-func sleep(d time.Duration) {
-	spec := unix.NsecToTimespec(int64(d))
-	_ = unix.Nanosleep(&spec, nil)
+func (s *sleeper) sleep(d time.Duration) {
+	if d > 0 && unix.TimerfdSettime(s.fd, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}, nil) == nil {
+		_, _ = s.timer.Read(s.count[:])
+	}
 }
+
+func (s *sleeper) close() { s.timer.Close() }

@@ -4,6 +4,8 @@ package load
 
 import "time"
 
-func sleepPrecisely() (undo func()) { return func() {} }
+type sleeper struct{}
 
-func sleep(d time.Duration) { time.Sleep(d) }
+func newSleeper() (*sleeper, error)    { return new(sleeper), nil }
+func (*sleeper) sleep(d time.Duration) { time.Sleep(d) }
+func (*sleeper) close()                {}
