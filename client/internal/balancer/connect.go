@@ -44,12 +44,14 @@ func (b *Balancer) connect(ctx context.Context, r *replica) (*connection, *pb.He
 	defer b.mu.Unlock()
 	switch {
 	case err == nil:
-		r.failedHandshakes = 0
+		r.failedHandshakes, r.turnedAway = 0, 0
 		r.host.handshakes.Add(1)
 		b.discover(r, health)
 		b.setDegraded(r, health.GetDegraded())
 	case ctx.Err() == nil && time.Since(began) > firstHeadStart: // a proxy for a dead replica fails sooner
 		r.failedHandshakes++
+	case ctx.Err() == nil:
+		r.turnedAway++
 	}
 	return conn, health, err
 }

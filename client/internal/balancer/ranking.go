@@ -51,6 +51,7 @@ type replica struct {
 	watched     bool            // watchDegraded is running
 
 	failedHandshakes int            // slow failures since the last success, for the back-off
+	turnedAway       int            // the same for quick failures, as from a replica that sheds load
 	dialled          bool           // at least once
 	failures         int            // dials in a row that have failed, for the back-off
 	heldSince        timing.Instant // since when the circuit breaker has held back every dial, or zero
