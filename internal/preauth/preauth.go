@@ -8,6 +8,7 @@
 // cannot use up, however many there are.
 //
 // Start with [Limiter]. conn.go limits the bytes and the processor time of one connection.
+// queue.go lets a crowd of real clients wait for their turns.
 package preauth
 
 import (
@@ -29,6 +30,9 @@ const (
 	// remembered. At most twice as many are remembered.
 	rememberedSources = 8192
 
+	// maxLoans bounds the loans that a pool saves up. See [pool.loans].
+	maxLoans = 64
+
 	warningInterval = 10 * time.Second
 )
 
@@ -37,6 +41,8 @@ type Limits struct {
 	// Connections is how many connections may be open from known addresses. The same number may
 	// be open from all other addresses.
 	Connections int
+	// Queued is how many more may wait for a place, from each of those two groups. See [Limiter.Enqueue].
+	Queued int
 	// Processors is how many connections from known addresses may compute at once.
 	// All other connections share one processor.
 	Processors int
@@ -56,52 +62,84 @@ type Limiter struct {
 	// The known addresses, in two generations. When the newer is full, the older is dropped.
 	newer, older map[netip.Prefix]bool
 	admitted     uint64    // connections so far
+	shedding     bool      // see [Limiter.Shed]
 	warnedAt     time.Time // when the last warning was logged
 }
 
 // A pool is the connections that share one set of limits.
 type pool struct {
 	sources     map[netip.Prefix]*source
-	connections int           // over all sources
+	connections int           // that have a place, over all sources
+	placed      list.List     // the same connections, oldest first
 	tokens      chan struct{} // a semaphore with one token for each connection that is computing
+	queue       queue
+	// loans is how many more connections may compute as if their addresses were known. Each unknown address that
+	// authenticates earns one loan. So a crowd of real clients gets all the processors, and a flood gets one.
+	loans int
 }
 
 // A source is the connections of one address in one pool.
 type source struct {
 	address     netip.Prefix
-	connections list.List // of *Conn, oldest first
+	connections list.List // of the *Conn that have a place, oldest first
+	queued      list.List // of those that have none yet
+	ready       list.List // of those queued connections that await a place
 	// A connection needs one of its source's tokens before it may queue for one of the pool's.
 	// Both queues are first in, first out, so addresses are served round-robin.
-	tokens chan struct{}
+	tokens, lentTokens chan struct{}
 }
 
 // New returns a limiter that knows no address yet.
 func New(limits Limits, logger *slog.Logger) *Limiter {
 	return &Limiter{
 		limits: limits, logger: logger, newer: map[netip.Prefix]bool{},
-		known:   pool{sources: map[netip.Prefix]*source{}, tokens: make(chan struct{}, max(limits.Processors, 1))},
-		unknown: pool{sources: map[netip.Prefix]*source{}, tokens: make(chan struct{}, 1)},
+		known:   pool{sources: map[netip.Prefix]*source{}, queue: newQueue(), tokens: make(chan struct{}, max(limits.Processors, 1))},
+		unknown: pool{sources: map[netip.Prefix]*source{}, queue: newQueue(), tokens: make(chan struct{}, 1)},
 	}
 }
 
 // Admit puts a newly accepted connection under the limits. It never blocks.
 func (l *Limiter) Admit(raw net.Conn) *Conn {
 	c := &Conn{Conn: raw, limiter: l, released: make(chan struct{})}
-	evicted, warn := l.add(c)
-	if warn {
-		l.logger.Warn("too many connections have not authenticated: closing one of the address that has the most",
-			"port", raw.LocalAddr(), "from", evicted.RemoteAddr())
-	}
-	if evicted != nil {
-		evicted.Close()
-	}
+	l.evict(l.add(c))
 	return c
 }
 
+// evict closes connections that have been removed to make room.
+func (l *Limiter) evict(evicted []*Conn, warn bool) {
+	if warn {
+		l.logger.Warn("too many connections have not authenticated: closing one of the address that has the most",
+			"port", evicted[0].LocalAddr(), "from", evicted[0].RemoteAddr())
+	}
+	for _, c := range evicted {
+		c.drop()
+	}
+}
+
 // add returns the connection that must be closed to make room, if any, and whether to log that.
-func (l *Limiter) add(c *Conn) (evicted *Conn, warn bool) {
+func (l *Limiter) add(c *Conn) (evicted []*Conn, warn bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.register(c)
+	c.pool.place(c)
+	if c.pool.connections <= l.limits.Connections {
+		return nil, false
+	}
+	victim := c.pool.victim()
+	l.removeLocked(victim)
+	return []*Conn{victim}, l.mayWarn()
+}
+
+func (l *Limiter) mayWarn() bool {
+	due := time.Since(l.warnedAt) >= warningInterval
+	if due {
+		l.warnedAt = time.Now()
+	}
+	return due
+}
+
+// register finds a new connection's pool and source, and starts its lifetime.
+func (l *Limiter) register(c *Conn) {
 	address := sourceOf(c.RemoteAddr())
 	c.pool = &l.unknown
 	if l.newer[address] || l.older[address] {
@@ -109,24 +147,33 @@ func (l *Limiter) add(c *Conn) (evicted *Conn, warn bool) {
 	}
 	c.source = c.pool.sources[address]
 	if c.source == nil {
-		c.source = &source{address: address, tokens: make(chan struct{}, cap(c.pool.tokens))}
+		c.source = &source{address: address, tokens: make(chan struct{}, cap(c.pool.tokens)), lentTokens: make(chan struct{}, cap(l.known.tokens))}
 		c.pool.sources[address] = c.source
 	}
 	l.admitted++
 	c.number = l.admitted
-	c.element = c.source.connections.PushBack(c)
 	c.expiry = time.AfterFunc(l.limits.Lifetime, c.expire)
-	c.pool.connections++
-	if c.pool.connections <= l.limits.Connections {
-		return nil, false
+}
+
+// place gives a connection a place in the pool.
+func (p *pool) place(c *Conn) {
+	c.element, c.inPool = c.source.connections.PushBack(c), p.placed.PushBack(c)
+	p.connections++
+	c.placedAt = time.Now()
+	c.sourceTokens, c.poolTokens = c.source.tokens, p.tokens
+	if p.loans > 0 {
+		p.loans--
+		c.sourceTokens, c.poolTokens = c.source.lentTokens, c.limiter.known.tokens
 	}
-	evicted = c.pool.victim()
-	l.removeLocked(evicted)
-	warn = time.Since(l.warnedAt) >= warningInterval
-	if warn {
-		l.warnedAt = time.Now()
+}
+
+// rerank must be called after each change to a source's lists.
+func (p *pool) rerank(s *source) {
+	p.queue.longest.update(s, s.queued.Len() > 0)
+	p.queue.next.update(s, s.ready.Len() > 0)
+	if s.connections.Len()+s.queued.Len() == 0 {
+		delete(p.sources, s.address)
 	}
-	return evicted, warn
 }
 
 // victim chooses a connection to close, from the address that has the most. It prefers the oldest
@@ -152,7 +199,7 @@ func (p *pool) victim() *Conn {
 	return largest.oldest()
 }
 
-func (s *source) oldest() *Conn { return s.connections.Front().Value.(*Conn) }
+func (s *source) oldest() *Conn { return first(&s.connections) }
 
 // outranks reports whether s has more connections than another source, or as many and an older one.
 func (s *source) outranks(other *source) bool {
@@ -166,7 +213,7 @@ func (s *source) outranks(other *source) bool {
 func (l *Limiter) remove(c *Conn) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if c.element == nil {
+	if c.element == nil && c.queued == nil {
 		return false
 	}
 	l.removeLocked(c)
@@ -174,14 +221,22 @@ func (l *Limiter) remove(c *Conn) bool {
 }
 
 func (l *Limiter) removeLocked(c *Conn) {
-	c.source.connections.Remove(c.element)
-	if c.source.connections.Len() == 0 {
-		delete(c.pool.sources, c.source.address)
+	p := c.pool
+	if c.queued != nil {
+		p.dequeue(c)
+	} else {
+		c.source.connections.Remove(c.element)
+		p.placed.Remove(c.inPool)
+		p.connections--
+		c.element, c.inPool = nil, nil
 	}
-	c.pool.connections--
-	c.element = nil
+	p.rerank(c.source)
+	if c.authenticated.Load() && cap(p.tokens) < cap(l.known.tokens) {
+		p.loans = min(p.loans+1, maxLoans)
+	}
 	c.expiry.Stop()
 	close(c.released)
+	l.fill(p)
 }
 
 // Remember records an address as known, because the holder of a valid certificate is there.
@@ -198,7 +253,7 @@ func (l *Limiter) Remember(address net.Addr) {
 func (l *Limiter) Open() int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.known.connections + l.unknown.connections
+	return l.known.connections + l.unknown.connections + l.known.queue.length + l.unknown.queue.length
 }
 
 // sourceOf returns the prefix that counts as one source: an IPv4 address, or an IPv6 /64, because
