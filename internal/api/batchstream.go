@@ -15,7 +15,7 @@ import (
 )
 
 // A messageStream carries the messages of one session, over gRPC or over an upgraded connection.
-// Its three methods may be called concurrently with each other.
+// Its methods may be called concurrently with each other.
 type messageStream interface {
 	// receive reads the next request. It returns false when the stream has ended. If a malformed
 	// frame ended it, failure explains that to the client.
@@ -25,6 +25,10 @@ type messageStream interface {
 	send(response *pb.StreamResponse, last bool) error
 	// abort makes receive and send return. It never blocks.
 	abort()
+	// startWriter runs the job that calls send, on another goroutine. It never blocks.
+	startWriter(job func())
+	// willWait must be called before the reader or the writer does anything slow, other than to receive or send.
+	willWait()
 }
 
 // upgrade takes over an HTTP/1.1 connection, and runs a batch stream session on it.
@@ -59,9 +63,9 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 	}
 	stream.memory = s.newReservation(r)
 	stream.reader.Meter = stream.memory
+	stream.socket.moveToThread()
 	session := s.newSession(stream, role, stream.socket.holder, stream.memory, horizon)
-	// Leave this goroutine, so that net/http frees its buffers.
-	go stream.socket.serveMessages(stream.reader.Await, session.serveNext, func() {
+	stream.socket.serveMessages(stream.reader.Await, session.serveNext, func() {
 		session.finish()
 		stream.memory.close()
 		stream.abort()
@@ -111,7 +115,9 @@ func (c *upgradedStream) send(response *pb.StreamResponse, last bool) error {
 	return err
 }
 
-func (c *upgradedStream) abort() { c.socket.Close() }
+func (c *upgradedStream) abort()                 { c.socket.Close() }
+func (c *upgradedStream) startWriter(job func()) { c.socket.goShort(job) }
+func (c *upgradedStream) willWait()              { c.socket.willWait() }
 
 // Stream runs a batch stream session over gRPC.
 func (s ledgerService) Stream(ctx context.Context, stream *connect.BidiStream[pb.StreamRequest, pb.StreamResponse]) error {
@@ -152,4 +158,6 @@ func (c *grpcStream) send(response *pb.StreamResponse, _ bool) error {
 	return c.stream.Send(response)
 }
 
-func (c *grpcStream) abort() { c.response.abort() }
+func (c *grpcStream) abort()                 { c.response.abort() }
+func (c *grpcStream) startWriter(job func()) { c.socket.port.server.pool.Go(job) }
+func (*grpcStream) willWait()                {}

@@ -24,7 +24,7 @@ func connAndClient(t *testing.T) (*clientConn, net.Conn) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { client.Close(); conn.Close() })
-	limiter := preauth.New(preauth.Limits{Connections: 1, Lifetime: time.Hour}, nil)
+	limiter := preauth.New(preauth.Limits{Connections: 1, Queued: 1, Lifetime: time.Hour}, nil)
 	g := newClientConn(conn, &clientPort{limiter: newConnLimiter(1), preauth: limiter})
 	g.Authenticated()
 	g.replayed = true

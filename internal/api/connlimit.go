@@ -53,10 +53,23 @@ func (l *connLimiter) add(c *clientConn) (evicted *clientConn) {
 	defer l.mu.Unlock()
 	l.pending.add(c)
 	if l.pending.quota.Total()+l.admitted.quota.Total() > l.limit+extraConnections {
-		evicted = l.pending.largest().Front().Value.(*clientConn)
+		evicted = leastLoss(l.pending.largest())
 		evicted.entry.remove()
 	}
 	return evicted
+}
+
+// leastLoss returns the oldest connection whose handshake has not begun, or else the oldest.
+// It spares the newest quarter, so that each connection has time to begin.
+func leastLoss(pending *list.List) *clientConn {
+	e := pending.Front()
+	for range pending.Len() * 3 / 4 {
+		if c := e.Value.(*clientConn); !c.Begun() {
+			return c
+		}
+		e = e.Next()
+	}
+	return pending.Front().Value.(*clientConn)
 }
 
 // reassign moves a pending connection to the tenant that its handshake has identified.

@@ -71,14 +71,14 @@ func timeLeft(arrivedAt time.Time, timeout time.Duration) time.Duration {
 	return max(timeout-time.Since(arrivedAt), time.Nanosecond)
 }
 
-// answerPaced runs answer on a goroutine that may block: at once, or after the pause that a
+// answerPaced passes answer to the call's run: at once, or after the pause that a
 // refusal calls for. It never blocks.
 func (c unaryCall) answerPaced(err error, answer func()) {
 	if pause := c.tenant.refusalPause(err, timeLeft(c.arrivedAt, c.timeout)); pause > 0 {
-		time.AfterFunc(pause, func() { c.server.pool.Go(answer) })
+		time.AfterFunc(pause, func() { c.run(answer) })
 		return
 	}
-	c.server.pool.Go(answer)
+	c.run(answer)
 }
 
 // postPaced is [session.post] for the reply to a request that the backend may have refused. It never blocks.

@@ -79,7 +79,7 @@ func newPeer(t *testing.T, handler http.Handler) *peer {
 	p.conn = NewConn(server, Options{
 		Context: t.Context(), Handler: handler, Shortcut: echo{}, Meter: &p.meter, Logger: slog.New(slog.DiscardHandler),
 		Go: func(job func()) { go job() }, Close: func() { server.Close() }, MaxHeaderBytes: 1 << 10, WriteTimeout: writeTimeout,
-		ArrivalTimeout: arrivalTimeout,
+		ArrivalTimeout: arrivalTimeout, GoShort: func(job func()) { go job() }, WillWait: func() {},
 	})
 	go func() {
 		for p.conn.ServeFrame() {

@@ -1,8 +1,8 @@
 // Package reactor lets a server hold many connections without a goroutine for each.
 //
 // Code that serves a connection is ordinary blocking code. When the connection has nothing to
-// read, that code parks the connection with a [Poller] and returns. The poller resumes it on a
-// goroutine of a [Pool] when bytes arrive.
+// read, that code parks its [Conn] and returns. A [Thread] resumes it when bytes arrive, and
+// passes heavy work to a [Pool].
 //
 // This has two purposes. The garbage collector has no idle goroutines to scan, or to charge for
 // assists. And when clients send more than the server can read, they queue in the kernel, and not

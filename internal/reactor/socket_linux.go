@@ -70,7 +70,7 @@ func Serve(conn net.Conn, reader func()) {
 	ended := make(chan struct{})
 	next, stop := iter.Pull(func(yield func(struct{}) bool) {
 		defer close(ended)
-		unwatch, err := s.thread.kernel.watch(s)
+		unwatch, err := s.thread.kernel.watch(s.raw, unix.EPOLLIN, func(uint32) { s.resume() })
 		defer unwatch()
 		if err != nil {
 			s.Close()

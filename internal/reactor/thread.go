@@ -89,10 +89,16 @@ func (t *Thread) Go(task func()) {
 
 // Rescue moves the thread to a new goroutine if a task has run for long. That task continues
 // beside the later ones. If tasks can block, Rescue must be called regularly.
-func (t *Thread) Rescue() {
+func (t *Thread) Rescue() { t.leaveAfter(longTask) }
+
+// Leave moves the thread to a new goroutine now. A task calls it before it waits, or does much
+// work. A call from any other goroutine does no harm.
+func (t *Thread) Leave() { t.leaveAfter(0) }
+
+func (t *Thread) leaveAfter(limit time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if !t.taskBegan.IsZero() && time.Since(t.taskBegan) > longTask {
+	if !t.taskBegan.IsZero() && time.Since(t.taskBegan) >= limit {
 		t.taskBegan = time.Time{}
 		t.runner++
 		go t.run(t.runner)
@@ -109,6 +115,7 @@ func (t *Thread) Close() {
 }
 
 func (t *Thread) run(runner int) {
+	var waits moderator
 	for yielded := time.Now(); ; {
 		replaced, idle, closed := t.runTasks(runner)
 		if replaced {
@@ -122,7 +129,11 @@ func (t *Thread) run(runner int) {
 			runtime.Gosched()
 			yielded = time.Now()
 		}
-		t.kernel.poll(idle)
+		if idle {
+			waits.wait(t)
+		} else {
+			t.kernel.poll(false)
+		}
 	}
 }
 

@@ -6,9 +6,14 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
+
+// eventsPerPoll bounds the sockets that are read between two rounds of tasks.
+const eventsPerPoll = 32
 
 // A waiter is where a [Thread] sleeps: an epoll instance that Go's own poller does not watch.
 type waiter struct {
@@ -17,7 +22,7 @@ type waiter struct {
 
 	mu        sync.Mutex
 	epoll     int // -1 once closed
-	sockets   map[int32]*Socket
+	sockets   map[int32]func(events uint32)
 	lastToken int32 // the bell's token is zero
 }
 
@@ -30,7 +35,7 @@ func newWaiter() (*waiter, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("create an eventfd: %w", err), unix.Close(epoll))
 	}
-	w := &waiter{epoll: epoll, bell: os.NewFile(uintptr(bell), "eventfd"), sockets: map[int32]*Socket{}}
+	w := &waiter{epoll: epoll, bell: os.NewFile(uintptr(bell), "eventfd"), sockets: map[int32]func(events uint32){}}
 	if err := unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, bell, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET}); err != nil {
 		w.close()
 		return nil, fmt.Errorf("watch an eventfd: %w", err)
@@ -50,32 +55,34 @@ func (w *waiter) poll(sleep bool) {
 	count, _ := unix.EpollWait(w.epoll, w.events[:], timeout) // only a signal makes it fail
 	for _, event := range w.events[:max(count, 0)] {
 		w.mu.Lock()
-		s := w.sockets[event.Fd]
+		report := w.sockets[event.Fd]
 		w.mu.Unlock()
-		if s != nil {
-			s.resume()
+		if report != nil {
+			report(event.Events)
 		}
 	}
 }
 
-// watch makes poll resume a socket whenever it is readable, until unwatch is called.
-func (w *waiter) watch(s *Socket) (unwatch func(), err error) {
+// watch makes poll report some events of a socket, until unwatch is called.
+func (w *waiter) watch(socket syscall.RawConn, events uint32, report func(events uint32)) (unwatch func(), err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.lastToken++
+	for w.lastToken++; w.lastToken == 0 || w.sockets[w.lastToken] != nil; {
+		w.lastToken++
+	}
 	token := w.lastToken
-	control := func(operation int) error {
-		return s.control(func(fd int) error {
-			return unix.EpollCtl(w.epoll, operation, fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: token})
+	change := func(operation int) error {
+		return control(socket, func(fd int) error {
+			return unix.EpollCtl(w.epoll, operation, fd, &unix.EpollEvent{Events: events, Fd: token})
 		})
 	}
-	w.sockets[token] = s
-	return func() {
+	w.sockets[token] = report
+	return sync.OnceFunc(func() {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		delete(w.sockets, token)
-		_ = control(unix.EPOLL_CTL_DEL) // closing the socket does the same
-	}, control(unix.EPOLL_CTL_ADD)
+		_ = change(unix.EPOLL_CTL_DEL) // closing the socket does the same
+	}), change(unix.EPOLL_CTL_ADD)
 }
 
 func (w *waiter) close() {
@@ -84,4 +91,17 @@ func (w *waiter) close() {
 	_ = unix.Close(w.epoll)
 	w.epoll = -1
 	w.bell.Close()
+}
+
+func (w *waiter) watched() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.sockets)
+}
+
+// nap sleeps in the kernel, because Go's timers are good only to a millisecond. It may end early.
+func (*waiter) nap(d time.Duration) {
+	if d > 0 {
+		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(d))), nil)
+	}
 }

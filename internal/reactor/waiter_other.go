@@ -2,7 +2,10 @@
 
 package reactor
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
 // Without epoll, a [Thread] sleeps as any goroutine does, and each connection keeps its own reader.
 type waiter struct{ bell chan struct{} }
@@ -29,3 +32,6 @@ func (*Thread) Adopt(conn net.Conn) (net.Conn, error) { return conn, nil }
 
 // Serve runs a connection's reader.
 func Serve(_ net.Conn, reader func()) { reader() }
+
+func (*waiter) watched() int        { return 0 }
+func (*waiter) nap(d time.Duration) { time.Sleep(d) }

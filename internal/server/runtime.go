@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math"
@@ -13,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/api"
 	"github.com/ledgerlog/ledgerlog/internal/reactor"
 )
 
@@ -71,11 +73,12 @@ func addProcessorsForCopies(ctx context.Context, available int, copying func() b
 
 // fitConnections lowers the limit on client connections to fit the limit on open files. Otherwise
 // clients could use up the file descriptors, which would lock the operator out and keep the
-// replica from opening its own files.
+// replica from opening its own files. Zero asks for the default.
 func fitConnections(wanted, files int, logger *slog.Logger) int {
 	const ownFiles = 2048
-	fit := min(wanted, max(files-ownFiles, files/4))
-	if fit < wanted {
+	fit := min(cmp.Or(wanted, api.DefaultMaxConnections), max(files-ownFiles, files/4))
+	const enoughByDefault = 1 << 14 // for twice the 8,000 clients of a replica in the reference deployment
+	if fit < cmp.Or(wanted, enoughByDefault) {
 		logger.Warn("taking fewer clients than clients.max_connections allows: raise the limit on open files", "connections", fit, "files", files)
 	}
 	return fit

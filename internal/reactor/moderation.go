@@ -1,0 +1,46 @@
+package reactor
+
+import "time"
+
+// A thread that watches thousands of sockets would be woken for nearly every packet, and a wake-up costs both
+// ends more than a small call does. So such a thread uses interrupt moderation, as network cards do: while
+// packets keep coming, it looks for work at fixed intervals, and nothing wakes it in between.
+const (
+	napPerSocket = 200 * time.Nanosecond
+	minNap       = 100 * time.Microsecond // so a thread with under 500 sockets delays nothing
+	maxNap       = 500 * time.Microsecond
+)
+
+// A moderator decides how an idle thread waits.
+type moderator struct {
+	napping bool      // work has been arriving more often than once in a nap
+	wokeAt  time.Time // when the last wait ended
+}
+
+// wait returns when there may be work.
+func (m *moderator) wait(t *Thread) {
+	began := time.Now()
+	nap := min(time.Duration(t.kernel.watched())*napPerSocket, maxNap)
+	if m.napping {
+		t.setAsleep(false)
+		t.kernel.nap(nap - began.Sub(m.wokeAt))
+		t.kernel.poll(false)
+		m.wokeAt, m.napping = time.Now(), t.hasTasks() && nap >= minNap
+		return
+	}
+	t.kernel.poll(true)
+	m.wokeAt = time.Now()
+	m.napping = nap >= minNap && m.wokeAt.Sub(began) < nap/2
+}
+
+func (t *Thread) setAsleep(asleep bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.asleep = asleep
+}
+
+func (t *Thread) hasTasks() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.tasks) > 0
+}
