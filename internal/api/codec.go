@@ -25,16 +25,16 @@ const (
 // digits alone: see [unmarshalJSON].
 func codecs() []connect.HandlerOption {
 	largeDecodes := make(chan struct{}, largeDecoders)
-	toJSON := protojson.MarshalOptions{EmitDefaultValues: true}.Marshal
-	marshalJSON := func(m proto.Message) ([]byte, error) {
-		text, err := toJSON(m)
-		return append(text, '\n'), err
-	}
 	return []connect.HandlerOption{
 		connect.WithCodec(&codec{"proto", proto.Marshal, proto.Unmarshal, largeDecodes}),
 		connect.WithCodec(&codec{"json", marshalJSON, unmarshalJSON, largeDecodes}),
 		connect.WithCodec(&codec{"json; charset=utf-8", marshalJSON, unmarshalJSON, largeDecodes}),
 	}
+}
+
+func marshalJSON(message proto.Message) ([]byte, error) {
+	text, err := protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(message)
+	return append(text, '\n'), err
 }
 
 type codec struct {

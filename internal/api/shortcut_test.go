@@ -2,12 +2,16 @@ package api_test
 
 import (
 	"fmt"
+	"io"
+	"net/http"
 	"runtime"
+	"strings"
 	"testing"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
@@ -33,7 +37,15 @@ func (d *harness) describeCall(conn *grpc.ClientConn, method string, request pro
 	return fmt.Sprintf("%x %v %q %v", response.ProtoReflect().GetUnknown(), result.Code(), result.Message(), result.Details())
 }
 
-// An unknown field makes a request too large for the shortcut, and changes nothing else.
+func (d *harness) describeJSON(client *http.Client, method, request string) string {
+	response, err := client.Post("https://"+d.address+service+method, "application/json", strings.NewReader(request))
+	d.must(err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	return fmt.Sprint(response.Proto, response.Status, response.Header.Get("Content-Type"), string(body), err)
+}
+
+// An unknown field, or white space, makes a request too large for the shortcut, and changes nothing else.
 func TestTheShortcutAnswersAsTheRPCLibraryDoes(t *testing.T) {
 	padding := protowire.AppendBytes(protowire.AppendTag(nil, 999, protowire.BytesType), make([]byte, h2.MaxShortcutBytes))
 	transfer := &pb.TransferRequest{Id: "rent", Debit: "a", Credit: "b", Amount: 1}
@@ -56,12 +68,15 @@ func TestTheShortcutAnswersAsTheRPCLibraryDoes(t *testing.T) {
 	for _, mode := range []apitest.Mode{0, apitest.Recovering, apitest.Overloaded, apitest.OutOfSpace, apitest.LosesOutcomes} {
 		d.replica.Set(mode)
 		for _, role := range []string{"write", "read"} {
-			conn := d.stock(role)
+			conn, web := d.stock(role), d.h2(d.credentials(role))
 			for _, call := range calls {
 				d.describeCall(conn, call.method, call.request) // so that both calls below are retries
 				padded := proto.Clone(call.request)
 				padded.ProtoReflect().SetUnknown(padding)
 				direct, ordinary := d.describeCall(conn, call.method, call.request), d.describeCall(conn, call.method, padded)
+				text := protojson.Format(call.request)
+				direct += d.describeJSON(web, call.method, text)
+				ordinary += d.describeJSON(web, call.method, text+strings.Repeat(" ", h2.MaxShortcutBytes))
 				if direct != ordinary {
 					t.Errorf("%s %v, as %s, in mode %d:\nthe shortcut gave %s\nthe library gave  %s", call.method, call.request, role, mode, direct, ordinary)
 				}
