@@ -32,9 +32,10 @@ var (
 // by a bounded time. A host is safe for concurrent use.
 type host struct {
 	clock      timing.Clock
-	handshakes atomic.Int64  // that have succeeded
-	measuring  chan struct{} // a semaphore of maxMeasurements
-	users      int           // guarded by the lock of hosts
+	handshakes atomic.Int64                // that have succeeded
+	measuring  chan struct{}               // a semaphore of maxMeasurements
+	measured   atomic.Pointer[measurement] // the latest, by the standard dialer
+	users      int                         // guarded by the lock of hosts
 
 	mu       sync.Mutex
 	latency  [Verbs]clientflow.Latency

@@ -2,7 +2,6 @@ package balancer
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -24,15 +23,6 @@ const (
 	maxEjection          = 30 * time.Second
 	forgetEjectionsAfter = time.Minute
 
-	pingsPerMeasurement = 3
-	// measurementGrace is how long a new client waits for the other replicas, once it has
-	// measured one.
-	measurementGrace = 30 * time.Millisecond
-	// The back-off between measurements of one replica.
-	firstMeasurementGap = 2 * time.Second
-	maxMeasurementGap   = 10 * time.Minute
-	// A measurement that times out doubles that gap too, up to maxMeasurementTimeouts times.
-	maxMeasurementTimeouts = 4
 	// maxDegradedGap is the longest time between two looks at a replica that is degraded.
 	maxDegradedGap = time.Minute
 )
@@ -186,80 +176,4 @@ func (b *Balancer) watchDegraded(r *replica) {
 
 func (b *Balancer) hasLinkTo(r *replica) bool {
 	return b.active != nil && b.active.replica == r || b.spare != nil && b.spare.replica == r
-}
-
-// startMeasuring starts a goroutine to measure each replica. It returns when there is enough
-// to choose a replica by: every first try has ended, or measurementGrace has passed since the
-// first success, or a second has passed with no success.
-func (b *Balancer) startMeasuring() {
-	replicas := b.replicas // the first measurement may discover more
-	firstTries := make(chan bool, len(replicas))
-	for _, r := range replicas {
-		go b.keepMeasuring(r, firstTries)
-	}
-	enough := time.After(time.Second)
-	anyMeasured := false
-	for range replicas {
-		select {
-		case ok := <-firstTries:
-			if ok && !anyMeasured {
-				anyMeasured = true
-				enough = time.After(measurementGrace)
-			}
-		case <-enough:
-			return
-		}
-	}
-}
-
-// keepMeasuring measures one replica at growing intervals, since any one sample may be slow
-// for a passing reason. It reports on firstTry whether the first measurement succeeded.
-func (b *Balancer) keepMeasuring(r *replica, firstTry chan<- bool) {
-	samples, timeouts := 0, 0
-	for b.ctx.Err() == nil {
-		roundTrip, err := b.measure(r)
-		if errors.Is(err, context.DeadlineExceeded) {
-			timeouts = min(timeouts+1, maxMeasurementTimeouts)
-		}
-		if err == nil {
-			samples++
-			timeouts = 0
-			b.mu.Lock()
-			r.roundTrip = min(r.roundTrip, roundTrip)
-			b.updateRanks()
-			b.mu.Unlock()
-		}
-		if firstTry != nil {
-			firstTry <- err == nil
-			firstTry = nil
-		}
-		timing.Sleep(b.ctx, timing.Backoff(samples+timeouts, firstMeasurementGap, maxMeasurementGap))
-	}
-}
-
-// measure opens a connection of its own, and returns the shortest of a few round trips. If the
-// replica is too slow, the error matches [context.DeadlineExceeded].
-func (b *Balancer) measure(r *replica) (time.Duration, error) {
-	if b.isRetired(r) {
-		return 0, errRetired
-	}
-	select {
-	case r.host.measuring <- struct{}{}:
-		defer func() { <-r.host.measuring }()
-	case <-b.ctx.Done():
-		return 0, ErrClosed
-	}
-	ctx, cancel := context.WithTimeout(b.ctx, DialTimeout)
-	defer cancel()
-	conn, _, err := b.connect(ctx, r)
-	if err == nil {
-		context.AfterFunc(ctx, conn.close)
-	}
-	for pings := 1; err == nil && pings < pingsPerMeasurement; pings++ { // connect made the first
-		_, err = conn.ping()
-	}
-	if err != nil {
-		return 0, cmp.Or(ctx.Err(), err)
-	}
-	return conn.roundTrip, nil
 }
