@@ -113,7 +113,7 @@ func (c *checkpointCopy) enter(next copyPhase) {
 	c.phase = next
 }
 
-// reset makes the copy idle. An indexing job may still be running, and no other may start until it ends.
+// reset makes the copy idle. Indexing jobs may still be running.
 func (c *checkpointCopy) reset() {
 	c.enter(idle)
 	*c = checkpointCopy{indexer: indexer{running: c.indexer.running}}
@@ -173,10 +173,10 @@ func (c *checkpointCopy) onDownloaded(d *download) {
 // receiver stage the log for as long as the indexing took.
 const maxUnindexed = 12
 
-// An indexer tracks the jobs that add the copied segments' ids to the id index. They run one
-// at a time, alongside the downloads, from the first plan until the install begins.
+// An indexer tracks the jobs that add the copied segments' ids to the id index. They run
+// alongside the downloads, from the first plan until the install begins.
 type indexer struct {
-	running  bool                     // a job is under way
+	running  int                      // the jobs that are under way
 	due      bool                     // there may be a segment that no job has covered
 	backlog  int                      // the segments that were waiting when the last finished job began
 	inMemory storage.InMemorySegments // the contents of new segments, for the next job
@@ -184,4 +184,4 @@ type indexer struct {
 
 // backlogged reports whether the copy should wait for the indexing. The backlog counts only
 // while a job is running, because the last job of an abandoned copy leaves a stale count behind.
-func (x *indexer) backlogged() bool { return x.running && x.backlog > maxUnindexed }
+func (x *indexer) backlogged() bool { return x.running > 0 && x.backlog > maxUnindexed }

@@ -38,6 +38,9 @@ func (l Lane) Width() int {
 	if l == Lookup {
 		return 5 // two for light tenants, two for heavy ones, and one for peers
 	}
+	if l == Index {
+		return 2 // one job indexes up to four segments, which on busy processors is only 550 MB/s
+	}
 	if l == Serve {
 		return 6 // a chunk of 256 KiB takes up to a millisecond to hash and to read or write, and 10 Gbit/s brings 4.5 in that time
 	}
