@@ -24,6 +24,8 @@ const (
 	// These replace those limits while segments are ingested.
 	maxUnpartitionedChecksIngesting = 48
 	maxPartitionChecksIngesting     = 20
+	// maxChecksIngestingFew applies until the first split. A copy that is so short would otherwise leave nearly all its compaction for its end.
+	maxChecksIngestingFew = 12
 	// urgentChecks is the number of checks in all, above which compaction needs no credit. An index
 	// that is settling has a lower limit, so that a rebuild leaves no burst of work for afterwards.
 	urgentChecks         = 48
@@ -248,6 +250,9 @@ func (p *planner) tiered() *compactionPlan {
 			best = p.cheapestTier(stretch, best)
 			weight, count = weight+weightOf(stretch), count+len(stretch)
 		}
+		if p.mode == ingesting {
+			count += (maxParallelism - 1) * maxCompactionInputs // one compaction alone is slower than a fast copy
+		}
 		if best.runs == nil || weight <= p.maxChecks(into) && count <= maxUnpartitionedRuns {
 			continue
 		}
@@ -261,6 +266,8 @@ func (p *planner) tiered() *compactionPlan {
 // maxChecks returns the weight above which a list needs a tiered compaction.
 func (p *planner) maxChecks(list partition) float64 {
 	switch {
+	case list == unpartitioned && p.mode == ingesting && len(p.runs.lists[0]) == 0:
+		return maxChecksIngestingFew
 	case list == unpartitioned && p.mode == ingesting:
 		return maxUnpartitionedChecksIngesting
 	case list == unpartitioned:

@@ -1,0 +1,70 @@
+package idindex
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
+)
+
+// ingestion describes what a copy has cost the index.
+type ingestion struct {
+	writtenBytesPerID  float64
+	settlingBytesPerID float64 // the part of that after the last segment
+	parallelism        float64 // the mean number of compactions that advanced together, for each byte that they wrote
+}
+
+// ingestCopy adds segments newest first, as fast as the index lets a copy bring them, and then lets the index settle.
+// Each segment has two seconds of ids.
+func ingestCopy(t *testing.T, segments int, timed bool) (cost ingestion) {
+	const segmentIDs, memoryBytes = 1100, 16 << 20 // a thousandth of their real sizes
+	x, err := Open(memfs.New(), testKey, Options{MemoryBytes: memoryBytes, BlockBytes: 256, StepBytes: 1 << 10})
+	check(t, err)
+	defer x.Close()
+	var compactedBytes float64
+	workWhileWaiting := func() {
+		for once := true; once || x.Backlog().Waits(); once = false {
+			before, together := x.counters.written.Load(), min(len(x.background.compactions), maxParallelism)
+			check(t, x.Work())
+			bytes := float64(x.counters.written.Load() - before)
+			compactedBytes, cost.parallelism = compactedBytes+bytes, cost.parallelism+bytes*float64(together)
+		}
+	}
+	rng, ids := rand.New(rand.NewPCG(1, 1)), make([][16]byte, segmentIDs)
+	for n := segments - 1; n >= 0; n-- {
+		for i := range ids {
+			high := rng.Uint64()&^0xf000 | 0x4000
+			if timed {
+				high = uint64(1<<40+2000*n+2000*i/segmentIDs)<<16 | 0x7000
+			}
+			binary.BigEndian.PutUint64(ids[i][:], high)
+			binary.BigEndian.PutUint64(ids[i][8:], rng.Uint64()>>2|1<<63)
+		}
+		check(t, x.AddSegment(uint64(1+n*segmentIDs), ids))
+		workWhileWaiting()
+	}
+	x.Settle()
+	before := compactedBytes
+	workWhileWaiting()
+	return ingestion{float64(x.counters.written.Load()) / float64(segments*segmentIDs), (compactedBytes - before) / float64(segments*segmentIDs), cost.parallelism / max(compactedBytes, 1)}
+}
+
+func TestAShortCopyLeavesLittleCompactionForItsEnd(t *testing.T) {
+	for _, segments := range []int{30, 45, 60, 120} {
+		cost := ingestCopy(t, segments, false)
+		t.Logf("%d segments: %+v", segments, cost)
+		if cost.settlingBytesPerID > 7 {
+			t.Error("the vote waits for over half of the index to be written again")
+		}
+	}
+}
+
+// One compaction has about half the pace of a copy at 10 Gbit/s.
+func TestALongCopyOfTimeOrderedIDsIsCompactedOnceAndInParallel(t *testing.T) {
+	cost := ingestCopy(t, 1500, true)
+	t.Logf("%+v", cost)
+	if cost.writtenBytesPerID > 31 || cost.parallelism < 3 {
+		t.Error("want at most two writes of 15 bytes for each id, by three compactions at once")
+	}
+}
