@@ -426,7 +426,7 @@ func TestAnAbandonedCopyNoLongerSlowsThePull(t *testing.T) {
 	n.wipe()
 	w.runUntil("it is ahead of its indexing", time.Second, n.agent.receiver.copy.indexer.backlogged)
 	n.agent.receiver.endCopy()
-	w.runUntil("its last job has ended", time.Second, func() bool { return !n.agent.receiver.copy.indexer.running })
+	w.runUntil("its last job has ended", time.Second, func() bool { return n.agent.receiver.copy.indexer.running == 0 })
 	if n.agent.receiver.copy.indexer.backlogged() {
 		t.Error("whatever it fetches next would be held to the minimum rate")
 	}

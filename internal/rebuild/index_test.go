@@ -40,7 +40,7 @@ func TestTheInstallWaitsForCompactionAndCountsItsTime(t *testing.T) {
 	n.indexBacklogBytes = 1
 	w.runUntil("the state has arrived", time.Minute, func() bool {
 		c := &r().copy
-		n.indexCrowded = c.final() && len(r().downloads.list) == 0 && !c.indexer.running && !c.indexer.due
+		n.indexCrowded = c.final() && len(r().downloads.list) == 0 && c.indexer.running == 0 && !c.indexer.due
 		return n.indexCrowded || !n.behind
 	})
 	w.runFor(time.Second)

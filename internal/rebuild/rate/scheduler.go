@@ -10,7 +10,8 @@ const (
 	// IdleTime without a request takes a flow out of the sharing of rates.
 	IdleTime = time.Second
 	// initialGain is how much faster than the log's growth the first flow starts, in bytes a second.
-	initialGain = 24 << 20
+	// Three times as much queued commits for 50 to 330 ms on links of 100 and 250 Mbit/s.
+	initialGain = 8 << 20
 	// unlimited stands for the rate of a flow that has no limit.
 	unlimited = 1 << 40
 	// maxGain bounds how much faster or slower than usual a flow grows, to reach its weighted share.
@@ -175,11 +176,12 @@ func (s *Scheduler) Request(now time.Duration, f *Flow, bytes int) *Request {
 
 // activate gives a flow its first rate. The first flow gets enough to gain on the log at once.
 // By the time that a later flow starts, the link may be full, so that flow takes its share out of
-// the other flows' rates.
+// the other flows' rates. It takes no more than a first flow would, since its own path may be far thinner than theirs.
 func (s *Scheduler) activate(now time.Duration, f *Flow) {
-	total := cmp.Or(s.totalRate(), initialGain+s.LogRate(now))
+	initial := initialGain + s.LogRate(now)
+	total := cmp.Or(s.totalRate(), initial)
 	f.active = true
-	share := s.share(f)
+	share := min(s.share(f), initial/total)
 	for _, other := range s.flows {
 		other.controller.rate *= 1 - share
 		other.controller.lastMax *= 1 - share

@@ -407,3 +407,23 @@ func TestACopyGainsOnTheLogAlthoughADistantDonorOftenStalls(t *testing.T) {
 		t.Errorf("the copy used %.2f of the link, and the log grows by half of it", use)
 	}
 }
+
+func TestACopyStartsQuicklyAndWithLittleQueue(t *testing.T) {
+	for _, test := range []struct {
+		capacity       float64
+		distance, full time.Duration // the link is in full use after full
+		queue          time.Duration
+	}{
+		{10 * gigabit, 0, 2 * time.Second, 10 * time.Millisecond},
+		{gigabit, 0, time.Second, 10 * time.Millisecond},
+		{gigabit / 4, 30 * time.Millisecond, time.Second, 12 * time.Millisecond},
+		{gigabit / 4, 80 * time.Millisecond, 2 * time.Second, 20 * time.Millisecond},
+	} {
+		p := newPath(test.capacity, 1, 4)
+		p.distance, p.logRate, p.scheduler.Limits.MinRate = test.distance, 15e6, 4<<20
+		if worst := p.run(test.full).worst; worst > test.queue {
+			t.Errorf("%+v: the queue reached %v", test, worst)
+		}
+		p.run(2*time.Second).expect(t, 0.85, test.queue)
+	}
+}
