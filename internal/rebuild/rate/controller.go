@@ -175,6 +175,16 @@ func (c *Controller) cut(factor float64) {
 	c.rate = max(c.rate*factor, MinFlowRate)
 }
 
+// backOff multiplies the rate by factor, for a reason other than the path. The last maximum stays as it is.
+// Slow start has overshot by the time that such a reason shows, so it ends with half its rate, as in TCP.
+func (c *Controller) backOff(factor float64) {
+	if c.lastMax == 0 && !c.backedOff {
+		factor = 0.5
+	}
+	c.rate *= factor
+	c.backedOff = true
+}
+
 // growth returns the fraction by which the rate may grow in a second.
 func (c *Controller) growth(gain float64) float64 {
 	switch {

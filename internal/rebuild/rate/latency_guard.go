@@ -7,13 +7,15 @@ import (
 
 const (
 	// guardTicks is the number of ticks in one period of a LatencyGuard.
-	guardTicks = 32
+	guardTicks = 12
 	// slowPeriods in a row trip the guard. A checkpoint or a garbage collection slows commits
 	// too, but passes by itself. With a guard that tripped after one period, other programs' noise
 	// took the copy to its minimum rate again and again (journal/delay-based-rebuild-rate-control.md).
-	slowPeriods = 3
+	slowPeriods = 8
+	// A period counts verySlowWeight times if its latency is over twice the limit. A copy in slow start can fill a disk within a second.
+	verySlowWeight = 4
 	// A copy counts as new if it follows at least quietPeriods without a copy at speed.
-	quietPeriods = 16
+	quietPeriods = 42
 	// latencyAllowance is the fixed part of the rise in latency that a copy may cause.
 	latencyAllowance = 700 * time.Microsecond
 )
@@ -70,17 +72,19 @@ func (g *LatencyGuard) Observe(latency time.Duration, copyingAtSpeed bool) {
 	switch {
 	case g.baseline == 0:
 		g.baseline = median
-	case g.copyRun == 2 && g.quietRun >= quietPeriods:
-		// This is a new copy's second period. Its first may have begun before the replica was lost.
+	case g.copyRun == 1 && g.quietRun >= quietPeriods:
 		g.baseline = max(g.baseline, median)
 	case !copyingAtSpeed:
-		g.deviation += ((median - g.baseline).Abs() - g.deviation) / 16
-		g.baseline += (median - g.baseline) / 3
+		g.deviation += ((median - g.baseline).Abs() - g.deviation) / 42
+		g.baseline += (median - g.baseline) / 8
 	}
 	limit := g.baseline + g.baseline/10 + latencyAllowance + 2*g.deviation
-	if copyingAtSpeed && median > limit {
-		g.slowRun++
-	} else {
+	switch {
+	case !copyingAtSpeed || median <= limit:
 		g.slowRun = 0
+	case median > 2*limit:
+		g.slowRun += verySlowWeight
+	default:
+		g.slowRun++
 	}
 }

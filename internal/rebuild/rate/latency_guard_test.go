@@ -18,7 +18,7 @@ func TestTheGuardBlamesACopyOnlyWhileItRunsAtSpeed(t *testing.T) {
 		{6 * time.Millisecond, false, false}, // it stays slow without the copy
 		{6 * time.Millisecond, true, false},
 	} {
-		for range 10 * guardTicks {
+		for range 320 {
 			g.Observe(period.latency, period.atSpeed)
 		}
 		if g.Tripped() != period.tripped {
@@ -41,5 +41,21 @@ func TestTheGuardDoesNotBlameACopyForTheLossThatCausedIt(t *testing.T) {
 	}
 	if !spend(9*time.Millisecond, true) {
 		t.Error("the copy was not blamed for a latency that came later")
+	}
+}
+
+func TestTheGuardTripsSoonerForAGreaterRise(t *testing.T) {
+	for latency, want := range map[time.Duration]time.Duration{6 * time.Millisecond: time.Second, 12 * time.Millisecond: time.Second / 4} {
+		var g LatencyGuard
+		for i := range 100 * guardTicks {
+			g.Observe(3*time.Millisecond, i > 50*guardTicks)
+		}
+		var took time.Duration
+		for ; !g.Tripped() && took < time.Minute; took += tick {
+			g.Observe(latency, true)
+		}
+		if took > want || took < want*3/4 {
+			t.Errorf("a rise to %v tripped the guard after %v, want about %v", latency, took, want)
+		}
 	}
 }

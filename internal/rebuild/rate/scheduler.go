@@ -212,8 +212,7 @@ func (s *Scheduler) Tick(now time.Duration, backpressure bool) {
 		switch {
 		case !f.active:
 		case f.backingOff:
-			f.controller.backedOff = true
-			f.controller.rate *= 1 - decay*elapsed.Seconds()
+			f.controller.backOff(1 - decay*elapsed.Seconds())
 		case rateLimited:
 			f.controller.adjust(now, elapsed, s.gain(f))
 		default:
