@@ -9,6 +9,7 @@ func init() {
 	rule := judgedBy("./internal/statemachine", "-run=PaymentsFollow|Hold|Cut")
 	unit := judgedBy("./internal/ledger", "-run=Legs|Hold|Writer|OnlyTheCluster")
 	cluster := judgedBy("./internal/replica", "-run=HoldsExpire|Version4Refuses")
+	simulated := judgedBy(simulator, "-run=TestPaymentSeeds")
 	mutants = append(mutants,
 		unit("net-wraps-at-64-bits", "ledger/int128.go", `x.high == int64(x.low)>>63`, `x.high == int64(x.low)>>63 || x.low == 0`),
 		unit("last-debtor-is-named", "ledger/netting.go", ` && outcome == Applied {`, ` {`),
@@ -32,5 +33,17 @@ func init() {
 		rule("checkpoint-drops-older-cuts", "storage/checkpoint/writer.go", `source.Frozen && source.Rows == 0`, `false`),
 		cluster("idle-holds-never-expire", "replica/expiry.go", `deadline != 0 &&`, `deadline < 0 &&`),
 		cluster("version-4-takes-new-kinds", "replica/write.go", `!r.machine.HasPayments() &&`, `false &&`),
+
+		// Each of these needs one of the simulator's checks.
+		simulated("sim-held-money-is-spent", "ledger/netting.go", `after.minus(wide(s.held))`, `after`),
+		simulated("sim-blocked-account-pays", "ledger/netting.go", `!a.directory.writer(c.Writer).Admin`, `c.Writer == WriterRef{}`),
+		simulated("sim-group-forgets-its-endings", "statemachine/holds.go", `c.Endings[op.ID] = ending`, ``),
+		simulated("sim-hold-expires-early", "statemachine/holds.go", `DueExpiry(c.Time)`, `DueExpiry(c.Time + 1e7)`),
+		simulated("sim-open-hold-runs-again", "statemachine/holds.go", ` || receipt.Outcome == 0 && forgetsIDs`, ``),
+		simulated("sim-writer-covers-the-next-request", "ledger/short.go", `if !c.signed {`, `if false {`),
+		simulated("sim-digest-omits-held", "ledger/digest.go", `.number(a.Held)`, `.number(0)`),
+		simulated("sim-idle-holds-never-expire", "replica/expiry.go", `deadline != 0 &&`, `deadline < 0 &&`),
+		simulated("sim-version-4-takes-new-kinds", "replica/write.go", `!r.machine.HasPayments() &&`, `false &&`),
+		simulated("sim-receipts-are-dropped-early", "statemachine/thinning.go", `s.applied.Age-s.settings.RetainIDs)`, `s.applied.Age-s.settings.RetainIDs/2)`),
 	)
 }

@@ -77,6 +77,11 @@ func (w *world) newPayment() ledger.Op {
 	if w.chance(0.03) {
 		id = pick(w.rand, c.sent...).ID
 	}
+	if reference := w.oracle.reference; len(c.holds) > 0 && w.chance(0.15) {
+		if open := reference.openHold(w.anyHold(), reference.position()); open != nil {
+			return open.Op // a retry, perhaps after history has forgotten the id
+		}
+	}
 	op := ledger.Op{Kind: ledger.Cut, ID: id}
 	var err error
 	switch draw := w.rand.IntN(100); {
@@ -241,7 +246,8 @@ func (w *world) checkCutPage(p *process, id ledger.ID, from uint64, page *ledger
 	}
 }
 
-// requirePayments checks that a healed cluster expires a hold without any write, and that every replica serves every hold and kept cut.
+// requirePayments checks that a healed cluster expires a hold without any write, and knows the id of each open hold.
+// Every replica must serve every hold and every kept cut.
 func (w *world) requirePayments() {
 	reference := w.oracle.reference
 	if w.plan.payments == 0 || !reference.keepsIDs() {
@@ -254,6 +260,12 @@ func (w *world) requirePayments() {
 		if reference.openHold(hold.ID, reference.position()) != nil {
 			w.require("a hold expires on an idle cluster", func() bool { return reference.openHold(hold.ID, reference.position()) == nil })
 			w.probes["sim: hold expires on an idle cluster"]++
+		}
+	}
+	for _, hold := range reference.books.Contents().Holds {
+		if hold.Position < uint64(reference.oldest()) {
+			retry := w.clients.operation(reference.records[hold.Position-1].Op)
+			w.require("an open hold's retry is answered", w.retryUntilAnswered(pick(w.rand, w.machines...).slot, w.writing(retry)))
 		}
 	}
 	for slot := range w.everyone().each {
