@@ -1,6 +1,25 @@
 package storage
 
-import "github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+import (
+	"slices"
+	"sync"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+)
+
+var blockBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// ReadRecord is [Store.Read] for one record. The block's data is valid only until decode returns.
+func (s *Store) ReadRecord(h *History, p Position, decode segment.Decoder) error {
+	buffer := blockBuffers.Get().(*[]byte)
+	defer blockBuffers.Put(buffer)
+	reuse := func(length int) []byte {
+		*buffer = slices.Grow((*buffer)[:0], length)
+		return (*buffer)[:length]
+	}
+	return s.read(h, vfs.Cached, reuse, p, 1, 0, decode)
+}
 
 // ReadEach calls read for each of count records that are only on disk, after the disk has been asked for that record's
 // block. So the reads overlap, on one goroutine. Any failure is left for read to find.
