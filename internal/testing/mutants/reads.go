@@ -8,7 +8,10 @@ func init() {
 	mutants = append(mutants,
 		mutant{name: "own-head-serves-a-read", patches: []patch{{"vsr/read.go", `if !majority(passed, members) {`, `if false {`}}},
 		traced("voter-replies-with-its-commit", `m.Ticket, r.log.durable}`, `m.Ticket, r.log.committed.Index}`),
-		mutant{name: "early-search-is-not-extended", patches: []patch{{"replica/read.go", `case q.covers >= q.index &&`, `case q.covers != 0 &&`}}},
+		mutant{name: "early-search-is-not-extended", tests: []string{"./internal/replica", "-run=EarlySearch"}, patches: []patch{{"replica/read.go", `case q.covers >= q.index &&`, `case q.covers != 0 &&`}}},
+		mutant{name: "look-ups-fail-together", tests: []string{"./internal/testing/sim", "-run=DamagedBlockFailsOnly"}, patches: []patch{{"replica/lookup.go", `case len(parts) > 1:`, `case false:`}}},
+		mutant{name: "parts-are-of-different-positions", tests: []string{"./internal/replica", "-run=LookUpInParts"}, patches: []patch{{"replica/read.go", ` && !q.skewed:`, `:`}}},
+		mutant{name: "expired-answer-is-extended", tests: []string{"./internal/testing/sim", "-run=EarlyLookUp"}, patches: []patch{{"replica/lookup.go", `|| slices.ContainsFunc(`, `|| false && slices.ContainsFunc(`}}},
 		traced("any-reply-serves-a-read", `m.Asker != r.incarnation || `, ``),
 		traced("reads-are-not-relayed", `if r.lead == nil && (`, `if false && (`),
 	)

@@ -1,12 +1,16 @@
 package sim
 
 import (
+	"bytes"
+	"errors"
+	"path"
 	"slices"
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/replica/integrity"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfault"
 )
 
@@ -166,5 +170,38 @@ func readUnusedIDsOverThinLinks(t *testing.T, bytesPerSecond int64, groups ...st
 	t.Logf("%d requests, %d copies", len(copies), sent)
 	if sent > 2*len(copies) {
 		t.Errorf("%d requests were sent %d times, and none was lost", len(copies), sent)
+	}
+}
+
+// The look-ups arrive together, so they share jobs.
+func TestADamagedBlockFailsOnlyTheLookUpsThatNeedIt(t *testing.T) {
+	t.Parallel()
+	w := newBusyCluster(t)
+	p := w.machines[1].process
+	var ids []ledger.ID
+	for _, position := range []ledger.Position{150, 1, 151} {
+		records, err := p.replica.Store().RecordsThrough(position, position, 0)
+		must(err)
+		ids = append(ids, records[0].Op.ID)
+	}
+	for _, block := range blocksOf(p.disk.fs) {
+		data, _ := vfs.ReadFile(p.disk.fs, block.file)
+		if at := bytes.Index(data, ids[1][:]); at >= 0 && !bytes.Contains(data, ids[0][:]) && path.Dir(block.file) == "blobs" {
+			file, err := p.disk.fs.Open(block.file, vfs.Cached)
+			must(err)
+			_, err = file.WriteAt([]byte("damage"), int64(at))
+			must(errors.Join(err, file.Close()))
+		}
+	}
+	p.disk.everDamaged = true
+	var reads []*request
+	for _, id := range ids {
+		reads = append(reads, w.read(p, replica.Query{Operations: []ledger.ID{id}}))
+	}
+	mustKeepPromises(t, w, func() { w.runFor(election) })
+	for i, r := range reads {
+		if !r.ended || (r.err != nil) != (i == 1) {
+			t.Errorf("look-up %d has ended: %v, with %v", i, r.ended, r.err)
+		}
 	}
 }
