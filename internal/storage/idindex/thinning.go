@@ -157,6 +157,12 @@ func (x *Index) thin() (more bool, err error) {
 }
 
 func (t *thinning) read(h *hasher) (err error) {
+	if t.kept.entries[timeOrdered] == nil {
+		// The runtime cannot preempt the copying of a slice that grows: see [region.clear].
+		_, most := t.from.count(t.dirty)
+		expected := min(int(float64(most)*t.run.partition.share()), t.maxKept)
+		t.kept.entries[timeOrdered] = make([]entry, 0, expected+expected/8)
+	}
 	t.next, err = t.from.Read(t.next, func(id *[16]byte, position uint64) {
 		if t.dirty.contains(position) {
 			t.kept.add(h, id, position, t.run.partition)
