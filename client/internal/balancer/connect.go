@@ -21,8 +21,8 @@ const (
 	// about a tenth of the rate at which it left them.
 	calmFactor = 20
 	maxCalm    = time.Minute
-	// crowdHandshakes is how many handshakes with a replica a process must complete during a head start,
-	// to conclude that its dial only waits for its turn.
+	// crowdHandshakes is how many of a process's handshakes a replica must answer during a head start,
+	// for a client to conclude that its dial only waits for its turn.
 	crowdHandshakes = 4
 	// maxUrgentHold is the longest that the circuit breaker holds back a client whose calls are waiting.
 	maxUrgentHold = time.Second
@@ -38,14 +38,13 @@ func (b *Balancer) connect(ctx context.Context, r *replica) (*connection, *pb.He
 	timeout := min(DialTimeout<<min(r.failedHandshakes, 2), maxHandshakeTimeout)
 	b.mu.Unlock()
 	began := time.Now()
-	conn, health, err := b.transport.handshake(ctx, socket, r.address, timeout)
+	conn, health, err := b.transport.handshake(ctx, socket, r.address, r.host, timeout)
 
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	switch {
 	case err == nil:
 		r.failedHandshakes, r.turnedAway = 0, 0
-		r.host.handshakes.Add(1)
 		b.discover(r, health)
 		b.setDegraded(r, health.GetDegraded())
 	case ctx.Err() == nil && time.Since(began) > firstHeadStart: // a proxy for a dead replica fails sooner

@@ -32,7 +32,7 @@ var (
 // by a bounded time. A host is safe for concurrent use.
 type host struct {
 	clock      timing.Clock
-	handshakes atomic.Int64                // that have succeeded
+	handshakes atomic.Int64                // that the replica has begun to answer
 	measuring  chan struct{}               // a semaphore of maxMeasurements
 	measured   atomic.Pointer[measurement] // the latest, by the standard dialer
 	users      int                         // guarded by the lock of hosts

@@ -79,11 +79,14 @@ func (b *Balancer) abandon(now timing.Instant) {
 type meteredConn struct {
 	net.Conn
 	count *atomic.Int64
+	host  *host // is told of the first bytes
 }
 
 func (c meteredConn) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
-	c.count.Add(int64(n))
+	if c.count.Add(int64(n)) == int64(n) && n > 0 {
+		c.host.handshakes.Add(1)
+	}
 	return n, err
 }
 
