@@ -1,3 +1,5 @@
+//go:build linux
+
 package api_test
 
 import (
@@ -6,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/api"
@@ -41,5 +44,26 @@ func TestTheClientsOfAProcessShareTheirMeasurements(t *testing.T) {
 	clients.Wait()
 	if handshakes.Load() > 5*crowd/2 {
 		t.Errorf("%d clients made %d handshakes", crowd, handshakes.Load())
+	}
+}
+
+// The figure includes the clients' own sockets, which are in this process too.
+func TestASocketThatWaitsForItsHandshakeHoldsLittleMemory(t *testing.T) {
+	const places, waiting, allowedBytes = 1024, 2000, 4 << 10
+	d := open(t, api.Options{})
+	stall := func(count int) int64 {
+		for range count {
+			conn, err := net.Dial("tcp", d.address)
+			d.must(err)
+			t.Cleanup(func() { conn.Close() })
+			_, err = conn.Write([]byte{0x16})
+			d.must(err)
+		}
+		time.Sleep(100 * time.Millisecond)
+		return memoryInUse()
+	}
+	before := stall(places)
+	if each := (stall(waiting) - before) / waiting; each > allowedBytes {
+		t.Errorf("each waiting socket holds %d bytes", each)
 	}
 }

@@ -33,6 +33,18 @@ func init() {
 		{name: "members-change-relies-on-revoked-replicas", tests: []string{"./internal/replica", "-run=RelyOnRevoked"}, patches: []patch{
 			{"vsr/change.go", ` &^ r.revoked()`, ``},
 		}},
+		{name: "strangers-earn-processors", tests: []string{"./internal/preauth", "-run=OnlyRealClientsEarn"}, patches: []patch{
+			{"preauth/preauth.go", `c.authenticated.Load() && cap(p.tokens)`, `cap(p.tokens)`},
+		}},
+		{name: "handshakes-go-to-the-largest-address", tests: []string{"./internal/preauth", "-run=StalledHandshakes"}, patches: []patch{
+			{"preauth/queue.go", `a.connections.Len() < b.connections.Len()`, `a.connections.Len() > b.connections.Len()`},
+		}},
+		{name: "cached-chains-never-expire", tests: []string{"./internal/pki", "-run=CachedVerdict"}, patches: []patch{
+			{"pki/cache.go", ` && now.Before(v.expires)`, ``},
+		}},
+		{name: "any-token-is-exempt", tests: []string{"./internal/pki", "-run=WhateverItsDate"}, patches: []patch{
+			{"pki/token.go", `slices.Contains(h.tokens, e.Token)`, `len(h.tokens) > 0`},
+		}},
 		{name: "known-addresses-share-places", tests: []string{"./internal/preauth"}, patches: []patch{
 			{"preauth/preauth.go", `c.pool = &l.known`, `c.pool = &l.unknown`},
 		}},
