@@ -5,6 +5,7 @@ package api_test
 import (
 	"crypto/tls"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -66,4 +67,22 @@ func TestASocketThatWaitsForItsHandshakeHoldsLittleMemory(t *testing.T) {
 	if each := (stall(waiting) - before) / waiting; each > allowedBytes {
 		t.Errorf("each waiting socket holds %d bytes", each)
 	}
+}
+
+func TestACrowdBorrowsSpareProcessorsAndReturnsThem(t *testing.T) {
+	d := open(t, api.Options{SpareProcessors: 6})
+	before := runtime.GOMAXPROCS(0)
+	var crowd []net.Conn
+	for range 100 {
+		conn, err := net.Dial("tcp", d.address)
+		d.must(err)
+		crowd = append(crowd, conn)
+	}
+	d.expectService() // so all have been accepted, and the port's threads have started
+	threads := max(before/2, 1)
+	d.eventually("processors were added", func() bool { return runtime.GOMAXPROCS(0) == before+threads+3 })
+	for _, conn := range crowd {
+		conn.Close()
+	}
+	d.eventually("processors were returned", func() bool { return runtime.GOMAXPROCS(0) == before+threads })
 }
