@@ -95,9 +95,10 @@ func (k *checker) checkHold(c *Call, want books.Ending) {
 }
 
 // checkOpenHoldsKeepTheirIDs checks that nobody was told "unknown, expired" about a hold that was certainly open.
+// Another body with the hold's id is another operation, which the rule `expired` judges.
 func (k *checker) checkOpenHoldsKeepTheirIDs(b *books.Books) {
 	for i := range k.Calls {
-		if c := &k.Calls[i]; c.Error == idExpired {
+		if c := &k.Calls[i]; c.Error == idExpired && c.Kind != conflict {
 			if h := b.Hold(idOf(c.Op.ID)); h.Hold != 0 && (h.End == 0 || k.notBefore[h.End] > c.End) {
 				k.failAt(c.End, "hold", "%+v is about a hold that was open", *c)
 			}
