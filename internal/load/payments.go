@@ -15,6 +15,12 @@ import (
 
 func (w Workload) hasPayments() bool { return w.Payments != recording.Payments{} }
 
+// paymentCost returns what payments add to a pacer's work for each first-time write, in transfers. A payment
+// counts as three, because one pacer fell 0.6 s behind at 240,000 holds and resolves a second.
+func (w Workload) paymentCost() float64 {
+	return 2*(w.Payments.Transactions+w.Payments.Holds) + 3*w.Payments.Holds
+}
+
 // FixPace records that the load begins now, which fixes the deadlines of its holds. If the workload has payments,
 // call FixPace just before [Start], and give the same plan to [Dump].
 func (p *Plan) FixPace() error {
