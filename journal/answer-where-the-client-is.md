@@ -50,6 +50,7 @@ The rules for forks had also been rewritten meanwhile, which concerns three of t
 | A sudden rise of the round trip | It looks like a queue, so all hashes stopped, and asking took a third round trip. | The primary and each follower always exchange hashes. |
 | A wrong computation at the gateway | Its replay gave the right hash, so the primary sent no receipts. But a replica in repair answers nobody. | Only a hash that is sent unasked stands for "I have the receipts". |
 | Dates on very slow processors | Probably the extra frames, which lengthen each turn of a slow loop. | No reports while processors are scarce, and no clock readings in reports. We made both changes at once. |
+| A follower behind 99 KB/s took clients again, and failed them | Reports made its queue last longer. Its trial then took that old queue for the round trip: 400 ms, and not 24. | A trial ignores a queue that has drained. Two guesses had failed: no reports for 30 s, and a higher rate to prove. |
 | Two tests of full disks | Their set-up depended on where the last checkpoint fell. | The tests now wait for a lasting refusal, and bound the ids taken. |
 
 Two more failed once, and passed after those fixes without a cause being found: a trial in a bare quorum, and a write refused just after a wiped member's vote.

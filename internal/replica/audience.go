@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/ledgerlog/ledgerlog/internal/replica/integrity"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -42,17 +44,33 @@ func (r *Replica) learners() vsr.SlotSet {
 	})
 }
 
+// The members of one site that are within ringRTT form a ring, and each sends its hash at once only to the
+// next promptNeighbours. With two, one neighbour's pause delays no answer.
+const (
+	ringRTT          = time.Millisecond
+	promptNeighbours = 2
+)
+
+// nextInRing returns the first n of some slots that follow a slot, going round.
+func nextInRing(slots vsr.SlotSet, after vsr.Slot, n int) (next vsr.SlotSet) {
+	for i := vsr.Slot(1); i < vsr.MaxSlots && next.Len() < n; i++ {
+		next |= slots & vsr.SetOf((after+i)%vsr.MaxSlots)
+	}
+	return next
+}
+
 // hashAudience returns the peers that get this replica's state hash.
 //
 // A peer's first confirmation normally comes from its own site. So a hash takes a packet of its own to another
-// site only if the peer has no neighbour there. The primary and each follower always exchange hashes: that
+// site only if the peer has no neighbour there. The primary and each follower exchange hashes even on a link that queues: that
 // confirms answers on any links over which writes commit, and tells the primary which gateways need its receipts.
 func (r *Replica) hashAudience() integrity.Audience {
 	if r.divergence.Unresolved() {
 		return integrity.Audience{}
 	}
 	neighbours := r.health.Neighbours(r.config.Slot) & r.direct
-	a := integrity.Audience{Prompt: neighbours, Piggybacked: r.direct}
+	ring := (neighbours & r.state.Membership.Members).Where(func(slot vsr.Slot) bool { return r.health.Peer(slot).RTT() < ringRTT })
+	a := integrity.Audience{Prompt: nextInRing(ring, r.config.Slot, promptNeighbours) | neighbours&^ring, Piggybacked: r.direct}
 	a.PromptIfIdle = r.direct.Where(func(slot vsr.Slot) bool { return r.soundVotersNear(slot) == 0 })
 	// The primary's site learns of a commit last, so its hashes are seldom the first.
 	if !r.state.Leading && !neighbours.Has(r.state.Primary) {

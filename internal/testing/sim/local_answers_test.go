@@ -17,7 +17,7 @@ import (
 // near site and 12 ms to the far one. Replica 0 leads, and replica 1 is its neighbour.
 func newThreeSiteScript(t *testing.T) *script {
 	s := &script{t: t}
-	s.playLines("cluster 5")
+	s.playLines("cluster 5 sites=east,east,west,west,south")
 	s.net.latency = 50 * time.Microsecond
 	const far = 2
 	sites := []int{0, 0, 1, 1, far}
