@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
+	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -414,7 +415,7 @@ func TestAKeptReceiptThatTheIndexHidesIsFoundAfterAPeersHint(t *testing.T) {
 	paid := l.pay(20, false)
 	l.thinAll()
 	check(t, l.Index().Truncate(0))
-	check(t, l.Index().ScanKept(0, 1, uint64(l.Last())+1, func(func(*[16]byte, uint64)) error { return nil }))
+	check(t, l.Index().ScanKept(0, idindex.ThinnedSegment{First: 1, End: uint64(l.Last()) + 1}, func(func(*[16]byte, uint64)) error { return nil }))
 	if record, err := l.MissedRecord(paid[0].ID, 3); record != nil || !errors.Is(err, storage.ErrBusy) {
 		t.Fatalf("the hint gave %v and %v", record, err)
 	}

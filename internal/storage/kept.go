@@ -57,9 +57,7 @@ func (s *Store) thinnedPositions(m *checkpoint.Manifest) idindex.Thinned {
 	listed := m.Thinned()
 	thinned := idindex.Thinned{Segments: make([]idindex.ThinnedSegment, len(listed))}
 	for i, each := range listed {
-		thinned.Segments[i] = idindex.ThinnedSegment{
-			First: uint64(each.First), End: uint64(each.End()), IDs: int64(each.IDs()), TimeOrderedIDs: int64(each.Kept[kept.Dated].Count),
-		}
+		thinned.Segments[i] = thinnedSegment(each)
 	}
 	thinned.Read = func(from uint64, take func(*[16]byte, uint64)) (uint64, error) {
 		holder := listed[sort.Search(len(listed), func(i int) bool { return uint64(listed[i].End()) > from })]
@@ -70,4 +68,8 @@ func (s *Store) thinnedPositions(m *checkpoint.Manifest) idindex.Thinned {
 		return uint64(next), err
 	}
 	return thinned
+}
+
+func thinnedSegment(s checkpoint.Segment) idindex.ThinnedSegment {
+	return idindex.ThinnedSegment{First: uint64(s.First), End: uint64(s.End()), IDs: int64(s.IDs()), TimeOrderedIDs: int64(s.Kept[kept.Dated].Count)}
 }

@@ -8,6 +8,7 @@ import (
 type sparseList struct {
 	entries [classes][]entry
 	times   timeline // of the time-ordered ids
+	latest  int      // the guess for [timeline.addNear]
 	sum     uint64   // of the entries' checksums, as the keys were computed
 }
 
@@ -21,19 +22,33 @@ func (l *sparseList) add(h *hasher, id *[16]byte, position uint64, p partition) 
 	l.sum += e.checksum(k.class())
 	l.entries[k.class()] = append(l.entries[k.class()], e)
 	if k.class() == timeOrdered {
-		l.times.add(timeBucketOf(id))
+		l.latest = l.times.addNear(l.latest, timeBucketOf(id))
 	}
 }
 
-// source sorts the entries of a class, which are all in one partition, for a [merger].
-func (l *sparseList) source(c class, p partition) source {
-	return new(sortedSource(new(merger).sort(l.entries[c], p.prefixBits())))
+// source groups the entries of a class by the slices of a [merger], with a counting sort. They must all be in its partition.
+func (l *sparseList) source(c class, m *merger) source {
+	prefixBits, shift := m.partition.prefixBits(), 64-m.sliceBits
+	next := make([]int, 1<<m.sliceBits+1)
+	for _, e := range l.entries[c] {
+		next[e.hash<<prefixBits>>shift+1]++
+	}
+	for i := 1; i < len(next); i++ {
+		next[i] += next[i-1]
+	}
+	grouped := make(groupedSource, len(l.entries[c]))
+	for _, e := range l.entries[c] {
+		slot := &next[e.hash<<prefixBits>>shift]
+		grouped[*slot] = e
+		*slot++
+	}
+	return &grouped
 }
 
-// A sortedSource is a source of entries that are in order of hash.
-type sortedSource []entry
+// A groupedSource is a source of entries that are in order of slice.
+type groupedSource []entry
 
-func (s *sortedSource) appendSlice(entries []entry, lastHash key) ([]entry, error) {
+func (s *groupedSource) appendSlice(entries []entry, lastHash key) ([]entry, error) {
 	count := slices.IndexFunc(*s, func(e entry) bool { return e.hash > lastHash })
 	if count < 0 {
 		count = len(*s)
@@ -42,15 +57,18 @@ func (s *sortedSource) appendSlice(entries []entry, lastHash key) ([]entry, erro
 	return entries, nil
 }
 
-// ScanKept durably indexes the thinned positions from first to before end. The function scan must pass take
+// ScanKept durably indexes the positions of a thinned segment. The function scan must pass take
 // every id that those positions have kept. If the ids are from a peer's checkpoint, comparedEnd is as
 // for [Index.ScanCopy]. Otherwise it is zero.
-func (x *Index) ScanKept(comparedEnd, first, end uint64, scan func(take func(id *[16]byte, position uint64)) error) error {
+func (x *Index) ScanKept(comparedEnd uint64, thinned ThinnedSegment, scan func(take func(id *[16]byte, position uint64)) error) error {
+	first, end := thinned.First, thinned.End
 	positions := span{first, end}
 	if x.onDisk(positions) {
 		return nil
 	}
-	var list sparseList
+	list := sparseList{entries: [classes][]entry{
+		random: make([]entry, 0, thinned.IDs-thinned.TimeOrderedIDs), timeOrdered: make([]entry, 0, thinned.TimeOrderedIDs),
+	}}
 	if err := scan(func(id *[16]byte, position uint64) { list.add(&x.disk.hasher, id, position, unpartitioned) }); err != nil {
 		return err
 	}
@@ -59,7 +77,8 @@ func (x *Index) ScanKept(comparedEnd, first, end uint64, scan func(take func(id 
 		var ids [classes]int64
 		for c := range classes {
 			ids[c] = int64(len(list.entries[c]))
-			b.mergers[c] = merger{sources: []source{list.source(c, unpartitioned)}, partition: unpartitioned, sliceBits: sliceBitsFor(ids[c])}
+			b.mergers[c] = merger{partition: unpartitioned, sliceBits: sliceBitsFor(ids[c])}
+			b.mergers[c].sources = []source{list.source(c, &b.mergers[c])}
 		}
 		x.mu.RLock()
 		b.run = x.layOut(positions, unpartitioned, ids)

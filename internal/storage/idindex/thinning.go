@@ -227,7 +227,7 @@ func (x *Index) planThinning(t *thinning) *compactionPlan {
 }
 
 // source returns the kept ids as an input of the compaction, and the sum of their checksums.
-func (t *thinning) source() (source, uint64) {
+func (t *thinning) source(m *merger) (source, uint64) {
 	t.kept.entries[timeOrdered] = slices.DeleteFunc(t.kept.entries[timeOrdered], func(e entry) bool {
 		expired := !t.dirty.contains(e.position) // since the thinning began
 		if expired {
@@ -235,7 +235,7 @@ func (t *thinning) source() (source, uint64) {
 		}
 		return expired
 	})
-	return t.kept.source(timeOrdered, t.run.partition), t.kept.sum
+	return t.kept.source(timeOrdered, m), t.kept.sum
 }
 
 // inheritThinning sets the marks of a compaction's output that say which entries it may lack, and which garbage.

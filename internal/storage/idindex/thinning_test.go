@@ -58,7 +58,7 @@ func (l *thinnedLog) open() {
 			check(l.t, l.index.AddSegment(first, l.ids[first:end]))
 			continue
 		}
-		check(l.t, l.index.ScanKept(0, first, end, func(take func(*[16]byte, uint64)) error {
+		check(l.t, l.index.ScanKept(0, ThinnedSegment{First: first, End: end}, func(take func(*[16]byte, uint64)) error {
 			for p := first; p < end; p++ {
 				if l.kept[p] {
 					take(&l.ids[p], p)
@@ -226,7 +226,7 @@ func TestAFewRunsSpanAnyNumberOfThinnedPositions(t *testing.T) {
 	x, ids := open(t, fs, options), mixedIDs(newRand(), 2*segments)
 	positionOf := func(i int) uint64 { return 1 + uint64(i/2)*positions + uint64(i%2)*(positions-1) }
 	for i := 0; i < len(ids); i += 2 {
-		check(t, x.ScanKept(0, positionOf(i), positionOf(i)+positions, func(take func(*[16]byte, uint64)) error {
+		check(t, x.ScanKept(0, ThinnedSegment{First: positionOf(i), End: positionOf(i) + positions}, func(take func(*[16]byte, uint64)) error {
 			take(&ids[i], positionOf(i))
 			take(&ids[i+1], positionOf(i+1))
 			return nil
