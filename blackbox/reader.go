@@ -67,7 +67,7 @@ func (l *load) tail(ctx context.Context, r *reader, client pb.LedgerServiceClien
 
 // poll reads pages until it has one that is not full.
 func (l *load) poll(ctx context.Context, r *reader, client pb.LedgerServiceClient, via string, last uint64) error {
-	const fullPageBytes, recordBytes = 60 << 10, 64 // a page is full at about 64 KiB, and no transfer takes more than this beside its memo
+	const fullPageBytes, recordBytes = 60 << 10, 64 // a page is full at about 64 KiB, and no transfer takes more than this beside its memo and writer
 	const legBytes = 16                             // that a leg may take beyond its size in protobuf, where names are short
 	for full := true; full && r.next <= last; {
 		c := Call{Kind: page, Via: via, Start: l.now(), From: r.next, Answer: answered}
@@ -79,7 +79,7 @@ func (l *load) poll(ctx context.Context, r *reader, client pb.LedgerServiceClien
 		c.End = l.now()
 		bytes := 0
 		for _, record := range resp.Records {
-			bytes, c.Position = bytes+recordBytes+len(record.Operation.GetTransfer().GetMemo()), record.Position
+			bytes, c.Position = bytes+recordBytes+len(record.Writer)+len(record.Operation.GetTransfer().GetMemo()), record.Position
 			if record.Operation.GetTransfer() == nil && record.Operation.GetOpenAccount() == nil {
 				bytes += proto.Size(record) + legBytes*(len(record.Operation.GetTransaction().GetLegs())+len(record.HoldLegs))
 			}
