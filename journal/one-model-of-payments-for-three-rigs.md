@@ -39,6 +39,14 @@ so it is derived from the hold's number, the rate, and the time at which the loa
 A witness records a 64-bit sum of a cut, and not its 10 million accounts. The checker's cell gave one bit of its timestamp's fingerprint to the outcome, and keeps 15.
 Workloads of plain transfers keep their quicker model.
 
+Each scenario was run once at full size, on 16 cores of a busy machine with one shared disk. All three kept every promise, and both aims for speed were missed:
+
+| Scenario | Result |
+|---|---|
+| `payments` | 1.97 million writes, 5,869 reads of holds and 13 of cuts were checked. |
+| `cuts` | In the 20 s from the cut, the longest gap was 387 ms and p99 was 295 ms, against 41 and 42 ms before. The cause was not isolated. |
+| `holds`, for 10 s | One pacer fell 0.6 s behind. With three, in an unchecked run, 240,000 writes a second had a p99 of 86 to 114 ms by site, against 34 to 52 ms for plain transfers. |
+
 ## What the rigs found
 
 | Finding | How |
@@ -47,7 +55,8 @@ Workloads of plain transfers keep their quicker model.
 | A look-up that began early kept the answer "expired" for an opening that had committed before the look-up's position. | Two of 150 payment seeds, minutes after early look-ups were added. Mended. |
 | The simulator's oracle took a wiped disk in a repeated `init` for a replaced one. | One of 2,000 seeds. The oracle was wrong, and was mended. |
 
-None of them found a wrong balance, outcome or cut.
+None of them found a wrong balance, outcome or cut. Two rules of the outside checker gave false alarms, and were corrected. One left the writer's name out of a page's size.
+The other expected a conflict for a changed copy of an open hold in a closed second, where "id expired" comes first by design.
 
 ## The rule on status
 
