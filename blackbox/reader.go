@@ -81,7 +81,7 @@ func (l *load) poll(ctx context.Context, r *reader, client pb.LedgerServiceClien
 		for _, record := range resp.Records {
 			bytes, c.Position = bytes+recordBytes+len(record.Writer)+len(record.Operation.GetTransfer().GetMemo()), record.Position
 			if record.Operation.GetTransfer() == nil && record.Operation.GetOpenAccount() == nil {
-				bytes += proto.Size(record) + legBytes*(len(record.Operation.GetTransaction().GetLegs())+len(record.HoldLegs))
+				bytes += proto.Size(record) - len(record.Writer) + legBytes*(len(record.Operation.GetTransaction().GetLegs())+len(record.HoldLegs))
 			}
 		}
 		full = bytes >= fullPageBytes
