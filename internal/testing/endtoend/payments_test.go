@@ -205,11 +205,15 @@ func TestHoldsAndCutsOutliveRetentionARestartAndAWipe(t *testing.T) {
 	ops := make([]client.Op, 4000) // several pages of each
 	for i := 0; i < len(ops); i += 2 {
 		ops[i] = client.Op{Kind: client.KindOpenAccount, ID: client.NewID(), Currency: client.Currency{'E', 'U', 'R'}}
-		legs := slices.Repeat([]client.Leg{{Debit: testcluster.Bank, Credit: ops[i].ID, Amount: 1}}, 8)
+		legs := slices.Repeat([]client.Leg{{Debit: testcluster.Bank, Credit: ops[i].ID, Amount: 1}}, 16)
 		ops[i+1] = client.Transaction{ID: client.NewID(), Legs: legs, Hold: &client.Hold{Expires: time.Now().Add(time.Hour)}}.Op()
 	}
 	hold, cut := ops[1], client.Op{Kind: client.KindCut, ID: client.NewID()}
-	_, err := ledger.Submit(ctx, append(ops, cut))
+	for batch := range slices.Chunk(ops, 1000) {
+		_, err := ledger.Submit(ctx, batch)
+		c.Must(err)
+	}
+	_, err := ledger.Cut(ctx, cut.ID)
 	for err == nil {
 		_, err = ledger.Submit(ctx, testcluster.Payments(5000))
 		c.Must(err)
@@ -257,5 +261,9 @@ func TestHoldsAndCutsOutliveRetentionARestartAndAWipe(t *testing.T) {
 		}
 		_, err = rebuilt.Resolve(ctx, client.Resolve{ID: client.NewID(), Hold: hold.ID, Action: client.Post})
 		c.Must(err)
+	}
+	// The replica dies after the first of three pages.
+	if _, err := c.Client(client.Options{InOrder: true}).VerifyCut(ctx, cut.ID, func(client.CutPage) error { c.Kill(0); return nil }); err != nil {
+		t.Errorf("an audit through a failover gives %v", err)
 	}
 }
