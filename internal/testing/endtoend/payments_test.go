@@ -2,6 +2,7 @@ package endtoend
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -202,18 +203,23 @@ func TestHoldsAndCutsOutliveRetentionARestartAndAWipe(t *testing.T) {
 		file.Log = config.Log{SegmentSize: 256 << 10, CheckpointInterval: 1 << 20, RetainSize: 2 << 20}
 	})
 	ledger, ctx := c.Client(client.Options{}), c.Within(5*time.Minute)
+	// The holds and the cut are dated in one past second, so expiry closes that second and keeps no receipts of them.
+	dated := uint64(time.Now().Add(-time.Minute).UnixMilli())<<16 | 0x7000
+	pastID := func() client.ID {
+		id := client.NewID()
+		binary.BigEndian.PutUint64(id[:], dated)
+		return id
+	}
 	ops := make([]client.Op, 4000) // several pages of each
 	for i := 0; i < len(ops); i += 2 {
 		ops[i] = client.Op{Kind: client.KindOpenAccount, ID: client.NewID(), Currency: client.Currency{'E', 'U', 'R'}}
 		legs := slices.Repeat([]client.Leg{{Debit: testcluster.Bank, Credit: ops[i].ID, Amount: 1}}, 16)
-		ops[i+1] = client.Transaction{ID: client.NewID(), Legs: legs, Hold: &client.Hold{Expires: time.Now().Add(time.Hour)}}.Op()
+		ops[i+1] = client.Transaction{ID: pastID(), Legs: legs, Hold: &client.Hold{Expires: time.Now().Add(time.Hour)}}.Op()
 	}
-	hold, cut := ops[1], client.Op{Kind: client.KindCut, ID: client.NewID()}
-	for batch := range slices.Chunk(ops, 1000) {
-		_, err := ledger.Submit(ctx, batch)
-		c.Must(err)
-	}
-	_, err := ledger.Cut(ctx, cut.ID)
+	hold, cut := ops[1], client.Op{Kind: client.KindCut, ID: pastID()}
+	_, err := ledger.Submit(ctx, ops[:2000])
+	c.Must(err)
+	_, err = ledger.Submit(ctx, append(ops[2000:], cut)) // alone in a segment, the cut would keep its receipt
 	for err == nil {
 		_, err = ledger.Submit(ctx, testcluster.Payments(5000))
 		c.Must(err)
