@@ -9,11 +9,13 @@ import (
 const (
 	// A tenant is light while it has at most lightIDs ids queued or being searched for.
 	lightIDs = 16
-	// jobsPerClass is how many jobs may run for the light tenants, and how many for the others.
-	jobsPerClass = 2
-	// A job has between minJobIDs and maxJobIDs ids, and as many as take about jobTime. So tenants take short
-	// turns at the disk, and yet a search in memory is not cut into needless jobs.
-	minJobIDs = 32
+	// These many jobs may run for the light tenants, and for the others.
+	lightJobs = 2
+	heavyJobs = 3
+	// A job takes between minJobIDs and maxJobIDs ids, and as many as take about jobTime. So tenants take short
+	// turns at the disk, and yet a search in memory is not cut into needless jobs. With a minimum of 32, where a
+	// quarter of the ids needed the disk, too few reads overlapped, and a busy disk fell behind.
+	minJobIDs = 128
 	maxJobIDs = 1024
 	jobTime   = 2 * time.Millisecond
 	// While a job runs, another begins only if it is full, or has waited for jobDelay. That saves wake-ups.
@@ -82,11 +84,11 @@ func (l *lookupQueue) wait(t flow.Tenant, now time.Duration) time.Duration {
 
 // next returns a job that should begin now, or nil.
 func (l *lookupQueue) next(now time.Duration) *lookupJob {
-	if l.light.due(now, l.running.light) {
+	if l.light.due(now, l.running.light, lightJobs) {
 		l.running.light++
 		return l.light.take()
 	}
-	if len(l.turns) == 0 || !l.turns[0].due(now, l.running.heavy) {
+	if len(l.turns) == 0 || !l.turns[0].due(now, l.running.heavy, heavyJobs) {
 		return nil
 	}
 	l.running.heavy++
@@ -98,8 +100,8 @@ func (l *lookupQueue) next(now time.Duration) *lookupJob {
 	return job
 }
 
-func (t *tenantQueue) due(now time.Duration, running int) bool {
-	if t.ids == 0 || running == jobsPerClass {
+func (t *tenantQueue) due(now time.Duration, running, most int) bool {
+	if t.ids == 0 || running == most {
 		return false
 	}
 	return running == 0 || t.ids >= minJobIDs || now-t.reads[0].queuedAt >= jobDelay

@@ -83,9 +83,9 @@ func TestAStormOfLookUpsDelaysNoLightTenantAndSharesWithAHeavyOne(t *testing.T) 
 	for range 8 {
 		push(storm, 1000)
 	}
-	running := []*lookupJob{queue.next(0), queue.next(0)}
+	running := []*lookupJob{queue.next(0), queue.next(0), queue.next(0)}
 	if queue.next(0) != nil {
-		t.Fatal("the storm has more than two jobs")
+		t.Fatal("the storm has more than three jobs")
 	}
 	push(light, 1)
 	job := queue.next(0)
@@ -111,7 +111,7 @@ func TestAStormOfLookUpsDelaysNoLightTenantAndSharesWithAHeavyOne(t *testing.T) 
 	}
 }
 
-// The second half of the look-up waits for its job, while the ids of both halves are written.
+// The last part of the look-up waits for its job, while its first and last ids are written.
 func TestALookUpInPartsIsOfOnePosition(t *testing.T) {
 	c := newCluster(t, farSite)
 	m, ids := c.machines[1], make([]ledger.ID, 4*minJobIDs)

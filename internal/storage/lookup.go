@@ -24,15 +24,15 @@ func (s *Store) ReadRecord(h *History, p Position, decode segment.Decoder) error
 // ReadEach calls read for each of count records that are only on disk, after the disk has been asked for that record's
 // block. So the reads overlap, on one goroutine. Any failure is left for read to find.
 func (s *Store) ReadEach(h *History, count int, position func(i int) Position, read func(i int)) {
-	for first := 0; first < count; first += vfs.ReadAheadDepth {
-		group := min(vfs.ReadAheadDepth, count-first)
-		for i := first; i < first+group; i++ {
-			holder := h.segmentAt(position(i))
-			offset, length := holder.TableRange(position(i))
+	tables := 0 // records whose part of the table has been asked for
+	vfs.ReadAhead(count, func(i int) {
+		for ; tables < min(i+vfs.ReadAheadDepth, count); tables++ {
+			holder := h.segmentAt(position(tables))
+			offset, length := holder.TableRange(position(tables))
 			s.blobs.WillRead(*holder.ref.Load(), offset, length)
 		}
-		vfs.ReadAhead(group, func(i int) { s.willReadBlock(h, position(first+i)) }, func(i int) { read(first + i) })
-	}
+		s.willReadBlock(h, position(i))
+	}, read)
 }
 
 func (s *Store) willReadBlock(h *History, p Position) {

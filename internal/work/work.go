@@ -36,7 +36,7 @@ const (
 // may end in any order.
 func (l Lane) Width() int {
 	if l == Lookup {
-		return 5 // two for light tenants, two for heavy ones, and one for peers
+		return 6 // two for light tenants, three for heavy ones, and one for peers
 	}
 	if l == Index {
 		return 2 // one job indexes up to four segments, which on busy processors is only 550 MB/s
