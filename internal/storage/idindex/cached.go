@@ -10,9 +10,16 @@ import (
 // Deduplication reads the index only after a filter's false positive, so it seldom reads a page twice, and bypasses
 // the page cache. Clients' look-ups mostly find their ids, and favour recent ones. So those go through the page cache.
 
+// In the runs of the latest recentPositions, a look-up reads the recentReadBytes around its page. That takes a disk
+// little longer, and later look-ups are likely to need those pages. All such runs take 320 MB of page cache.
+const (
+	recentPositions = 32 << 20
+	recentReadBytes = 32 << 10
+)
+
 // FindCached is [Index.Find] for look-ups. It overlaps its reads without further goroutines.
 func (x *Index) FindCached(first, last uint64, ids [][16]byte, visit func(i int, position uint64)) error {
-	return x.find(through(first, last), ids, visit, x.readCached)
+	return x.find(through(first, last), ids, visit, func(s *search) { x.readCached(s, last) })
 }
 
 // A cachedFile is a second handle on a run's file, which the first look-up opens.
@@ -28,12 +35,16 @@ func (c *cachedFile) close() {
 }
 
 // readCached does a search's reads through the page cache.
-func (x *Index) readCached(s *search) {
+func (x *Index) readCached(s *search, last uint64) {
 	vfs.ReadAhead(len(s.reads), func(i int) {
 		r, k := s.reads[i].run, s.reads[i].key
 		r.cached.once.Do(func() { r.cached.file, _ = x.disk.fs.Open(r.path(), vfs.Cached) })
 		if r.cached.file != nil {
-			r.cached.file.WillRead(r.blockOf(r.firstPage(k.class())+r.home(k.class(), k.hash()))*int64(r.blockBytes), r.blockBytes)
+			offset, length := r.blockOf(r.firstPage(k.class())+r.home(k.class(), k.hash()))*int64(r.blockBytes), r.blockBytes
+			if r.span.first+recentPositions > last {
+				offset, length = offset&^(recentReadBytes-1), recentReadBytes
+			}
+			r.cached.file.WillRead(offset, length)
 		}
 	}, func(i int) {
 		r := &s.reads[i]
