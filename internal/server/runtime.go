@@ -71,11 +71,13 @@ func addProcessorsForCopies(ctx context.Context, available int, copying func() b
 	}
 }
 
+// ownFiles is how many open files a replica needs besides its clients' connections.
+const ownFiles = 2048
+
 // fitConnections lowers the limit on client connections to fit the limit on open files. Otherwise
 // clients could use up the file descriptors, which would lock the operator out and keep the
 // replica from opening its own files. Zero asks for the default.
 func fitConnections(wanted, files int, logger *slog.Logger) int {
-	const ownFiles = 2048
 	fit := min(cmp.Or(wanted, api.DefaultMaxConnections), max(files-ownFiles, files/4))
 	const enoughByDefault = 1 << 14 // for twice the 8,000 clients of a replica in the reference deployment
 	if fit < cmp.Or(wanted, enoughByDefault) {

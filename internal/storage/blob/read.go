@@ -5,30 +5,9 @@ import (
 	"fmt"
 	"io"
 	iofs "io/fs"
-	"slices"
-	"sync/atomic"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 )
-
-// maxReaders bounds the files that are kept open between reads.
-const maxReaders = 256
-
-// A reader is a reference-counted open file of a blob. The store's cache holds one reference, and
-// so does each read in progress. Releasing the last reference closes the file.
-type reader struct {
-	ref   Ref
-	mode  vfs.Mode
-	file  vfs.File
-	users atomic.Int32          // references
-	table atomic.Pointer[Table] // the verified table, or nil if it has not been read
-}
-
-func (r *reader) done() {
-	if r.users.Add(-1) == 0 {
-		_ = r.file.Close() // nothing was written through it
-	}
-}
 
 // ReadAt fills p from the blob, through the page cache. It does not verify the data, so the caller
 // must have checksums of its own. It also reads a blob that is marked as damaged.
@@ -134,70 +113,6 @@ func (s *Store) read(ref Ref, mode vfs.Mode, use func(*reader) error) error {
 		return fmt.Errorf("read %s: %w", ref.Path(), err)
 	}
 	return nil
-}
-
-// openReader returns a reference to an open file of the blob, from the cache if possible.
-func (s *Store) openReader(ref Ref, mode vfs.Mode) (*reader, error) {
-	s.mu.Lock()
-	for i, r := range slices.Backward(s.readers) {
-		if r.ref == ref && r.mode == mode {
-			r.users.Add(1)
-			s.readers = append(slices.Delete(s.readers, i, i+1), r)
-			s.mu.Unlock()
-			return r, nil
-		}
-	}
-	held := s.held[ref]
-	readerDrops := s.readerDrops
-	s.mu.Unlock()
-	if !held {
-		return nil, ErrMissing
-	}
-
-	file, err := s.fs.Open(ref.Path(), mode)
-	if err != nil {
-		return nil, err
-	}
-	r := &reader{ref: ref, mode: mode, file: file}
-	r.users.Store(1)
-
-	var evicted *reader
-	s.mu.Lock()
-	// If readers were dropped meanwhile, this file may just have been replaced, and must not be
-	// cached.
-	if s.readerDrops == readerDrops {
-		r.users.Add(1)
-		s.readers = append(s.readers, r)
-		if len(s.readers) > maxReaders {
-			evicted = s.readers[0]
-			s.readers = slices.Delete(s.readers, 0, 1)
-		}
-	}
-	s.mu.Unlock()
-	if evicted != nil {
-		evicted.done()
-	}
-	return r, nil
-}
-
-// CloseFiles closes the files that earlier reads have left open.
-func (s *Store) CloseFiles() { s.dropReaders(func(*reader) bool { return true }) }
-
-// dropReaders removes the matching readers from the cache. Reads in progress can finish.
-func (s *Store) dropReaders(match func(*reader) bool) {
-	var dropped []*reader
-	s.mu.Lock()
-	s.readerDrops++
-	for _, r := range s.readers {
-		if match(r) {
-			dropped = append(dropped, r)
-		}
-	}
-	s.readers = slices.DeleteFunc(s.readers, match)
-	s.mu.Unlock()
-	for _, r := range dropped {
-		r.done()
-	}
 }
 
 func readChunk(file vfs.File, ref Ref, table Table, i int) ([]byte, error) {

@@ -53,7 +53,7 @@ type Store struct {
 	marks       Marks
 	writing     map[string]bool // the paths of open Writers and Downloads
 	tempCount   int             // temporary files made so far, which numbers them
-	readers     []*reader       // an LRU cache of open files, least recently used first
+	readers     [2]*readerCache // for vfs.Cached and vfs.Direct
 	readerDrops int             // counts the calls of dropReaders
 }
 
@@ -70,6 +70,7 @@ func Open(fs vfs.FS) (*Store, error) {
 		return nil, fmt.Errorf("open the %s directory: %w", dir, err)
 	}
 	s := &Store{fs: fs, held: make(map[Ref]bool, len(names)), writing: map[string]bool{}}
+	s.readers = [2]*readerCache{newReaderCache(), newReaderCache()}
 	for _, name := range names {
 		if ref, ok := parseName(name); ok {
 			s.held[ref] = true
@@ -190,8 +191,8 @@ func (s *Store) replaced(ref Ref, stored bool) {
 		s.unmark(func(marked Ref) bool { return marked == ref })
 	}
 	s.mu.Unlock()
-	s.dropReaders(func(r *reader) bool { return r.ref == ref })
+	s.dropReaders(func(*readerCache) []Ref { return []Ref{ref} })
 }
 
 // Close closes the files that reads have left open.
-func (s *Store) Close() { s.dropReaders(func(*reader) bool { return true }) }
+func (s *Store) Close() { s.CloseFiles() }
