@@ -44,3 +44,28 @@ There the search now begins at once, and the peer is asked during the round. The
 | Search early everywhere | It takes a second job, and many more ids look absent, because their writes are in flight. With a peer in the same site it saves a fraction of a millisecond. |
 
 A read of an account that does not exist still takes the second round trip.
+
+## What each change gains
+
+These are three alternating runs on `floor`'s links, at 1,000 transfers and 500 reads a second. The whole lab had two cores of a very busy machine, so compare a read with a write of the same run.
+Each cell is the median read less the median write, in milliseconds.
+
+| Build | East | West | South |
+|---|---|---|---|
+| Balances, before (39bb95da) | +3.6, +4.5, +4.0 | +6.8, +10.8, +10.7 | +28.2, +28.8, +26.1 |
+| With quorum reads (7bf59e5e) | −0.2, −1.3, −0.5 | −0.2, −1.4, −0.9 | +11.1, +10.9, +10.8 |
+| Later, with hashes sent unasked, and writes answered by followers (dec25f9e) | +1.0, +0.4, +0.8 | −0.6, −1.3, −0.7 | −3.3, −1.8, −2.4 |
+| Absent ids in that build, without the early search | +2.8, +2.4, +2.3 | +0.3, +0.3, 0.0 | +14.7, +15.0, +13.7 |
+| With the early search | +2.9, +2.4, +1.3 | −0.3, +0.4, +0.2 | −2.2, −1.9, −1.5 |
+
+Quorum reads alone left the far site two round trips, because it still had to ask for a peer's hash.
+
+One run at the reference load, on 16 cores of the same machine, gave reads of 6.4, 6.6 and 17.7 ms, and writes of 6.6, 7.6 and 18.8.
+So in the primary's site a read only ties with a write, and loses when processors are short. That follows from the rule: the far voter's head names the entry that left the primary
+together with the question, and the read waits for that entry as its writer does. It then takes a job of its own.
+
+## What went wrong
+
+- The first rounds of a burst took 4 ms too long, because no voter had yet been found quickest, and so all counted as spares.
+- The simulator found a stale answer soon after the early search was built. We had assumed that only "absent" can change. But an account may be opened with an id that is "expired", and an old hold may end.
+  Now only retained records and absences are brought up to date, and anything else is searched for again.

@@ -1,0 +1,56 @@
+# Look-ups beside writes
+
+**Status: current.**
+
+## The problem
+
+In `sale` a fifth of the reads failed before any fault, and their p99 was a second. One lane served all look-ups, one query at a time, and a query had one or two ids.
+So each read of the disk waited for the one before. With 50,000 old ids a second, a quiet certificate's look-ups took 660 ms.
+
+## The roofline
+
+| For each of five replicas in `sale` | A second | Each takes | Together |
+|---|---|---|---|
+| Balances | 60,000 | 2 to 3 µs | 0.15 cores |
+| Look-ups of records in memory | 18,000 | 2 µs | 0.04 cores |
+| Look-ups of records on disk, by estimate | 6,500 | A page of the index, and then a block | 13,000 reads of the disk |
+
+That is little for a replica's own disk. But the lab's five replicas share one, which does 60,000 to 75,000 random reads a second, and syncs five logs meanwhile.
+
+## What we built
+
+- **Flow queueing** (`replica/lookupqueue.go`). Light certificates share two jobs. Heavy ones take turns at three more. A job merges many queries, and repeats them one by one if it fails.
+- **Reads overlap through the page cache.** A job asks the kernel for 16 pages ahead, and reads on one goroutine. Before, 32 goroutines each held one of the replica's six processors during a read, and the index was never cached.
+- **Look-ups yield only to an overload that lasts.** One refused write used to cut them to 256 ids and an eighth of the time, for a second.
+
+The storm's phase of `lookup-storm`, with 1 GB of history, on 16 cores of a busy machine. This is **one run each**, in milliseconds:
+
+| Build | Failed reads | A quiet certificate's look-ups, p50 and p99 | Reads in its site, p99 | What the storm adds to its transfers' p50 |
+|---|---|---|---|---|
+| Before | 27,786 | 659, 950 | 1,614 | 2.5 |
+| Flow queueing, with a goroutine for each read | 0 | 13, 29 | 98 | 6.3 |
+| And the page cache | 0 | 11, 21 | 24 | 2.5 |
+
+With `sale`'s mix at 300,000 transfers a second, one run each, the two changes took failed reads from 254,000 to none, and their p99 from 1,073 to 108 ms. Writes' p99 went from 60 to 84 ms, since the refused work was now done.
+
+| Smaller change | Its own gain |
+|---|---|
+| An account is found, and its neighbours' attributes are hashed, before the lock | Execution waits 1.2, 1.2 and 1.0 µs for a balance (`BenchmarkRead`), of a whole read's 3.0, 2.8 and 2.9 (`BenchmarkGet`). |
+| A block is read into a reused buffer | `BenchmarkLookup`, 32 ids: from 60, 67 and 71 µs to 51, 59 and 64, and a tenth of the garbage. |
+| Segments stay open, as far as the limit on files allows | `BenchmarkReadAt`: from 9.9, 12.3 and 12.7 µs to 2.4, 1.9 and 2.0. With a limit of 20,000 files, connections take them all. |
+| Recent runs of the index are read 32 KiB at a time | Not measured by itself. With the same for recent segments, reads' p99 went from 160, 86 and 79 ms to 69, 87 and 51, on two busy cores. |
+| Jobs of at least 128 ids, and three of them; yielding only to a lasting overload | Not measured by themselves. |
+
+## What failed, and what was not built
+
+- **Jobs that shrink to 32 ids on a slow disk.** They were meant to keep turns short, but left too few reads to overlap. In one run the neighbour of a wiped replica fell behind at 48,000 look-ups a second, and 54,000 reads failed.
+- **Larger reads of recent segments** ([the patch](look-ups-beside-writes.patch), for d6207b6e). By arithmetic, a storm would begin by reading a gigabyte for each replica, in a few seconds, beside the log's syncs.
+- **Guessing a block's offset,** to skip the segment's table. The table is a five-hundredth of history, so it is usually cached, and a wrong guess costs a read.
+- **Balances without any lock.** A read adds its account up to the root of the hash tree, which every transfer changes.
+
+## What binds it now
+
+A p99 of 15 ms in `sale` was not shown. The hosts of our machines were short of processors, so that at 550,000 a second writes alone had a p99 of 115 to 144 ms.
+There 380,000 to 700,000 reads still failed in six seconds, against 660,000 to 810,000 before. Those runs had only the first two changes, and led to the third.
+
+Nor does a storm cost commits nothing. In one checked run of `lookup-storm` no call failed, but a quiet certificate's p99 for transfers rose from 19 to 28 ms, and to 51 during the rebuild. The replicas shared one disk and 16 busy cores.
