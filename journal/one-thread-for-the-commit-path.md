@@ -44,3 +44,23 @@ The one thread and the short jobs were kept. At the reference load they save 5% 
 
 - **More threads that sleep in the kernel** gained nothing, for the log or for the other lanes ([the patch](one-thread-for-the-commit-path.patch)).
 - **An earlier prototype** also read and wrote the clients on this thread. One client that stopped reading then blocked the replica.
+- **Parking an idle thread** in Go's poller ([the patch](one-thread-that-parks.patch)). A thread that sleeps in the kernel for over 10 ms stirs Go's monitor thread, which then takes a quarter of an idle replica's 0.25 cores.
+  Parking after 4 ms saved up to 0.05 cores. But at 50 transfers a second, p99 rose from 5.8, 5.0 and 5.6 ms to 10.2, 10.3 and 10.3. The likely cause is that no thread was left in Go's poller.
+
+## What binds it now
+
+The aim was 0.3 cores at 5,000 transfers a second, and it is missed. [Followers that count quorums](answer-where-the-client-is.md) have since doubled a follower's packets, so every replica uses 1.1 to 1.3 cores.
+The cost goes with entries, not with transfers. One profile of all five replicas at 2cc0ed1c, with the kernel:
+
+| | Share |
+|---|---|
+| Go's scheduler, and waking workers | 18% |
+| Writing and syncing the log | 14% |
+| Sending to peers | 13% |
+| Reading from peers, and waiting for them | 15% |
+| The loop's own work | 15% |
+| Reading and answering clients | 10% |
+| Execution and prefetching | 4% |
+| Answering the lab's polls of status | 3% |
+
+The shares are rough, since some overlap. The log and the peers' sockets alone come to 0.5 cores. So only fewer entries could meet the aim, and that means waiting longer for each. We chose latency.

@@ -24,11 +24,11 @@ func (m *moderator) wait(t *Thread) {
 	if m.napping {
 		t.setAsleep(false)
 		t.kernel.nap(nap - began.Sub(m.wokeAt))
-		t.kernel.poll(false)
+		t.kernel.poll()
 		m.wokeAt, m.napping = time.Now(), t.hasTasks() && nap >= minNap
 		return
 	}
-	t.kernel.poll(true)
+	t.kernel.sleep(func() { t.setAsleep(false) }) // the tasks that the sockets add need no wake-up
 	m.wokeAt = time.Now()
 	m.napping = nap >= minNap && m.wokeAt.Sub(began) < nap/2
 }

@@ -21,6 +21,7 @@ const (
 // The purpose is to save context switches. Handing work to a sleeping goroutine wakes two or three
 // threads, because Go's scheduler wakes one more to look for further work. A Thread sleeps in the
 // kernel instead, so a packet or a task wakes exactly one, and a task that adds a task wakes none.
+// journal/one-thread-for-the-commit-path.md has the measurements.
 type Thread struct {
 	kernel *waiter
 
@@ -132,7 +133,7 @@ func (t *Thread) run(runner int) {
 		if idle {
 			waits.wait(t)
 		} else {
-			t.kernel.poll(false)
+			t.kernel.poll()
 		}
 	}
 }

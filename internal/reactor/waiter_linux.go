@@ -43,17 +43,26 @@ func newWaiter() (*waiter, error) {
 	return w, nil
 }
 
-// wake ends the current or the next poll. It fails only once the waiter is closed.
+// wake ends the current or the next sleep. It fails only once the waiter is closed.
 func (w *waiter) wake() { _, _ = w.bell.Write(binary.NativeEndian.AppendUint64(make([]byte, 0, 8), 1)) }
 
-// poll resumes the readers of the sockets that are readable. With sleep, it first waits for one, or for wake.
-func (w *waiter) poll(sleep bool) {
-	timeout := 0
-	if sleep {
-		timeout = -1
-	}
-	count, _ := unix.EpollWait(w.epoll, w.events[:], timeout) // only a signal makes it fail
-	for _, event := range w.events[:max(count, 0)] {
+// poll reports the sockets' events, without waiting.
+func (w *waiter) poll() { w.report(w.collect(0)) }
+
+// sleep is like poll, but first waits for an event or for wake, and then calls woken.
+func (w *waiter) sleep(woken func()) {
+	events := w.collect(-1)
+	woken()
+	w.report(events)
+}
+
+func (w *waiter) collect(timeoutMilliseconds int) []unix.EpollEvent {
+	count, _ := unix.EpollWait(w.epoll, w.events[:], timeoutMilliseconds) // only a signal makes it fail
+	return w.events[:max(count, 0)]
+}
+
+func (w *waiter) report(events []unix.EpollEvent) {
+	for _, event := range events {
 		w.mu.Lock()
 		report := w.sockets[event.Fd]
 		w.mu.Unlock()

@@ -19,12 +19,12 @@ func (w *waiter) wake() {
 	}
 }
 
-func (w *waiter) poll(sleep bool) {
-	if sleep {
-		<-w.bell
-	}
+func (w *waiter) sleep(woken func()) {
+	<-w.bell
+	woken()
 }
 
+func (*waiter) poll()  {}
 func (*waiter) close() {}
 
 // Adopt returns the connection as it is.
