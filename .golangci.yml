@@ -218,6 +218,7 @@ linters:
           allow:
             - github.com/ledgerlog/ledgerlog/internal/pki
             - github.com/ledgerlog/ledgerlog/internal/preauth
+            - github.com/ledgerlog/ledgerlog/internal/reactor
             - github.com/ledgerlog/ledgerlog/internal/status
             - github.com/ledgerlog/ledgerlog/internal/vsr
           deny:
