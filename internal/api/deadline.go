@@ -74,6 +74,9 @@ func timeLeft(arrivedAt time.Time, timeout time.Duration) time.Duration {
 // answerPaced passes answer to the call's run: at once, or after the pause that a
 // refusal calls for. It never blocks.
 func (c unaryCall) answerPaced(err error, answer func()) {
+	if errors.Is(err, replica.ErrNotReady) {
+		c.server.redirect.refusals.Add(1)
+	}
 	if pause := c.tenant.refusalPause(err, timeLeft(c.arrivedAt, c.timeout)); pause > 0 {
 		time.AfterFunc(pause, func() { c.run(answer) })
 		return

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"maps"
 	"net"
 	"net/http"
 	"slices"
@@ -144,10 +143,8 @@ func (s *Server) keepHorizonsFresh() {
 
 // renewHorizons makes one round of renewals, and returns how many connections it has looked at.
 func (s *Server) renewHorizons(horizon ledger.Position) (count int) {
-	s.mu.Lock()
-	conns := slices.Collect(maps.Keys(s.http2))
-	s.mu.Unlock()
-	for _, conn := range conns {
+	conns := s.listHTTP2()
+	for conn := range conns {
 		conn.SendStamp(uint64(horizon))
 	}
 	for key := range s.idleHTTP1.Range {

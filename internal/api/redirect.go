@@ -1,0 +1,64 @@
+package api
+
+import (
+	"crypto/tls"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/status"
+)
+
+const (
+	// redirectAfter is how many calls a recovering replica refuses before it redirects. One
+	// client that retries every 10 ms makes as many in under three seconds.
+	redirectAfter = 256
+	redirectTime  = 5 * time.Second
+)
+
+var errRedirecting = errors.New("this replica is recovering, and is sending gRPC clients to other replicas")
+
+// A redirect moves stock gRPC clients off a replica that is recovering.
+//
+// Such a client stays with the first address that takes its connection, however many calls are refused
+// there. So it would be out of service for a whole rebuild, and its retries would slow that rebuild. It
+// tries its next address only if it cannot connect. So the port asks the clients that it has to
+// reconnect, and fails their handshakes for a few seconds.
+type redirect struct {
+	refusals atomic.Int64 // of unary calls as not ready, since the recovery or the last redirect began
+	active   atomic.Bool
+	until    time.Time // only followRedirect uses it
+}
+
+// followRedirect begins and ends redirects. It must be called regularly.
+func (s *Server) followRedirect() {
+	r := &s.redirect
+	if r.refusals.Load() == 0 && !r.active.Load() {
+		return
+	}
+	if s.backend.Status().Role != status.Recovering {
+		r.refusals.Store(0)
+		r.until = time.Time{}
+	}
+	if r.refusals.Load() < redirectAfter {
+		r.active.Store(time.Now().Before(r.until))
+		return
+	}
+	r.refusals.Store(0)
+	r.until = time.Now().Add(redirectTime)
+	r.active.Store(true)
+	for conn, socket := range s.listHTTP2() {
+		if socket.admitted.Load() { // it uses the ledger, and is not just an operator's
+			conn.Shutdown()
+		}
+	}
+}
+
+// screen is a [tls.Config.GetConfigForClient]. Only gRPC libraries offer HTTP/2 without HTTP/1.1.
+func (r *redirect) screen(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	if r.active.Load() && slices.Contains(hello.SupportedProtos, "h2") && !slices.Contains(hello.SupportedProtos, "http/1.1") {
+		return nil, errRedirecting
+	}
+	return nil, nil
+}
