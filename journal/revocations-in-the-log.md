@@ -61,13 +61,13 @@ That still missed a certificate that was dated in the future, by a fast clock or
 A certificate that was issued before a revocation and dated after it is byte for byte what its replacement could be. So no rule about dates can tell them apart.
 
 From cluster version 5, a revocation makes up a random token, and refuses every certificate of the name that lacks it (`internal/pki/token.go`). `--keep-latest` spares one fingerprint.
-An authority that `ledgerlog certs` makes later is exempt, so replacing the authority still needs neither a quorum nor old files. The price is one more URI for those who use their own authority,
-and a list of about 1,000 to 1,600 names in place of 3,000.
+The price is one more URI for those who use their own authority, and a list of 1,200 to 2,100 names in place of 3,000.
 
 | Option not taken | Why |
 |---|---|
 | A cutoff further ahead | Any margin can be exceeded, and the replacement is refused for as long. |
 | Each replacement is enrolled by fingerprint | Every later renewal would need a quorum, also a replica's that the quorum waits for. |
+| Exempt an authority that the replica did not trust yet, so that a new authority needs no tokens | We built this first. An independent check revoked a name in the middle of a rotation, when only some replicas trusted the new authority. Its certificate went on paying. |
 | A new field in `Revoke` | An old server would ignore it, and report success. So `RevokeAll` is a method of its own. |
 
 ## Locking yourself out

@@ -34,40 +34,27 @@ func TokenURI(token string) string { return tokenURIPrefix + token }
 type Exemptions struct {
 	Token  string // a certificate that holds this token is exempt
 	Spared string // the fingerprint of one more exempt certificate, or empty
-	// Authorities are the key ids of the authorities that existed at the revocation. What another
-	// authority of `ledgerlog certs` issues is exempt, so a new authority needs no tokens.
-	Authorities []string
 }
 
-func (e Exemptions) cover(h Holder) bool {
-	ofLaterAuthority := h.ownAuthority != "" && !slices.Contains(e.Authorities, h.ownAuthority)
-	return e.Token == "" || slices.Contains(h.tokens, e.Token) || h.fingerprint == e.Spared || ofLaterAuthority
-}
-
-// Encode returns the form that the log stores.
-func (e Exemptions) Encode() string {
-	return strings.Join(append([]string{e.Token, e.Spared}, e.Authorities...), " ")
-}
-
-func decodeExemptions(encoded string) (e Exemptions) {
-	e.Token, encoded, _ = strings.Cut(encoded, " ")
-	e.Spared, encoded, _ = strings.Cut(encoded, " ")
-	e.Authorities = strings.Fields(encoded)
+// NewExemptions returns exemptions that cover no certificate that exists, except spared, which may be nil.
+func NewExemptions(spared *x509.Certificate) Exemptions {
+	e := Exemptions{Token: strings.ToLower(rand.Text()[:tokenLength])}
+	if spared != nil {
+		e.Spared = fingerprint(spared)
+	}
 	return e
 }
 
-// NextExemptions returns exemptions that cover no certificate that exists, except spared, which may be nil.
-func (c *Credentials) NextExemptions(previous Exemptions, spared *x509.Certificate) Exemptions {
-	next := Exemptions{Token: strings.ToLower(rand.Text()[:tokenLength]), Authorities: slices.Clone(previous.Authorities)}
-	if spared != nil {
-		next.Spared = fingerprint(spared)
-	}
-	for _, root := range parseCertificates(c.current().files[2]) {
-		if id := keyID(root.SubjectKeyId); root.Subject.CommonName == authorityCommonName && !slices.Contains(next.Authorities, id) {
-			next.Authorities = append(next.Authorities, id)
-		}
-	}
-	return next
+func (e Exemptions) cover(h Holder) bool {
+	return e.Token == "" || slices.Contains(h.tokens, e.Token) || h.fingerprint == e.Spared
+}
+
+// Encode returns the form that the log stores.
+func (e Exemptions) Encode() string { return e.Token + " " + e.Spared }
+
+func decodeExemptions(encoded string) (e Exemptions) {
+	e.Token, e.Spared, _ = strings.Cut(encoded, " ")
+	return e
 }
 
 // fingerprint leaves out the signature, which a holder can alter without making it invalid.
@@ -75,9 +62,6 @@ func fingerprint(cert *x509.Certificate) string {
 	sum := sha256.Sum256(cert.RawTBSCertificate)
 	return base64.RawURLEncoding.EncodeToString(sum[:16])
 }
-
-// keyID shortens an authority's key identifier. A collision would only withhold an exemption.
-func keyID(full []byte) string { return base64.RawURLEncoding.EncodeToString(full[:min(len(full), 6)]) }
 
 func tokensOf(cert *x509.Certificate) (tokens []string) {
 	for _, uri := range cert.URIs {

@@ -26,16 +26,21 @@ func TestARevocationCoversEveryEarlierCertificateWhateverItsDate(t *testing.T) {
 		}
 	}
 
-	replica, list := load(t, dir, ReplicaName(0)), Revocations{}
+	earlier = append(earlier, read(generate(t, "test"))) // of an authority that only some replicas trust yet
+
+	list := Revocations{}
 	for range 2 {
-		list["write"] = Revocation{Exemptions: decodeExemptions(replica.NextExemptions(list["write"].Exemptions, kept).Encode())}
+		list["write"] = Revocation{Exemptions: decodeExemptions(NewExemptions(kept).Encode())}
 		for _, cert := range earlier {
 			if list.Check(cert) == nil {
 				t.Errorf("a certificate that is valid from %v was spared", cert.NotBefore)
 			}
 		}
 		check(t, list.Check(kept))
-		check(t, list.Check(read(generate(t, "test"))))
+		next := t.TempDir()
+		check(t, SaveToken(next, "write", list["write"].Token))
+		check(t, Generate(next, "test", nil))
+		check(t, list.Check(read(next)))
 
 		check(t, SaveToken(dir, "write", list["write"].Token))
 		check(t, IssueClient(dir, "write", RoleWrite))
