@@ -130,17 +130,28 @@ func TestACopyTakesNoMemberThatReachesOnlyTheCopy(t *testing.T) {
 // The blank member joins the copy, and dials no real machine. Only the real cluster's own connections can show the fork.
 func TestACopyStopsOnceTheRealClusterDialsAMemberThatHasJoinedIt(t *testing.T) {
 	t.Parallel()
-	c := newCopiedCluster(t, func(*restartable) {})
-	c.runFor(time.Second)
-	c.strays = vsr.SetOf(4)
-	c.real.start(4, memfs.New())
-	for range 5000 {
-		c.runFor(ms)
-		if serving := c.real.serving(); serving != vsr.FirstSlots(4) {
-			t.Fatalf("the real replicas %v serve", serving)
-		}
-	}
-	if notice := c.real.machines[0].replica.Status().Notice; c.copy.serving() != 0 || !strings.Contains(notice, "two branches") {
-		t.Errorf("the copies %v serve, and the real primary has the notice %q", c.copy.serving(), notice)
+	for _, undialled := range []time.Duration{0, 3 * time.Second} {
+		t.Run("after "+undialled.String(), func(t *testing.T) {
+			t.Parallel()
+			c := newCopiedCluster(t, func(*restartable) {})
+			c.runFor(time.Second)
+			c.strays = vsr.SetOf(4)
+			c.real.start(4, memfs.New())
+			c.real.cutOff = c.strays
+			c.runFor(undialled)
+			c.real.cutOff = 0
+			if undialled > 0 { // the member serves the copy by now
+				c.runFor(2 * time.Second)
+			}
+			for range 5000 {
+				c.runFor(ms)
+				if serving := c.real.serving(); serving != vsr.FirstSlots(4) {
+					t.Fatalf("the real replicas %v serve", serving)
+				}
+			}
+			if notice := c.real.machines[0].replica.Status().Notice; c.copy.serving() != 0 || !strings.Contains(notice, "two branches") {
+				t.Errorf("the copies %v serve, and the real primary has the notice %q", c.copy.serving(), notice)
+			}
+		})
 	}
 }
