@@ -24,7 +24,8 @@ const (
 	// These replace those limits while segments are ingested.
 	maxUnpartitionedChecksIngesting = 48
 	maxPartitionChecksIngesting     = 20
-	// maxChecksIngestingFew applies until the first split. A copy that is so short would otherwise leave nearly all its compaction for its end.
+	// maxChecksIngestingFew applies until the first split, unless memory is short.
+	// A copy that is so short would otherwise leave nearly all its compaction for its end.
 	maxChecksIngestingFew = 12
 	// urgentChecks is the number of checks in all, above which compaction needs no credit. An index
 	// that is settling has a lower limit, so that a rebuild leaves no burst of work for afterwards.
@@ -265,8 +266,9 @@ func (p *planner) tiered() *compactionPlan {
 
 // maxChecks returns the weight above which a list needs a tiered compaction.
 func (p *planner) maxChecks(list partition) float64 {
+	small := len(p.runs.lists[0]) == 0 && !p.need.fewerReads
 	switch {
-	case list == unpartitioned && p.mode == ingesting && len(p.runs.lists[0]) == 0:
+	case list == unpartitioned && p.mode == ingesting && small:
 		return maxChecksIngestingFew
 	case list == unpartitioned && p.mode == ingesting:
 		return maxUnpartitionedChecksIngesting
