@@ -1,6 +1,6 @@
 # A fast copy verifies and writes its chunks in parallel
 
-**Status: current.**
+**Status: partly superseded.** [A pipeline](rebuild-at-the-links-speed.md) has replaced the batches.
 
 **The problem.** With no cap on the links a copy reached about 300 MB/s. We aimed for 600, indexing included, which is 2 TB in under an hour.
 
