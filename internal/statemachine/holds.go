@@ -46,7 +46,7 @@ func (r *results) addEnding(op ledger.Op, ending ledger.Outcome, c *ledger.Conte
 // lookUpHolds is the last step of deduplication. Unlike the others, it needs the open holds as they are directly before the group.
 func (m *Machine) lookUpHolds(l *lookups, g *group, snap *snapshot, accounts *ledger.Accounts) error {
 	if accounts.OpenHolds() > 0 {
-		l.answerFromOpenHolds(g, accounts, snap.spent.forgetsIDs())
+		l.answerFromOpenHolds(g, accounts, &snap.spent)
 	}
 	var notOpen []ledger.ID
 	for resolves := range slices.Chunk(g.resolves, ledger.Stride) {
@@ -72,11 +72,10 @@ func (m *Machine) lookUpHolds(l *lookups, g *group, snap *snapshot, accounts *le
 //
 // What counts is whether the hold is open at the start of an operation's entry. That is known only
 // for the first entry, so the group ends before a later entry that has such an operation.
-func (l *lookups) answerFromOpenHolds(g *group, accounts *ledger.Accounts, forgetsIDs bool) {
+func (l *lookups) answerFromOpenHolds(g *group, accounts *ledger.Accounts, spent *spentIDs) {
 	for i := range g.ops {
 		receipt := &l.receipts[i]
-		mayBeLost := receipt.Outcome == ledger.IDExpired || receipt.Outcome == 0 && forgetsIDs
-		if !mayBeLost || !accounts.IsOpenHold(g.ops[i].ID) {
+		if receipt.Position != 0 || !spent.mayHaveLost(g.ops[i].ID) || !accounts.IsOpenHold(g.ops[i].ID) {
 			continue
 		}
 		if i >= g.entries[0].to {

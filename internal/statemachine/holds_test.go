@@ -48,7 +48,7 @@ func TestAnOpenHoldOutlivesAllTraceOfItsID(t *testing.T) {
 		}
 		place, afterwards := 2, ledger.Applied
 		if dated {
-			place, afterwards = 3, ledger.IDExpired
+			place, afterwards, settings.RetainIDs = 3, ledger.IDExpired, 0
 		}
 		hold, want := ops[place], applyAll(t, s, log.next(vsr.KindFounding, settings.Encode()), log.operations(ops...))[place]
 		want.Duplicate = true
@@ -61,6 +61,11 @@ func TestAnOpenHoldOutlivesAllTraceOfItsID(t *testing.T) {
 		}
 		if found, _, _, err := s.Holds([]ledger.ID{hold.ID}); err != nil || !found[0].Op.Equal(&hold) {
 			t.Fatalf("the hold reads as %+v, %v", found, err)
+		}
+		impostor, conflict := opening(9), ledger.Receipt{Position: want.Position, Time: want.Time, Outcome: ledger.IDConflict}
+		impostor.ID = hold.ID
+		if early, got := must(s.LookupReceipts([]*ledger.Op{&impostor})), applyAll(t, s, log.operations(impostor)); early[0] != conflict || got[0] != conflict {
+			t.Fatalf("an opening with the hold's id got %v from the pre-check, and %v from the log", early, got)
 		}
 		_, got, err := s.Apply([]*vsr.Entry{log.operations(), log.operations(hold), log.operations(post(numbered(3), hold.ID)), log.operations(hold)}, true)
 		if err != nil || got[1][0] != want || got[2][0].Outcome != ledger.Applied || got[3][0].Outcome != afterwards || got[3][0].Duplicate {
