@@ -2,13 +2,14 @@
 // [Identity], and then [Credentials].
 //
 // A cluster has one certificate authority. Each certificate that it signs holds
-// one URI, which is the whole of the holder's identity:
+// a URI that is the whole of the holder's identity:
 //
 //	ledgerlog://identity/CLUSTER/replica/SLOT
 //	ledgerlog://identity/CLUSTER/read|write|admin/NAME
 //
 // We trust that URI and not the host name, so a replica may move, or be reached through a proxy.
 // A replica's certificate also lists its host names, for ordinary TLS clients that check them.
+// Once a name has been revoked, its new certificates hold a token in a further URI (token.go).
 // This package includes a small authority, but any authority that can put a URI in a certificate
 // can replace it.
 package pki

@@ -2,7 +2,7 @@
 //
 // Code that serves a connection is ordinary blocking code. When the connection has nothing to
 // read, that code parks its [Conn] and returns. A [Thread] resumes it when bytes arrive, and
-// passes heavy work to a [Pool].
+// passes heavy work to a [Pool]. Another Thread reads a replica's peers, each through a [Socket], and runs its loop.
 //
 // This has two purposes. The garbage collector has no idle goroutines to scan, or to charge for
 // assists. And when clients send more than the server can read, they queue in the kernel, and not

@@ -12,7 +12,7 @@ import (
 // data aside, so to the protocol the outcome is a wipe of a disk that the cluster had already gone on without.
 //
 // A contradiction does not show which side is the cluster's. The lost branch may be the longer, may have the later
-// view despite era.go, and may even have a primary that has yet to resign. A flipped bit in a primary's memory contradicts every
+// view despite era_v4.go, and may even have a primary that has yet to resign. A flipped bit in a primary's memory contradicts every
 // follower at once. So a replica that its primary contradicts only stops acknowledging. It gives way once the
 // primary has kept its office for longer than is possible without a quorum, which is then a quorum of other replicas.
 
