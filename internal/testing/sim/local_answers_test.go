@@ -15,9 +15,13 @@ import (
 
 // newThreeSiteScript has the reference deployment's round trips: 0.1 ms within a site, 2 ms to the
 // near site and 12 ms to the far one. Replica 0 leads, and replica 1 is its neighbour.
-func newThreeSiteScript(t *testing.T) *script {
+func newThreeSiteScript(t *testing.T) *script { return foundInThreeSites(t, withNamedSites) }
+
+const withNamedSites = "cluster 5 sites=east,east,west,west,south"
+
+func foundInThreeSites(t *testing.T, founding string) *script {
 	s := &script{t: t}
-	s.playLines("cluster 5 sites=east,east,west,west,south")
+	s.playLines(founding)
 	s.net.latency = 50 * time.Microsecond
 	const far = 2
 	sites := []int{0, 0, 1, 1, far}
@@ -57,16 +61,18 @@ func (s *script) medianLatency(at string) time.Duration {
 // No byte is copied meanwhile, so this is the least that the rebuild costs. The limit is the lab's target.
 func TestARebuildOfThePrimarysNeighbourBarelySlowsWrites(t *testing.T) {
 	t.Parallel()
-	s := newThreeSiteScript(t)
-	before := s.medianLatency("0")
-	s.intercept(func(p *packet) bool {
-		_, copies := p.message.(replica.Rebuild)
-		_, streams := p.message.(vsr.Prepare)
-		return p.to == 1 && (copies || streams)
-	})
-	s.playLines("wipe 1", "start 1", "wait 1")
-	if during := s.medianLatency("0"); during > before*11/10+time.Millisecond {
-		t.Errorf("a write at the primary took %v before the wipe, and takes %v during the rebuild", before, during)
+	for _, founding := range []string{"cluster 5", withNamedSites} {
+		s := foundInThreeSites(t, founding)
+		before := s.medianLatency("0")
+		s.intercept(func(p *packet) bool {
+			_, copies := p.message.(replica.Rebuild)
+			_, streams := p.message.(vsr.Prepare)
+			return p.to == 1 && (copies || streams)
+		})
+		s.playLines("wipe 1", "start 1", "wait 1")
+		if during := s.medianLatency("0"); during > before*11/10+time.Millisecond {
+			t.Errorf("%s: a write at the primary took %v before the wipe, and takes %v during the rebuild", founding, before, during)
+		}
 	}
 }
 
