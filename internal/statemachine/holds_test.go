@@ -38,17 +38,20 @@ func TestAHoldPastItsDeadlineCannotBePostedWhileItWaitsToExpire(t *testing.T) {
 
 // An id is lost in two ways: its second closes, or its kept receipt is dropped.
 func TestAnOpenHoldOutlivesAllTraceOfItsID(t *testing.T) {
-	for _, dated := range []bool{true, false} {
+	for _, c := range []struct {
+		dated     bool
+		retainIDs time.Duration
+	}{{true, 0}, {true, MinRetainIDs}, {false, MinRetainIDs}} {
 		log, s, rng := newDatedChain(5), open(t, memfs.New(), tiny), rand.New(rand.NewPCG(1, 2))
 		settings := DefaultSettings()
-		settings.RetainAge, settings.RetainIDs = time.Hour, MinRetainIDs
+		settings.RetainAge, settings.RetainIDs = time.Hour, c.retainIDs
 		ops := []ledger.Op{opening(0), opening(1), holdUntil(numbered(2), log.head.Time+int64(year))}
 		for range minIDsToClose {
 			ops = append(ops, holdUntil(datedID(rng, log.head.Time), log.head.Time+int64(year)))
 		}
 		place, afterwards := 2, ledger.Applied
-		if dated {
-			place, afterwards, settings.RetainIDs = 3, ledger.IDExpired, 0
+		if c.dated {
+			place, afterwards = 3, ledger.IDExpired
 		}
 		hold, want := ops[place], applyAll(t, s, log.next(vsr.KindFounding, settings.Encode()), log.operations(ops...))[place]
 		want.Duplicate = true
@@ -69,7 +72,7 @@ func TestAnOpenHoldOutlivesAllTraceOfItsID(t *testing.T) {
 		}
 		_, got, err := s.Apply([]*vsr.Entry{log.operations(), log.operations(hold), log.operations(post(numbered(3), hold.ID)), log.operations(hold)}, true)
 		if err != nil || got[1][0] != want || got[2][0].Outcome != ledger.Applied || got[3][0].Outcome != afterwards || got[3][0].Duplicate {
-			t.Errorf("with a dated id (%t), a retry, a resolve and a retry got %v, %v", dated, got, err)
+			t.Errorf("with %+v, a retry, a resolve and a retry got %v, %v", c, got, err)
 		}
 	}
 }
