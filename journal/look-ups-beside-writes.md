@@ -39,7 +39,18 @@ With `sale`'s mix at 300,000 transfers a second, one run each, the two changes t
 | A block is read into a reused buffer | `BenchmarkLookup`, 32 ids: from 60, 67 and 71 µs to 51, 59 and 64, and a tenth of the garbage. |
 | Segments stay open, as far as the limit on files allows | `BenchmarkReadAt`: from 9.9, 12.3 and 12.7 µs to 2.4, 1.9 and 2.0. With a limit of 20,000 files, connections take them all. |
 | Recent runs of the index are read 32 KiB at a time | Not measured by itself. With the same for recent segments, reads' p99 went from 160, 86 and 79 ms to 69, 87 and 51, on two busy cores. |
-| Jobs of at least 128 ids, and three of them; yielding only to a lasting overload | Not measured by themselves. |
+
+Three changes were measured only together: the larger reads of the index, three jobs of at least 128 ids, and yielding only to a lasting overload.
+The runs alternated, at `sale`'s full rates, with 1 GB of history, a wipe and a failover. The machine had 32 cores, but its host was short of processors.
+
+| | Without those | With them |
+|---|---|---|
+| Failed reads | 4.1, 2.7 and 1.0 million | No report, 0, 0 |
+| Reads' p99 before the wipe, ms | 1,230, 1,490, 553 | No report, 170, 179 |
+| Writes' p99 before the wipe, ms | 354, 455, 203 | No report, 126, 117 |
+| Reads' p99 in the rebuild, ms | 2,210, 2,000, 889 | No report, 451, 471 |
+
+The first run with them ended without a report. Its output was not kept, so we do not know why.
 
 ## What failed, and what was not built
 
@@ -50,7 +61,7 @@ With `sale`'s mix at 300,000 transfers a second, one run each, the two changes t
 
 ## What binds it now
 
-A p99 of 15 ms in `sale` was not shown. The hosts of our machines were short of processors, so that at 550,000 a second writes alone had a p99 of 115 to 144 ms.
-There 380,000 to 700,000 reads still failed in six seconds, against 660,000 to 810,000 before. Those runs had only the first two changes, and led to the third.
+A p99 of 15 ms in `sale` was not shown. In those runs even writes had a median of over 50 ms, and the machine's processors waited 150 to 560 s a run for the host's. It needs an idle machine.
 
-Nor does a storm cost commits nothing. In one checked run of `lookup-storm` no call failed, but a quiet certificate's p99 for transfers rose from 19 to 28 ms, and to 51 during the rebuild. The replicas shared one disk and 16 busy cores.
+Nor does a storm cost commits nothing. In one run of a shortened `lookup-storm` there, no read failed. But a quiet certificate's p99 for transfers rose from 10.5 to 17.5 ms, and to 21.4 during the rebuild.
+A checked run on 16 busy cores kept every promise, with 19, 28 and 51 ms. The likely cause is that five logs and 100,000 reads a second share one disk. We did not isolate that.

@@ -60,8 +60,15 @@ Each cell is the median read less the median write, in milliseconds.
 
 Quorum reads alone left the far site two round trips, because it still had to ask for a peer's hash.
 
-One run at the reference load, on 16 cores of the same machine, gave reads of 6.4, 6.6 and 17.7 ms, and writes of 6.6, 7.6 and 18.8.
-So in the primary's site a read only ties with a write, and loses when processors are short. That follows from the rule: the far voter's head names the entry that left the primary
+At the reference load, a read's median is below a write's in every site. These are milliseconds, and both hosts were busy:
+
+| Read, write | East | West | South |
+|---|---|---|---|
+| 16 cores, data in memory | 6.4, 6.6 | 6.6, 7.6 | 17.7, 18.8 |
+| 32 cores, on disk | 7.7, 10.3 | 7.6, 11.6 | 18.4, 22.8 |
+| The same again | 5.4, 7.4 | 5.3, 8.3 | 16.3, 19.3 |
+
+Without batching and syncs, a read in the primary's site only ties with a write, and loses when processors are short. That follows from the rule: the far voter's head names the entry that left the primary
 together with the question, and the read waits for that entry as its writer does. It then takes a job of its own.
 
 ## What went wrong
