@@ -31,6 +31,18 @@ p99 before the wipe fell too, from 196 to 1,614 ms to 32 to 35. **The cost:** on
 
 ## Each change
 
+Each row takes one change out of 31ef2e58. The rows ran in turn, three times: `rebuild-idle` with 3 GB and a million accounts, in memory, on 16 cores of a busy machine.
+
+| Taken out | Votes after, s | The change gains |
+|---|---|---|
+| Nothing | 6.51, 5.71, 5.55 | |
+| The faster slow start | 8.39, 7.80, 7.10 | 1.8 s, part of which repays the lower first rate |
+| Compaction during a short copy | 7.29, 6.72, 6.41 | 0.9 s |
+| Six chunks at once | 7.31, 7.02, 6.04 | 0.9 s |
+| The donor's wait of 20 ms | 6.23, 6.02, 5.40 | nothing here; it is for a real disk under load |
+| A second job of indexing | 6.26, 5.67, 5.40 | nothing here. In one run each under load, up to 9 segments waited without it, and up to 5 with it. |
+| Sixteen processors in place of six | 5.86, 5.61, 5.39 | nothing here. On the idle machine, one run with six took 6.3 s, beside 5.4 to 5.9. |
+
 - **A pipeline.** Six chunks are read, or verified and written, at once. A segment's sync holds up no chunk of the next.
 - **The donor's limit.** Any outstanding read used to count as a saturated disk. A busy donor fell to 26 to 90 MB/s, and took half a minute to recover. Now a read must take 20 ms.
   In `donor_test.go`, the old signal holds a sound disk to a quarter of the link. A prototype's 100 ms **fails the other way**: a receiver asks only 40 ms ahead, so a slow disk had a queue at every tick.
