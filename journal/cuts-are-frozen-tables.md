@@ -35,6 +35,9 @@ So a log's first cut covers no records, and a log without cuts pays nothing.
 
 In [the three runs of a cluster](open-holds.md#in-a-cluster), at 120,000 transfers a second, the slowest commit during a cut took 5, 6 and 9 ms. Without a cut it took 8, 9 and 25 ms. The first page could be read after 2.4 to 2.7 s.
 
+The scenario `cuts` has five replicas on one real disk, and an auditor who reads the cut. Two checked runs on a busy machine both missed its target of 1 ms more at p99.
+At 5cdcd7a5 the longest gap went from 12 to 16 ms, and p99 from 32 to 40 ms. At 4e04b019 there was one gap of 387 ms, while a search for retries was slow. The disk was shared with other work, and we did not find the cause.
+
 ## What failed
 
 The first version gave hashing a queue of its own, and ran it before all other flushing. Every test passed. Under load, with 2.4 million holds open, **a cut stopped commits for over 5 s.**

@@ -50,6 +50,7 @@ A snapshot copies the heap on write, at 24 bytes a hold. It shares the cells, wh
 | Holds alone, growing to 2.4 million | 7.7 | 5.3 | 5.8 |
 | Holds and their postings, 2.4 million open | 11 | 18 | 32, while being profiled |
 
-The first two runs made a checkpoint after every 64 MiB, and the third after every 256. From the second on, an arena takes the page faults of its next block in the background, which is what shortened the tail while holds grow.
+The first two runs made a checkpoint after every 64 MiB, and the third after every 256. From the second on, an arena takes the page faults of its next block in the background, which is probably what shortened the tail while holds grow.
 
 **The aim of 1 ms over transfers was missed:** by about half a millisecond with few holds open, and by far with millions. The serial stage is then busy 72% of the time, at 6 µs a pair, so every disturbance leaves a queue.
+The scenario `holds`, with five replicas on the same busy machine, carried the rate with a p99 of 86 to 114 ms by site, against 34 to 52 for transfers, in one run.

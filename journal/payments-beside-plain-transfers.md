@@ -64,5 +64,6 @@ A leg costs a transfer's time at two legs, and less beyond. **A transaction of o
 ## How it is tested
 
 `TestPaymentsFollowTheModel` holds the machine against a model of 300 lines that uses big integers and stores nothing that it can work out.
-A second machine executes the same log in other groups, through crashes, rollbacks and wipes, while a reader looks for half a transaction. It found no bug in 4,000 logs, and it or a directed test catches each of 22 mutants.
-The simulator did find one, which the model had no question for: a plain look-up denied an open hold whose record had expired.
+A second machine executes the same log in other groups, through crashes, rollbacks and wipes, while a reader looks for half a transaction. It found no bug in 4,000 logs, and it or a directed test catches each of 23 mutants.
+It missed two bugs, both about an open hold whose record had expired. The simulator found that a plain look-up denied the hold.
+An independent check found that an opening could take the hold's id once its second had closed. The model makes no plain look-ups, and has no dated ids.
