@@ -1,6 +1,6 @@
 # An idle client connection has no goroutine, and a poller takes the place of the limit on system calls
 
-**Status: current.**
+**Status: partly superseded.** [Threads](small-calls-run-to-completion.md) have replaced the poller.
 
 ## The problem
 
