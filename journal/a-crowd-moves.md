@@ -37,6 +37,7 @@ how long do the clients of a wiped replica wait, and how long does its rebuild t
 
 Replicas had 8 cores, generators 6, and the copy was 0.4 GB. Traffic went through a tunnel in software, which saturates a core at about the full rate of gRPC calls.
 So we offered **60,000 calls a second, half the reference rate.** The primary's host took over half of its processor time in the four runs in which we looked. These runs were unchecked, and their steady latencies say little.
+The stock clients only retried, and never left a replica by themselves: by our reading, the generator's code for that works with IP addresses, and we gave host names. A client that leaves, as the docs ask, may fare better with 21020fdc.
 
 | 40,000 connections, alternating runs | Writes that failed | Worst p99 of a second at any generator, s | Votes after, s | Steady p99, ms |
 |---|---|---|---|---|
