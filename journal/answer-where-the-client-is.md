@@ -58,6 +58,13 @@ Two more pairs are left out, because the generator itself ran over 10 ms late.
 **The price is processor time at a light load.** At 5,000 a second, a follower in the near site makes 11,800 writes a second, where it made 5,800, and uses about 0.27 more cores. The primary uses up to 0.2 fewer.
 We expected the third of the packets that we cut to save much more than it did, which was at most 0.2 cores a replica.
 
+**Failover and overload are no worse.** One build ran with each answer path in turn, three times, on 16 cores. Only the failovers were checked, and they passed.
+
+| | Before | After |
+|---|---|---|
+| The primary is killed at 120,000/s: the worst site's gap, ms | 112, 105, 104 | 112, 83, 82 |
+| 1.6 million/s is offered for 6 s: commits, million/s | 0.96, 1.02, 1.10 | 0.98, 1.23, 1.00 |
+
 ## What assumed that the primary knows first
 
 | | Finding |
