@@ -76,3 +76,4 @@ together with the question, and the read waits for that entry as its writer does
 - The first rounds of a burst took 4 ms too long, because no voter had yet been found quickest, and so all counted as spares.
 - The simulator found a stale answer soon after the early search was built. We had assumed that only "absent" can change. But an account may be opened with an id that is "expired", and an old hold may end.
   Now only retained records and absences are brought up to date, and anything else is searched for again.
+- Seed 2116 found another. A search that had ended waited for its round, the replica's state came into doubt meanwhile, and the answer was still given. The state is now checked as an answer is released.

@@ -128,3 +128,31 @@ func TestALookUpInPartsIsOfOnePosition(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestAnEarlySearchIsDroppedIfTheStateComesIntoDoubt(t *testing.T) {
+	c := newCluster(t, farSite)
+	m, id := c.machines[4], c.nextID()
+	c.machines[0].write(func(time.Duration) {})
+	for delay := ms; delay < 20*ms; delay += ms {
+		c.runFor(200 * ms)
+		m.read(Query{Operations: []ledger.ID{id}}, func(Answer, time.Duration) {}) // has the state confirmed
+		c.runFor(100 * ms)
+		doubted, ended := false, false
+		m.after(0, func() {
+			m.replica.Read(Query{Operations: []ledger.ID{id}}, func(_ Answer, err error) {
+				ended = true
+				if doubted && err == nil {
+					t.Errorf("the state came into doubt %v after a search began, and its answer was still given", delay)
+				}
+			})
+		})
+		m.after(delay, func() {
+			doubted = true
+			m.replica.crossCheck.DropAll()
+		})
+		c.runFor(100 * ms)
+		if !ended {
+			t.Fatal("the read did not end")
+		}
+	}
+}
