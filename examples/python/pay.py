@@ -47,7 +47,8 @@ def call(method, request):
     client only has to send the same request to the next replica."""
     for attempt in range(21):
         try:
-            return getattr(replicas[0], method)(request, timeout=5)
+            # Once every replica has failed, wait for a connection. grpcio may not finish one while no call waits for it.
+            return getattr(replicas[0], method)(request, timeout=5, wait_for_ready=attempt >= len(replicas))
         except grpc.RpcError as error:
             # An expired id can never run, but may have run. Check your own records before you pay with a new id.
             if attempt == 20 or error.code() in FINAL or failure_of(error).id_expired:
