@@ -11,6 +11,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -412,5 +413,24 @@ func TestAQuorumOfDisksFromBeforeTheUpgradeKeepsItsLog(t *testing.T) {
 	}
 	if o := f.overview(); o.Available || !strings.Contains(o.Members[0].Remark, "two branches") {
 		t.Errorf("available: %v; replica 0 says %q", o.Available, o.Members[0].Remark)
+	}
+}
+
+func TestInVersion4ABlankMemberStopsServingACopyOnceTheRealClusterDialsIt(t *testing.T) {
+	knownbug.Open(t, "protocol-blank-member-serves-a-copy-at-version-4")
+	t.Parallel()
+	c := newCopiedCluster(t, func(c *restartable) {
+		c.release = statemachine.ThisRelease()
+		c.restart(c.images(), 0)
+		c.pay(1)
+	})
+	c.runFor(time.Second)
+	c.strays = leftOut
+	for slot := range leftOut.All {
+		c.real.start(slot, memfs.New())
+	}
+	c.runFor(12 * time.Second)
+	if serving := c.real.serving(); serving != vsr.FirstSlots(3) {
+		t.Errorf("the real replicas %v serve", serving)
 	}
 }
