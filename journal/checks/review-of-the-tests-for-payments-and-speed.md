@@ -2,7 +2,7 @@
 
 **Status: current.**
 
-A fault test may be replaced only by one as strict. So an independent check read what had changed in the tests, scripts, scenarios, oracles, checker rules, mutants and models between d13fc58e and 5cdcd7a5.
+A fault test may be replaced only by one as strict. So an independent check read what had changed in the tests, scripts, scenarios, oracles, checker rules, mutants and models between d13fc58e and 6e765311.
 It went by the diff, and not by the authors' list. It also read later edits of tests that were new in that range. It ran only what a doubt needed, and neither the mutants nor the outside checker.
 
 ## Weaker without need, and mended
