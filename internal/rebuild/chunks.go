@@ -41,6 +41,9 @@ func (r *Receiver) storeChunk(d *download, m pieceReply, done func(error)) {
 			if d.dropped { // its file may have been closed first
 				err = nil
 			} else if err == nil {
+				if earlier := d.piece(m.Piece - 1); earlier != nil && earlier.arrived {
+					r.host.Probe("rebuild: a chunk is stored while an earlier one is being stored")
+				}
 				r.downloads.cacheChunk(d, m.Piece, data)
 				d.onChunkStored(m.Piece)
 				r.commitIfComplete(d)
