@@ -39,7 +39,10 @@ func init() {
 		simulated("sim-held-money-is-spent", "ledger/netting.go", `after.minus(wide(s.held))`, `after`),
 		simulated("sim-blocked-account-pays", "ledger/netting.go", `!a.directory.writer(c.Writer).Admin`, `c.Writer == WriterRef{}`),
 		simulated("sim-group-forgets-its-endings", "statemachine/holds.go", `c.Endings[op.ID] = ending`, ``),
-		simulated("sim-hold-expires-early", "statemachine/holds.go", `DueExpiry(c.Time)`, `DueExpiry(c.Time + 1e7)`),
+		simulated("sim-hold-is-due-early", "statemachine/holds.go", `DueExpiry(c.Time)`, `DueExpiry(c.Time + 1e7)`),
+		mutant{name: "sim-hold-expires-early", tests: []string{simulator, "-run=TestPaymentSeeds"}, patches: []patch{
+			{"statemachine/holds.go", `DueExpiry(c.Time)`, `DueExpiry(c.Time + 1e7)`}, {"ledger/ending.go", ` || c.Time < d.hold.expires`, ``},
+		}},
 		simulated("sim-open-hold-runs-again", "statemachine/spent.go", `s.forgetsIDs() || s.closes(id)`, `s.closes(id)`),
 		simulated("sim-writer-covers-the-next-request", "ledger/short.go", `if !c.signed {`, `if false {`),
 		simulated("sim-digest-omits-held", "ledger/digest.go", `.number(a.Held)`, `.number(0)`),
