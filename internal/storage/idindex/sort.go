@@ -71,11 +71,13 @@ func resized[T any](s []T, length int) []T {
 // A keyPool is a free list of key slices. Without it, a rebuild would make 16 bytes of garbage for each id,
 // and the page faults that go with that.
 type keyPool struct {
-	kept   chan []key // the two that indexing one segment needs
-	others sync.Pool  // those of parallel indexing, until that has ended
+	kept chan []key // the two that indexing one segment needs
+	// others has those of parallel indexing, until that has ended. It is a pointer because the runtime keeps a used
+	// pool alive for two collections, and with it any struct that holds the pool.
+	others *sync.Pool
 }
 
-func newKeyPool() keyPool { return keyPool{kept: make(chan []key, 2)} }
+func newKeyPool() keyPool { return keyPool{kept: make(chan []key, 2), others: new(sync.Pool)} }
 
 func (p *keyPool) borrow(length int) (keys []key) {
 	select {
