@@ -53,7 +53,19 @@ At the high rate, we guess that batches wait for each other on a thread. We trie
 | Leave the thread after 1 KiB, in place of 16 | 20.7, 11.3, 11.0 | |
 | [The first 64 connections keep a goroutine each](small-calls-run-to-completion-dedicated.patch) | 13.5, 7.1, 8.1 | 1.7, 1.8, 1.4 |
 
-Measure that patch on an idle machine.
+We then ran that patch alternately with d960bff3, unchecked, on 32 cores that ran nothing else. The host was busy in half of the runs.
+
+| | Without | With the patch |
+|---|---|---|
+| Seconds that processors waited for the host | 37, 3, 41 | 6, 6, 38 |
+| `steady` with TLS for 5 s: p50 in the primary's site, ms | 6.66, 5.73, 6.21 | 5.89, 5.66, 6.56 |
+| p99, ms | 12.9, 8.64, 10.0 | 9.15, 8.38, 10.8 |
+| Cores on the busiest replica | 2.80, 2.85, 2.84 | **3.10, 3.08, 2.99** |
+| `capacity`, million a second | 1.17, 1.31, 1.15 | 1.31, 1.29, 1.23 |
+| p50 when 1.26 million are offered, ms | 256, 141, 281 | 72, 69, 259 |
+| The climb's longest gap, ms | 67; 1,075; 23 | 19; 29; 20 |
+
+Between runs that waited alike, steady latency is the same, and capacity differs only on the busy host. The patch seems to help near saturation, but costs 8% more processor time at the reference rate. So it stays a patch.
 
 We left the Go client's batcher alone. A caller could write to the socket itself, but `SubmitAsync` must never block, and one goroutine that feeds many clients would pay for every write.
 Part of the 0.23 ms that a trace had put there was probably the load generator's: it slept in the kernel, and so kept its processor from the writer that it had just started.
