@@ -39,5 +39,5 @@ One result entered a spare's stream just before the primary saw the congestion, 
 At a follower that lags, the gateway's wait now runs at most from the sending of its latest batch that has committed (`gatewayWait` in `internal/replica/progress.go`), and the point is back in the sweep.
 `TestOneResultThatWaitsBehindEntriesGetsNoSpareBlamed` shows it. The same rule at every follower hid a primary that loses forwarded writes. The cost is that such losses go unnoticed at a follower while it lags.
 
-**One point of the credit sweep has failed since 39bb95da:** five replicas, processors at 50%, and a bound of 1.5 s. One slow follower lags, and a backlog between followers is unproven for the other.
+**One point of the credit sweep failed at 39bb95da, and passed again at 2cc0ed1c with no fix of its own:** five replicas, processors at 50%, and a bound of 1.5 s. One slow follower lags, and a backlog between followers is unproven for the other.
 So status allows no failure in 16 answers of 50, which errs on the safe side. That commit changed only when the primary's links get canaries. Why that costs the proof of a backlog has not been traced.
