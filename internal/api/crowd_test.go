@@ -61,7 +61,7 @@ func TestASocketThatWaitsForItsHandshakeHoldsLittleMemory(t *testing.T) {
 			d.must(err)
 		}
 		time.Sleep(100 * time.Millisecond)
-		return memoryInUse()
+		return heldBytes() // once the server has taken them all in
 	}
 	before := stall(places)
 	if each := (stall(waiting) - before) / waiting; each > allowedBytes {
