@@ -115,7 +115,7 @@ type Chunk struct {
 // Verify checks data against the hash of chunk i, and returns [ErrDamaged] if they differ. Unlike
 // the other methods, it may be called at any time and from any goroutine.
 func (d *Download) Verify(i int, data []byte) (Chunk, error) {
-	if i < 0 || i >= d.ref.Chunks() || !d.table.verifies(i, data) {
+	if i < 0 || i >= d.ref.Chunks() || !d.table.Verifies(i, data) {
 		return Chunk{}, fmt.Errorf("chunk %d of %v: %w", i, d.ref, ErrDamaged)
 	}
 	return Chunk{i, data}, nil

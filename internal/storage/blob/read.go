@@ -83,7 +83,7 @@ func (s *Store) ReadInto(earlier []byte, ref Ref) (data []byte, err error) {
 }
 
 func (r *reader) loadTable() (Table, error) {
-	b, err := readBlocks(r.file, r.ref.tableOffset(), r.ref.tableBytes())
+	b, err := readBlocks(r.file, r.ref.tableOffset(), r.ref.TableBytes())
 	if err != nil {
 		return nil, err
 	}
@@ -118,7 +118,7 @@ func (s *Store) read(ref Ref, mode vfs.Mode, use func(*reader) error) error {
 func readChunk(file vfs.File, ref Ref, table Table, i int) ([]byte, error) {
 	offset, length := ref.Chunk(i)
 	chunk, err := readBlocks(file, offset, length)
-	if err == nil && !table.verifies(i, chunk) {
+	if err == nil && !table.Verifies(i, chunk) {
 		return nil, ErrDamaged
 	}
 	return chunk, err

@@ -1,0 +1,57 @@
+// Package archive keeps a log's history in a bucket, beyond the replicas' disks.
+//
+//	logs/LOG                       an [Origin]: the bucket holds this log
+//	LOG/blobs/HASH-SIZE-CHUNK      a blob's table of chunk hashes, and then its data
+//	LOG/segments/LAST-FIRST        a [Segment]: which blob holds these positions
+//	LOG/snapshots/POSITION-ENTRY   a [Snapshot]: which blob is the manifest of this checkpoint
+//
+// Everything under LOG is a function of the log alone, so any replica may write any object, and none needs a lease.
+// A descriptor is written after all that it refers to. The bucket is not trusted: a blob is checked against
+// its name, a descriptor against its checksum, and a block of records against its CRC.
+//
+// Start reading at descriptor.go. catalog.go finds descriptors, and blobs.go reads what they name.
+package archive
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// An Archive is one log's part of a bucket. It holds no state, and is safe for concurrent use.
+type Archive struct {
+	Bucket bucket.Bucket
+	Log    vsr.LogID
+}
+
+var (
+	// ErrDamaged reports an object that fails its hash or its checksum.
+	ErrDamaged = errors.New("the object is damaged")
+	// ErrNotArchived says that the bucket has answered, and lists no such history.
+	ErrNotArchived = errors.New("not in the archive")
+)
+
+// An ObjectError names the object that could not be read or written.
+type ObjectError struct {
+	Name string
+	Err  error
+}
+
+func (e *ObjectError) Error() string { return fmt.Sprintf("%s: %v", e.Name, e.Err) }
+func (e *ObjectError) Unwrap() error { return e.Err }
+
+// naming adds an object's name to an error that has none.
+func naming(name string, err error) error {
+	if _, named := errors.AsType[*ObjectError](err); err == nil || named {
+		return err
+	}
+	return &ObjectError{name, err}
+}
+
+// IsLost reports whether an error is about an object that is damaged or missing, and not about an outage.
+func IsLost(err error) bool { return errors.Is(err, ErrDamaged) || errors.Is(err, bucket.ErrMissing) }
+
+// Dir returns the name of one of the log's directories.
+func (a Archive) Dir(name string) string { return a.Log.String() + "/" + name }

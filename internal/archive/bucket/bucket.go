@@ -1,0 +1,72 @@
+// Package bucket is the interface between the archive and an object store, as package vfs is between
+// storage and a disk. It has two implementations: a directory, and any service that speaks S3.
+package bucket
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+)
+
+// A Bucket is a store of named objects. An object appears whole or not at all, and is durable once it has appeared.
+// Names are slash-separated. A Bucket is safe for concurrent use.
+type Bucket interface {
+	// Create stores size bytes under a new name. If the name is taken, it changes nothing and returns [ErrExists].
+	Create(ctx context.Context, name string, body io.Reader, size int64) error
+	// Replace is Create that overwrites. Only the repair of a damaged object uses it.
+	Replace(ctx context.Context, name string, body io.Reader, size int64) error
+	// Read returns up to length bytes from an offset, and fewer if the object ends first. The length must be positive.
+	// It returns [ErrMissing] if there is no such object.
+	Read(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error)
+	// List returns the first base names in a directory that sort after a given one, up to a limit.
+	List(ctx context.Context, dir, after string, limit int) ([]string, error)
+	// Delete removes an object, if it exists. Replicas never call it.
+	Delete(ctx context.Context, name string) error
+}
+
+var (
+	// ErrMissing is a bucket's definite answer that it has no such object. An outage gives other errors.
+	ErrMissing = errors.New("the object is missing")
+	// ErrExists reports a name that is taken.
+	ErrExists = errors.New("the object exists")
+)
+
+// MaxURLBytes bounds a bucket's URL, which every checkpoint repeats.
+const MaxURLBytes = 1024
+
+const urlForms = "use file:///DIRECTORY, or s3://BUCKET/PREFIX with the optional parameters endpoint and region"
+
+// Open returns the bucket at a URL. It sends no request.
+func Open(address string) (Bucket, error) {
+	open, err := parse(address)
+	if err != nil {
+		return nil, err
+	}
+	return open()
+}
+
+// CheckURL reports what is wrong with a bucket's URL. It accepts no URL with room for a credential,
+// and its errors never quote the URL, which may hold one.
+func CheckURL(address string) error {
+	_, err := parse(address)
+	return err
+}
+
+func parse(address string) (open func() (Bucket, error), err error) {
+	u, err := url.Parse(address)
+	switch {
+	case len(address) > MaxURLBytes:
+		return nil, fmt.Errorf("the archive's URL is longer than %d bytes", MaxURLBytes)
+	case err != nil || u.Opaque != "" || u.Fragment != "":
+		return nil, errors.New("the archive's URL is malformed: " + urlForms)
+	case u.User != nil:
+		return nil, errCredentialsInURL
+	case u.Scheme == "file":
+		return parseDirectory(u)
+	case u.Scheme == "s3":
+		return parseS3(u)
+	}
+	return nil, errors.New("the archive's URL has no known scheme: " + urlForms)
+}

@@ -1,0 +1,137 @@
+package bucket
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+)
+
+// A directory is a [Bucket] whose objects are files. Several machines may share it, as over NFS.
+type directory string
+
+const (
+	// uploadsDir holds each object until it is whole.
+	uploadsDir = ".uploads"
+	// abandonedAfter is how long an unfinished upload lies untouched before another writer deletes it.
+	abandonedAfter = time.Hour
+	// syncEveryBytes bounds the dirty pages of an upload, behind which the syncs of a log on the same disk would wait.
+	syncEveryBytes = 1 << 20
+)
+
+func parseDirectory(u *url.URL) (func() (Bucket, error), error) {
+	if u.Host != "" || u.RawQuery != "" || !filepath.IsAbs(u.Path) {
+		return nil, errors.New("a file URL has three slashes, an absolute path and no parameters, as in file:///mnt/archive")
+	}
+	return func() (Bucket, error) { return directory(u.Path), nil }, nil
+}
+
+func (d directory) path(name string) string {
+	return filepath.Join(string(d), filepath.FromSlash(name))
+}
+
+func (d directory) Create(ctx context.Context, name string, body io.Reader, size int64) error {
+	err := d.store(ctx, name, body, size, os.Link) // unlike a rename, a link fails if the name is taken
+	if errors.Is(err, fs.ErrExist) {
+		return ErrExists
+	}
+	return err
+}
+
+func (d directory) Replace(ctx context.Context, name string, body io.Reader, size int64) error {
+	return d.store(ctx, name, body, size, os.Rename)
+}
+
+func (d directory) store(ctx context.Context, name string, body io.Reader, size int64, publish func(from, to string) error) error {
+	parent, err := vfs.OS(filepath.Dir(d.path(name))) // which creates the directory durably
+	if err != nil {
+		return err
+	}
+	file, err := d.beginUpload()
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	for left := size; left > 0 && err == nil; left -= syncEveryBytes {
+		_, err = io.CopyN(file, body, min(left, syncEveryBytes))
+		err = errors.Join(err, file.Sync(), ctx.Err())
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	if err := publish(file.Name(), d.path(name)); err != nil {
+		return err
+	}
+	return parent.SyncDir(".")
+}
+
+// beginUpload creates a temporary file, and deletes those that killed writers have left.
+func (d directory) beginUpload() (*os.File, error) {
+	dir := d.path(uploadsDir)
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	others, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, other := range others {
+		if info, err := other.Info(); err == nil && time.Since(info.ModTime()) > abandonedAfter {
+			_ = os.Remove(filepath.Join(dir, other.Name())) // another writer may have come first
+		}
+	}
+	return os.CreateTemp(dir, "")
+}
+
+func (d directory) Read(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	file, err := os.Open(d.path(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = d.checkExists(); err == nil {
+			err = ErrMissing
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return struct {
+		io.Reader
+		io.Closer
+	}{io.NewSectionReader(file, offset, length), file}, nil
+}
+
+// checkExists tells a missing object from an outage, such as a file system that is not mounted.
+func (d directory) checkExists() error {
+	_, err := os.Stat(string(d))
+	return err
+}
+
+func (d directory) List(_ context.Context, dir, after string, limit int) ([]string, error) {
+	file, err := os.Open(d.path(dir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, d.checkExists()
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	names, err := file.Readdirnames(0)
+	names = slices.DeleteFunc(names, func(name string) bool { return name <= after })
+	slices.Sort(names)
+	return names[:min(limit, len(names))], err
+}
+
+func (d directory) Delete(_ context.Context, name string) error {
+	if err := os.Remove(d.path(name)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

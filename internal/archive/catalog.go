@@ -1,0 +1,148 @@
+package archive
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
+	"github.com/ledgerlog/ledgerlog/internal/order"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// Logs lists the logs that a bucket holds.
+func Logs(ctx context.Context, b bucket.Bucket) (logs []vsr.LogID, err error) {
+	names, err := b.List(ctx, logsDir, "", math.MaxInt)
+	for _, name := range names {
+		if log, ok := parseLog(name); ok {
+			logs = append(logs, log)
+		}
+	}
+	return logs, err
+}
+
+func parseLog(name string) (log vsr.LogID, ok bool) {
+	decoded, _ := hex.DecodeString(name) // a name that does not parse fails the comparison
+	copy(log[:], decoded)
+	return log, log.String() == name
+}
+
+// Origin reads the archive's first object.
+func (a Archive) Origin(ctx context.Context) (Origin, error) {
+	return readDescriptor[Origin](ctx, a, a.originName())
+}
+
+// listPairs lists the descriptors in a directory whose first number is at least from. It passes over foreign names.
+func (a Archive) listPairs(ctx context.Context, dir string, from uint64, limit int) (pairs [][2]uint64, err error) {
+	for after := fmt.Sprintf("%020d", from); len(pairs) < limit; {
+		wanted := limit - len(pairs)
+		names, err := a.Bucket.List(ctx, a.Dir(dir), after, wanted)
+		if err != nil {
+			return nil, naming(a.Dir(dir), err)
+		}
+		for _, after = range names {
+			var p [2]uint64
+			if _, err := fmt.Sscanf(after, pairLayout, &p[0], &p[1]); err == nil && after == fmt.Sprintf(pairLayout, p[0], p[1]) {
+				pairs = append(pairs, p)
+			}
+		}
+		if len(names) < wanted {
+			break
+		}
+	}
+	return pairs, nil
+}
+
+// Ranges lists this log's segments that end at a position or later, in order, up to a limit.
+func (a Archive) Ranges(ctx context.Context, from order.Position, limit int) ([]Range, error) {
+	pairs, err := a.listPairs(ctx, segmentsDir, uint64(from), limit)
+	ranges := make([]Range, len(pairs))
+	for i, p := range pairs {
+		ranges[i] = Range{First: order.Position(p[1]), Last: order.Position(p[0])}
+	}
+	return ranges, err
+}
+
+// Segment reads the descriptor of one of this log's segments.
+func (a Archive) Segment(ctx context.Context, r Range) (Segment, error) {
+	s, err := readDescriptor[Segment](ctx, a, a.SegmentName(r))
+	s.Log = a.Log
+	return s, err
+}
+
+// Moments lists this log's snapshots, in order.
+func (a Archive) Moments(ctx context.Context) ([]Moment, error) {
+	pairs, err := a.listPairs(ctx, snapshotsDir, 0, math.MaxInt)
+	moments := make([]Moment, len(pairs))
+	for i, p := range pairs {
+		moments[i] = Moment{order.Position(p[0]), vsr.Index(p[1])}
+	}
+	return moments, err
+}
+
+// Snapshot reads the descriptor of a snapshot.
+func (a Archive) Snapshot(ctx context.Context, m Moment) (Snapshot, error) {
+	return readDescriptor[Snapshot](ctx, a, a.SnapshotName(m))
+}
+
+// SegmentFrom returns the first segment that ends at a position or later, or [ErrNotArchived]. If the segment begins after
+// that position, those between were pruned or never archived. History from before a restore is sought in the predecessor's archive too.
+func (a Archive) SegmentFrom(ctx context.Context, p order.Position) (Segment, error) {
+	own, err := a.Ranges(ctx, p, 1)
+	if err != nil {
+		return Segment{}, err
+	}
+	if len(own) == 0 || own[0].First > max(p, 1) {
+		inherited, err := a.inheritedFrom(ctx, p)
+		if len(own) == 0 || !errors.Is(err, ErrNotArchived) && inherited.First < own[0].First {
+			return inherited, err
+		}
+	}
+	return a.Segment(ctx, own[0])
+}
+
+// inheritedFrom is SegmentFrom among the segments that the log shares with its predecessor.
+func (a Archive) inheritedFrom(ctx context.Context, p order.Position) (Segment, error) {
+	origin, err := a.Origin(ctx)
+	if err != nil && !errors.Is(err, bucket.ErrMissing) {
+		return Segment{}, err
+	}
+	if predecessor, ok := parseLog(origin.Predecessor); ok && p <= origin.Shared {
+		if s, err := (Archive{a.Bucket, predecessor}).SegmentFrom(ctx, p); err != nil || s.Last <= origin.Shared {
+			return s, err
+		}
+	}
+	return Segment{}, fmt.Errorf("position %d is %w", p, ErrNotArchived)
+}
+
+// SegmentAt returns the segment that holds a position, or [ErrNotArchived].
+func (a Archive) SegmentAt(ctx context.Context, p order.Position) (Segment, error) {
+	s, err := a.SegmentFrom(ctx, p)
+	if err == nil && s.First > p {
+		return Segment{}, fmt.Errorf("position %d is %w", p, ErrNotArchived)
+	}
+	return s, err
+}
+
+// SegmentAfter returns the first segment that has a record later than a time in Unix nanoseconds, or [ErrNotArchived].
+// It is an exponential search over positions, since times never fall.
+func (a Archive) SegmentAfter(ctx context.Context, time int64) (Segment, error) {
+	best, outcome := Segment{}, fmt.Errorf("so late a time is %w", ErrNotArchived)
+	// Any better segment lies within [low, high).
+	for low, high := order.Position(1), order.Position(math.MaxInt64); low < high; {
+		probe := low + min(low-1, (high-low)/2)
+		switch s, err := a.SegmentFrom(ctx, probe); {
+		case errors.Is(err, ErrNotArchived):
+			high = probe
+		case err != nil:
+			return Segment{}, err
+		case s.LastTime > time:
+			best, outcome, high = s, nil, min(probe, s.First)
+		default:
+			low = s.Last + 1
+		}
+	}
+	return best, outcome
+}

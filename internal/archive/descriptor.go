@@ -1,0 +1,134 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/order"
+	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
+	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/wire"
+)
+
+const (
+	logsDir      = "logs"
+	blobsDir     = "blobs"
+	segmentsDir  = "segments"
+	snapshotsDir = "snapshots"
+)
+
+// An Origin is the first object of an archive.
+type Origin struct {
+	// Mark is a random number that tells this archive from any other of the same log,
+	// such as a directory with the same path on another machine.
+	Mark uint64 `json:"mark,string"`
+	// Predecessor is the log that this one was restored or salvaged from, if any. The two share the positions through Shared.
+	Predecessor string         `json:"predecessor,omitempty"`
+	Shared      order.Position `json:"shared,omitempty"`
+}
+
+func (a Archive) originName() string { return logsDir + "/" + a.Log.String() }
+
+// A Range is the positions from First through Last.
+type Range struct {
+	First order.Position `json:"first"`
+	Last  order.Position `json:"last"`
+}
+
+// A Segment describes an archived segment.
+type Segment struct {
+	Log vsr.LogID `json:"-"` // whose archive holds the segment
+	Range
+	Blob      blob.Ref      `json:"blob"`
+	FirstTime int64         `json:"first_time"` // of the first record, in Unix nanoseconds
+	LastTime  int64         `json:"last_time"`  // of the last record
+	LastAge   time.Duration `json:"last_age"`   // the log's age at the last record
+	// IDSeconds are a few inclusive ranges of Unix seconds, in order. Every UUIDv7 id in the segment is dated in one of them.
+	IDSeconds [][2]int64 `json:"id_seconds"`
+}
+
+// Listing returns the segment as a manifest lists it.
+func (s Segment) Listing() checkpoint.Segment {
+	return checkpoint.Segment{Ref: s.Blob, Span: segment.Span{First: s.First, Count: int(s.Last-s.First) + 1, Size: s.Blob.Size, LastAge: s.LastAge}}
+}
+
+// MayHoldSecond reports whether the segment may hold a UUIDv7 that is dated in a Unix second.
+func (s Segment) MayHoldSecond(second int64) bool {
+	return slices.ContainsFunc(s.IDSeconds, func(r [2]int64) bool { return r[0] <= second && second <= r[1] })
+}
+
+// pairLayout is the base name of a descriptor. Such names sort as their numbers do.
+const pairLayout = "%020d-%020d"
+
+// SegmentName returns the name of a segment's descriptor. The last position leads, so that
+// one listing of one name finds the segment that holds any position.
+func (a Archive) SegmentName(r Range) string {
+	return a.Dir(segmentsDir) + "/" + fmt.Sprintf(pairLayout, r.Last, r.First)
+}
+
+// A Moment identifies a checkpoint. Several checkpoints may have the same position.
+type Moment struct {
+	Position order.Position `json:"position"` // the last that was assigned
+	Entry    vsr.Index      `json:"entry"`
+}
+
+// A Snapshot describes an archived checkpoint. The archive holds every blob that its manifest lists.
+type Snapshot struct {
+	Moment
+	Time     int64    `json:"time"` // of the entry, in Unix nanoseconds
+	Manifest blob.Ref `json:"manifest"`
+}
+
+// SnapshotName returns the name of a snapshot's descriptor.
+func (a Archive) SnapshotName(m Moment) string {
+	return a.Dir(snapshotsDir) + "/" + fmt.Sprintf(pairLayout, m.Position, m.Entry)
+}
+
+// A descriptor is three lines of text: its format, its fields as JSON, and a SHA-256. The hash
+// also covers the object's name, so a descriptor in the wrong place counts as damaged.
+const (
+	descriptorFormat   = "ledgerlog archive 1\n"
+	checksumLineBytes  = 2*sha256.Size + 1
+	maxDescriptorBytes = 64 << 10
+)
+
+func encodeDescriptor(name string, fields any) []byte {
+	line, err := json.Marshal(fields)
+	if err != nil {
+		panic(err)
+	}
+	return appendChecksum(name, fmt.Appendf(nil, "%s%s\n", descriptorFormat, line))
+}
+
+func appendChecksum(name string, text []byte) []byte {
+	return fmt.Appendf(slices.Clip(text), "%x\n", sha256.Sum256(append([]byte(name+"\n"), text...)))
+}
+
+func readDescriptor[T any](ctx context.Context, a Archive, name string) (fields T, err error) {
+	defer func() { err = naming(name, err) }()
+	body, err := a.Bucket.Read(ctx, name, 0, maxDescriptorBytes)
+	if err != nil {
+		return fields, err
+	}
+	defer body.Close()
+	stored, err := io.ReadAll(body)
+	if err != nil {
+		return fields, err
+	}
+	text := stored[:max(len(stored)-checksumLineBytes, 0)]
+	if !bytes.Equal(stored, appendChecksum(name, text)) {
+		return fields, ErrDamaged
+	}
+	if line, known := bytes.CutPrefix(text, []byte(descriptorFormat)); !known || json.Unmarshal(line, &fields) != nil {
+		return fields, wire.ErrUnknownFormat
+	}
+	return fields, nil
+}
