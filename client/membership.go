@@ -105,7 +105,8 @@ type MembershipChange struct {
 
 // ChangeMembership makes a change to the membership that [Client.Membership] returned. Writes go on
 // meanwhile. It returns nil once the cluster is as the change asks, even if it was so already. It
-// fails with [ErrSettingsConflict] if the membership has changed in another way, and with
+// fails with [ErrSettingsConflict] if the membership has changed in another way: two swaps do not
+// stand for a promotion or a demotion, which asks for a new number of members too. It fails with
 // [ErrUnsafe] if the cluster refuses. After [ErrUnknown], make the same call again.
 func (c *Client) ChangeMembership(ctx context.Context, base Membership, change MembershipChange) error {
 	numbers := func(slots []int) (list []uint32) {
