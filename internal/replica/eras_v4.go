@@ -109,6 +109,8 @@ func (s *shared) rememberColdStart(opening *vsr.Entry) {
 // erasNotice says what an operator must do about a fork, or is empty.
 func (r *Replica) erasNotice() string {
 	switch s := &r.state; {
+	case s.SecondPrimary != 0:
+		return twoBranchesNotice(s.SecondPrimary.Ints())
 	case s.Voter && !r.primaryLost(): // the caller of another branch counts as a primary for a while
 	case s.Doubted != 0:
 		return doubtedNotice(s.Doubted.Ints())

@@ -11,7 +11,6 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -417,7 +416,6 @@ func TestAQuorumOfDisksFromBeforeTheUpgradeKeepsItsLog(t *testing.T) {
 }
 
 func TestInVersion4ABlankMemberStopsServingACopyOnceTheRealClusterDialsIt(t *testing.T) {
-	knownbug.Open(t, "protocol-blank-member-serves-a-copy-at-version-4")
 	t.Parallel()
 	c := newCopiedCluster(t, func(c *restartable) {
 		c.release = statemachine.ThisRelease()
@@ -432,5 +430,68 @@ func TestInVersion4ABlankMemberStopsServingACopyOnceTheRealClusterDialsIt(t *tes
 	c.runFor(12 * time.Second)
 	if serving := c.real.serving(); serving != vsr.FirstSlots(3) {
 		t.Errorf("the real replicas %v serve", serving)
+	}
+}
+
+func TestInVersion4ACopyThatDialsEveryRealAddressDoesNotHaltTheCluster(t *testing.T) {
+	t.Parallel()
+	c := newRestartable(t)
+	copies := &restartable{cluster: cluster{t: t, now: c.now}, release: version4(), env: func(m *machine) Env { return dialsOut{m, c} }}
+	copies.restart(c.images(), 0)
+	copies.pay(1)
+	for range 3 { // with a later view, the real replicas take the copy's primary for a deposed one
+		c.restart(c.images(), 0)
+		c.pay(1)
+	}
+	copies.runFor(c.now - copies.now)
+	c.bridges = vsr.FirstSlots(5)
+	for range 5000 {
+		c.runFor(ms)
+		copies.runFor(ms)
+	}
+	if !c.primary().replica.Ready() {
+		t.Error("the real primary does not serve")
+	}
+	c.bridges = 0
+	c.runFor(2 * time.Second)
+	if serving := c.serving(); serving != vsr.FirstSlots(5) {
+		t.Errorf("the copy has gone, and only the replicas %v serve", serving)
+	}
+}
+
+// The member that reaches only the copy is blank. If the real cluster dials it from the start, it never serves.
+func TestInVersion4AMemberThatHearsTwoWorkingPrimariesServesNeither(t *testing.T) {
+	t.Parallel()
+	for _, undialled := range []time.Duration{0, 3 * time.Second} {
+		t.Run("after "+undialled.String(), func(t *testing.T) {
+			t.Parallel()
+			c := newCopiedCluster(t, func(*restartable) {})
+			c.runFor(time.Second)
+			c.strays = vsr.SetOf(4)
+			c.real.start(4, memfs.New())
+			c.real.cutOff = c.strays
+			c.runFor(undialled)
+			c.real.cutOff = 0
+			if undialled > 0 {
+				if !c.real.machines[4].replica.Ready() {
+					t.Fatal("the member has not joined the copy")
+				}
+				c.runFor(2 * time.Second)
+			}
+			for i := range 10_000 {
+				if i == 5000 {
+					c.real.start(4, c.real.disks[4].Clone())
+				}
+				c.runFor(ms)
+				// Neither side knows that it is the copy, so neither may halt.
+				if real, copies := c.real.serving(), c.copy.serving(); real != vsr.FirstSlots(4) || copies&real != real {
+					t.Fatalf("after %d ms the real replicas %v serve, and the copies %v", i, real, copies)
+				}
+			}
+			member := c.real.machines[4].replica
+			if notice := member.Status().Notice; !strings.Contains(notice, "two branches") || member.state.Voter != (undialled > 0) {
+				t.Errorf("the member votes: %v, and has the notice %q", member.state.Voter, notice)
+			}
+		})
 	}
 }
