@@ -1,0 +1,24 @@
+package health
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// Links that drop large packets stall every write, and then get their connections reset. A follower turns clients away while it
+// reconnects. That moment is part of the stall, and must not start the count again.
+func TestAMomentOfRefusingClientsDoesNotHideAStall(t *testing.T) {
+	const tick, start = 10 * time.Millisecond, time.Minute
+	tuning := TuningFor(time.Second)
+	var check stallCheck
+	for waited := tick; waited <= 3*tuning.Stall; waited += tick {
+		reconnecting := waited > 1400*time.Millisecond && waited < 1450*time.Millisecond
+		blamed := waited > 2*tuning.Stall // its own link is at fault, which says nothing about the cluster
+		check.update(start+waited, tuning, &Sample{State: &vsr.State{}, GatewayWait: waited}, reconnecting || blamed)
+		if want := waited > tuning.Stall && !blamed; check.unanswered != want {
+			t.Fatalf("after %v, unanswered is %v", waited, check.unanswered)
+		}
+	}
+}
