@@ -1,6 +1,6 @@
 # A primary that loses some of its frames at random may stay, and a few writes go on failing
 
-**Status: open.**
+**Status: fixed.**
 
 **How it showed.** One of over 700 [simulations with many eras](stall-a-quorum-that-missed-many-eras-looks-like-a-rival.md) broke the bound of 5 s. The primary of seven members lost 30% of the frames on its protocol connections.
 It kept its office, and 14 of about 260 writes ended with an unknown outcome, the last 5.14 s after the fault began. The eras played no part. Nothing is lost, and a retry with the same id is safe.
@@ -13,7 +13,11 @@ A control shows it. With 5% of the results lost and nothing else, writes still f
 
 **When it can happen.** TCP mends lost packets, so a lossy link does not cause it. A frame is lost only if its connection ends, or its send queue is full. This has been seen only in the simulator.
 
-**No fix was built.** The gateway could send an overdue batch again, but that batch may only be queued on a full link, which the copy would load further.
-Or the monitor could count failed batches against the primary. Either changes flow control under overload, to spare a few retries.
+**Fix.** Fast retransmit, in `Gateway.resendOvertaken`. A gateway sends a batch again if one that was sent over 150 ms later has been answered, and the first has waited three times as long as that one took.
+Followers now answer from their own execution, but the rule still applies: the forwarded batch may be lost, and so may the result that says where in the log it is.
 
-**The test,** expected to fail, is `TestNoLateWriteFailsBesideAPrimaryThatLosesSomeFrames` in the simulator. With 5% lost, the last write fails after 6 to 9 s.
+**What failed.** Resending every overtaken batch. Answers also overtake each other on a full link, and a flood's worst second fell to 36% of capacity. Hence "three times as long".
+
+**Tests.** `TestNoLateWriteFailsBesideAPrimaryThatLosesSomeFrames` in the simulator, and `TestAnOvertakenBatchIsSentAgain`.
+
+**Cost.** A batch that was only delayed crosses the link twice. A lost batch with no later one behind it still waits for its client's retry.

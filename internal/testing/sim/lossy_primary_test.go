@@ -3,13 +3,10 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
-// Entries get through in time, since a gap is sent again at once. An answer to a gateway is not.
+// Entries get through in time, since a gap is sent again at once. A lost answer is not, so its gateway must ask again.
 func TestNoLateWriteFailsBesideAPrimaryThatLosesSomeFrames(t *testing.T) {
-	knownbug.Open(t, "stall-lost-answers-depose-no-primary")
 	t.Parallel()
 	for _, members := range []int{3, 5, 7} {
 		c := newGreyCluster(t, members, 0)

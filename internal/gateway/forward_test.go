@@ -1,0 +1,38 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAnOvertakenBatchIsSentAgain(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		gap, took time.Duration // between the two batches, and until the second is answered
+		resends   int
+	}{
+		"lost":             {gap: 200 * ms, took: 10 * ms, resends: 1},
+		"barely overtaken": {gap: 100 * ms, took: 10 * ms},
+		"on a full link":   {gap: 200 * ms, took: 300 * ms},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.submit(prepare(1))
+			first := f.forward()
+			f.now += c.gap
+			f.submit(prepare(1))
+			second := f.forward()
+			f.now += c.took
+			f.OnResult(f.now, &f.state, Result{Attempt: second.Attempt, Receipts: receiptsAt(101)})
+			f.sent = nil
+			for range 10 {
+				f.now += 10 * ms
+				f.Tick(f.now, &f.state, Route{})
+				f.SendDue(f.now, &f.state, true)
+			}
+			if len(f.sent) != c.resends || c.resends > 0 && f.sent[0].Batch != first.Batch {
+				t.Errorf("the gateway sent %+v", f.sent)
+			}
+		})
+	}
+}
