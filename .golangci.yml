@@ -18,7 +18,7 @@ linters:
       - linters: [errcheck]
         text: Set(Read|Write)?Deadline # if it fails, so does the read or write
       - linters: [forbidigo]
-        path-except: ^internal/(vsr|clock|replica|gateway|flow|health|rebuild|statemachine|ledger|storage|clientflow)/
+        path-except: ^internal/(vsr|clock|replica|gateway|flow|health|rebuild|statemachine|history|ledger|storage|clientflow)/
       - linters: [forbidigo]
         path: ^internal/storage/vfs/[^/]+$ # the real disk, which the simulator replaces
       - linters: [forbidigo, funlen]
@@ -68,7 +68,7 @@ linters:
             - github.com/ledgerlog/ledgerlog/internal/order
             - github.com/ledgerlog/ledgerlog/internal/wire
             - github.com/ledgerlog/ledgerlog/internal/work
-        statemachine: # the only package that knows both money and storage
+        statemachine: # joins money and storage
           files: ["**/internal/statemachine/*.go", "!$test"]
           list-mode: strict
           allow:
@@ -191,7 +191,7 @@ linters:
             - github.com/ledgerlog/ledgerlog/internal/storage/vfs
         simulated:
           files:
-            - "**/internal/{vsr,clock,replica,gateway,flow,health,rebuild,statemachine,ledger,storage}/**"
+            - "**/internal/{vsr,clock,replica,gateway,flow,health,rebuild,statemachine,history,ledger,storage}/**"
             - "!**/internal/storage/vfs/*.go"
             - "!$test"
           list-mode: lax

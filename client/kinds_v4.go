@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"strings"
 
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
@@ -11,6 +12,9 @@ import (
 func explainOldReplica(b *batch, f *pb.Failure) *pb.Failure {
 	if f.GetReason() != pb.Reason_REASON_INVALID {
 		return f
+	}
+	if b.variant.verb >= pb.Verb_VERB_STATEMENT && strings.Contains(f.GetMessage(), "verb") {
+		return &pb.Failure{Reason: pb.Reason_REASON_NOT_FINALIZED, Message: "this replica's build has no statements or past balances: upgrade every replica"}
 	}
 	firstPageOfCut := b.variant.verb == pb.Verb_VERB_READ_CUT && len(b.payload) == len(ID{})
 	hasNewKind := slices.ContainsFunc(b.calls, func(c call) bool { return c.count > 0 && c.needs&needsVersion5 != 0 })

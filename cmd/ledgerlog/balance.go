@@ -12,7 +12,8 @@ import (
 
 type balanceVerb struct {
 	Accounts []client.ID `arg:"" name:"account" help:"All are read at one position."`
-	Cut      *client.ID  `placeholder:"ID" help:"Read them as they were at this cut."`
+	Cut      *client.ID  `xor:"when" placeholder:"ID" help:"Read them as they were at this cut."`
+	At       *pointFlag  `xor:"when" placeholder:"POSITION|TIME" help:"Read their balances at this position, at this RFC 3339 time, or at the end of this date. A time with no zone is UTC."`
 	format
 	target
 }
@@ -60,7 +61,11 @@ func (v *balanceVerb) Run(ctx context.Context) error {
 		return err
 	}
 	defer c.Close()
-	accounts, position, err := v.read(ctx, c)
+	read := v.readAccounts
+	if v.At != nil {
+		read = v.readPast
+	}
+	accounts, position, err := read(ctx, c)
 	if err != nil {
 		return err
 	}
@@ -68,7 +73,7 @@ func (v *balanceVerb) Run(ctx context.Context) error {
 	for i, a := range accounts {
 		if a == nil {
 			missing = errors.Join(missing, fmt.Errorf("there is no account %v at position %d", v.Accounts[i], position))
-		} else if err := v.print(os.Stdout, balanceOf(a, position)); err != nil {
+		} else if err := v.print(os.Stdout, a); err != nil {
 			return err
 		}
 	}
@@ -76,6 +81,49 @@ func (v *balanceVerb) Run(ctx context.Context) error {
 		return exitError{missing, exitDeclined}
 	}
 	return nil
+}
+
+type pastBalance struct {
+	ID       client.ID `json:"id"`
+	Balance  int64     `json:"balance"`
+	Currency string    `json:"currency"`
+	Held     int64     `json:"held,omitempty"`
+	Position uint64    `json:"position"`
+}
+
+func (b pastBalance) String() string {
+	held := ""
+	if b.Held != 0 {
+		held = fmt.Sprintf("%d held; ", b.Held)
+	}
+	return fmt.Sprintf("%v: %d %s (%sat position %d)", b.ID, b.Balance, b.Currency, held, b.Position)
+}
+
+// readPast and readAccounts return what to print for each account, or nil if the account does not exist.
+func (v *balanceVerb) readPast(ctx context.Context, c *client.Client) (shown []fmt.Stringer, position uint64, err error) {
+	shown, at := make([]fmt.Stringer, len(v.Accounts)), v.At.last
+	for i, id := range v.Accounts {
+		var past *client.PastBalance
+		if past, position, err = c.PastBalance(ctx, id, at); err != nil {
+			return nil, 0, pastError(err)
+		}
+		at = client.AtPosition(position)
+		if past != nil {
+			shown[i] = pastBalance{id, past.Balance, past.Currency.String(), past.Held, position}
+		}
+	}
+	return shown, position, nil
+}
+
+func (v *balanceVerb) readAccounts(ctx context.Context, c *client.Client) ([]fmt.Stringer, uint64, error) {
+	accounts, position, err := v.read(ctx, c)
+	shown := make([]fmt.Stringer, len(accounts))
+	for i, a := range accounts {
+		if a != nil {
+			shown[i] = balanceOf(a, position)
+		}
+	}
+	return shown, position, err
 }
 
 func (v *balanceVerb) read(ctx context.Context, c *client.Client) (accounts []*client.Account, position uint64, err error) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
+	"github.com/ledgerlog/ledgerlog/internal/storage/postings"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -27,7 +28,7 @@ func DiscardThrough(disk vfs.FS, index vsr.Index) (superseded bool, err error) {
 		return true, nil
 	}
 	// The markers go last, since they are what shows that there is work left.
-	if err := errors.Join(idindex.Delete(disk), checkpoint.DropBookmarks(disk)); err != nil {
+	if err := errors.Join(idindex.Delete(disk), postings.Delete(disk), checkpoint.DropBookmarks(disk)); err != nil {
 		return false, err
 	}
 	return false, checkpoint.Sweep(disk, slices.DeleteFunc(markers, own))

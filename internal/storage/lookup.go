@@ -12,13 +12,28 @@ var blockBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // ReadRecord is [Store.Read] for one record. The block's data is valid only until decode returns.
 func (s *Store) ReadRecord(h *History, p Position, decode segment.Decoder) error {
+	return s.readBriefly(h, vfs.Cached, p, 1, 0, decode)
+}
+
+// ScanBytes is about the most that one call of [Store.Scan] reads.
+const ScanBytes = 256 << 10
+
+// Scan is [Store.Read], or [Store.ReadUncached] in the background. A block's data is valid only until decode returns.
+func (s *Store) Scan(h *History, from Position, limit int, background bool, decode segment.Decoder) error {
+	if background {
+		return s.readBriefly(h, vfs.Direct, from, limit, ScanBytes, decode)
+	}
+	return s.readBriefly(h, vfs.Cached, from, limit, ScanBytes, decode)
+}
+
+func (s *Store) readBriefly(h *History, mode vfs.Mode, from Position, limit, maxBytes int, decode segment.Decoder) error {
 	buffer := blockBuffers.Get().(*[]byte)
 	defer blockBuffers.Put(buffer)
 	reuse := func(length int) []byte {
 		*buffer = slices.Grow((*buffer)[:0], length)
 		return (*buffer)[:length]
 	}
-	return s.read(h, vfs.Cached, reuse, p, 1, 0, decode)
+	return s.read(h, mode, reuse, from, limit, maxBytes, decode)
 }
 
 // ReadEach calls read for each of count records that are only on disk, after the disk has been asked for that record's

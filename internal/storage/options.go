@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
+	"github.com/ledgerlog/ledgerlog/internal/storage/postings"
 	"github.com/ledgerlog/ledgerlog/internal/storage/repair"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/work"
@@ -84,6 +85,8 @@ type Thresholds struct {
 	// SampleStrideIDs is the distance between the ids that a search looks for first, to detect a
 	// batch that was sent again. A search of less than two strides takes no sample. The default is 64.
 	SampleStrideIDs int
+	// Lists gives the widths of posting lists. Replicas that share an archive must agree on it.
+	Lists postings.Geometry
 }
 
 // WithDefaults returns the options with a default in place of each value that is not set.

@@ -3,6 +3,8 @@ package streamcodec
 import (
 	"encoding/binary"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
@@ -106,6 +108,20 @@ func (p *Packer) Account(a *ledger.Account) {
 	p.Bytes = append(binary.AppendUvarint(binary.AppendVarint(p.Bytes, a.Held), a.Version), flags)
 }
 
+// Amounts appends sums of money.
+func (p *Packer) Amounts(amounts ...int64) {
+	for _, amount := range amounts {
+		p.Bytes = binary.AppendVarint(p.Bytes, amount)
+	}
+}
+
+// Message appends a protobuf message, after its length.
+func (p *Packer) Message(m proto.Message) error {
+	encoded, err := proto.Marshal(m)
+	p.Bytes = wire.AppendBytes(p.Bytes, encoded)
+	return err
+}
+
 // An Unpacker reads what a [Packer] wrote. Its error is sticky: after malformed input,
 // [Unpacker.More] returns false and [Unpacker.Finish] returns the error.
 type Unpacker struct {
@@ -192,3 +208,9 @@ func (u *Unpacker) Account(a *ledger.Account) (found bool) {
 	}
 	return true
 }
+
+// Amount reads a sum of money.
+func (u *Unpacker) Amount() int64 { return u.in.Varint() }
+
+// Message reads a protobuf message into m.
+func (u *Unpacker) Message(m proto.Message) { u.in.Require(proto.Unmarshal(u.in.Bytes(), m) == nil) }

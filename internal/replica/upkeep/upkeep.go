@@ -2,6 +2,7 @@
 //
 //	[Maintenance]  flushes, compacts and trims
 //	[Scrubber]     searches for corruption
+//	[Lister]       makes posting lists
 //	[Space]        measures free space, and decides whether writes have room
 //	[Discarder]    gives up a useless state to make room for a copy
 //	[ReplayBound]  saves progress often enough for a quick restart

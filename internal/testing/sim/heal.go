@@ -273,6 +273,7 @@ func (w *world) requireRecovery() {
 		w.require("every replica answers for every id", w.retryUntilAnswered(slot, func(p *process) *request { return w.read(p, query) }))
 	}
 	w.requirePayments()
+	w.requireStatements()
 	w.require("every request has had an answer", func() bool { return len(w.clients.waiting) == 0 })
 	w.require("every replica has executed the whole log, and is sound", w.every(func(p *process) bool {
 		state := p.replica.Store().State()

@@ -95,6 +95,7 @@ func drawWholePlan(seed uint64, random *rand.Rand) plan {
 	p.drawUpgrade(seed)
 	p.drawColdStart(seed)
 	p.drawPayments(seed)
+	p.drawStatements(seed)
 	return p
 }
 

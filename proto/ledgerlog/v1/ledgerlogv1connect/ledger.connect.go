@@ -77,6 +77,8 @@ const (
 	LedgerServiceReadLogProcedure = "/ledgerlog.v1.LedgerService/ReadLog"
 	// LedgerServiceTailProcedure is the fully-qualified name of the LedgerService's Tail RPC.
 	LedgerServiceTailProcedure = "/ledgerlog.v1.LedgerService/Tail"
+	// LedgerServiceStatementProcedure is the fully-qualified name of the LedgerService's Statement RPC.
+	LedgerServiceStatementProcedure = "/ledgerlog.v1.LedgerService/Statement"
 	// LedgerServiceStreamProcedure is the fully-qualified name of the LedgerService's Stream RPC.
 	LedgerServiceStreamProcedure = "/ledgerlog.v1.LedgerService/Stream"
 )
@@ -96,7 +98,7 @@ type LedgerServiceClient interface {
 	// REASON_NOT_FINALIZED.
 	Submit(context.Context, *connect.Request[v1.SubmitRequest]) (*connect.Response[v1.SubmitResponse], error)
 	// Reads an account. The result reflects every write that was acknowledged before the call
-	// began.
+	// began. With `at`, it reads the balance at an earlier position or time, and may fail as Statement does.
 	GetBalance(context.Context, *connect.Request[v1.GetBalanceRequest]) (*connect.Response[v1.GetBalanceResponse], error)
 	// Finds an operation by its id. The result reflects every write that was acknowledged before the
 	// call began. If the cluster no longer knows whether the id ran, the call fails with OUT_OF_RANGE,
@@ -122,6 +124,11 @@ type LedgerServiceClient interface {
 	// Streams committed history, in order and without gaps, and keeps waiting for more. If the
 	// stream breaks, resume at any replica from the position after the last one received.
 	Tail(context.Context, *connect.Request[v1.TailRequest]) (*connect.ServerStreamForClient[v1.TailResponse], error)
+	// Returns one page of an account's statement: the applied records that name the account, with running balances.
+	// A statement that reaches the end of the log has every write that was acknowledged before its first call began.
+	// If neither the replicas nor the archive have all history since the statement's start, the call fails with
+	// OUT_OF_RANGE and REASON_EXPIRED. For an account that was never opened, it fails with REASON_NOT_FOUND.
+	Statement(context.Context, *connect.Request[v1.StatementRequest]) (*connect.Response[v1.StatementResponse], error)
 	// The batch stream: pipelined writes and reads in a packed encoding, for high rates. See
 	// stream.proto.
 	Stream(context.Context) *connect.BidiStreamForClient[v1.StreamRequest, v1.StreamResponse]
@@ -204,6 +211,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("Tail")),
 			connect.WithClientOptions(opts...),
 		),
+		statement: connect.NewClient[v1.StatementRequest, v1.StatementResponse](
+			httpClient,
+			baseURL+LedgerServiceStatementProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("Statement")),
+			connect.WithClientOptions(opts...),
+		),
 		stream: connect.NewClient[v1.StreamRequest, v1.StreamResponse](
 			httpClient,
 			baseURL+LedgerServiceStreamProcedure,
@@ -226,6 +239,7 @@ type ledgerServiceClient struct {
 	readCut         *connect.Client[v1.ReadCutRequest, v1.ReadCutResponse]
 	readLog         *connect.Client[v1.ReadLogRequest, v1.ReadLogResponse]
 	tail            *connect.Client[v1.TailRequest, v1.TailResponse]
+	statement       *connect.Client[v1.StatementRequest, v1.StatementResponse]
 	stream          *connect.Client[v1.StreamRequest, v1.StreamResponse]
 }
 
@@ -284,6 +298,11 @@ func (c *ledgerServiceClient) Tail(ctx context.Context, req *connect.Request[v1.
 	return c.tail.CallServerStream(ctx, req)
 }
 
+// Statement calls ledgerlog.v1.LedgerService.Statement.
+func (c *ledgerServiceClient) Statement(ctx context.Context, req *connect.Request[v1.StatementRequest]) (*connect.Response[v1.StatementResponse], error) {
+	return c.statement.CallUnary(ctx, req)
+}
+
 // Stream calls ledgerlog.v1.LedgerService.Stream.
 func (c *ledgerServiceClient) Stream(ctx context.Context) *connect.BidiStreamForClient[v1.StreamRequest, v1.StreamResponse] {
 	return c.stream.CallBidiStream(ctx)
@@ -304,7 +323,7 @@ type LedgerServiceHandler interface {
 	// REASON_NOT_FINALIZED.
 	Submit(context.Context, *connect.Request[v1.SubmitRequest]) (*connect.Response[v1.SubmitResponse], error)
 	// Reads an account. The result reflects every write that was acknowledged before the call
-	// began.
+	// began. With `at`, it reads the balance at an earlier position or time, and may fail as Statement does.
 	GetBalance(context.Context, *connect.Request[v1.GetBalanceRequest]) (*connect.Response[v1.GetBalanceResponse], error)
 	// Finds an operation by its id. The result reflects every write that was acknowledged before the
 	// call began. If the cluster no longer knows whether the id ran, the call fails with OUT_OF_RANGE,
@@ -330,6 +349,11 @@ type LedgerServiceHandler interface {
 	// Streams committed history, in order and without gaps, and keeps waiting for more. If the
 	// stream breaks, resume at any replica from the position after the last one received.
 	Tail(context.Context, *connect.Request[v1.TailRequest], *connect.ServerStream[v1.TailResponse]) error
+	// Returns one page of an account's statement: the applied records that name the account, with running balances.
+	// A statement that reaches the end of the log has every write that was acknowledged before its first call began.
+	// If neither the replicas nor the archive have all history since the statement's start, the call fails with
+	// OUT_OF_RANGE and REASON_EXPIRED. For an account that was never opened, it fails with REASON_NOT_FOUND.
+	Statement(context.Context, *connect.Request[v1.StatementRequest]) (*connect.Response[v1.StatementResponse], error)
 	// The batch stream: pipelined writes and reads in a packed encoding, for high rates. See
 	// stream.proto.
 	Stream(context.Context, *connect.BidiStream[v1.StreamRequest, v1.StreamResponse]) error
@@ -408,6 +432,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("Tail")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceStatementHandler := connect.NewUnaryHandler(
+		LedgerServiceStatementProcedure,
+		svc.Statement,
+		connect.WithSchema(ledgerServiceMethods.ByName("Statement")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceStreamHandler := connect.NewBidiStreamHandler(
 		LedgerServiceStreamProcedure,
 		svc.Stream,
@@ -438,6 +468,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceReadLogHandler.ServeHTTP(w, r)
 		case LedgerServiceTailProcedure:
 			ledgerServiceTailHandler.ServeHTTP(w, r)
+		case LedgerServiceStatementProcedure:
+			ledgerServiceStatementHandler.ServeHTTP(w, r)
 		case LedgerServiceStreamProcedure:
 			ledgerServiceStreamHandler.ServeHTTP(w, r)
 		default:
@@ -491,6 +523,10 @@ func (UnimplementedLedgerServiceHandler) ReadLog(context.Context, *connect.Reque
 
 func (UnimplementedLedgerServiceHandler) Tail(context.Context, *connect.Request[v1.TailRequest], *connect.ServerStream[v1.TailResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.LedgerService.Tail is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) Statement(context.Context, *connect.Request[v1.StatementRequest]) (*connect.Response[v1.StatementResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.LedgerService.Statement is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) Stream(context.Context, *connect.BidiStream[v1.StreamRequest, v1.StreamResponse]) error {

@@ -1,0 +1,112 @@
+package main
+
+import (
+	"encoding/csv"
+	"encoding/hex"
+	"io"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/client"
+)
+
+// statementCells are the fields of one row of CSV, before any is escaped.
+type statementCells struct {
+	position                          uint64
+	time, kind                        string
+	change, balance, heldChange, held string
+	account, id, hold, refersTo       client.ID
+	currency, counterparties          string
+	reference, memo, memoHex, writer  string
+}
+
+var statementColumns = []string{
+	"position", "time", "kind", "account", "currency", "change", "balance", "held_change", "held",
+	"counterparties", "id", "hold", "refers_to", "reference", "memo", "memo_hex", "writer",
+}
+
+// A statementCSV writes a statement as RFC 4180 has it, with a row of headings before the first row.
+type statementCSV struct {
+	out   *csv.Writer
+	begun bool
+}
+
+func newStatementCSV(w io.Writer) *statementCSV {
+	return &statementCSV{out: csv.NewWriter(struct{ io.Writer }{w})} // or each row would flush the caller's buffer too
+}
+
+// write leaves errors for the underlying writer to report.
+func (s *statementCSV) write(row statementRow) {
+	if !s.begun {
+		_, s.begun = s.out.Write(statementColumns), true
+	}
+	c := row.cells()
+	_ = s.out.Write([]string{
+		strconv.FormatUint(c.position, 10), c.time, c.kind, idCell(c.account), textCell(c.currency), c.change, c.balance, c.heldChange, c.held,
+		textCell(c.counterparties), idCell(c.id), idCell(c.hold), idCell(c.refersTo), textCell(c.reference), textCell(c.memo), textCell(c.memoHex), textCell(c.writer),
+	})
+	s.out.Flush()
+}
+
+// A spreadsheet runs a cell that begins with one of "=+-@", even after white space, and converts what looks like a number,
+// a date, an amount or a truth value: "007", "1E5", "March 3", "EUR 5", "true". Quotes prevent neither. So only
+// text that begins with a letter and has no digit is written as it is.
+var (
+	plainWords = regexp.MustCompile(`^\pL[^\pN=+@;\t\r\n]*$`)
+	truthValue = regexp.MustCompile(`^(?i:true|false)\s*$`)
+)
+
+// textCell returns a cell that a spreadsheet keeps as text. A program gets the text back by removing one leading apostrophe, if there is one.
+func textCell(text string) string {
+	if text == "" || plainWords.MatchString(text) && !truthValue.MatchString(text) {
+		return text
+	}
+	return "'" + text
+}
+
+func idCell(id client.ID) string {
+	if id == (client.ID{}) {
+		return ""
+	}
+	return textCell(id.String())
+}
+
+func amountCell(amount int64) string { return strconv.FormatInt(amount, 10) }
+
+func (b statementBalance) cells() statementCells {
+	return statementCells{position: b.Position, kind: b.Kind, account: b.Account, currency: b.Currency, balance: amountCell(b.Balance), held: amountCell(b.Held)}
+}
+
+func (l statementLine) cells() statementCells {
+	c := statementCells{
+		position: l.Position, time: l.Time.Format(time.RFC3339Nano), kind: l.Kind, account: l.account, currency: l.currency,
+		change: amountCell(l.Change), balance: amountCell(l.Balance), heldChange: amountCell(l.HeldChange), held: amountCell(l.Held),
+		counterparties: strings.Join(l.counterparties(), " "), id: l.ID, hold: l.Hold, refersTo: l.RefersTo,
+		reference: l.Reference, memo: l.Memo, memoHex: hex.EncodeToString(l.MemoBytes), writer: l.Writer,
+	}
+	if l.Expires != nil {
+		c.kind = "hold"
+	} else if l.Action != "" {
+		c.kind = l.Action
+	}
+	return c
+}
+
+// counterparties lists, once each, the accounts on the other side of the legs that name the statement's account.
+func (l *statementLine) counterparties() (names []string) {
+	for _, leg := range slices.Concat([]leg{{Debit: l.Debit, Credit: l.Credit}}, l.Legs, l.HoldLegs) {
+		other := leg.Debit
+		if leg.Debit == l.account {
+			other = leg.Credit
+		} else if leg.Credit != l.account {
+			continue
+		}
+		if name := other.String(); !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}

@@ -1,0 +1,186 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/ledgerlog/ledgerlog/internal/history"
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+)
+
+const (
+	defaultStatementLines = 1000
+	// statementPageBytes keeps a page within gRPC's usual limit of 4 MiB, although it grows tenfold when encoded.
+	statementPageBytes = 256 << 10
+	// statementPageTime is after how long a page ends although it is not full, as it may when it comes from the archive.
+	statementPageTime = time.Second
+)
+
+var errWrongStatementToken = errors.New("page is not a next_page of this account's statement in this log: leave it out to start again")
+
+// A statementPage is a response whose lines have not been converted yet.
+type statementPage struct {
+	*pb.StatementResponse
+	lines []history.Line
+}
+
+func (s ledgerService) Statement(ctx context.Context, r *connect.Request[pb.StatementRequest]) (*connect.Response[pb.StatementResponse], error) {
+	if _, err := s.checkLog(r.Msg.GetLogId()); err != nil {
+		return nil, err
+	}
+	memory := callerOf(ctx).memory
+	page, err := s.readStatement(ctx, memory, nil, r.Msg)
+	if err != nil {
+		return nil, rpcError(readFailure(err))
+	}
+	if !memory.Take(costOfLines(page.lines)) {
+		return nil, errEvicted
+	}
+	page.Lines = showEach(page.lines, func(l *history.Line) *pb.StatementLine {
+		return &pb.StatementLine{Record: showRecord(&l.Record), Change: l.Change, HeldChange: l.HeldChange, Balance: l.Balance, Held: l.Held}
+	})
+	return respond(page.StatementResponse, nil)
+}
+
+func costOfLines(lines []history.Line) (cost int) {
+	for i := range lines {
+		cost += costOfPage([]ledger.Record{lines[i].Record})
+	}
+	return cost
+}
+
+// readStatement returns a page of a statement. Every page begins with a linearizable read, so that this replica has all of its records.
+func (s *Server) readStatement(ctx context.Context, memory *reservation, seen *pb.Seen, r *pb.StatementRequest) (statementPage, error) {
+	var account ledger.ID
+	from, fromErr := parsePoint("start", r.GetStart(), 0)
+	through, throughErr := parsePoint("end", r.GetEnd(), endOfDay)
+	if err := errors.Join(parseID(&account, "account", r.GetAccount()), fromErr, throughErr); err != nil {
+		return statementPage{}, invalidRead(err)
+	}
+	ctx, end, err := s.beginPage(ctx, memory, seen)
+	if err != nil {
+		return statementPage{}, err
+	}
+	defer end()
+	anchor, err := s.readAnchor(ctx, memory.tenant, account)
+	if err != nil {
+		return statementPage{}, err
+	}
+	if anchor.Account == nil {
+		return statementPage{}, failureError{failf(pb.Reason_REASON_NOT_FOUND, "there is no account %s", streamcodec.FormatID(account))}
+	}
+	log := s.backend.LogID()
+	limits := history.PageLimits{Lines: int(min(cmp.Or(r.GetLimit(), defaultStatementLines), statementPageBytes)), Bytes: statementPageBytes}
+	statement := history.NewStatement(anchor, from, through, limits)
+	if len(r.GetPage()) > 0 {
+		cursor, ok := history.ParseToken(r.GetPage(), log, account)
+		if !ok {
+			return statementPage{}, invalidRead(errWrongStatementToken)
+		}
+		statement = history.ResumeStatement(anchor, cursor, limits)
+	}
+	began := time.Now()
+	err = s.inSteps(ctx, memory.tenant, func(v *history.View) (done bool, records int, err error) {
+		before := len(statement.Lines)
+		done, err = statement.Step(v)
+		return done || statement.MayEnd() && time.Since(began) > statementPageTime, len(statement.Lines) - before, err
+	})
+	if err != nil {
+		return statementPage{}, err
+	}
+	response := &pb.StatementResponse{
+		Currency: anchor.Account.Currency.String(), From: uint64(statement.From), Through: uint64(statement.Through), AtEnd: statement.AtEnd,
+		OpeningBalance: statement.Opening.Balance, OpeningHeld: statement.Opening.Held,
+		ClosingBalance: statement.Closing.Balance, ClosingHeld: statement.Closing.Held, LogId: log.String(),
+	}
+	if !statement.Finished() {
+		response.NextPage = statement.Token(log, account)
+	}
+	return statementPage{response, statement.Lines}, nil
+}
+
+// readPastBalance answers a GetBalance that asks about the past.
+func (s *Server) readPastBalance(ctx context.Context, memory *reservation, seen *pb.Seen, r *pb.GetBalanceRequest) (*pb.GetBalanceResponse, error) {
+	var account ledger.ID
+	switch {
+	case r.GetAt() == nil:
+		return nil, invalidRead(errors.New(`"account" needs "at": for the present balance, give the account as "id"`))
+	case r.GetId() != "":
+		return nil, invalidRead(errors.New(`with "at", give the account as "account" and not as "id": an older server would ignore "at", and answer with the present balance`))
+	}
+	at, err := parsePoint("at", r.GetAt(), endOfDay)
+	if err := errors.Join(parseID(&account, "account", r.GetAccount()), err); err != nil {
+		return nil, invalidRead(err)
+	}
+	ctx, end, err := s.beginPage(ctx, memory, seen)
+	if err != nil {
+		return nil, err
+	}
+	defer end()
+	anchor, err := s.readAnchor(ctx, memory.tenant, account)
+	if err != nil {
+		return nil, err
+	}
+	statement := history.NewPastBalance(anchor, at)
+	err = s.inSteps(ctx, memory.tenant, func(v *history.View) (bool, int, error) {
+		done, err := statement.Step(v)
+		return done, 0, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.GetBalanceResponse{Position: uint64(statement.Through)}
+	if b := statement.Closing; b.Open {
+		response.Past = &pb.PastBalance{Currency: anchor.Account.Currency.String(), Balance: b.Balance, Held: b.Held}
+	}
+	return response, nil
+}
+
+func asksAboutPast(r *pb.GetBalanceRequest) bool { return r.GetAt() != nil || r.GetAccount() != "" }
+
+func (s *Server) readAnchor(ctx context.Context, t *tenant, account ledger.ID) (history.Anchor, error) {
+	answer, err := s.awaitRead(ctx, replica.Query{Accounts: []ledger.ID{account}, Tenant: t.id})
+	if err != nil {
+		return history.Anchor{}, err
+	}
+	if !answer.Intact() {
+		return history.Anchor{}, errCorruptResult
+	}
+	return history.Anchor{Account: answer.Accounts[0], At: answer.AccountsAt}, nil
+}
+
+const endOfDay = 24*time.Hour - 1
+
+// parsePoint reads an optional field. A date stands for the given time of that day.
+func parsePoint(field string, p *pb.Point, timeOfDay time.Duration) (history.Point, error) {
+	atTime := func(t time.Time) history.Point { return history.AtTime(int64(t.Sub(time.Unix(0, 0)))) } // Sub saturates
+	switch kind := p.GetKind().(type) {
+	case *pb.Point_Position:
+		return history.AtPosition(ledger.Position(kind.Position)), nil
+	case *pb.Point_Time:
+		if err := kind.Time.CheckValid(); err != nil {
+			return history.Point{}, fmt.Errorf("%s.time: %w", field, err)
+		}
+		return atTime(kind.Time.AsTime()), nil
+	case *pb.Point_Date:
+		day, err := time.Parse(time.DateOnly, kind.Date)
+		if err != nil {
+			return history.Point{}, fmt.Errorf("%s.date: %.40q is not a date such as 2027-01-31", field, kind.Date)
+		}
+		return atTime(day.Add(timeOfDay)), nil
+	}
+	if p != nil {
+		return history.Point{}, fmt.Errorf("%s: give a position, a time or a date", field)
+	}
+	return history.Point{}, nil
+}
+
+func invalidRead(err error) error { return failureError{failf(pb.Reason_REASON_INVALID, "%v", err)} }

@@ -1,0 +1,259 @@
+package history
+
+import (
+	"errors"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/storage/postings"
+)
+
+// maxUnlisted bounds the retained records that one statement may scan, to about two seconds of work.
+const maxUnlisted = 64 << 20
+
+var (
+	// ErrUnlisted says that a replica lacks too many posting lists, as it does for a while after a rebuild or an upgrade.
+	ErrUnlisted = errors.New("this replica has not yet made the posting lists for that range, or has no disk space for them: ask another replica, or try again later")
+
+	errUnbalanced = errors.New("the statement's lines do not add up to its closing balance: begin the statement again at another replica")
+)
+
+// A Balance is an account's money at one position, in minor units.
+type Balance struct {
+	Balance, Held int64
+	Open          bool // the account had been opened
+}
+
+func balanceOf(sums postings.Sums) Balance {
+	return Balance{sums[balanceSum], sums[heldSum], sums[openedSum] != 0}
+}
+
+// A Line is an applied record that names an account.
+type Line struct {
+	ledger.Record
+	Change, HeldChange int64
+	Balance, Held      int64 // after the record
+}
+
+// An Anchor is the result of a linearizable read of an account. A second replica has confirmed every record up to it.
+type Anchor struct {
+	Account *ledger.Account // nil if it does not exist
+	At      ledger.Position
+}
+
+// A Cursor is what the pages of a statement share, and where the next page begins. It is the same at every replica.
+type Cursor struct {
+	From, Through    ledger.Position
+	Opening, Closing Balance // before From, and after Through
+	AtEnd            bool    // Through was the end of the log when the statement began
+
+	Next    ledger.Position
+	Running Balance // before Next
+}
+
+// Finished reports whether the statement has no further page.
+func (c *Cursor) Finished() bool { return c.Next > c.Through }
+
+// PageLimits bound a page. Each line counts as lineBytes, plus its record's fields of variable length.
+type PageLimits struct{ Lines, Bytes int }
+
+const lineBytes = 64
+
+// A Statement makes one page of an account's statement, in steps of some milliseconds. Each step may have another [View].
+//
+// The opening balance is found backwards: it is the anchor's balance, less all changes since. So a statement
+// needs history from its start to the present, and nothing from before its start.
+type Statement struct {
+	Cursor
+	Lines []Line
+
+	anchor        Anchor
+	from, through Point
+	onlyBalance   bool
+	room          PageLimits // what is left of the page
+	phase         phase
+
+	unsummed      ledger.Position // the first position that the next two fields lack
+	within, after postings.Sums   // the changes through Cursor.Through, and from there to the anchor
+}
+
+type phase uint8
+
+const (
+	locating phase = iota
+	summing
+	listing
+)
+
+// NewStatement begins the first page. Both points are included. By default, the statement
+// begins at the oldest position that the replicas retain, and ends with the anchor.
+func NewStatement(anchor Anchor, from, through Point, limits PageLimits) *Statement {
+	return &Statement{anchor: anchor, from: from, through: through, room: limits}
+}
+
+// ResumeStatement begins a later page.
+func ResumeStatement(anchor Anchor, cursor Cursor, limits PageLimits) *Statement {
+	return &Statement{Cursor: cursor, anchor: anchor, from: AtPosition(cursor.From), room: limits, phase: listing}
+}
+
+// NewPastBalance begins a statement with no lines, whose closing balance is the one at a point.
+func NewPastBalance(anchor Anchor, at Point) *Statement {
+	return &Statement{anchor: anchor, through: at, onlyBalance: true}
+}
+
+// Step does some of the work, and reports whether the page is done. After an error it may be called again, with another view.
+func (s *Statement) Step(v *View) (done bool, err error) {
+	a := accountReader{View: v}
+	if s.anchor.Account != nil {
+		a.account = v.Retained.Directory().Find(s.anchor.Account.ID)
+	}
+	switch {
+	case v.Retained.Last() < s.anchor.At || s.anchor.Account != nil && a.account == 0:
+		return false, storage.ErrDamaged // a repair has taken the state back
+	case s.Through > s.anchor.At:
+		return false, beyondEnd(s.Through, s.anchor.At)
+	case s.outlivedDefault(v.Retained.Oldest()):
+		s.phase = locating
+	}
+	switch s.phase {
+	case locating:
+		err = s.locate(v)
+	case summing:
+		err = s.sum(a)
+	case listing:
+		err = s.list(a)
+	}
+	if expired, ok := errors.AsType[*storage.ExpiredError](err); ok && s.outlivedDefault(expired.Oldest) {
+		return false, nil
+	}
+	done = err == nil && s.phase == listing && (s.Finished() || s.full())
+	if done && s.Finished() && s.Running != s.Closing {
+		err = errUnbalanced
+	}
+	return done, v.endStep(err)
+}
+
+// MayEnd reports whether the page may be returned before it is done. It may then have no lines.
+func (s *Statement) MayEnd() bool { return s.phase == listing && !s.Finished() }
+
+func (s *Statement) full() bool { return s.room.Lines <= 0 || s.room.Bytes <= 0 }
+
+// outlivedDefault reports whether the default start has expired before any line was found, so that a later one should be chosen.
+func (s *Statement) outlivedDefault(oldest ledger.Position) bool {
+	byDefault := s.phase != locating && s.from.kind == unset && !s.onlyBalance
+	return byDefault && len(s.Lines) == 0 && s.Next < oldest && oldest <= s.Through+1
+}
+
+// locate turns the two points into positions.
+func (s *Statement) locate(v *View) (err error) {
+	if s.Through, err = v.last(s.through, s.anchor.At); err != nil {
+		return err
+	}
+	oldest := v.Retained.Oldest()
+	switch {
+	case s.onlyBalance:
+		s.From = s.Through + 1
+	case s.from.kind == unset && oldest <= s.Through+1:
+		s.From = oldest
+	default:
+		if s.From, err = v.first(s.from, s.anchor.At); err != nil {
+			return err
+		}
+	}
+	timesReversed := s.from.kind == byTime && s.through.kind == byTime && s.from.time > s.through.time
+	if s.From > s.Through+1 || timesReversed {
+		return RangeError("the statement would end before it begins: exchange its two ends")
+	}
+	if s.From < oldest {
+		if _, err := v.archivedSegment(s.From); err != nil {
+			return err
+		}
+	}
+	if v.Lists.Unlisted(postings.Range{First: max(s.From, oldest), Last: s.anchor.At}) > maxUnlisted {
+		return ErrUnlisted
+	}
+	s.AtEnd, s.Next = s.Through == s.anchor.At, s.From
+	s.phase, s.unsummed, s.within, s.after = summing, s.From, postings.Sums{}, postings.Sums{}
+	return nil
+}
+
+// sum adds up the next changes between the statement's start and the anchor. After the last, it sets the balances.
+func (s *Statement) sum(a accountReader) error {
+	var pieces []piece
+	for next, work := s.unsummed, 0; next <= s.anchor.At && work < stepWork; {
+		rest := postings.Range{First: next, Last: s.anchor.At}
+		if next <= s.Through {
+			rest.Last = s.Through
+		}
+		p, err := a.firstPiece(rest)
+		if err != nil {
+			return err
+		}
+		pieces, next, work = append(pieces, p), p.Last+1, work+p.work()
+	}
+	sums := make([]postings.Sums, len(pieces))
+	err := a.each(len(pieces), func(i int) (err error) {
+		sums[i], err = a.sum(pieces[i])
+		return a.checked(pieces[i], err)
+	})
+	if err != nil {
+		return err
+	}
+	for i, p := range pieces {
+		s.unsummed = p.Last + 1
+		if p.Last <= s.Through {
+			s.within = s.within.Plus(sums[i])
+		} else {
+			s.after = s.after.Plus(sums[i])
+		}
+	}
+	if s.unsummed > s.anchor.At {
+		var present postings.Sums
+		if account := s.anchor.Account; account != nil {
+			present = postings.Sums{balanceSum: account.Balance, heldSum: account.Held, openedSum: 1}
+		}
+		closing := present.Minus(s.after)
+		s.Opening, s.Closing = balanceOf(closing.Minus(s.within)), balanceOf(closing)
+		s.phase, s.Running = listing, s.Opening
+	}
+	return nil
+}
+
+// list adds the next lines to the page.
+func (s *Statement) list(a accountReader) error {
+	const batchLines = 512 // as many records of the largest size take 6 MB
+	for work := 0; !s.Finished() && !s.full() && work < stepWork; {
+		p, err := a.firstPiece(postings.Range{First: s.Next, Last: s.Through})
+		if err != nil {
+			return err
+		}
+		limit := min(s.room.Lines, batchLines)
+		found, err := a.find(p, limit)
+		if err != nil {
+			return a.checked(p, err)
+		}
+		records, err := a.Retained.Expand(found.records, s.room.Bytes)
+		if err != nil {
+			return err
+		}
+		for i := range records {
+			s.addLine(&records[i], found.changes[i])
+		}
+		if len(records) < len(found.records) {
+			s.room.Bytes = 0
+		} else if len(records) < limit {
+			s.Next = p.Last + 1
+		}
+		work += p.work() + len(records)/recordsPerWork
+	}
+	return nil
+}
+
+func (s *Statement) addLine(r *ledger.Record, sums postings.Sums) {
+	change, b := balanceOf(sums), &s.Running
+	*b = Balance{b.Balance + change.Balance, b.Held + change.Held, b.Open || change.Open}
+	s.Lines = append(s.Lines, Line{*r, change.Balance, change.Held, b.Balance, b.Held})
+	s.Next = r.Position + 1
+	s.room.Lines--
+	s.room.Bytes -= lineBytes + r.VariableBytes()
+}

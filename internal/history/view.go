@@ -1,0 +1,179 @@
+// Package history answers questions about the past: an account's statement, its balance at an earlier
+// position or time, and reads of records that only the archive still has. Execution depends on none of it.
+//
+// One rule covers every question: a range of positions that has a posting list is answered from that list, and
+// any other range is scanned. So an answer never depends on which lists exist, and only its speed does.
+//
+// Start with [View], and then read [Statement]. source.go says what the lists hold.
+package history
+
+import (
+	"errors"
+	"sort"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/storage/postings"
+	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
+)
+
+// A View is a snapshot of history and its posting lists. A read of a position that the view lacks fails with [*storage.ExpiredError].
+type View struct {
+	Retained statemachine.Past
+	Lists    *postings.Index
+	Archive  Archive // has the positions before those retained; nil for a view that must not wait for a bucket
+}
+
+// An Archive is history in a bucket. Its methods may be called concurrently.
+type Archive interface {
+	// Segment returns the segment that has a position. If the bucket answers that it has none, the
+	// error is a [*storage.ExpiredError] with the next position that is archived, or else the largest position.
+	Segment(ledger.Position) (segment.File, error)
+	// SegmentAfter returns the first segment with a record that is later than a time, if there is one.
+	SegmentAfter(time int64) (_ postings.Range, found bool, _ error)
+	// List returns a list that has a position, or nil, and Reject stops a damaged list from being returned.
+	List(ledger.Position) (*postings.List, error)
+	Reject(*postings.List)
+	// Parallel runs some pieces of work that wait for the bucket.
+	Parallel(pieces int, do func(piece int))
+}
+
+// archived reports whether a position must be read from the archive.
+func (v *View) archived(p ledger.Position) bool { return v.Archive != nil && p < v.Retained.Oldest() }
+
+// archivedSegment returns the segment with a position that is no longer retained.
+func (v *View) archivedSegment(p ledger.Position) (segment.File, error) {
+	if v.Archive == nil {
+		return segment.File{}, &storage.ExpiredError{Oldest: v.Retained.Oldest()}
+	}
+	file, err := v.Archive.Segment(p)
+	if gone, ok := errors.AsType[*storage.ExpiredError](err); ok {
+		err = &storage.ExpiredError{Oldest: min(gone.Oldest, v.Retained.Oldest())}
+	}
+	return file, err
+}
+
+// A visitor is given records that are not expanded, and that are valid only during the call.
+type visitor func([]ledger.StoredRecord)
+
+func (visit visitor) decoder() segment.Decoder {
+	var records []ledger.StoredRecord
+	return func(b segment.Block) (rest []byte, ok bool) {
+		records, rest, ok = ledger.DecodeRecords(records[:0], b.Data, b.First, b.Skip, b.Count)
+		if ok {
+			visit(records)
+		}
+		return rest, ok
+	}
+}
+
+// scan visits every record of a range, in order. A scan in the background bypasses the page cache.
+func (v *View) scan(r postings.Range, background bool, visit visitor) (err error) {
+	decode := visitor(func(records []ledger.StoredRecord) {
+		r.First += ledger.Position(len(records))
+		visit(records)
+	}).decoder()
+	for r.First <= r.Last && err == nil {
+		err = v.read(r.First, int(r.Width()), background, decode)
+	}
+	return err
+}
+
+// read reads at least one record, and at most a few hundred kilobytes of one segment.
+func (v *View) read(from ledger.Position, limit int, background bool, decode segment.Decoder) error {
+	if !v.archived(from) {
+		return v.Retained.Scan(from, limit, background, decode)
+	}
+	file, err := v.archivedSegment(from)
+	if err != nil {
+		return err
+	}
+	return file.Read(from, limit, storage.ScanBytes, decode)
+}
+
+// recordsAt returns the records at some positions, which must be in order. The records are not expanded.
+func (v *View) recordsAt(positions ...ledger.Position) ([]ledger.StoredRecord, error) {
+	records := make([]ledger.StoredRecord, len(positions))
+	keepFrom := func(i int) segment.Decoder {
+		return visitor(func(one []ledger.StoredRecord) {
+			records[i] = one[0]
+			records[i].Detach()
+			i++
+		}).decoder()
+	}
+	old := sort.Search(len(positions), func(i int) bool { return !v.archived(positions[i]) })
+	if err := v.each(old, func(i int) error { return v.read(positions[i], 1, false, keepFrom(i)) }); err != nil {
+		return nil, err
+	}
+	return records, v.Retained.ReadEach(positions[old:], keepFrom(old))
+}
+
+// each runs independent pieces of work, concurrently if they may wait for the bucket. It returns the first piece's error.
+func (v *View) each(pieces int, do func(piece int) error) error {
+	if v.Archive != nil {
+		errs := make([]error, pieces)
+		v.Archive.Parallel(pieces, func(i int) { errs[i] = do(i) })
+		do = func(i int) error { return errs[i] }
+	}
+	for i := range pieces {
+		if err := do(i); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A piece is a range that one list answers for, or that is short enough to scan.
+type piece struct {
+	postings.Range
+	list *postings.List // nil if the range must be scanned
+}
+
+// The work of one step is counted in searches of a list, which take 0.02 ms, or 0.3 ms if the pages are not cached.
+const (
+	stepWork       = 64
+	scanWork       = 8
+	recordsPerWork = 8
+)
+
+func (p *piece) work() int {
+	if p.list == nil {
+		return scanWork
+	}
+	return 1
+}
+
+// firstPiece returns the first piece of a range that is not empty.
+func (v *View) firstPiece(r postings.Range) (p piece, err error) {
+	p.list = v.Lists.Covering(r.First)
+	if p.list == nil && v.archived(r.First) {
+		p.list, err = v.Archive.List(r.First)
+	}
+	whole := v.Lists.Geometry().Around(r.First, 0)
+	if p.list != nil {
+		whole = p.list.Range
+	}
+	p.First, p.Last = r.First, min(r.Last, whole.Last)
+	return p, err
+}
+
+// checked gives up a piece's list if an error says that the list is damaged. It returns that error.
+func (v *View) checked(p piece, err error) error {
+	switch {
+	case !errors.Is(err, postings.ErrDamaged):
+	case v.Lists.Covering(p.First) == p.list:
+		v.Lists.Reject(p.list)
+	case v.Archive != nil:
+		v.Archive.Reject(p.list)
+	}
+	return err
+}
+
+// endStep returns the error of a step of work. A damaged list is no failure, since the next step does without that list.
+func (v *View) endStep(err error) error {
+	if err != nil && !errors.Is(err, postings.ErrDamaged) {
+		return err
+	}
+	return v.Retained.Check()
+}

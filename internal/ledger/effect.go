@@ -1,0 +1,67 @@
+package ledger
+
+// An Effect is what one record does to one account. An account's records with an effect are the lines of its statement.
+type Effect struct {
+	Account       Ordinal
+	Balance, Held int64 // the changes, in minor units
+	Opened        int64 // 1 if the record opens the account, and otherwise 0
+}
+
+// An EffectFinder is the working memory that finds the effects of records.
+type EffectFinder struct {
+	netting
+	effects []Effect
+}
+
+// Effects returns one effect for each account that an applied record names, even if nothing changes. A declined record has none.
+// The record must not be expanded, and the result is valid until the next call. An ordinal is zero if the directory lacks the account.
+func (f *EffectFinder) Effects(r *StoredRecord, d *Directory) []Effect {
+	f.effects = f.effects[:0]
+	if r.Outcome != Applied {
+		return nil
+	}
+	switch op := &r.Op; op.Kind {
+	case OpenAccount:
+		f.effects = append(f.effects, Effect{Account: d.find(&op.ID), Opened: 1})
+	case Amend:
+		f.effects = append(f.effects, Effect{Account: d.Find(op.Amend().Account)})
+	case Transfer:
+		p := r.Parties
+		if !p.Known() {
+			p = Parties{d.find(&op.Debit), d.find(&op.Credit)}
+		}
+		f.effects = append(f.effects, Effect{Account: p.Debit, Balance: -op.Amount}, Effect{Account: p.Credit, Balance: op.Amount})
+	case Transaction:
+		if op.shortLegs {
+			f.legs = decodeShortLegs(f.legs[:0], op.terms, MaxLegs)
+		} else {
+			f.legs = d.findLegs(f.legs[:0], []Op{*op})
+		}
+		if op.IsHold() {
+			f.addNets(0, 1)
+		} else {
+			f.addNets(1, 0)
+		}
+	case Resolve, Expiry:
+		f.legs = decodeShortLegs(f.legs[:0], r.details, MaxLegs)
+		if op.Ending() == HoldPosted {
+			f.addNets(1, -1)
+		} else {
+			f.addNets(0, -1)
+		}
+	case Cut, HoldEnd:
+	}
+	return f.effects
+}
+
+// addNets adds the effects of the legs, given how many times they move money, and how many times they reserve it.
+func (f *EffectFinder) addNets(moved, reserved int64) {
+	f.sumLegs()
+	for _, n := range f.nets {
+		effect := Effect{Account: n.account, Balance: moved * int64(n.change.low)}
+		if n.change.negative() {
+			effect.Held = -reserved * int64(n.change.low)
+		}
+		f.effects = append(f.effects, effect)
+	}
+}

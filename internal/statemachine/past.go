@@ -1,0 +1,85 @@
+package statemachine
+
+import (
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
+)
+
+// A Past is a snapshot of retained history, for a reader that decodes blocks itself.
+// A read of a position that has expired, even since the snapshot, fails with [*storage.ExpiredError].
+type Past struct {
+	m    *Machine
+	snap *snapshot
+}
+
+// Past returns history as it is now.
+func (m *Machine) Past() Past { return Past{m, m.snapshot.Load()} }
+
+// Oldest returns the first retained position.
+func (p Past) Oldest() ledger.Position { return p.snap.history.Oldest() }
+
+// Last returns the last position that was assigned.
+func (p Past) Last() ledger.Position { return p.snap.history.Last() }
+
+// Time returns the time of the last entry, in Unix nanoseconds. No record is later.
+func (p Past) Time() int64 { return p.snap.applied.Time }
+
+// Directory returns the accounts that exist.
+func (p Past) Directory() *ledger.Directory { return &p.snap.accounts }
+
+// Check returns [storage.ErrDamaged] unless the directory is loaded, and all that has been read from memory so far is sound.
+func (p Past) Check() error {
+	if p.snap.unloaded != nil || p.snap.corruption() != nil {
+		return storage.ErrDamaged
+	}
+	return nil
+}
+
+// Expand returns about maxBytes of records, and at least one, with their accounts' ids and their writers.
+func (p Past) Expand(stored []ledger.StoredRecord, maxBytes int) ([]ledger.Record, error) {
+	return expandRecords(stored, p.snap, maxBytes)
+}
+
+// Scan is [storage.Store.Scan].
+func (p Past) Scan(from ledger.Position, limit int, background bool, decode segment.Decoder) error {
+	return p.read(from, from, func() error { return p.m.store.Scan(&p.snap.history, from, limit, background, decode) })
+}
+
+// ReadEach passes decode the blocks of some positions, which must be in order. The reads of the disk overlap.
+// A block's data is valid only until decode returns.
+func (p Past) ReadEach(positions []ledger.Position, decode segment.Decoder) error {
+	if len(positions) == 0 {
+		return nil
+	}
+	return p.read(positions[0], positions[len(positions)-1], func() (err error) {
+		history, onDisk := &p.snap.history, 0
+		for onDisk < len(positions) && history.OnlyOnDisk(positions[onDisk], 0) {
+			onDisk++
+		}
+		read := func(i int) {
+			if err == nil {
+				err = p.m.store.ReadRecord(history, positions[i], decode)
+			}
+		}
+		p.m.store.ReadEach(history, onDisk, func(i int) ledger.Position { return positions[i] }, read)
+		for i := onDisk; i < len(positions); i++ {
+			read(i)
+		}
+		return err
+	})
+}
+
+func (p Past) read(first, last ledger.Position, read func() error) error {
+	switch {
+	case first < p.Oldest():
+		return &storage.ExpiredError{Oldest: p.Oldest()}
+	case last > p.Last():
+		return storage.ErrDamaged // a repair has taken the state back
+	}
+	err := read()
+	if oldest := p.m.Past().Oldest(); err != nil && first < oldest {
+		return &storage.ExpiredError{Oldest: oldest}
+	}
+	return err
+}

@@ -1,0 +1,104 @@
+package postings
+
+import "math"
+
+const (
+	// mergeReadPages is how much a merge reads of one list at a time, and so how long a log sync can wait behind that read.
+	mergeReadPages = 32
+	inputBits      = 8
+	exhausted      = math.MaxUint64
+)
+
+// A Merge joins the lists of consecutive ranges, a few pages at a time. It uses a tournament tree.
+type Merge struct {
+	w      writer
+	inputs []mergeInput
+	// The second half of tree has each input's next key, above that input's index. Each other element is the lesser of its two children.
+	tree    []uint64
+	started int // inputs that have been read from
+}
+
+type mergeInput struct {
+	rowDecoder
+	list     *List
+	pages    []byte // verified, and not decoded yet
+	nextPage int
+}
+
+// An InputError is the failure of a merge to read one of its lists.
+type InputError struct {
+	List *List
+	Err  error
+}
+
+func (e *InputError) Error() string { return "posting list " + e.List.String() + ": " + e.Err.Error() }
+func (e *InputError) Unwrap() error { return e.Err }
+
+// NewMerge begins a merge, and reads nothing yet.
+func NewMerge(lists []*List) *Merge {
+	last := lists[len(lists)-1]
+	m := &Merge{inputs: make([]mergeInput, len(lists)), tree: make([]uint64, 2*len(lists))}
+	m.w.Descriptor = Descriptor{Range: Range{lists[0].First, last.Last}, Stamp: last.Stamp}
+	for i, l := range lists {
+		m.inputs[i].list = l
+	}
+	return m
+}
+
+// Descriptor describes the result. It lacks RowPages until the merge is done.
+func (m *Merge) Descriptor() Descriptor { return m.w.Descriptor }
+
+// Next returns the result's next pages, which are valid until the next call. Unless they are the last, they have
+// exactly the given size, which must be that of whole pages. After an error, which is an [*InputError], the call may be repeated.
+func (m *Merge) Next(bytes int) (pages []byte, done bool, _ error) {
+	for len(m.w.out) < bytes && !done {
+		i := m.started
+		if i == len(m.inputs) {
+			done = m.tree[1] == exhausted
+			if done {
+				m.w.finish()
+				break
+			}
+			i = int(m.tree[1] % (1 << inputBits))
+		}
+		if err := m.advance(i); err != nil {
+			return nil, false, &InputError{m.inputs[i].list, err}
+		}
+	}
+	pages, m.w.out = m.w.out, m.w.out[:0]
+	return pages, done, nil
+}
+
+// advance writes an input's current row, and decodes its next. A failed read changes nothing.
+func (m *Merge) advance(i int) (err error) {
+	in := &m.inputs[i]
+	if len(in.pages) == 0 && in.nextPage < in.list.RowPages {
+		count := min(mergeReadPages, in.list.RowPages-in.nextPage)
+		if in.pages, err = in.list.readPages(in.nextPage, count); err != nil {
+			return err
+		}
+		in.nextPage += count
+	}
+	if i < m.started {
+		m.w.add(in.Key, &in.Sums, in.Positions()...)
+	} else {
+		m.started++
+	}
+	more := in.next()
+	if !more && in.malformed() {
+		return ErrDamaged
+	}
+	if !more && len(in.pages) > 0 {
+		in.reset(in.pages, in.list.First)
+		in.pages, more = in.pages[PageBytes:], in.next()
+	}
+	least := uint64(exhausted)
+	if more {
+		least = uint64(in.Key)<<inputBits | uint64(i)
+	}
+	for at := len(m.inputs) + i; at > 0; at /= 2 {
+		m.tree[at] = least
+		least = min(least, m.tree[at^1])
+	}
+	return nil
+}
