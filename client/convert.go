@@ -101,6 +101,13 @@ func publicAccount(a *ledger.Account) Account {
 	}
 }
 
+// RecordOf converts a record that the command line has read from an archive. Applications have no use for it.
+func RecordOf(stored *ledger.Record) *Record {
+	r := new(Record)
+	r.set(stored)
+	return r
+}
+
 // set fills in a record that is zero.
 func (r *Record) set(from *ledger.Record) {
 	r.Position, r.Time, r.Outcome = uint64(from.Position), from.Time, Outcome(from.Outcome)

@@ -284,3 +284,17 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "The certificate of replica {{ $labels.slot }} of {{ $labels.cluster }} expires within 21 days. Renew it with `ledgerlog certs replica`."
+
+      - alert: LedgerlogArchiveBehind
+        expr: max by (cluster) (ledgerlog_archive_lag_seconds and ledgerlog_ready == 1) > 600 or max by (cluster) (ledgerlog_archive_failing and ledgerlog_ready == 1) == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The archive of {{ $labels.cluster }} is failing or behind, so recent writes have no backup. `ledgerlog status` says why."
+
+      - alert: LedgerlogArchiveFillsDisks
+        expr: min by (cluster) (ledgerlog_archive_time_left_seconds and ledgerlog_archive_failing == 1 and ledgerlog_ready == 1) < 6 * 3600
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "Unarchived history will fill a disk of {{ $labels.cluster }} within six hours. Mend the bucket, or see `ledgerlog archive skip`."

@@ -300,3 +300,17 @@ tests:
       - <<: *firing
         exp_samples:
           - { labels: '{alertname="LedgerlogStandbyNotReady"}', value: 1 }
+
+  - name: the bucket is down
+    interval: 1m
+    input_series:
+      - *up
+      - *ready
+      - { series: 'ledgerlog_archive_failing{cluster="c",slot="0"}', values: 1x20 }
+      - { series: 'ledgerlog_archive_lag_seconds{cluster="c",slot="0"}', values: 0+60x20 }
+      - { series: 'ledgerlog_archive_time_left_seconds{cluster="c",slot="0"}', values: 7200-60x20 }
+    promql_expr_test:
+      - <<: *firing
+        exp_samples:
+          - { labels: '{alertname="LedgerlogArchiveBehind"}', value: 1 }
+          - { labels: '{alertname="LedgerlogArchiveFillsDisks"}', value: 1 }

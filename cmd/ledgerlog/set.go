@@ -10,11 +10,12 @@ import (
 )
 
 type setVerb struct {
-	Retention      retentionVerb `cmd:"" help:"Set how much history the cluster keeps. An operation that expires cannot run again."`
-	RetainIDs      retainIDsVerb `cmd:"" name:"retain-ids" help:"Set for how long the receipts of expired operations are kept. An id whose receipt is dropped can pay twice."`
-	MaxAccounts    accountsVerb  `cmd:"" help:"Set how many accounts may be opened. Each takes 68 bytes of every replica's memory."`
-	MaxHolds       holdsVerb     `cmd:"" help:"Set how many holds may be open at once. All are in every replica's memory."`
-	RebuildMaxRate maxRateVerb   `cmd:"" aliases:"rebuild-ceiling" help:"Limit the rate of rebuilding, on each replica until it restarts."`
+	Retention      retentionVerb  `cmd:"" help:"Set how much history the cluster keeps. An operation that expires cannot run again."`
+	RetainIDs      retainIDsVerb  `cmd:"" name:"retain-ids" help:"Set for how long the receipts of expired operations are kept. An id whose receipt is dropped can pay twice."`
+	MaxAccounts    accountsVerb   `cmd:"" help:"Set how many accounts may be opened. Each takes 68 bytes of every replica's memory."`
+	MaxHolds       holdsVerb      `cmd:"" help:"Set how many holds may be open at once. All are in every replica's memory."`
+	Archive        setArchiveVerb `cmd:"" help:"Choose the bucket to which history is copied, for backups and old reads."`
+	RebuildMaxRate maxRateVerb    `cmd:"" aliases:"rebuild-ceiling" help:"Limit the rate of rebuilding, on each replica until it restarts."`
 }
 
 // retentionVerb requires both limits, so that changing one never silently removes the other.

@@ -175,6 +175,9 @@ func (o overview) String() string {
 		text.WriteString(describeBuilds((*status.Overview)(&o)))
 		text.WriteString(o.describeKept())
 	}
+	if o.Archive != nil {
+		text.WriteString(describeArchive(o.Archive) + "\n")
+	}
 	if old := o.Predecessor; old != nil {
 		fmt.Fprintf(&text, "It was salvaged from log %s, and is the same as that log only through position %d.\n", old.LogID, old.Position)
 	}

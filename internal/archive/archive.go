@@ -4,6 +4,7 @@
 //	LOG/blobs/HASH-SIZE-CHUNK      a blob's table of chunk hashes, and then its data
 //	LOG/segments/LAST-FIRST        a [Segment]: which blob holds these positions
 //	LOG/snapshots/POSITION-ENTRY   a [Snapshot]: which blob is the manifest of this checkpoint
+//	LOG/gaps/LAST-FIRST            a [Range] that was pruned, or expired unarchived; any other hole is a loss
 //
 // Everything under LOG is a function of the log alone, so any replica may write any object, and none needs a lease.
 // A descriptor is written after all that it refers to. The bucket is not trusted: a blob is checked against

@@ -68,6 +68,7 @@ type BlobReader struct {
 	next   int    // the number of the next chunk
 	buffer []byte // for one chunk
 	unread []byte // the part of buffer that Read has not returned yet
+	err    error  // the first failure, which every later read repeats
 }
 
 // OpenBlob begins to read a whole blob.
@@ -95,11 +96,14 @@ func (r *BlobReader) NextChunk() ([]byte, error) {
 	}
 	_, length := r.ref.Chunk(r.next)
 	chunk := r.buffer[:length]
-	if err := fill(chunk, r.body); err != nil {
-		return nil, naming(r.name, err)
+	if r.err == nil {
+		r.err = fill(chunk, r.body)
 	}
-	if !r.Table.Verifies(r.next, chunk) {
-		return nil, naming(r.name, ErrDamaged)
+	if r.err == nil && !r.Table.Verifies(r.next, chunk) {
+		r.err = ErrDamaged
+	}
+	if r.err != nil {
+		return nil, naming(r.name, r.err)
 	}
 	r.next++
 	return chunk, nil

@@ -34,10 +34,13 @@ func (a Archive) Origin(ctx context.Context) (Origin, error) {
 	return readDescriptor[Origin](ctx, a, a.originName())
 }
 
+// maxListed is how many names one call asks a bucket for, which takes S3 a few seconds.
+const maxListed = 20_000
+
 // listPairs lists the descriptors in a directory whose first number is at least from. It passes over foreign names.
 func (a Archive) listPairs(ctx context.Context, dir string, from uint64, limit int) (pairs [][2]uint64, err error) {
 	for after := fmt.Sprintf("%020d", from); len(pairs) < limit; {
-		wanted := limit - len(pairs)
+		wanted := min(limit-len(pairs), maxListed)
 		names, err := a.Bucket.List(ctx, a.Dir(dir), after, wanted)
 		if err != nil {
 			return nil, naming(a.Dir(dir), err)
@@ -57,7 +60,11 @@ func (a Archive) listPairs(ctx context.Context, dir string, from uint64, limit i
 
 // Ranges lists this log's segments that end at a position or later, in order, up to a limit.
 func (a Archive) Ranges(ctx context.Context, from order.Position, limit int) ([]Range, error) {
-	pairs, err := a.listPairs(ctx, segmentsDir, uint64(from), limit)
+	return a.listRanges(ctx, segmentsDir, from, limit)
+}
+
+func (a Archive) listRanges(ctx context.Context, dir string, from order.Position, limit int) ([]Range, error) {
+	pairs, err := a.listPairs(ctx, dir, uint64(from), limit)
 	ranges := make([]Range, len(pairs))
 	for i, p := range pairs {
 		ranges[i] = Range{First: order.Position(p[1]), Last: order.Position(p[0])}

@@ -23,13 +23,15 @@ const (
 	blobsDir     = "blobs"
 	segmentsDir  = "segments"
 	snapshotsDir = "snapshots"
+	gapsDir      = "gaps"
 )
 
 // An Origin is the first object of an archive.
 type Origin struct {
 	// Mark is a random number that tells this archive from any other of the same log,
 	// such as a directory with the same path on another machine.
-	Mark uint64 `json:"mark,string"`
+	Mark    uint64 `json:"mark,string"`
+	Cluster string `json:"cluster"`
 	// Predecessor is the log that this one was restored or salvaged from, if any. The two share the positions through Shared.
 	Predecessor string         `json:"predecessor,omitempty"`
 	Shared      order.Position `json:"shared,omitempty"`
@@ -51,6 +53,7 @@ type Segment struct {
 	FirstTime int64         `json:"first_time"` // of the first record, in Unix nanoseconds
 	LastTime  int64         `json:"last_time"`  // of the last record
 	LastAge   time.Duration `json:"last_age"`   // the log's age at the last record
+	Payments  int64         `json:"payments"`   // how many of the records have moved money
 	// IDSeconds are a few inclusive ranges of Unix seconds, in order. Every UUIDv7 id in the segment is dated in one of them.
 	IDSeconds [][2]int64 `json:"id_seconds"`
 }
@@ -72,6 +75,10 @@ const pairLayout = "%020d-%020d"
 // one listing of one name finds the segment that holds any position.
 func (a Archive) SegmentName(r Range) string {
 	return a.Dir(segmentsDir) + "/" + fmt.Sprintf(pairLayout, r.Last, r.First)
+}
+
+func (a Archive) gapName(r Range) string {
+	return a.Dir(gapsDir) + "/" + fmt.Sprintf(pairLayout, r.Last, r.First)
 }
 
 // A Moment identifies a checkpoint. Several checkpoints may have the same position.

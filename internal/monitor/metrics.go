@@ -35,6 +35,7 @@ func metrics(describe func() status.Replica, usage func() []api.Usage, process P
 			s.index()
 			s.background()
 			s.rebuild()
+			s.archive()
 			s.links()
 			s.gauge("certificate_expiry_timestamp_seconds", "When this replica's certificate runs out.", float64(process.CertificateExpiry().Unix()))
 			s.counter("dropped_log_lines_total", "Lines for people that standard error did not take.", int64(process.DroppedLogLines()))

@@ -28,6 +28,9 @@ func (s *replicatedState) stageDigests() {
 	}
 	records := &hashedRecords{image: s.history.Open().Image(), accounts: s.accounts.Directory(), corruption: s.history.Corruption()}
 	for _, each := range c.fresh {
+		if each.position < c.stagedTo {
+			continue // a [Replay] has hashed it
+		}
 		stage(c.hasher.recordSteps(records, c.stagedTo, each.position))
 		stage(c.hasher.cutSteps(each, each.source))
 		c.stagedTo = each.position + 1

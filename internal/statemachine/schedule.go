@@ -86,6 +86,9 @@ func (s *replicatedState) hashSchedule() {
 	if limits := s.paymentLimits(); limits != 0 {
 		s.hash.add(limits)
 	}
+	if archived := s.settings.Archive.checkWord(); archived != 0 {
+		s.hash.add(archived)
+	}
 }
 
 // paymentLimits combines the limits on holds and cuts in one word. It is zero for a log that has neither.
@@ -115,7 +118,7 @@ func (s *replicatedState) scheduleCheckWord() (check uint64) {
 	for _, word := range s.idSchedule() {
 		check ^= uint64(word)
 	}
-	return check ^ uint64(s.spent.closed.last) ^ s.settings.hold.checkWord() ^ s.paymentLimits()
+	return check ^ uint64(s.spent.closed.last) ^ s.settings.hold.checkWord() ^ s.paymentLimits() ^ s.settings.Archive.checkWord()
 }
 
 // checkpointDue reports whether a checkpoint falls on the next entry.

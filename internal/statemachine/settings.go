@@ -49,6 +49,8 @@ type Settings struct {
 	Directory Directory
 	// Predecessor is zero unless this log was begun on the history of another. It never changes.
 	Predecessor Predecessor
+	// Archive must be zero before cluster version 5.
+	Archive Archive
 	// hold is set by execution, whatever a change proposes.
 	hold expiryHold
 
@@ -129,7 +131,8 @@ func (s Settings) Encode() []byte {
 		b = binary.AppendUvarint(b, uint64(id))
 	}
 	// The remaining fields were added later. Each is left out if it and all that follow it are zero.
-	hasMaxHolds := s.MaxHolds != 0
+	hasArchive := s.Archive != Archive{}
+	hasMaxHolds := hasArchive || s.MaxHolds != 0
 	hasRetainIDs := hasMaxHolds || s.RetainIDs != 0
 	hasHold := hasRetainIDs || s.hold != expiryHold{}
 	if hasHold || s.Predecessor != (Predecessor{}) {
@@ -143,6 +146,9 @@ func (s Settings) Encode() []byte {
 	}
 	if hasMaxHolds {
 		b = binary.AppendVarint(b, s.MaxHolds)
+	}
+	if hasArchive {
+		b = s.Archive.append(b)
 	}
 	return b
 }
@@ -173,6 +179,9 @@ func DecodeSettings(b []byte) (Settings, error) {
 	}
 	if r.Len() > 0 {
 		s.MaxHolds = r.Varint()
+	}
+	if r.Len() > 0 {
+		s.Archive = readArchive(r)
 	}
 	if err := r.Finish(); err != nil {
 		return Settings{}, fmt.Errorf("settings: %w", err)

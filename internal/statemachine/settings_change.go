@@ -75,10 +75,12 @@ func (s Settings) After(entries []*vsr.Entry) Settings {
 func (s Settings) after(kind vsr.Kind, proposed Settings) Settings {
 	if kind == vsr.KindFounding {
 		proposed.Version, proposed.changes = 1, [rememberedChanges]ChangeID{}
+		proposed.Archive = Archive{URL: proposed.Archive.URL} // each log has its own part of the bucket
 		return proposed
 	}
 	if proposed.Version != s.Version+1 {
 		return s
 	}
+	proposed.Archive = s.Archive.changedTo(proposed.Archive)
 	return proposed
 }

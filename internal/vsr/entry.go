@@ -15,7 +15,7 @@ import (
 // A Kind says what an entry is for.
 type Kind uint8
 
-// The first three kinds belong to the state machine, and the protocol only carries
+// The first three kinds and the last belong to the state machine, and the protocol only carries
 // them. The protocol appends the other kinds itself.
 const (
 	KindOperations Kind = iota + 1 // a batch of client operations
@@ -27,6 +27,7 @@ const (
 	KindFounding                   // seats every replica; its body is the first settings
 	KindMembership                 // changes the members or the standbys
 	KindUpgrade                    // raises the cluster version by one
+	KindArchive                    // says how much history is archived
 )
 
 // SetsRoster reports whether entries of this kind carry a roster.
@@ -52,6 +53,7 @@ var kindNames = [math.MaxUint8 + 1]string{
 	KindFounding:   "founding",
 	KindMembership: "membership",
 	KindUpgrade:    "upgrade",
+	KindArchive:    "archive",
 }
 
 // DefineKind adds a kind of entry for the state machine. It is for a version that exists only in

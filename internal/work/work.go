@@ -28,6 +28,7 @@ const (
 	Index                 // indexes the ids of copied segments
 	Space                 // measures free space
 	Watermark             // writes the watermark, which is on another device
+	Archive               // uploads to the archive's bucket, and reads uploads back
 
 	Lanes // the number of lanes
 )

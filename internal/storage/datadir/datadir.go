@@ -60,7 +60,7 @@ func Claim(disk vfs.FS, cluster string, slot vsr.Slot, build vsr.Versions, repai
 	} else if err != nil {
 		return nil, fmt.Errorf("locking the data directory: %w", err)
 	}
-	if err := errors.Join(CheckNotSalvaging(disk), checkNotMigrating(disk)); err != nil {
+	if err := errors.Join(CheckNotSalvaging(disk), checkNotFilling(disk)); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	if err := label(disk, Label{Format: Format, Cluster: cluster, Slot: slot, Version: build.Oldest}, build, repairs); err != nil {

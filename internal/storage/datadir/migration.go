@@ -23,15 +23,20 @@ var (
 // BeginMigration durably makes [Claim] refuse a directory, until [EndMigration]. The directory must be
 // empty, or hold an interrupted migration.
 func BeginMigration(disk vfs.FS) error {
+	return beginFilling(disk, migrationMarker, errors.New("the new directory is not empty: if a migration has filled it, start its replica, and otherwise name an empty one"))
+}
+
+// beginFilling durably puts a marker in a directory that is empty or has that marker.
+func beginFilling(disk vfs.FS, markerName string, notEmpty error) error {
 	names, err := disk.List(".")
 	if err != nil {
 		return err
 	}
-	if !slices.Contains(names, migrationMarker) {
+	if !slices.Contains(names, markerName) {
 		if slices.ContainsFunc(names, func(name string) bool { return name != "lost+found" }) {
-			return errors.New("the new directory is not empty: if a migration has filled it, start its replica, and otherwise name an empty one")
+			return notEmpty
 		}
-		marker, err := disk.Create(migrationMarker, vfs.Cached)
+		marker, err := disk.Create(markerName, vfs.Cached)
 		if err != nil {
 			return err
 		}
@@ -44,19 +49,26 @@ func BeginMigration(disk vfs.FS) error {
 
 // EndMigration labels a directory, and durably undoes [BeginMigration].
 func EndMigration(disk vfs.FS, cluster string, slot vsr.Slot, version vsr.Version) error {
+	return endFilling(disk, migrationMarker, cluster, slot, version)
+}
+
+func endFilling(disk vfs.FS, markerName, cluster string, slot vsr.Slot, version vsr.Version) error {
 	if err := RaiseVersion(disk, cluster, slot, version); err != nil {
 		return err
 	}
-	if err := disk.Remove(migrationMarker); err != nil {
+	if err := disk.Remove(markerName); err != nil {
 		return err
 	}
 	return disk.SyncDir(".")
 }
 
-func checkNotMigrating(disk vfs.FS) error {
+func checkNotFilling(disk vfs.FS) error {
 	names, err := disk.List(".")
 	if slices.Contains(names, migrationMarker) {
 		return ErrMigrating
+	}
+	if slices.Contains(names, restoreMarker) {
+		return ErrRestoring
 	}
 	return err
 }

@@ -74,6 +74,9 @@ func (w *world) endClusterFaults() {
 func (w *world) stopInjecting() {
 	w.stopTasks()
 	w.faultsEnded, w.triggers = true, nil
+	if b := w.plan.bucket; b != nil {
+		b.failing, b.mangling = 0, 0
+	}
 	// A link that is slower than the log's rate of growth is a fault too. So is a disk that takes
 	// too long over each small chunk to copy at that rate.
 	for _, lane := range [...]work.Lane{work.Serve, work.Receive} {

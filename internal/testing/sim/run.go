@@ -22,6 +22,7 @@
 //	old_machines.go            former members and replaced machines that return
 //	replaced_disks.go          the one wait for an operator that P5 allows
 //	upgrade.go                 mixed builds, rollbacks, and the cluster version
+//	archive.go                 a bucket that fails, and the checks of backup and restore
 //	fault_budget.go            how many disks may forget while the promises still hold
 //	workload.go                the requests that clients draw
 //	clients.go, model.go       checks of the promises as a client sees them
@@ -96,6 +97,7 @@ func drawWholePlan(seed uint64, random *rand.Rand) plan {
 	p.drawColdStart(seed)
 	p.drawPayments(seed)
 	p.drawStatements(seed)
+	p.drawArchive(seed)
 	return p
 }
 
@@ -127,6 +129,9 @@ func (w *world) runSeed() {
 	}
 	w.spawn(w.load)
 	w.spawn(w.injectFaults)
+	if w.plan.bucket != nil {
+		w.spawn(w.runBucket)
+	}
 	w.inject(&fault{run: (*world).overtakenRebuild}, pick(w.rand, w.machines...))
 	w.runFor(w.plan.faultPhase)
 
@@ -139,6 +144,7 @@ func (w *world) runSeed() {
 		w.spawn(w.load) // but an idle cluster must recover too
 	}
 	w.requireRecovery()
+	w.requireBackup()
 	if w.chance(0.2) {
 		w.requireRestart()
 		w.heal()

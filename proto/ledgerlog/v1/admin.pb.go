@@ -445,7 +445,9 @@ type GetSettingsResponse struct {
 	// The limit on the age of kept receipts. Zero means no limit.
 	RetainIds *durationpb.Duration `protobuf:"bytes,6,opt,name=retain_ids,json=retainIds,proto3" json:"retain_ids,omitempty"`
 	// The limit on the number of open holds.
-	MaxHolds      int64 `protobuf:"varint,7,opt,name=max_holds,json=maxHolds,proto3" json:"max_holds,omitempty"`
+	MaxHolds int64 `protobuf:"varint,7,opt,name=max_holds,json=maxHolds,proto3" json:"max_holds,omitempty"`
+	// Absent if history is not archived.
+	Archive       *Archive `protobuf:"bytes,8,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -529,6 +531,93 @@ func (x *GetSettingsResponse) GetMaxHolds() int64 {
 	return 0
 }
 
+func (x *GetSettingsResponse) GetArchive() *Archive {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+// An Archive says where history is archived, and how far.
+type Archive struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Url   string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	// The last position that is uploaded and verified.
+	Through uint64 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	// The last position that may expire unarchived.
+	SkipThrough uint64 `protobuf:"varint,3,opt,name=skip_through,json=skipThrough,proto3" json:"skip_through,omitempty"`
+	// The position of the latest snapshot, and the version of its settings. The version is zero if there is no snapshot.
+	SnapshotPosition        uint64 `protobuf:"varint,4,opt,name=snapshot_position,json=snapshotPosition,proto3" json:"snapshot_position,omitempty"`
+	SnapshotSettingsVersion uint64 `protobuf:"varint,5,opt,name=snapshot_settings_version,json=snapshotSettingsVersion,proto3" json:"snapshot_settings_version,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
+}
+
+func (x *Archive) Reset() {
+	*x = Archive{}
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Archive) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Archive) ProtoMessage() {}
+
+func (x *Archive) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Archive.ProtoReflect.Descriptor instead.
+func (*Archive) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Archive) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *Archive) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Archive) GetSkipThrough() uint64 {
+	if x != nil {
+		return x.SkipThrough
+	}
+	return 0
+}
+
+func (x *Archive) GetSnapshotPosition() uint64 {
+	if x != nil {
+		return x.SnapshotPosition
+	}
+	return 0
+}
+
+func (x *Archive) GetSnapshotSettingsVersion() uint64 {
+	if x != nil {
+		return x.SnapshotSettingsVersion
+	}
+	return 0
+}
+
 // A Revocation makes replicas refuse every certificate of one name whose validity began before
 // the cutoff, or that lacks the token.
 type Revocation struct {
@@ -547,7 +636,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[9]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +648,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[9]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +661,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Revocation) GetName() string {
@@ -616,7 +705,7 @@ type SetRetentionRequest struct {
 
 func (x *SetRetentionRequest) Reset() {
 	*x = SetRetentionRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[10]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +717,7 @@ func (x *SetRetentionRequest) String() string {
 func (*SetRetentionRequest) ProtoMessage() {}
 
 func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[10]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +730,7 @@ func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetentionRequest.ProtoReflect.Descriptor instead.
 func (*SetRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetRetentionRequest) GetRetainBytes() int64 {
@@ -680,7 +769,7 @@ type SetRetentionResponse struct {
 
 func (x *SetRetentionResponse) Reset() {
 	*x = SetRetentionResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[11]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +781,7 @@ func (x *SetRetentionResponse) String() string {
 func (*SetRetentionResponse) ProtoMessage() {}
 
 func (x *SetRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[11]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +794,7 @@ func (x *SetRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetentionResponse.ProtoReflect.Descriptor instead.
 func (*SetRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 type SetRetainIdsRequest struct {
@@ -724,7 +813,7 @@ type SetRetainIdsRequest struct {
 
 func (x *SetRetainIdsRequest) Reset() {
 	*x = SetRetainIdsRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[12]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +825,7 @@ func (x *SetRetainIdsRequest) String() string {
 func (*SetRetainIdsRequest) ProtoMessage() {}
 
 func (x *SetRetainIdsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[12]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +838,7 @@ func (x *SetRetainIdsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetainIdsRequest.ProtoReflect.Descriptor instead.
 func (*SetRetainIdsRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetRetainIdsRequest) GetRetainIds() *durationpb.Duration {
@@ -781,7 +870,7 @@ type SetRetainIdsResponse struct {
 
 func (x *SetRetainIdsResponse) Reset() {
 	*x = SetRetainIdsResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[13]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +882,7 @@ func (x *SetRetainIdsResponse) String() string {
 func (*SetRetainIdsResponse) ProtoMessage() {}
 
 func (x *SetRetainIdsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[13]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +895,7 @@ func (x *SetRetainIdsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetainIdsResponse.ProtoReflect.Descriptor instead.
 func (*SetRetainIdsResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 type SetMaxAccountsRequest struct {
@@ -821,7 +910,7 @@ type SetMaxAccountsRequest struct {
 
 func (x *SetMaxAccountsRequest) Reset() {
 	*x = SetMaxAccountsRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[14]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +922,7 @@ func (x *SetMaxAccountsRequest) String() string {
 func (*SetMaxAccountsRequest) ProtoMessage() {}
 
 func (x *SetMaxAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[14]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +935,7 @@ func (x *SetMaxAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaxAccountsRequest.ProtoReflect.Descriptor instead.
 func (*SetMaxAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetMaxAccountsRequest) GetMaxAccounts() int64 {
@@ -871,7 +960,7 @@ type SetMaxAccountsResponse struct {
 
 func (x *SetMaxAccountsResponse) Reset() {
 	*x = SetMaxAccountsResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[15]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +972,7 @@ func (x *SetMaxAccountsResponse) String() string {
 func (*SetMaxAccountsResponse) ProtoMessage() {}
 
 func (x *SetMaxAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[15]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +985,7 @@ func (x *SetMaxAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaxAccountsResponse.ProtoReflect.Descriptor instead.
 func (*SetMaxAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 type SetMaxHoldsRequest struct {
@@ -911,7 +1000,7 @@ type SetMaxHoldsRequest struct {
 
 func (x *SetMaxHoldsRequest) Reset() {
 	*x = SetMaxHoldsRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[16]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +1012,7 @@ func (x *SetMaxHoldsRequest) String() string {
 func (*SetMaxHoldsRequest) ProtoMessage() {}
 
 func (x *SetMaxHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[16]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1025,7 @@ func (x *SetMaxHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaxHoldsRequest.ProtoReflect.Descriptor instead.
 func (*SetMaxHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetMaxHoldsRequest) GetMaxHolds() int64 {
@@ -961,7 +1050,7 @@ type SetMaxHoldsResponse struct {
 
 func (x *SetMaxHoldsResponse) Reset() {
 	*x = SetMaxHoldsResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[17]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1062,7 @@ func (x *SetMaxHoldsResponse) String() string {
 func (*SetMaxHoldsResponse) ProtoMessage() {}
 
 func (x *SetMaxHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[17]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1075,359 @@ func (x *SetMaxHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaxHoldsResponse.ProtoReflect.Descriptor instead.
 func (*SetMaxHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{18}
+}
+
+type SetArchiveRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version that GetSettings returned.
+	SettingsVersion uint64 `protobuf:"varint,1,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
+	// file:///DIRECTORY, or s3://BUCKET/PREFIX with the optional parameters endpoint and region. Empty ends archiving.
+	// Archiving is off by default: see setArchiveVerb in cmd/ledgerlog/archive.go.
+	Url string `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	// Allows leaving an archive. If this is false, such a change fails with REASON_UNCONFIRMED.
+	Confirm       bool `protobuf:"varint,3,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetArchiveRequest) Reset() {
+	*x = SetArchiveRequest{}
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetArchiveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetArchiveRequest) ProtoMessage() {}
+
+func (x *SetArchiveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetArchiveRequest.ProtoReflect.Descriptor instead.
+func (*SetArchiveRequest) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *SetArchiveRequest) GetSettingsVersion() uint64 {
+	if x != nil {
+		return x.SettingsVersion
+	}
+	return 0
+}
+
+func (x *SetArchiveRequest) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *SetArchiveRequest) GetConfirm() bool {
+	if x != nil {
+		return x.Confirm
+	}
+	return false
+}
+
+type SetArchiveResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetArchiveResponse) Reset() {
+	*x = SetArchiveResponse{}
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetArchiveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetArchiveResponse) ProtoMessage() {}
+
+func (x *SetArchiveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetArchiveResponse.ProtoReflect.Descriptor instead.
+func (*SetArchiveResponse) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{20}
+}
+
+type BackupRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version that GetSettings returned.
+	SettingsVersion uint64 `protobuf:"varint,1,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *BackupRequest) Reset() {
+	*x = BackupRequest{}
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupRequest) ProtoMessage() {}
+
+func (x *BackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
+func (*BackupRequest) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *BackupRequest) GetSettingsVersion() uint64 {
+	if x != nil {
+		return x.SettingsVersion
+	}
+	return 0
+}
+
+type BackupResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupResponse) Reset() {
+	*x = BackupResponse{}
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupResponse) ProtoMessage() {}
+
+func (x *BackupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
+func (*BackupResponse) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{22}
+}
+
+type SkipArchiveRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version that GetSettings returned.
+	SettingsVersion uint64 `protobuf:"varint,1,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
+	// If this is false and some history is not archived, the call fails with REASON_UNCONFIRMED.
+	Confirm       bool `protobuf:"varint,2,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SkipArchiveRequest) Reset() {
+	*x = SkipArchiveRequest{}
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SkipArchiveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SkipArchiveRequest) ProtoMessage() {}
+
+func (x *SkipArchiveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SkipArchiveRequest.ProtoReflect.Descriptor instead.
+func (*SkipArchiveRequest) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *SkipArchiveRequest) GetSettingsVersion() uint64 {
+	if x != nil {
+		return x.SettingsVersion
+	}
+	return 0
+}
+
+func (x *SkipArchiveRequest) GetConfirm() bool {
+	if x != nil {
+		return x.Confirm
+	}
+	return false
+}
+
+type SkipArchiveResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SkipArchiveResponse) Reset() {
+	*x = SkipArchiveResponse{}
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SkipArchiveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SkipArchiveResponse) ProtoMessage() {}
+
+func (x *SkipArchiveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SkipArchiveResponse.ProtoReflect.Descriptor instead.
+func (*SkipArchiveResponse) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{24}
+}
+
+type RepairArchiveRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version that GetSettings returned.
+	SettingsVersion uint64 `protobuf:"varint,1,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RepairArchiveRequest) Reset() {
+	*x = RepairArchiveRequest{}
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairArchiveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairArchiveRequest) ProtoMessage() {}
+
+func (x *RepairArchiveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairArchiveRequest.ProtoReflect.Descriptor instead.
+func (*RepairArchiveRequest) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *RepairArchiveRequest) GetSettingsVersion() uint64 {
+	if x != nil {
+		return x.SettingsVersion
+	}
+	return 0
+}
+
+type RepairArchiveResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepairArchiveResponse) Reset() {
+	*x = RepairArchiveResponse{}
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairArchiveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairArchiveResponse) ProtoMessage() {}
+
+func (x *RepairArchiveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairArchiveResponse.ProtoReflect.Descriptor instead.
+func (*RepairArchiveResponse) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 type RevokeAllRequest struct {
@@ -1003,7 +1444,7 @@ type RevokeAllRequest struct {
 
 func (x *RevokeAllRequest) Reset() {
 	*x = RevokeAllRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[18]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1456,7 @@ func (x *RevokeAllRequest) String() string {
 func (*RevokeAllRequest) ProtoMessage() {}
 
 func (x *RevokeAllRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[18]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1469,7 @@ func (x *RevokeAllRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeAllRequest.ProtoReflect.Descriptor instead.
 func (*RevokeAllRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RevokeAllRequest) GetName() string {
@@ -1060,7 +1501,7 @@ type RevokeAllResponse struct {
 
 func (x *RevokeAllResponse) Reset() {
 	*x = RevokeAllResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[19]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1513,7 @@ func (x *RevokeAllResponse) String() string {
 func (*RevokeAllResponse) ProtoMessage() {}
 
 func (x *RevokeAllResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[19]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1526,7 @@ func (x *RevokeAllResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeAllResponse.ProtoReflect.Descriptor instead.
 func (*RevokeAllResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 type RevokeRequest struct {
@@ -1100,7 +1541,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[20]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1553,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[20]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1566,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RevokeRequest) GetRevocation() *Revocation {
@@ -1150,7 +1591,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[21]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1603,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[21]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1616,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 type UnrevokeRequest struct {
@@ -1190,7 +1631,7 @@ type UnrevokeRequest struct {
 
 func (x *UnrevokeRequest) Reset() {
 	*x = UnrevokeRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[22]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1643,7 @@ func (x *UnrevokeRequest) String() string {
 func (*UnrevokeRequest) ProtoMessage() {}
 
 func (x *UnrevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[22]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1656,7 @@ func (x *UnrevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnrevokeRequest.ProtoReflect.Descriptor instead.
 func (*UnrevokeRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *UnrevokeRequest) GetName() string {
@@ -1240,7 +1681,7 @@ type UnrevokeResponse struct {
 
 func (x *UnrevokeResponse) Reset() {
 	*x = UnrevokeResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[23]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1693,7 @@ func (x *UnrevokeResponse) String() string {
 func (*UnrevokeResponse) ProtoMessage() {}
 
 func (x *UnrevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[23]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1706,7 @@ func (x *UnrevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnrevokeResponse.ProtoReflect.Descriptor instead.
 func (*UnrevokeResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 type FinalizeUpgradeRequest struct {
@@ -1287,7 +1728,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[24]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1740,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[24]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1753,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FinalizeUpgradeRequest) GetClusterVersion() uint32 {
@@ -1351,7 +1792,7 @@ type FinalizeUpgradeResponse struct {
 
 func (x *FinalizeUpgradeResponse) Reset() {
 	*x = FinalizeUpgradeResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[25]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1804,7 @@ func (x *FinalizeUpgradeResponse) String() string {
 func (*FinalizeUpgradeResponse) ProtoMessage() {}
 
 func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[25]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1817,7 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 type SetRebuildMaxRateRequest struct {
@@ -1390,7 +1831,7 @@ type SetRebuildMaxRateRequest struct {
 
 func (x *SetRebuildMaxRateRequest) Reset() {
 	*x = SetRebuildMaxRateRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[26]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1843,7 @@ func (x *SetRebuildMaxRateRequest) String() string {
 func (*SetRebuildMaxRateRequest) ProtoMessage() {}
 
 func (x *SetRebuildMaxRateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[26]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1856,7 @@ func (x *SetRebuildMaxRateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRebuildMaxRateRequest.ProtoReflect.Descriptor instead.
 func (*SetRebuildMaxRateRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SetRebuildMaxRateRequest) GetBytesPerSecond() int64 {
@@ -1433,7 +1874,7 @@ type SetRebuildMaxRateResponse struct {
 
 func (x *SetRebuildMaxRateResponse) Reset() {
 	*x = SetRebuildMaxRateResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[27]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1886,7 @@ func (x *SetRebuildMaxRateResponse) String() string {
 func (*SetRebuildMaxRateResponse) ProtoMessage() {}
 
 func (x *SetRebuildMaxRateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[27]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1899,7 @@ func (x *SetRebuildMaxRateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRebuildMaxRateResponse.ProtoReflect.Descriptor instead.
 func (*SetRebuildMaxRateResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 var File_ledgerlog_v1_admin_proto protoreflect.FileDescriptor
@@ -1488,7 +1929,7 @@ const file_ledgerlog_v1_admin_proto_rawDesc = "" +
 	"head_index\x18\x03 \x01(\x04R\theadIndex\x12\x1b\n" +
 	"\thead_view\x18\x04 \x01(\x04R\bheadView\x127\n" +
 	"\thead_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\bheadTime\"\x14\n" +
-	"\x12GetSettingsRequest\"\xd3\x02\n" +
+	"\x12GetSettingsRequest\"\x84\x03\n" +
 	"\x13GetSettingsResponse\x12)\n" +
 	"\x10settings_version\x18\x01 \x01(\x04R\x0fsettingsVersion\x12!\n" +
 	"\fretain_bytes\x18\x02 \x01(\x03R\vretainBytes\x128\n" +
@@ -1498,7 +1939,14 @@ const file_ledgerlog_v1_admin_proto_rawDesc = "" +
 	"\vrevocations\x18\x05 \x03(\v2\x18.ledgerlog.v1.RevocationR\vrevocations\x128\n" +
 	"\n" +
 	"retain_ids\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\tretainIds\x12\x1b\n" +
-	"\tmax_holds\x18\a \x01(\x03R\bmaxHolds\"j\n" +
+	"\tmax_holds\x18\a \x01(\x03R\bmaxHolds\x12/\n" +
+	"\aarchive\x18\b \x01(\v2\x15.ledgerlog.v1.ArchiveR\aarchive\"\xc1\x01\n" +
+	"\aArchive\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\x12!\n" +
+	"\fskip_through\x18\x03 \x01(\x04R\vskipThrough\x12+\n" +
+	"\x11snapshot_position\x18\x04 \x01(\x04R\x10snapshotPosition\x12:\n" +
+	"\x19snapshot_settings_version\x18\x05 \x01(\x04R\x17snapshotSettingsVersion\"j\n" +
 	"\n" +
 	"Revocation\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x122\n" +
@@ -1524,7 +1972,22 @@ const file_ledgerlog_v1_admin_proto_rawDesc = "" +
 	"\x12SetMaxHoldsRequest\x12\x1b\n" +
 	"\tmax_holds\x18\x01 \x01(\x03R\bmaxHolds\x12)\n" +
 	"\x10settings_version\x18\x02 \x01(\x04R\x0fsettingsVersion\"\x15\n" +
-	"\x13SetMaxHoldsResponse\"\x80\x01\n" +
+	"\x13SetMaxHoldsResponse\"j\n" +
+	"\x11SetArchiveRequest\x12)\n" +
+	"\x10settings_version\x18\x01 \x01(\x04R\x0fsettingsVersion\x12\x10\n" +
+	"\x03url\x18\x02 \x01(\tR\x03url\x12\x18\n" +
+	"\aconfirm\x18\x03 \x01(\bR\aconfirm\"\x14\n" +
+	"\x12SetArchiveResponse\":\n" +
+	"\rBackupRequest\x12)\n" +
+	"\x10settings_version\x18\x01 \x01(\x04R\x0fsettingsVersion\"\x10\n" +
+	"\x0eBackupResponse\"Y\n" +
+	"\x12SkipArchiveRequest\x12)\n" +
+	"\x10settings_version\x18\x01 \x01(\x04R\x0fsettingsVersion\x12\x18\n" +
+	"\aconfirm\x18\x02 \x01(\bR\aconfirm\"\x15\n" +
+	"\x13SkipArchiveResponse\"A\n" +
+	"\x14RepairArchiveRequest\x12)\n" +
+	"\x10settings_version\x18\x01 \x01(\x04R\x0fsettingsVersion\"\x17\n" +
+	"\x15RepairArchiveResponse\"\x80\x01\n" +
 	"\x10RevokeAllRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x12spared_certificate\x18\x02 \x01(\fR\x11sparedCertificate\x12)\n" +
@@ -1548,8 +2011,7 @@ const file_ledgerlog_v1_admin_proto_rawDesc = "" +
 	"\x17FinalizeUpgradeResponse\"D\n" +
 	"\x18SetRebuildMaxRateRequest\x12(\n" +
 	"\x10bytes_per_second\x18\x01 \x01(\x03R\x0ebytesPerSecond\"\x1b\n" +
-	"\x19SetRebuildMaxRateResponse2\xc8\n" +
-	"\n" +
+	"\x19SetRebuildMaxRateResponse2\x8c\r\n" +
 	"\fAdminService\x12L\n" +
 	"\tGetStatus\x12\x1e.ledgerlog.v1.GetStatusRequest\x1a\x1f.ledgerlog.v1.GetStatusResponse\x12=\n" +
 	"\x04Init\x12\x19.ledgerlog.v1.InitRequest\x1a\x1a.ledgerlog.v1.InitResponse\x12C\n" +
@@ -1558,7 +2020,12 @@ const file_ledgerlog_v1_admin_proto_rawDesc = "" +
 	"\fSetRetention\x12!.ledgerlog.v1.SetRetentionRequest\x1a\".ledgerlog.v1.SetRetentionResponse\x12U\n" +
 	"\fSetRetainIds\x12!.ledgerlog.v1.SetRetainIdsRequest\x1a\".ledgerlog.v1.SetRetainIdsResponse\x12[\n" +
 	"\x0eSetMaxAccounts\x12#.ledgerlog.v1.SetMaxAccountsRequest\x1a$.ledgerlog.v1.SetMaxAccountsResponse\x12R\n" +
-	"\vSetMaxHolds\x12 .ledgerlog.v1.SetMaxHoldsRequest\x1a!.ledgerlog.v1.SetMaxHoldsResponse\x12L\n" +
+	"\vSetMaxHolds\x12 .ledgerlog.v1.SetMaxHoldsRequest\x1a!.ledgerlog.v1.SetMaxHoldsResponse\x12O\n" +
+	"\n" +
+	"SetArchive\x12\x1f.ledgerlog.v1.SetArchiveRequest\x1a .ledgerlog.v1.SetArchiveResponse\x12C\n" +
+	"\x06Backup\x12\x1b.ledgerlog.v1.BackupRequest\x1a\x1c.ledgerlog.v1.BackupResponse\x12R\n" +
+	"\vSkipArchive\x12 .ledgerlog.v1.SkipArchiveRequest\x1a!.ledgerlog.v1.SkipArchiveResponse\x12X\n" +
+	"\rRepairArchive\x12\".ledgerlog.v1.RepairArchiveRequest\x1a#.ledgerlog.v1.RepairArchiveResponse\x12L\n" +
 	"\tRevokeAll\x12\x1e.ledgerlog.v1.RevokeAllRequest\x1a\x1f.ledgerlog.v1.RevokeAllResponse\x12C\n" +
 	"\x06Revoke\x12\x1b.ledgerlog.v1.RevokeRequest\x1a\x1c.ledgerlog.v1.RevokeResponse\x12I\n" +
 	"\bUnrevoke\x12\x1d.ledgerlog.v1.UnrevokeRequest\x1a\x1e.ledgerlog.v1.UnrevokeResponse\x12X\n" +
@@ -1580,7 +2047,7 @@ func file_ledgerlog_v1_admin_proto_rawDescGZIP() []byte {
 	return file_ledgerlog_v1_admin_proto_rawDescData
 }
 
-var file_ledgerlog_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_ledgerlog_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_ledgerlog_v1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),          // 0: ledgerlog.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),         // 1: ledgerlog.v1.GetStatusResponse
@@ -1591,83 +2058,101 @@ var file_ledgerlog_v1_admin_proto_goTypes = []any{
 	(*Disk)(nil),                      // 6: ledgerlog.v1.Disk
 	(*GetSettingsRequest)(nil),        // 7: ledgerlog.v1.GetSettingsRequest
 	(*GetSettingsResponse)(nil),       // 8: ledgerlog.v1.GetSettingsResponse
-	(*Revocation)(nil),                // 9: ledgerlog.v1.Revocation
-	(*SetRetentionRequest)(nil),       // 10: ledgerlog.v1.SetRetentionRequest
-	(*SetRetentionResponse)(nil),      // 11: ledgerlog.v1.SetRetentionResponse
-	(*SetRetainIdsRequest)(nil),       // 12: ledgerlog.v1.SetRetainIdsRequest
-	(*SetRetainIdsResponse)(nil),      // 13: ledgerlog.v1.SetRetainIdsResponse
-	(*SetMaxAccountsRequest)(nil),     // 14: ledgerlog.v1.SetMaxAccountsRequest
-	(*SetMaxAccountsResponse)(nil),    // 15: ledgerlog.v1.SetMaxAccountsResponse
-	(*SetMaxHoldsRequest)(nil),        // 16: ledgerlog.v1.SetMaxHoldsRequest
-	(*SetMaxHoldsResponse)(nil),       // 17: ledgerlog.v1.SetMaxHoldsResponse
-	(*RevokeAllRequest)(nil),          // 18: ledgerlog.v1.RevokeAllRequest
-	(*RevokeAllResponse)(nil),         // 19: ledgerlog.v1.RevokeAllResponse
-	(*RevokeRequest)(nil),             // 20: ledgerlog.v1.RevokeRequest
-	(*RevokeResponse)(nil),            // 21: ledgerlog.v1.RevokeResponse
-	(*UnrevokeRequest)(nil),           // 22: ledgerlog.v1.UnrevokeRequest
-	(*UnrevokeResponse)(nil),          // 23: ledgerlog.v1.UnrevokeResponse
-	(*FinalizeUpgradeRequest)(nil),    // 24: ledgerlog.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil),   // 25: ledgerlog.v1.FinalizeUpgradeResponse
-	(*SetRebuildMaxRateRequest)(nil),  // 26: ledgerlog.v1.SetRebuildMaxRateRequest
-	(*SetRebuildMaxRateResponse)(nil), // 27: ledgerlog.v1.SetRebuildMaxRateResponse
-	(*structpb.Struct)(nil),           // 28: google.protobuf.Struct
-	(*timestamppb.Timestamp)(nil),     // 29: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),       // 30: google.protobuf.Duration
-	(*GetMembershipRequest)(nil),      // 31: ledgerlog.v1.GetMembershipRequest
-	(*ChangeMembershipRequest)(nil),   // 32: ledgerlog.v1.ChangeMembershipRequest
-	(*SetLocationRequest)(nil),        // 33: ledgerlog.v1.SetLocationRequest
-	(*GetMembershipResponse)(nil),     // 34: ledgerlog.v1.GetMembershipResponse
-	(*ChangeMembershipResponse)(nil),  // 35: ledgerlog.v1.ChangeMembershipResponse
-	(*SetLocationResponse)(nil),       // 36: ledgerlog.v1.SetLocationResponse
+	(*Archive)(nil),                   // 9: ledgerlog.v1.Archive
+	(*Revocation)(nil),                // 10: ledgerlog.v1.Revocation
+	(*SetRetentionRequest)(nil),       // 11: ledgerlog.v1.SetRetentionRequest
+	(*SetRetentionResponse)(nil),      // 12: ledgerlog.v1.SetRetentionResponse
+	(*SetRetainIdsRequest)(nil),       // 13: ledgerlog.v1.SetRetainIdsRequest
+	(*SetRetainIdsResponse)(nil),      // 14: ledgerlog.v1.SetRetainIdsResponse
+	(*SetMaxAccountsRequest)(nil),     // 15: ledgerlog.v1.SetMaxAccountsRequest
+	(*SetMaxAccountsResponse)(nil),    // 16: ledgerlog.v1.SetMaxAccountsResponse
+	(*SetMaxHoldsRequest)(nil),        // 17: ledgerlog.v1.SetMaxHoldsRequest
+	(*SetMaxHoldsResponse)(nil),       // 18: ledgerlog.v1.SetMaxHoldsResponse
+	(*SetArchiveRequest)(nil),         // 19: ledgerlog.v1.SetArchiveRequest
+	(*SetArchiveResponse)(nil),        // 20: ledgerlog.v1.SetArchiveResponse
+	(*BackupRequest)(nil),             // 21: ledgerlog.v1.BackupRequest
+	(*BackupResponse)(nil),            // 22: ledgerlog.v1.BackupResponse
+	(*SkipArchiveRequest)(nil),        // 23: ledgerlog.v1.SkipArchiveRequest
+	(*SkipArchiveResponse)(nil),       // 24: ledgerlog.v1.SkipArchiveResponse
+	(*RepairArchiveRequest)(nil),      // 25: ledgerlog.v1.RepairArchiveRequest
+	(*RepairArchiveResponse)(nil),     // 26: ledgerlog.v1.RepairArchiveResponse
+	(*RevokeAllRequest)(nil),          // 27: ledgerlog.v1.RevokeAllRequest
+	(*RevokeAllResponse)(nil),         // 28: ledgerlog.v1.RevokeAllResponse
+	(*RevokeRequest)(nil),             // 29: ledgerlog.v1.RevokeRequest
+	(*RevokeResponse)(nil),            // 30: ledgerlog.v1.RevokeResponse
+	(*UnrevokeRequest)(nil),           // 31: ledgerlog.v1.UnrevokeRequest
+	(*UnrevokeResponse)(nil),          // 32: ledgerlog.v1.UnrevokeResponse
+	(*FinalizeUpgradeRequest)(nil),    // 33: ledgerlog.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil),   // 34: ledgerlog.v1.FinalizeUpgradeResponse
+	(*SetRebuildMaxRateRequest)(nil),  // 35: ledgerlog.v1.SetRebuildMaxRateRequest
+	(*SetRebuildMaxRateResponse)(nil), // 36: ledgerlog.v1.SetRebuildMaxRateResponse
+	(*structpb.Struct)(nil),           // 37: google.protobuf.Struct
+	(*timestamppb.Timestamp)(nil),     // 38: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),       // 39: google.protobuf.Duration
+	(*GetMembershipRequest)(nil),      // 40: ledgerlog.v1.GetMembershipRequest
+	(*ChangeMembershipRequest)(nil),   // 41: ledgerlog.v1.ChangeMembershipRequest
+	(*SetLocationRequest)(nil),        // 42: ledgerlog.v1.SetLocationRequest
+	(*GetMembershipResponse)(nil),     // 43: ledgerlog.v1.GetMembershipResponse
+	(*ChangeMembershipResponse)(nil),  // 44: ledgerlog.v1.ChangeMembershipResponse
+	(*SetLocationResponse)(nil),       // 45: ledgerlog.v1.SetLocationResponse
 }
 var file_ledgerlog_v1_admin_proto_depIdxs = []int32{
-	28, // 0: ledgerlog.v1.GetStatusResponse.status:type_name -> google.protobuf.Struct
+	37, // 0: ledgerlog.v1.GetStatusResponse.status:type_name -> google.protobuf.Struct
 	6,  // 1: ledgerlog.v1.ResumeResponse.disks:type_name -> ledgerlog.v1.Disk
-	29, // 2: ledgerlog.v1.Disk.head_time:type_name -> google.protobuf.Timestamp
-	30, // 3: ledgerlog.v1.GetSettingsResponse.retain_age:type_name -> google.protobuf.Duration
-	9,  // 4: ledgerlog.v1.GetSettingsResponse.revocations:type_name -> ledgerlog.v1.Revocation
-	30, // 5: ledgerlog.v1.GetSettingsResponse.retain_ids:type_name -> google.protobuf.Duration
-	29, // 6: ledgerlog.v1.Revocation.cutoff:type_name -> google.protobuf.Timestamp
-	30, // 7: ledgerlog.v1.SetRetentionRequest.retain_age:type_name -> google.protobuf.Duration
-	30, // 8: ledgerlog.v1.SetRetainIdsRequest.retain_ids:type_name -> google.protobuf.Duration
-	9,  // 9: ledgerlog.v1.RevokeRequest.revocation:type_name -> ledgerlog.v1.Revocation
-	0,  // 10: ledgerlog.v1.AdminService.GetStatus:input_type -> ledgerlog.v1.GetStatusRequest
-	2,  // 11: ledgerlog.v1.AdminService.Init:input_type -> ledgerlog.v1.InitRequest
-	4,  // 12: ledgerlog.v1.AdminService.Resume:input_type -> ledgerlog.v1.ResumeRequest
-	7,  // 13: ledgerlog.v1.AdminService.GetSettings:input_type -> ledgerlog.v1.GetSettingsRequest
-	10, // 14: ledgerlog.v1.AdminService.SetRetention:input_type -> ledgerlog.v1.SetRetentionRequest
-	12, // 15: ledgerlog.v1.AdminService.SetRetainIds:input_type -> ledgerlog.v1.SetRetainIdsRequest
-	14, // 16: ledgerlog.v1.AdminService.SetMaxAccounts:input_type -> ledgerlog.v1.SetMaxAccountsRequest
-	16, // 17: ledgerlog.v1.AdminService.SetMaxHolds:input_type -> ledgerlog.v1.SetMaxHoldsRequest
-	18, // 18: ledgerlog.v1.AdminService.RevokeAll:input_type -> ledgerlog.v1.RevokeAllRequest
-	20, // 19: ledgerlog.v1.AdminService.Revoke:input_type -> ledgerlog.v1.RevokeRequest
-	22, // 20: ledgerlog.v1.AdminService.Unrevoke:input_type -> ledgerlog.v1.UnrevokeRequest
-	31, // 21: ledgerlog.v1.AdminService.GetMembership:input_type -> ledgerlog.v1.GetMembershipRequest
-	32, // 22: ledgerlog.v1.AdminService.ChangeMembership:input_type -> ledgerlog.v1.ChangeMembershipRequest
-	33, // 23: ledgerlog.v1.AdminService.SetLocation:input_type -> ledgerlog.v1.SetLocationRequest
-	24, // 24: ledgerlog.v1.AdminService.FinalizeUpgrade:input_type -> ledgerlog.v1.FinalizeUpgradeRequest
-	26, // 25: ledgerlog.v1.AdminService.SetRebuildMaxRate:input_type -> ledgerlog.v1.SetRebuildMaxRateRequest
-	1,  // 26: ledgerlog.v1.AdminService.GetStatus:output_type -> ledgerlog.v1.GetStatusResponse
-	3,  // 27: ledgerlog.v1.AdminService.Init:output_type -> ledgerlog.v1.InitResponse
-	5,  // 28: ledgerlog.v1.AdminService.Resume:output_type -> ledgerlog.v1.ResumeResponse
-	8,  // 29: ledgerlog.v1.AdminService.GetSettings:output_type -> ledgerlog.v1.GetSettingsResponse
-	11, // 30: ledgerlog.v1.AdminService.SetRetention:output_type -> ledgerlog.v1.SetRetentionResponse
-	13, // 31: ledgerlog.v1.AdminService.SetRetainIds:output_type -> ledgerlog.v1.SetRetainIdsResponse
-	15, // 32: ledgerlog.v1.AdminService.SetMaxAccounts:output_type -> ledgerlog.v1.SetMaxAccountsResponse
-	17, // 33: ledgerlog.v1.AdminService.SetMaxHolds:output_type -> ledgerlog.v1.SetMaxHoldsResponse
-	19, // 34: ledgerlog.v1.AdminService.RevokeAll:output_type -> ledgerlog.v1.RevokeAllResponse
-	21, // 35: ledgerlog.v1.AdminService.Revoke:output_type -> ledgerlog.v1.RevokeResponse
-	23, // 36: ledgerlog.v1.AdminService.Unrevoke:output_type -> ledgerlog.v1.UnrevokeResponse
-	34, // 37: ledgerlog.v1.AdminService.GetMembership:output_type -> ledgerlog.v1.GetMembershipResponse
-	35, // 38: ledgerlog.v1.AdminService.ChangeMembership:output_type -> ledgerlog.v1.ChangeMembershipResponse
-	36, // 39: ledgerlog.v1.AdminService.SetLocation:output_type -> ledgerlog.v1.SetLocationResponse
-	25, // 40: ledgerlog.v1.AdminService.FinalizeUpgrade:output_type -> ledgerlog.v1.FinalizeUpgradeResponse
-	27, // 41: ledgerlog.v1.AdminService.SetRebuildMaxRate:output_type -> ledgerlog.v1.SetRebuildMaxRateResponse
-	26, // [26:42] is the sub-list for method output_type
-	10, // [10:26] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	38, // 2: ledgerlog.v1.Disk.head_time:type_name -> google.protobuf.Timestamp
+	39, // 3: ledgerlog.v1.GetSettingsResponse.retain_age:type_name -> google.protobuf.Duration
+	10, // 4: ledgerlog.v1.GetSettingsResponse.revocations:type_name -> ledgerlog.v1.Revocation
+	39, // 5: ledgerlog.v1.GetSettingsResponse.retain_ids:type_name -> google.protobuf.Duration
+	9,  // 6: ledgerlog.v1.GetSettingsResponse.archive:type_name -> ledgerlog.v1.Archive
+	38, // 7: ledgerlog.v1.Revocation.cutoff:type_name -> google.protobuf.Timestamp
+	39, // 8: ledgerlog.v1.SetRetentionRequest.retain_age:type_name -> google.protobuf.Duration
+	39, // 9: ledgerlog.v1.SetRetainIdsRequest.retain_ids:type_name -> google.protobuf.Duration
+	10, // 10: ledgerlog.v1.RevokeRequest.revocation:type_name -> ledgerlog.v1.Revocation
+	0,  // 11: ledgerlog.v1.AdminService.GetStatus:input_type -> ledgerlog.v1.GetStatusRequest
+	2,  // 12: ledgerlog.v1.AdminService.Init:input_type -> ledgerlog.v1.InitRequest
+	4,  // 13: ledgerlog.v1.AdminService.Resume:input_type -> ledgerlog.v1.ResumeRequest
+	7,  // 14: ledgerlog.v1.AdminService.GetSettings:input_type -> ledgerlog.v1.GetSettingsRequest
+	11, // 15: ledgerlog.v1.AdminService.SetRetention:input_type -> ledgerlog.v1.SetRetentionRequest
+	13, // 16: ledgerlog.v1.AdminService.SetRetainIds:input_type -> ledgerlog.v1.SetRetainIdsRequest
+	15, // 17: ledgerlog.v1.AdminService.SetMaxAccounts:input_type -> ledgerlog.v1.SetMaxAccountsRequest
+	17, // 18: ledgerlog.v1.AdminService.SetMaxHolds:input_type -> ledgerlog.v1.SetMaxHoldsRequest
+	19, // 19: ledgerlog.v1.AdminService.SetArchive:input_type -> ledgerlog.v1.SetArchiveRequest
+	21, // 20: ledgerlog.v1.AdminService.Backup:input_type -> ledgerlog.v1.BackupRequest
+	23, // 21: ledgerlog.v1.AdminService.SkipArchive:input_type -> ledgerlog.v1.SkipArchiveRequest
+	25, // 22: ledgerlog.v1.AdminService.RepairArchive:input_type -> ledgerlog.v1.RepairArchiveRequest
+	27, // 23: ledgerlog.v1.AdminService.RevokeAll:input_type -> ledgerlog.v1.RevokeAllRequest
+	29, // 24: ledgerlog.v1.AdminService.Revoke:input_type -> ledgerlog.v1.RevokeRequest
+	31, // 25: ledgerlog.v1.AdminService.Unrevoke:input_type -> ledgerlog.v1.UnrevokeRequest
+	40, // 26: ledgerlog.v1.AdminService.GetMembership:input_type -> ledgerlog.v1.GetMembershipRequest
+	41, // 27: ledgerlog.v1.AdminService.ChangeMembership:input_type -> ledgerlog.v1.ChangeMembershipRequest
+	42, // 28: ledgerlog.v1.AdminService.SetLocation:input_type -> ledgerlog.v1.SetLocationRequest
+	33, // 29: ledgerlog.v1.AdminService.FinalizeUpgrade:input_type -> ledgerlog.v1.FinalizeUpgradeRequest
+	35, // 30: ledgerlog.v1.AdminService.SetRebuildMaxRate:input_type -> ledgerlog.v1.SetRebuildMaxRateRequest
+	1,  // 31: ledgerlog.v1.AdminService.GetStatus:output_type -> ledgerlog.v1.GetStatusResponse
+	3,  // 32: ledgerlog.v1.AdminService.Init:output_type -> ledgerlog.v1.InitResponse
+	5,  // 33: ledgerlog.v1.AdminService.Resume:output_type -> ledgerlog.v1.ResumeResponse
+	8,  // 34: ledgerlog.v1.AdminService.GetSettings:output_type -> ledgerlog.v1.GetSettingsResponse
+	12, // 35: ledgerlog.v1.AdminService.SetRetention:output_type -> ledgerlog.v1.SetRetentionResponse
+	14, // 36: ledgerlog.v1.AdminService.SetRetainIds:output_type -> ledgerlog.v1.SetRetainIdsResponse
+	16, // 37: ledgerlog.v1.AdminService.SetMaxAccounts:output_type -> ledgerlog.v1.SetMaxAccountsResponse
+	18, // 38: ledgerlog.v1.AdminService.SetMaxHolds:output_type -> ledgerlog.v1.SetMaxHoldsResponse
+	20, // 39: ledgerlog.v1.AdminService.SetArchive:output_type -> ledgerlog.v1.SetArchiveResponse
+	22, // 40: ledgerlog.v1.AdminService.Backup:output_type -> ledgerlog.v1.BackupResponse
+	24, // 41: ledgerlog.v1.AdminService.SkipArchive:output_type -> ledgerlog.v1.SkipArchiveResponse
+	26, // 42: ledgerlog.v1.AdminService.RepairArchive:output_type -> ledgerlog.v1.RepairArchiveResponse
+	28, // 43: ledgerlog.v1.AdminService.RevokeAll:output_type -> ledgerlog.v1.RevokeAllResponse
+	30, // 44: ledgerlog.v1.AdminService.Revoke:output_type -> ledgerlog.v1.RevokeResponse
+	32, // 45: ledgerlog.v1.AdminService.Unrevoke:output_type -> ledgerlog.v1.UnrevokeResponse
+	43, // 46: ledgerlog.v1.AdminService.GetMembership:output_type -> ledgerlog.v1.GetMembershipResponse
+	44, // 47: ledgerlog.v1.AdminService.ChangeMembership:output_type -> ledgerlog.v1.ChangeMembershipResponse
+	45, // 48: ledgerlog.v1.AdminService.SetLocation:output_type -> ledgerlog.v1.SetLocationResponse
+	34, // 49: ledgerlog.v1.AdminService.FinalizeUpgrade:output_type -> ledgerlog.v1.FinalizeUpgradeResponse
+	36, // 50: ledgerlog.v1.AdminService.SetRebuildMaxRate:output_type -> ledgerlog.v1.SetRebuildMaxRateResponse
+	31, // [31:51] is the sub-list for method output_type
+	11, // [11:31] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_ledgerlog_v1_admin_proto_init() }
@@ -1682,7 +2167,7 @@ func file_ledgerlog_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerlog_v1_admin_proto_rawDesc), len(file_ledgerlog_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

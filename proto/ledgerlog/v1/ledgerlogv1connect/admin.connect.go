@@ -57,6 +57,16 @@ const (
 	// AdminServiceSetMaxHoldsProcedure is the fully-qualified name of the AdminService's SetMaxHolds
 	// RPC.
 	AdminServiceSetMaxHoldsProcedure = "/ledgerlog.v1.AdminService/SetMaxHolds"
+	// AdminServiceSetArchiveProcedure is the fully-qualified name of the AdminService's SetArchive RPC.
+	AdminServiceSetArchiveProcedure = "/ledgerlog.v1.AdminService/SetArchive"
+	// AdminServiceBackupProcedure is the fully-qualified name of the AdminService's Backup RPC.
+	AdminServiceBackupProcedure = "/ledgerlog.v1.AdminService/Backup"
+	// AdminServiceSkipArchiveProcedure is the fully-qualified name of the AdminService's SkipArchive
+	// RPC.
+	AdminServiceSkipArchiveProcedure = "/ledgerlog.v1.AdminService/SkipArchive"
+	// AdminServiceRepairArchiveProcedure is the fully-qualified name of the AdminService's
+	// RepairArchive RPC.
+	AdminServiceRepairArchiveProcedure = "/ledgerlog.v1.AdminService/RepairArchive"
 	// AdminServiceRevokeAllProcedure is the fully-qualified name of the AdminService's RevokeAll RPC.
 	AdminServiceRevokeAllProcedure = "/ledgerlog.v1.AdminService/RevokeAll"
 	// AdminServiceRevokeProcedure is the fully-qualified name of the AdminService's Revoke RPC.
@@ -105,6 +115,17 @@ type AdminServiceClient interface {
 	// Changes the limit on the number of open holds. Lowering it ends no hold. It fails with
 	// REASON_NOT_FINALIZED before cluster version 5.
 	SetMaxHolds(context.Context, *connect.Request[v1.SetMaxHoldsRequest]) (*connect.Response[v1.SetMaxHoldsResponse], error)
+	// Chooses the bucket to which history is copied. Nothing then expires before it is archived. It fails with
+	// REASON_INVALID if this replica cannot use the bucket, and with REASON_NOT_FINALIZED before cluster version 5.
+	SetArchive(context.Context, *connect.Request[v1.SetArchiveRequest]) (*connect.Response[v1.SetArchiveResponse], error)
+	// Begins a snapshot of all that is committed. The backup is complete once GetSettings returns
+	// an archive whose snapshot_settings_version is above this request's settings_version.
+	Backup(context.Context, *connect.Request[v1.BackupRequest]) (*connect.Response[v1.BackupResponse], error)
+	// Lets all history so far expire even if it is not archived.
+	SkipArchive(context.Context, *connect.Request[v1.SkipArchiveRequest]) (*connect.Response[v1.SkipArchiveResponse], error)
+	// Has the archive's copy of all retained history checked, and uploaded again where it is damaged or
+	// missing. It completes as a Backup does.
+	RepairArchive(context.Context, *connect.Request[v1.RepairArchiveRequest]) (*connect.Response[v1.RepairArchiveResponse], error)
 	// Revokes the certificates of one client or replica. Every replica closes their open
 	// connections, and refuses new ones.
 	// It covers every certificate issued so far, whatever its dates. It needs cluster version 5.
@@ -191,6 +212,30 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("SetMaxHolds")),
 			connect.WithClientOptions(opts...),
 		),
+		setArchive: connect.NewClient[v1.SetArchiveRequest, v1.SetArchiveResponse](
+			httpClient,
+			baseURL+AdminServiceSetArchiveProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("SetArchive")),
+			connect.WithClientOptions(opts...),
+		),
+		backup: connect.NewClient[v1.BackupRequest, v1.BackupResponse](
+			httpClient,
+			baseURL+AdminServiceBackupProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("Backup")),
+			connect.WithClientOptions(opts...),
+		),
+		skipArchive: connect.NewClient[v1.SkipArchiveRequest, v1.SkipArchiveResponse](
+			httpClient,
+			baseURL+AdminServiceSkipArchiveProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("SkipArchive")),
+			connect.WithClientOptions(opts...),
+		),
+		repairArchive: connect.NewClient[v1.RepairArchiveRequest, v1.RepairArchiveResponse](
+			httpClient,
+			baseURL+AdminServiceRepairArchiveProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("RepairArchive")),
+			connect.WithClientOptions(opts...),
+		),
 		revokeAll: connect.NewClient[v1.RevokeAllRequest, v1.RevokeAllResponse](
 			httpClient,
 			baseURL+AdminServiceRevokeAllProcedure,
@@ -252,6 +297,10 @@ type adminServiceClient struct {
 	setRetainIds      *connect.Client[v1.SetRetainIdsRequest, v1.SetRetainIdsResponse]
 	setMaxAccounts    *connect.Client[v1.SetMaxAccountsRequest, v1.SetMaxAccountsResponse]
 	setMaxHolds       *connect.Client[v1.SetMaxHoldsRequest, v1.SetMaxHoldsResponse]
+	setArchive        *connect.Client[v1.SetArchiveRequest, v1.SetArchiveResponse]
+	backup            *connect.Client[v1.BackupRequest, v1.BackupResponse]
+	skipArchive       *connect.Client[v1.SkipArchiveRequest, v1.SkipArchiveResponse]
+	repairArchive     *connect.Client[v1.RepairArchiveRequest, v1.RepairArchiveResponse]
 	revokeAll         *connect.Client[v1.RevokeAllRequest, v1.RevokeAllResponse]
 	revoke            *connect.Client[v1.RevokeRequest, v1.RevokeResponse]
 	unrevoke          *connect.Client[v1.UnrevokeRequest, v1.UnrevokeResponse]
@@ -300,6 +349,26 @@ func (c *adminServiceClient) SetMaxAccounts(ctx context.Context, req *connect.Re
 // SetMaxHolds calls ledgerlog.v1.AdminService.SetMaxHolds.
 func (c *adminServiceClient) SetMaxHolds(ctx context.Context, req *connect.Request[v1.SetMaxHoldsRequest]) (*connect.Response[v1.SetMaxHoldsResponse], error) {
 	return c.setMaxHolds.CallUnary(ctx, req)
+}
+
+// SetArchive calls ledgerlog.v1.AdminService.SetArchive.
+func (c *adminServiceClient) SetArchive(ctx context.Context, req *connect.Request[v1.SetArchiveRequest]) (*connect.Response[v1.SetArchiveResponse], error) {
+	return c.setArchive.CallUnary(ctx, req)
+}
+
+// Backup calls ledgerlog.v1.AdminService.Backup.
+func (c *adminServiceClient) Backup(ctx context.Context, req *connect.Request[v1.BackupRequest]) (*connect.Response[v1.BackupResponse], error) {
+	return c.backup.CallUnary(ctx, req)
+}
+
+// SkipArchive calls ledgerlog.v1.AdminService.SkipArchive.
+func (c *adminServiceClient) SkipArchive(ctx context.Context, req *connect.Request[v1.SkipArchiveRequest]) (*connect.Response[v1.SkipArchiveResponse], error) {
+	return c.skipArchive.CallUnary(ctx, req)
+}
+
+// RepairArchive calls ledgerlog.v1.AdminService.RepairArchive.
+func (c *adminServiceClient) RepairArchive(ctx context.Context, req *connect.Request[v1.RepairArchiveRequest]) (*connect.Response[v1.RepairArchiveResponse], error) {
+	return c.repairArchive.CallUnary(ctx, req)
 }
 
 // RevokeAll calls ledgerlog.v1.AdminService.RevokeAll.
@@ -367,6 +436,17 @@ type AdminServiceHandler interface {
 	// Changes the limit on the number of open holds. Lowering it ends no hold. It fails with
 	// REASON_NOT_FINALIZED before cluster version 5.
 	SetMaxHolds(context.Context, *connect.Request[v1.SetMaxHoldsRequest]) (*connect.Response[v1.SetMaxHoldsResponse], error)
+	// Chooses the bucket to which history is copied. Nothing then expires before it is archived. It fails with
+	// REASON_INVALID if this replica cannot use the bucket, and with REASON_NOT_FINALIZED before cluster version 5.
+	SetArchive(context.Context, *connect.Request[v1.SetArchiveRequest]) (*connect.Response[v1.SetArchiveResponse], error)
+	// Begins a snapshot of all that is committed. The backup is complete once GetSettings returns
+	// an archive whose snapshot_settings_version is above this request's settings_version.
+	Backup(context.Context, *connect.Request[v1.BackupRequest]) (*connect.Response[v1.BackupResponse], error)
+	// Lets all history so far expire even if it is not archived.
+	SkipArchive(context.Context, *connect.Request[v1.SkipArchiveRequest]) (*connect.Response[v1.SkipArchiveResponse], error)
+	// Has the archive's copy of all retained history checked, and uploaded again where it is damaged or
+	// missing. It completes as a Backup does.
+	RepairArchive(context.Context, *connect.Request[v1.RepairArchiveRequest]) (*connect.Response[v1.RepairArchiveResponse], error)
 	// Revokes the certificates of one client or replica. Every replica closes their open
 	// connections, and refuses new ones.
 	// It covers every certificate issued so far, whatever its dates. It needs cluster version 5.
@@ -449,6 +529,30 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("SetMaxHolds")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceSetArchiveHandler := connect.NewUnaryHandler(
+		AdminServiceSetArchiveProcedure,
+		svc.SetArchive,
+		connect.WithSchema(adminServiceMethods.ByName("SetArchive")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceBackupHandler := connect.NewUnaryHandler(
+		AdminServiceBackupProcedure,
+		svc.Backup,
+		connect.WithSchema(adminServiceMethods.ByName("Backup")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceSkipArchiveHandler := connect.NewUnaryHandler(
+		AdminServiceSkipArchiveProcedure,
+		svc.SkipArchive,
+		connect.WithSchema(adminServiceMethods.ByName("SkipArchive")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceRepairArchiveHandler := connect.NewUnaryHandler(
+		AdminServiceRepairArchiveProcedure,
+		svc.RepairArchive,
+		connect.WithSchema(adminServiceMethods.ByName("RepairArchive")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceRevokeAllHandler := connect.NewUnaryHandler(
 		AdminServiceRevokeAllProcedure,
 		svc.RevokeAll,
@@ -515,6 +619,14 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceSetMaxAccountsHandler.ServeHTTP(w, r)
 		case AdminServiceSetMaxHoldsProcedure:
 			adminServiceSetMaxHoldsHandler.ServeHTTP(w, r)
+		case AdminServiceSetArchiveProcedure:
+			adminServiceSetArchiveHandler.ServeHTTP(w, r)
+		case AdminServiceBackupProcedure:
+			adminServiceBackupHandler.ServeHTTP(w, r)
+		case AdminServiceSkipArchiveProcedure:
+			adminServiceSkipArchiveHandler.ServeHTTP(w, r)
+		case AdminServiceRepairArchiveProcedure:
+			adminServiceRepairArchiveHandler.ServeHTTP(w, r)
 		case AdminServiceRevokeAllProcedure:
 			adminServiceRevokeAllHandler.ServeHTTP(w, r)
 		case AdminServiceRevokeProcedure:
@@ -570,6 +682,22 @@ func (UnimplementedAdminServiceHandler) SetMaxAccounts(context.Context, *connect
 
 func (UnimplementedAdminServiceHandler) SetMaxHolds(context.Context, *connect.Request[v1.SetMaxHoldsRequest]) (*connect.Response[v1.SetMaxHoldsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.AdminService.SetMaxHolds is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) SetArchive(context.Context, *connect.Request[v1.SetArchiveRequest]) (*connect.Response[v1.SetArchiveResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.AdminService.SetArchive is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) Backup(context.Context, *connect.Request[v1.BackupRequest]) (*connect.Response[v1.BackupResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.AdminService.Backup is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) SkipArchive(context.Context, *connect.Request[v1.SkipArchiveRequest]) (*connect.Response[v1.SkipArchiveResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.AdminService.SkipArchive is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) RepairArchive(context.Context, *connect.Request[v1.RepairArchiveRequest]) (*connect.Response[v1.RepairArchiveResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.AdminService.RepairArchive is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) RevokeAll(context.Context, *connect.Request[v1.RevokeAllRequest]) (*connect.Response[v1.RevokeAllResponse], error) {

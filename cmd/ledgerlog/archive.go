@@ -1,0 +1,256 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/archive"
+	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
+	"github.com/ledgerlog/ledgerlog/internal/order"
+	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+)
+
+// setArchiveVerb turns on archiving, which is off by default.
+// Gain: history outlives retention and the loss of every replica, and can be restored to any position.
+// Off because it needs a bucket, and because a long outage of that bucket fills the disks.
+// Turn it on for every cluster whose history matters.
+// Journal: journal/archive-in-batches.md.
+type setArchiveVerb struct {
+	URL string `arg:"" help:"file:///DIRECTORY that every replica shares, s3://BUCKET/PREFIX?endpoint=URL&region=NAME, or off."`
+	confirmation
+	target
+}
+
+func (v *setArchiveVerb) Run(ctx context.Context) error {
+	if v.URL == "off" {
+		v.URL = ""
+	} else if err := bucket.CheckURL(v.URL); err != nil {
+		return err
+	}
+	c, err := v.connect(pki.RoleAdmin)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	if err := c.SetArchive(ctx, v.URL, v.asker(ctx)); err != nil {
+		return explainUnconfirmed(err)
+	}
+	if v.URL == "" {
+		fmt.Println("History is not archived now.")
+	} else {
+		fmt.Printf("History is now copied to %s, and expires only once it is there. `ledgerlog backup` waits for the first copy.\n", v.URL)
+	}
+	return nil
+}
+
+type archiveVerb struct {
+	Verify archiveVerifyVerb `cmd:"" help:"Check every object of an archive, execute its history again, and print the digests of its cuts."`
+	Repair archiveRepairVerb `cmd:"" help:"Upload again whatever is damaged or missing, as far as the cluster still retains it."`
+	Skip   archiveSkipVerb   `cmd:"" help:"Let all history so far expire even if it is not archived. That frees the disks in a long outage of the bucket."`
+	Prune  archivePruneVerb  `cmd:"" help:"Delete the oldest part of an archive. Prints a plan first."`
+}
+
+type archiveSkipVerb struct {
+	confirmation
+	target
+}
+
+func (v *archiveSkipVerb) Run(ctx context.Context) error {
+	c, err := v.connect(pki.RoleAdmin)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	if err := c.SkipArchive(ctx, v.asker(ctx)); err != nil {
+		return explainUnconfirmed(err)
+	}
+	fmt.Println("All history so far may now expire unarchived. What is still retained when the bucket works again will be archived.")
+	return nil
+}
+
+type archiveRepairVerb struct{ backupVerb }
+
+func (v *archiveRepairVerb) Run(ctx context.Context) error {
+	c, err := v.connect(pki.RoleAdmin)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	if err := c.RepairArchive(ctx); err != nil {
+		return err
+	}
+	return v.backUp(ctx, c)
+}
+
+// An archiveSource holds the flags by which a command that needs no cluster finds an archive.
+type archiveSource struct {
+	From string `required:"" env:"LEDGERLOG_ARCHIVE" placeholder:"URL" help:"The archive."`
+	Log  string `placeholder:"ID" help:"Which log, if the archive holds several."`
+}
+
+// A clusterArchive is an [archiveSource] that is, by default, a running cluster's archive.
+type clusterArchive struct {
+	From string `env:"LEDGERLOG_ARCHIVE" placeholder:"URL" help:"The archive. By default the cluster is asked for its own."`
+	Log  string `placeholder:"ID" help:"Which log, if the archive holds several."`
+	target
+}
+
+func (s *clusterArchive) open(ctx context.Context) (archive.Inventory, error) {
+	if s.From != "" {
+		return archiveSource{s.From, s.Log}.open(ctx)
+	}
+	c, err := s.connect(pki.RoleRead)
+	if err != nil {
+		return archive.Inventory{}, fmt.Errorf("%w; or name the archive with --from", err)
+	}
+	defer c.Close()
+	o := fetchOverview(ctx, c, s.Timeout)
+	if o.Archive == nil {
+		return archive.Inventory{}, errors.New("no replica that answered knows of an archive: name one with --from")
+	}
+	return archiveSource{o.Archive.URL, cmp.Or(s.Log, o.LogID)}.open(ctx)
+}
+
+func (s archiveSource) open(ctx context.Context) (archive.Inventory, error) {
+	b, err := bucket.Open(s.From)
+	if err != nil {
+		return archive.Inventory{}, err
+	}
+	logs, err := archive.Logs(ctx, b)
+	if err != nil {
+		return archive.Inventory{}, fmt.Errorf("cannot read the archive: %w", err)
+	}
+	if len(logs) == 0 {
+		return archive.Inventory{}, fmt.Errorf("%s holds no archive: there is no object under logs/", s.From)
+	}
+	for _, log := range logs {
+		if strings.EqualFold(s.Log, log.String()) || s.Log == "" && len(logs) == 1 {
+			return archive.Archive{Bucket: b, Log: log}.TakeInventory(ctx)
+		}
+	}
+	var choices string
+	for _, log := range logs {
+		choices += fmt.Sprintf("\n  %v  %s", log, describeLog(ctx, archive.Archive{Bucket: b, Log: log}))
+	}
+	return archive.Inventory{}, fmt.Errorf("choose one of the archive's logs with --log:%s", choices)
+}
+
+func describeLog(ctx context.Context, a archive.Archive) string {
+	origin, originErr := a.Origin(ctx)
+	moments, err := a.Moments(ctx)
+	if err != nil || originErr != nil || len(moments) == 0 {
+		return cmp.Or(err, originErr, archive.ErrNoSnapshot).Error()
+	}
+	newest, err := a.Snapshot(ctx, moments[len(moments)-1])
+	if err != nil {
+		return err.Error()
+	}
+	text := fmt.Sprintf("cluster %s, last snapshot at position %d, %s", origin.Cluster, newest.Position, showUnixNanos(newest.Time))
+	if origin.Predecessor != "" {
+		text += fmt.Sprintf("; continues log %s from position %d", origin.Predecessor, origin.Shared)
+	}
+	return text
+}
+
+func showUnixNanos(t int64) string { return time.Unix(0, t).UTC().Format(time.RFC3339Nano) }
+
+// withScratch lends a store in a temporary directory.
+func withScratch(use func(*blob.Store) error) error {
+	dir, err := os.MkdirTemp("", "ledgerlog-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	disk, err := vfs.OS(dir)
+	if err != nil {
+		return err
+	}
+	blobs, err := blob.Open(disk)
+	if err != nil {
+		return err
+	}
+	defer blobs.Close()
+	return use(blobs)
+}
+
+type archiveVerifyVerb struct{ clusterArchive }
+
+func (v *archiveVerifyVerb) Run(ctx context.Context) error {
+	found, err := v.open(ctx)
+	if err != nil {
+		return err
+	}
+	var report archive.Report
+	var reached atomic.Uint64
+	stop := reportProgress(func() string { return fmt.Sprintf("Verified through position %d of %d.", reached.Load(), found.End()) })
+	err = withScratch(func(scratch *blob.Store) (err error) {
+		report, err = found.Verify(ctx, scratch, func(p order.Position) { reached.Store(uint64(p)) })
+		return err
+	})
+	stop()
+	fmt.Printf("log         %v\nhistory     through position %d, in %d segments and %d snapshots\n", found.Log, found.End(), len(found.Segments), len(found.Snapshots))
+	for _, hole := range archive.Holes(archive.Range{First: 1, Last: found.End()}, found.Segments) {
+		fmt.Printf("absent      positions %d to %d\n", hole.First, hole.Last)
+	}
+	for _, cut := range report.Cuts {
+		fmt.Printf("cut         %v at position %d has the digest %x\n", cut.ID, cut.Position, cut.Digest)
+	}
+	fmt.Printf("verified    %d records, of which %d were executed again\n", report.Records, report.Replayed)
+	for _, problem := range report.Problems {
+		fmt.Printf("PROBLEM     %v\n", problem)
+	}
+	if err != nil {
+		return fmt.Errorf("the check is incomplete: %w", err)
+	}
+	if len(report.Problems) > 0 {
+		return errors.New("the archive has problems: `ledgerlog archive repair` mends what the cluster still retains")
+	}
+	return nil
+}
+
+type archivePruneVerb struct {
+	Before archive.Target `required:"" placeholder:"POSITION|TIME" help:"Keep all that a restore to here, or to any later position, needs."`
+	// AcceptDataLoss carries out the plan.
+	// Gain: the bucket stops growing. Off because pruned history is gone for good.
+	// Turn it on once the plan is right. Journal: journal/archive-in-batches.md.
+	AcceptDataLoss bool `help:"Carry out the plan, which deletes history for good. Without it, nothing is changed."`
+	clusterArchive
+}
+
+func (v *archivePruneVerb) Run(ctx context.Context) error {
+	found, err := v.open(ctx)
+	if err != nil {
+		return err
+	}
+	keep, err := found.Resolve(ctx, v.Before)
+	if err != nil && !errors.Is(err, archive.ErrNotArchived) {
+		return err
+	}
+	plan, err := found.PlanPruning(ctx, keep)
+	if err != nil {
+		return fmt.Errorf("nothing was deleted: %w", err)
+	}
+	if plan.Segments+plan.Snapshots == 0 {
+		fmt.Println("There is nothing to prune. A restore needs the snapshot before its position, and all history that the cluster retained then.")
+		return nil
+	}
+	fmt.Printf("Plan: delete %d segments and %d snapshots (%s) of log %v.\n", plan.Segments, plan.Snapshots, showBytes(plan.Bytes), found.Log)
+	fmt.Printf("Records then begin at position %d, and a restore can go to position %d or later.\n", plan.Through+1, plan.Restorable)
+	if !v.AcceptDataLoss {
+		fmt.Println("\nNothing has been changed. To go ahead, run the same command with --accept-data-loss")
+		return nil
+	}
+	if err := plan.Run(ctx); err != nil {
+		return exitError{fmt.Errorf("%w; run the command again to delete the rest", err), exitUnknown}
+	}
+	fmt.Println("\nPruned.")
+	return nil
+}

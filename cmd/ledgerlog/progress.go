@@ -1,0 +1,39 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"time"
+
+	"golang.org/x/term"
+)
+
+// reportProgress shows a line on standard error every second, until stop is called. A terminal
+// shows each line in place of the last. A log gets the lines ever more rarely, down to one a minute.
+func reportProgress(line func() string) (stop func()) {
+	const eraseLine, noWrap, wrap = "\r\x1b[K", "\x1b[?7l", "\x1b[?7h"
+	terminal := term.IsTerminal(int(os.Stderr.Fd()))
+	quit, done := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(done)
+		for pause := time.Second; ; {
+			select {
+			case <-quit:
+				return
+			case <-time.After(pause):
+			}
+			if terminal {
+				fmt.Fprint(os.Stderr, eraseLine+noWrap+line()+wrap)
+			} else {
+				fmt.Fprintln(os.Stderr, line())
+				pause = min(2*pause, time.Minute)
+			}
+		}
+	}()
+	return func() {
+		close(quit)
+		if <-done; terminal {
+			fmt.Fprint(os.Stderr, eraseLine)
+		}
+	}
+}

@@ -1,0 +1,133 @@
+package main
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/archive"
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/restore"
+	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+type restoreVerb struct {
+	Dir string `arg:"" type:"path" help:"A new data directory, for one replica."`
+	archiveSource
+	To       archive.Target `required:"" placeholder:"POSITION|TIME" help:"The last position to keep, a time such as 2027-01-31T17:00:00Z, or latest."`
+	Slot     *uint8         `placeholder:"N" help:"The replica that will start on the directory. By default the first member."`
+	Export   string         `type:"path" placeholder:"FILE" help:"Write the operations that the restore undoes to a new file, as JSON lines."`
+	Snapshot *uint64        `placeholder:"POSITION" help:"Start from no snapshot after this position, as when a later one is damaged."`
+	// AcceptDataLoss carries out the plan.
+	// Gain: a cluster can run again from its archive alone. Off because later payments are undone, and the log gets a new id.
+	// Turn it on once the plan is right. Journal: journal/restore-by-redo.md.
+	AcceptDataLoss bool `help:"Carry out the plan. Without it, the directory is not touched."`
+}
+
+func (v *restoreVerb) Run(ctx context.Context) error {
+	found, err := v.open(ctx)
+	if err != nil {
+		return err
+	}
+	plan, err := restore.NewPlan(ctx, found, v.To, ledger.Position(*cmp.Or(v.Snapshot, new(uint64(math.MaxInt64)))))
+	if err != nil {
+		return explainLoss(err)
+	}
+	slot := vsr.Slot(*cmp.Or(v.Slot, new(uint8(plan.Roster.Members.Ints()[0]))))
+	if err := plan.CheckSlot(slot); err != nil {
+		return err
+	}
+	printRestorePlan(plan)
+	if v.Export != "" {
+		if err := v.export(ctx, plan); err != nil {
+			return fmt.Errorf("nothing was exported or restored: %w", err)
+		}
+	}
+	if !v.AcceptDataLoss {
+		fmt.Println("\nNothing has been restored. To go ahead, run the command with --accept-data-loss")
+		return nil
+	}
+	return v.restore(ctx, plan, slot)
+}
+
+func explainLoss(err error) error {
+	if !archive.IsLost(err) {
+		return err
+	}
+	return fmt.Errorf("%w; put that object back from a copy or an earlier version, or run `ledgerlog archive repair` if the cluster still runs; "+
+		"failing that, restore to an earlier position, or from an earlier snapshot with --snapshot", err)
+}
+
+func printRestorePlan(p *restore.Plan) {
+	fmt.Printf("Plan: begin a new log on log %v of cluster %s, as it was at position %d, at %s.\n\n", p.Log, p.Cluster, p.Target, showUnixNanos(p.Time))
+	fmt.Printf("Kept: the books at position %d, and the %d records after it: %s to download.\n", p.From, p.Target-p.From, showBytes(p.Bytes()))
+	fmt.Printf("Kept: the latest archived revocations and members %v, and the archive %s.\n", p.Roster.Members.Ints(), p.Settings.Archive.URL)
+	fmt.Print(describeKeptAddresses(new(p.Settings.Directory.Locations())))
+	if p.End() > p.Target {
+		fmt.Printf("Undone: %d payments, among positions %d to %d. Their ids can run again. --export FILE lists them.\n", p.UndonePayments, p.Target+1, p.End())
+	}
+	for _, err := range p.Uncounted {
+		fmt.Printf("Undone, but not counted: %v.\n", err)
+	}
+	fmt.Printf("Lost: any write after position %d, where the archive ends, even if it was acknowledged.\n", p.End())
+	fmt.Println("Refused from then on: the old disks, and every client or reader that names the old log.")
+}
+
+// export leaves a whole file or none.
+func (v *restoreVerb) export(ctx context.Context, plan *restore.Plan) error {
+	file, err := os.OpenFile(v.Export, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	out := bufio.NewWriter(file)
+	var count atomic.Int64
+	stop := reportProgress(func() string { return fmt.Sprintf("Exported %d of %d records.", count.Load(), plan.End()-plan.Target) })
+	err = withScratch(func(scratch *blob.Store) error {
+		return plan.Export(ctx, scratch, func(r *ledger.Record) error {
+			count.Add(1)
+			return format{JSON: true}.print(out, entryOf(client.RecordOf(r)))
+		})
+	})
+	stop()
+	if err := errors.Join(err, out.Flush(), file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(v.Export))
+	}
+	fmt.Printf("\nExported %d records to %s.\n", count.Load(), v.Export)
+	return nil
+}
+
+func (v *restoreVerb) restore(ctx context.Context, plan *restore.Plan, slot vsr.Slot) error {
+	disk, lock, err := lockStopped(v.Dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	var done atomic.Int64
+	options := restore.Options{Slot: slot, Advanced: func(bytes int64) { done.Add(bytes) }}
+	_, _ = rand.Read(options.Log[:]) // never fails
+	began, total := time.Now(), plan.Bytes()
+	stop := reportProgress(func() string {
+		if done.Load() >= total {
+			return "All is downloaded. Indexing ids, and writing a checkpoint."
+		}
+		return fmt.Sprintf("Restored %s of %s, at %s/s.", showBytes(done.Load()), showBytes(total), showBytes(int64(float64(done.Load())/time.Since(began).Seconds())))
+	})
+	err = plan.Run(ctx, disk, options)
+	stop()
+	if err != nil {
+		return explainLoss(err)
+	}
+	fmt.Printf("\nRestored %s in %v. The new log is %v, and ends at position %d.\n", showBytes(total), time.Since(began).Round(time.Millisecond), options.Log, plan.Target)
+	fmt.Println("Stop every replica of the old log. Move their directories aside, and keep them: they may hold writes that the archive lacks.")
+	fmt.Printf("Start replica %d on this directory and every other replica on a new one, and then run `ledgerlog init`.\n", slot)
+	return nil
+}

@@ -1,0 +1,119 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
+	"github.com/ledgerlog/ledgerlog/internal/order"
+	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
+)
+
+// ErrNoSnapshot reports an archive whose first upload has not finished.
+var ErrNoSnapshot = errors.New("the archive has no snapshot yet: `ledgerlog backup` waits for one")
+
+// An Inventory lists all of one log's descriptors by their names, in order.
+type Inventory struct {
+	Archive
+	Snapshots []Moment
+	Segments  []Range
+	Gaps      []Range // pruned, or expired unarchived
+}
+
+// TakeInventory lists the archive. It may run beside an upload: it lists the kinds of descriptor
+// in the opposite order to that in which they are written, so it sees all that any listed one rests on.
+func (a Archive) TakeInventory(ctx context.Context) (v Inventory, err error) {
+	v.Archive = a
+	if v.Snapshots, err = a.Moments(ctx); err != nil {
+		return v, err
+	}
+	if v.Segments, err = a.Ranges(ctx, 1, math.MaxInt); err != nil {
+		return v, err
+	}
+	v.Gaps, err = a.listRanges(ctx, gapsDir, 1, math.MaxInt)
+	return v, err
+}
+
+// End returns the last position that is archived.
+func (v Inventory) End() (last order.Position) {
+	if n := len(v.Snapshots); n > 0 {
+		last = v.Snapshots[n-1].Position
+	}
+	if n := len(v.Segments); n > 0 {
+		last = max(last, v.Segments[n-1].Last)
+	}
+	return last
+}
+
+// SnapshotsThrough returns the snapshots at a position or before it.
+func (v Inventory) SnapshotsThrough(p order.Position) []Moment {
+	return v.Snapshots[:sort.Search(len(v.Snapshots), func(i int) bool { return v.Snapshots[i].Position > p })]
+}
+
+// Overlapping returns the segments that hold any of some positions.
+func (v Inventory) Overlapping(r Range) []Range {
+	return slices.DeleteFunc(slices.Clone(v.Segments), func(s Range) bool { return max(s.First, r.First) > min(s.Last, r.Last) })
+}
+
+// Holes returns the parts of a range that some other ranges do not cover.
+func Holes(r Range, covered ...[]Range) (holes []Range) {
+	all := slices.Concat(covered...)
+	slices.SortFunc(all, func(a, b Range) int { return cmp.Compare(a.First, b.First) })
+	for _, c := range append(all, Range{r.Last + 1, r.Last + 1}) {
+		if c.First > r.First && r.First <= r.Last {
+			holes = append(holes, Range{r.First, min(c.First-1, r.Last)})
+		}
+		r.First = max(r.First, c.Last+1)
+	}
+	return holes
+}
+
+// Losses returns an error for each part of a range that has no descriptor, and was not given up either.
+func (v Inventory) Losses(r Range) (errs []error) {
+	for _, hole := range Holes(r, v.Segments, v.Gaps) {
+		errs = append(errs, naming(v.SegmentName(hole), fmt.Errorf("%w: no descriptor has positions %d to %d", bucket.ErrMissing, hole.First, hole.Last)))
+	}
+	return errs
+}
+
+// Describe reads the descriptors of some segments side by side. It returns an error or nil for each.
+func (a Archive) Describe(ctx context.Context, ranges []Range) ([]Segment, []error) {
+	segments, errs := make([]Segment, len(ranges)), make([]error, len(ranges))
+	var group errgroup.Group
+	group.SetLimit(Parallelism)
+	for i, r := range ranges {
+		group.Go(func() error {
+			segments[i], errs[i] = a.Segment(ctx, r)
+			return nil
+		})
+	}
+	_ = group.Wait()
+	return segments, errs
+}
+
+// ManifestAt reads a snapshot's descriptor, and then its manifest.
+func (a Archive) ManifestAt(ctx context.Context, at Moment) (Snapshot, *checkpoint.Manifest, error) {
+	s, err := a.Snapshot(ctx, at)
+	if err != nil {
+		return s, nil, err
+	}
+	m, err := a.Manifest(ctx, s)
+	return s, m, err
+}
+
+// BlobsOf lists every blob that a manifest lists, the state first.
+func BlobsOf(m *checkpoint.Manifest) []blob.Ref {
+	refs := m.State()
+	for _, s := range m.Held() {
+		refs = append(refs, s.Ref)
+	}
+	return refs
+}

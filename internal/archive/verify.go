@@ -1,0 +1,144 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/order"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
+)
+
+// A Report is what [Inventory.Verify] has found.
+type Report struct {
+	Records  int64 // that were read and found intact
+	Replayed int64 // those of them that were executed again
+	Cuts     []Cut // among those, with the digests that history gives
+	Problems []error
+}
+
+// A Cut is a cut's digest, computed from the archive.
+type Cut struct {
+	ID       ledger.ID
+	Position order.Position
+	Digest   [32]byte
+}
+
+// errInconsistent reports objects that are intact, but contradict each other or the ledger's rules.
+var errInconsistent = errors.New("the archive is inconsistent")
+
+// A verifier walks an archive in the order of positions.
+type verifier struct {
+	Inventory
+	Report
+	scratch *blob.Store
+
+	replay     *statemachine.Replay // nil from a gap or a problem until the next snapshot
+	replayedTo order.Position
+	read       map[blob.Ref]bool           // whether intact or not
+	blobAt     map[order.Position]blob.Ref // of each segment so far, by its first position
+}
+
+// Verify checks every object against its hash, and that no descriptor is missing. It executes all history again from
+// each snapshot to the next, and compares every outcome, balance, hold and cut's digest. Damage is a problem
+// in the report, and an outage is an error. The scratch store needs room for one snapshot's accounts.
+func (v Inventory) Verify(ctx context.Context, scratch *blob.Store, reached func(order.Position)) (Report, error) {
+	w := verifier{Inventory: v, scratch: scratch, read: map[blob.Ref]bool{}, blobAt: map[order.Position]blob.Ref{}}
+	w.Problems = v.Losses(Range{1, v.End()})
+	if len(v.Snapshots) == 0 {
+		w.Problems = append(w.Problems, ErrNoSnapshot)
+	}
+	_, err := v.Origin(ctx)
+	if err := w.note(err); err != nil {
+		return w.Report, err
+	}
+	w.replay, err = v.Load(ctx, scratch, &checkpoint.Manifest{Oldest: 1})
+	for segments, snapshots := v.Segments, v.Snapshots; err == nil && len(segments)+len(snapshots) > 0; {
+		if len(segments) == 0 || len(snapshots) > 0 && snapshots[0].Position < segments[0].Last {
+			err, snapshots = w.note(w.checkSnapshot(ctx, snapshots[0])), snapshots[1:]
+		} else {
+			reached(segments[0].First - 1)
+			err, segments = w.note(w.checkSegment(ctx, segments[0])), segments[1:]
+		}
+	}
+	return w.Report, err
+}
+
+// note records an error that is about the archive's contents, and returns any other.
+func (w *verifier) note(err error) error {
+	if !IsLost(err) && !errors.Is(err, errInconsistent) {
+		return err
+	}
+	if !slices.ContainsFunc(w.Problems, func(known error) bool { return known.Error() == err.Error() }) {
+		w.Problems = append(w.Problems, err)
+	}
+	return nil
+}
+
+func (w *verifier) checkSegment(ctx context.Context, r Range) error {
+	replay := w.replayAt(r.First - 1)
+	w.replay = nil
+	s, err := w.Segment(ctx, r)
+	if err != nil {
+		return err
+	}
+	w.read[s.Blob], w.blobAt[s.First] = true, s.Blob
+	err = w.Scan(ctx, s.Listing(), func(block []ledger.StoredRecord) error {
+		if replay != nil {
+			if err := replay.Apply(block); err != nil {
+				return fmt.Errorf("%w: %w", errInconsistent, err)
+			}
+			w.Replayed += int64(len(block))
+		}
+		w.Records += int64(len(block))
+		return nil
+	})
+	if err == nil {
+		w.replay, w.replayedTo = replay, r.Last
+	}
+	return err
+}
+
+// replayAt returns the replay if it has reached just this position, or else nil.
+func (w *verifier) replayAt(p order.Position) *statemachine.Replay {
+	if w.replay == nil || w.replayedTo != p {
+		return nil
+	}
+	w.replay.Audits = true
+	w.replay.OnCut = func(id ledger.ID, at order.Position, digest [32]byte) { w.Cuts = append(w.Cuts, Cut{id, at, digest}) }
+	return w.replay
+}
+
+func (w *verifier) checkSnapshot(ctx context.Context, at Moment) error {
+	_, m, err := w.ManifestAt(ctx, at)
+	if err != nil {
+		return err
+	}
+	for _, ref := range BlobsOf(m) {
+		if !w.read[ref] {
+			w.read[ref] = true
+			if err := w.note(w.CheckBlob(ctx, ref)); err != nil {
+				return err
+			}
+		}
+	}
+	state, err := w.Load(ctx, w.scratch, m)
+	if err != nil {
+		return err
+	}
+	err = state.Check(w.replayAt(at.Position))
+	w.replay, w.replayedTo = state, at.Position
+	for _, s := range m.Segments {
+		if archived, ok := w.blobAt[s.First]; ok && archived != s.Ref {
+			err = fmt.Errorf("the snapshot lists another segment at position %d", s.First)
+		}
+	}
+	if err != nil {
+		return naming(w.SnapshotName(at), fmt.Errorf("%w: %w", errInconsistent, err))
+	}
+	return nil
+}

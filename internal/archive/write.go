@@ -1,0 +1,175 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+
+	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
+	"github.com/ledgerlog/ledgerlog/internal/order"
+	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
+)
+
+// ErrForked reports an intact descriptor that contradicts this log.
+var ErrForked = errors.New("the archive holds another branch of this log, so a cold start has lost writes or a copy of the cluster is running: " +
+	"keep this archive, and choose a new one with `ledgerlog set archive`")
+
+// store is the one rule for writing. An object that a read found missing is created, a damaged one is replaced, and any other is left.
+func (a Archive) store(ctx context.Context, name string, readErr error, body io.Reader, size int64) error {
+	switch {
+	case errors.Is(readErr, bucket.ErrMissing):
+		if err := a.Bucket.Create(ctx, name, body, size); !errors.Is(err, bucket.ErrExists) {
+			return naming(name, err)
+		}
+		return nil // another writer came first
+	case errors.Is(readErr, ErrDamaged):
+		return naming(name, a.Bucket.Replace(ctx, name, body, size))
+	}
+	return readErr
+}
+
+// CheckBlob reads a whole blob, and verifies it.
+func (a Archive) CheckBlob(ctx context.Context, ref blob.Ref) error {
+	r, err := a.OpenBlob(ctx, ref)
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	return r.verifyRest()
+}
+
+func (r *BlobReader) verifyRest() error {
+	for {
+		if _, err := r.NextChunk(); errors.Is(err, io.EOF) && r.next == r.ref.Chunks() {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+// Upload copies a blob from a disk, unless the archive holds it intact. It does not read the new copy back.
+func (a Archive) Upload(ctx context.Context, from *blob.Store, ref blob.Ref) error {
+	return a.store(ctx, a.BlobName(ref), a.CheckBlob(ctx, ref), &localObject{blobs: from, ref: ref, next: -1}, objectBytes(ref))
+}
+
+// A localObject streams a blob's object from a disk, and verifies each chunk on the way.
+type localObject struct {
+	blobs  *blob.Store
+	ref    blob.Ref
+	next   int // the number of the next chunk, or -1 for the table
+	unread []byte
+}
+
+func (o *localObject) Read(p []byte) (n int, err error) {
+	if len(o.unread) == 0 {
+		switch o.next {
+		case o.ref.Chunks():
+			return 0, io.EOF
+		case -1:
+			o.unread, err = o.blobs.ReadTable(o.ref)
+		default:
+			o.unread, err = o.blobs.ReadChunk(o.ref, o.next)
+		}
+		if err != nil {
+			return 0, fmt.Errorf("this replica's own copy: %w", err)
+		}
+		o.next++
+	}
+	n = copy(p, o.unread)
+	o.unread = o.unread[n:]
+	return n, nil
+}
+
+// establish writes a descriptor unless an intact one has its name, and returns what it then reads under that name.
+func establish[T any](ctx context.Context, a Archive, name string, fields T) (T, error) {
+	found, err := readDescriptor[T](ctx, a, name)
+	text := encodeDescriptor(name, fields)
+	// No later batch may come back to this name, so a write that the bucket has damaged is made again at once.
+	for attempt := 0; IsLost(err) && attempt < 3; attempt++ {
+		if err = a.store(ctx, name, err, bytes.NewReader(text), int64(len(text))); err == nil {
+			found, err = readDescriptor[T](ctx, a, name)
+		}
+	}
+	return found, err
+}
+
+// publish is establish for a descriptor that every replica would write alike.
+func publish[T any](ctx context.Context, a Archive, name string, fields T) error {
+	found, err := establish(ctx, a, name, fields)
+	if err == nil && !bytes.Equal(encodeDescriptor(name, found), encodeDescriptor(name, fields)) {
+		err = naming(name, ErrForked)
+	}
+	return err
+}
+
+// Begin writes the archive's first object, unless it has one, and returns the one that it then has.
+func (a Archive) Begin(ctx context.Context, origin Origin) (Origin, error) {
+	return establish(ctx, a, a.originName(), origin)
+}
+
+// PublishSegments verifies the uploaded blobs of some consecutive segments, and writes their descriptors.
+func (a Archive) PublishSegments(ctx context.Context, segments []checkpoint.Segment) error {
+	if len(segments) == 0 {
+		return nil
+	}
+	published, err := a.Ranges(ctx, segments[0].First, len(segments))
+	if err != nil {
+		return err
+	}
+	for _, listed := range segments {
+		s, err := a.describe(ctx, listed)
+		if err != nil {
+			return err
+		}
+		for _, other := range published {
+			if other != s.Range && other.First <= s.Last && s.First <= other.Last {
+				return naming(a.SegmentName(other), ErrForked)
+			}
+		}
+		if err := publish(ctx, a, a.SegmentName(s.Range), s); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// PublishSnapshot writes a snapshot's descriptor. The caller must have verified all that the manifest lists.
+func (a Archive) PublishSnapshot(ctx context.Context, ref blob.Ref, m *checkpoint.Manifest) error {
+	s := Snapshot{Moment: Moment{m.End() - 1, m.Base.Index}, Time: m.Base.Time, Manifest: ref}
+	return publish(ctx, a, a.SnapshotName(s.Moment), s)
+}
+
+// PublishGap records that the positions between two others have expired, apart from any at the start that are archived.
+func (a Archive) PublishGap(ctx context.Context, after, before order.Position) error {
+	published, err := a.Ranges(ctx, after+1, math.MaxInt)
+	for _, r := range published {
+		if r.First < before {
+			after = r.Last
+		}
+	}
+	if err != nil || after+1 >= before {
+		return err
+	}
+	gap := Range{after + 1, before - 1}
+	return publish(ctx, a, a.gapName(gap), gap)
+}
+
+const readme = "This is an archive of ledgerlog. `ledgerlog restore` reads it. Delete from it only with `ledgerlog archive prune`.\n"
+
+// Probe checks that this process may write, read and list a bucket.
+func Probe(ctx context.Context, b bucket.Bucket) error {
+	if err := b.Create(ctx, "README", bytes.NewReader([]byte(readme)), int64(len(readme))); err != nil && !errors.Is(err, bucket.ErrExists) {
+		return err
+	}
+	body, err := b.Read(ctx, "README", 0, 1)
+	if err != nil {
+		return err
+	}
+	_, err = Logs(ctx, b)
+	return errors.Join(err, body.Close())
+}

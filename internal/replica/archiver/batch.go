@@ -1,0 +1,219 @@
+package archiver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/ledgerlog/ledgerlog/internal/archive"
+	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// These bound what a failure makes the next attempt read again, and how long history waits for expiry behind a backlog.
+const (
+	maxBatchBytes    = 512 << 20
+	maxBatchSegments = 64
+)
+
+var (
+	errOtherBucket = errors.New("this is not the bucket that another replica has written to: every replica must find the same objects at the URL; " +
+		"if the archive has been emptied or replaced, run `ledgerlog archive repair`")
+	errExpired = errors.New("the uploaded segments have expired meanwhile")
+)
+
+// A job is one task, as it runs on the lane.
+type job struct {
+	config     Config
+	order      Message
+	settings   statemachine.Settings
+	checkpoint storage.Checkpoint // this replica's newest that is confirmed; it is pinned
+	blobs      *blob.Store
+	freshMark  uint64 // for an archive that has none yet
+	meter      *meter
+	archive    archive.Archive // reached through the meter
+	cancel     context.CancelFunc
+}
+
+func (j *job) run(ctx context.Context, buckets *buckets, result *Message) (err error) {
+	if j.meter.Bucket, err = buckets.get(j.settings.Archive.URL); err != nil {
+		return err
+	}
+	own, err := checkpoint.Read(j.blobs, j.checkpoint.Manifest)
+	if err != nil {
+		return err
+	}
+	if j.order.Stage == uploading {
+		result.Batch, err = j.upload(ctx, own)
+	} else {
+		result.Progress, err = j.verify(ctx, own)
+	}
+	return err
+}
+
+// snapshotDue reports whether a checkpoint should become a snapshot. Records don't show changes of settings,
+// so each change needs a snapshot. So does a gap, across which no restore can redo.
+func (c *Config) snapshotDue(p *statemachine.ArchiveProgress, at vsr.Base, settingsVersion uint64) bool {
+	last := &p.Snapshot
+	outdated := settingsVersion > last.SettingsVersion || at.Age-last.Age >= c.SnapshotInterval
+	return at.Index > last.Entry && (outdated || last.Position+1 < p.From)
+}
+
+// withSegments returns the progress once some consecutive segments are archived too.
+func withSegments(p statemachine.ArchiveProgress, segments []checkpoint.Segment) statemachine.ArchiveProgress {
+	for _, s := range segments {
+		if p.From == 0 || s.First != p.Through+1 {
+			p.From = s.First
+		}
+		p.Through, p.ThroughAge = s.End()-1, s.LastAge
+	}
+	return p
+}
+
+// upload chooses the next batch, and copies its blobs. It returns the zero Batch if there is nothing to do.
+func (j *job) upload(ctx context.Context, own *checkpoint.Manifest) (batch Batch, err error) {
+	backlog := own.SealedFrom(max(j.order.Progress.Through+1, own.Oldest))
+	var refs []blob.Ref
+	for len(refs) < min(len(backlog), maxBatchSegments) && sizeOf(refs) < maxBatchBytes {
+		batch.First, batch.End = backlog[0].First, backlog[len(refs)].End()
+		refs = append(refs, backlog[len(refs)].Ref)
+	}
+	catchesUp, after := len(refs) == len(backlog), withSegments(j.order.Progress, backlog[:len(refs)])
+	settings, err := statemachine.DecodeSettings(own.Settings)
+	if err != nil {
+		return batch, err
+	}
+	if catchesUp && j.config.snapshotDue(&after, own.Base, settings.Version) {
+		batch.Manifest = j.checkpoint.Manifest
+	}
+	if batch == (Batch{}) {
+		return batch, nil
+	}
+	if batch.Mark, err = j.findMark(ctx); err != nil {
+		return batch, err
+	}
+	if batch.Manifest != (blob.Ref{}) {
+		refs = append(append(refs, j.snapshotBlobs(ctx, own, &after)...), batch.Manifest)
+	}
+	j.meter.plan(sizeOf(refs))
+	for _, ref := range refs {
+		if err := j.archive.Upload(ctx, j.blobs, ref); err != nil {
+			return batch, err
+		}
+	}
+	return batch, nil
+}
+
+// findMark returns the archive's mark. Only the first batch may give the archive one.
+func (j *job) findMark(ctx context.Context) (uint64, error) {
+	if mark := j.order.Progress.Mark; mark != 0 {
+		return mark, j.checkMark(ctx, mark)
+	}
+	origin := archive.Origin{Mark: j.freshMark, Cluster: j.config.Cluster}
+	if before := j.settings.Predecessor; before != (statemachine.Predecessor{}) {
+		origin.Predecessor, origin.Shared = before.Log.String(), before.Position
+	}
+	origin, err := j.archive.Begin(ctx, origin)
+	return origin.Mark, err
+}
+
+// checkMark keeps an archive from being scattered over several places, such as a mount and the directory beneath it.
+func (j *job) checkMark(ctx context.Context, mark uint64) error {
+	origin, err := j.archive.Origin(ctx)
+	if errors.Is(err, bucket.ErrMissing) || err == nil && origin.Mark != mark {
+		return errOtherBucket
+	}
+	return err
+}
+
+// snapshotBlobs lists what a snapshot needs besides its manifest and the archived segments. It leaves out
+// the kept receipts that the previous snapshot had, which may be far too many to read again every hour.
+func (j *job) snapshotBlobs(ctx context.Context, m *checkpoint.Manifest, p *statemachine.ArchiveProgress) []blob.Ref {
+	verified := map[blob.Ref]bool{}
+	for _, s := range j.previousSnapshot(ctx).Thinned() {
+		verified[s.Ref] = true
+	}
+	refs := m.State()
+	for _, s := range m.Held() {
+		if archived := !s.Thinned() && p.From <= s.First && s.First <= p.Through; !archived && !verified[s.Ref] {
+			refs = append(refs, s.Ref)
+		}
+	}
+	return refs
+}
+
+// previousSnapshot returns an empty manifest if the previous snapshot can't be read, which only costs time.
+func (j *job) previousSnapshot(ctx context.Context) (m *checkpoint.Manifest) {
+	if last := j.order.Progress.Snapshot; last.Entry != 0 {
+		_, m, _ = j.archive.ManifestAt(ctx, archive.Moment{Position: last.Position, Entry: last.Entry})
+	}
+	return cmp.Or(m, new(checkpoint.Manifest))
+}
+
+// verify reads a batch back, checks its segments against this replica's own checkpoint, and writes its descriptors.
+func (j *job) verify(ctx context.Context, own *checkpoint.Manifest) (after statemachine.ArchiveProgress, err error) {
+	batch, before := j.order.Batch, j.order.Progress
+	segments := own.SealedFrom(batch.First)
+	if end := slices.IndexFunc(segments, func(s checkpoint.Segment) bool { return s.First >= batch.End }); end >= 0 {
+		segments = segments[:end]
+	}
+	if batch.First < batch.End && (len(segments) == 0 || segments[0].First != batch.First) {
+		return after, errExpired
+	}
+	if err := j.checkMark(ctx, batch.Mark); err != nil {
+		return after, err
+	}
+	after = withSegments(before, segments)
+	after.Serial, after.Mark = before.Serial+1, batch.Mark
+
+	var snapshot *checkpoint.Manifest
+	var refs []blob.Ref
+	if batch.Manifest != (blob.Ref{}) {
+		if snapshot, err = j.archive.Manifest(ctx, archive.Snapshot{Manifest: batch.Manifest}); err != nil {
+			return after, err
+		}
+		refs = j.snapshotBlobs(ctx, snapshot, &after)
+	}
+	bytes := sizeOf(refs)
+	for _, s := range segments {
+		bytes += s.Size
+	}
+	j.meter.plan(bytes)
+
+	if batch.First > before.Through+1 {
+		if err := j.archive.PublishGap(ctx, before.Through, batch.First); err != nil {
+			return after, err
+		}
+	}
+	if err := j.archive.PublishSegments(ctx, segments); err != nil || snapshot == nil {
+		return after, err
+	}
+	after.Snapshot, err = j.verifySnapshot(ctx, snapshot, refs)
+	return after, err
+}
+
+func (j *job) verifySnapshot(ctx context.Context, m *checkpoint.Manifest, refs []blob.Ref) (s statemachine.ArchivedSnapshot, err error) {
+	for _, ref := range refs {
+		if err := j.archive.CheckBlob(ctx, ref); err != nil {
+			return s, err
+		}
+	}
+	settings, err := statemachine.DecodeSettings(m.Settings)
+	if err != nil {
+		return s, err
+	}
+	s = statemachine.ArchivedSnapshot{Entry: m.Base.Index, Position: m.End() - 1, Age: m.Base.Age, SettingsVersion: settings.Version}
+	return s, j.archive.PublishSnapshot(ctx, j.order.Batch.Manifest, m)
+}
+
+func sizeOf(refs []blob.Ref) (bytes int64) {
+	for _, ref := range refs {
+		bytes += ref.Size
+	}
+	return bytes
+}

@@ -1,0 +1,64 @@
+package archiver
+
+import (
+	"github.com/ledgerlog/ledgerlog/internal/order"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/wire"
+)
+
+// A stage is a kind of task.
+type stage uint8
+
+const (
+	idle stage = iota
+	uploading
+	verifying
+)
+
+// A Batch is what an uploader has put in the bucket.
+type Batch struct {
+	Mark       uint64         // of the archive that the uploader found
+	First, End order.Position // of the segments; equal if there are none
+	Manifest   blob.Ref       // of a snapshot that ends with those segments; zero if there is none
+}
+
+// A Message is the primary's order, which every replica hears, or a worker's reply to that order.
+type Message struct {
+	Reply  bool
+	Task   uint64 // a random number; zero if the stage is idle
+	Stage  stage
+	Worker vsr.Slot
+	Done   bool // in a reply: the task has ended
+
+	// Progress is where the task begins. In the last reply of a verifier, it is where the task has ended.
+	Progress statemachine.ArchiveProgress
+	// Batch is the result of an upload, and the subject of a verification.
+	Batch Batch
+
+	BytesDone, Bytes int64
+	// Problem says why the task has failed. In an order it is the latest failure since the last success.
+	Problem string
+}
+
+const maxProblemBytes = 1024
+
+// Walk encodes or decodes the message.
+func (m *Message) Walk(c *wire.Codec) {
+	c.Bool(1, &m.Reply)
+	wire.Number(c, 2, &m.Task)
+	wire.Number(c, 3, &m.Stage)
+	wire.Number(c, 4, &m.Worker)
+	c.Bool(5, &m.Done)
+	wire.Stored(c, 6, &m.Progress, statemachine.ArchiveProgress.Append, statemachine.ReadArchiveProgress)
+	wire.Number(c, 7, &m.Batch.Mark)
+	wire.Number(c, 8, &m.Batch.First)
+	wire.Number(c, 9, &m.Batch.End)
+	wire.Stored(c, 10, &m.Batch.Manifest, blob.Ref.Append, blob.ReadRef)
+	wire.Number(c, 11, &m.BytesDone)
+	wire.Number(c, 12, &m.Bytes)
+	wire.String(c, 13, &m.Problem, maxProblemBytes)
+	c.End()
+	c.Require(m.Stage <= verifying)
+}

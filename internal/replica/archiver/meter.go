@@ -1,0 +1,74 @@
+package archiver
+
+import (
+	"context"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
+)
+
+// A task is spread over batchTime, so that it takes no link or disk in one burst. A longer backlog makes
+// a larger batch, and so a higher rate. journal/archive-in-batches.md has the measurements.
+const (
+	batchTime         = 4 * time.Second
+	minBytesPerSecond = 32 << 20
+	burstBytes        = 256 << 10
+)
+
+// A meter is a [bucket.Bucket] that counts and paces the bytes of one task.
+type meter struct {
+	bucket.Bucket
+	sleep func(time.Duration)
+
+	planned, done atomic.Int64 // bytes
+}
+
+func (m *meter) plan(bytes int64) { m.planned.Store(m.done.Load() + bytes) }
+
+func (m *meter) count(bytes int64) {
+	done, planned := m.done.Add(bytes), m.planned.Load()
+	fallenBehind := planned >= maxBatchBytes
+	if bursts := done/burstBytes - (done-bytes)/burstBytes; bursts > 0 && m.sleep != nil && !fallenBehind {
+		rate := max(float64(planned)/batchTime.Seconds(), minBytesPerSecond)
+		m.sleep(time.Duration(float64(bursts*burstBytes) / rate * float64(time.Second)))
+	}
+}
+
+func (m *meter) Create(ctx context.Context, name string, body io.Reader, size int64) error {
+	return m.Bucket.Create(ctx, name, meteredBody{io.NopCloser(body), ctx, m}, size)
+}
+
+func (m *meter) Replace(ctx context.Context, name string, body io.Reader, size int64) error {
+	return m.Bucket.Replace(ctx, name, meteredBody{io.NopCloser(body), ctx, m}, size)
+}
+
+func (m *meter) Read(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+	body, err := m.Bucket.Read(ctx, name, offset, length)
+	if err != nil {
+		return nil, err
+	}
+	return meteredBody{body, ctx, m}, nil
+}
+
+func (m *meter) List(ctx context.Context, dir, after string, limit int) ([]string, error) {
+	names, err := m.Bucket.List(ctx, dir, after, limit)
+	m.done.Add(int64(len(names))) // so that a long listing does not look like a stall
+	return names, err
+}
+
+type meteredBody struct {
+	io.ReadCloser
+	ctx   context.Context
+	meter *meter
+}
+
+func (b meteredBody) Read(p []byte) (int, error) {
+	if err := b.ctx.Err(); err != nil {
+		return 0, err
+	}
+	n, err := b.ReadCloser.Read(p)
+	b.meter.count(int64(n))
+	return n, err
+}

@@ -1,0 +1,162 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ledgerlog/ledgerlog/internal/archive"
+	"github.com/ledgerlog/ledgerlog/internal/salvage"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
+	"github.com/ledgerlog/ledgerlog/internal/storage/datadir"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// Options say what the restored directory is to be.
+type Options struct {
+	Log   vsr.LogID // which must never have been used
+	Slot  vsr.Slot
+	Store statemachine.Options
+	// Advanced is told, from any goroutine, of each further part of [Plan.Bytes] that is done.
+	Advanced func(bytes int64)
+}
+
+// CheckSlot returns an error unless a slot could found the restored cluster.
+func (p *Plan) CheckSlot(slot vsr.Slot) error {
+	if slot >= vsr.MaxSlots || !p.Roster.Members.Has(slot) {
+		return fmt.Errorf("replica %d is no member of the cluster: choose one of %v", slot, p.Roster.Members.Ints())
+	}
+	return nil
+}
+
+// Run fills an empty directory, whose lock the caller holds. No replica can start on the directory
+// until Run has succeeded. If Run is interrupted, the next call keeps what has been downloaded.
+func (p *Plan) Run(ctx context.Context, disk vfs.FS, o Options) error {
+	if err := p.CheckSlot(o.Slot); err != nil {
+		return err
+	}
+	if err := datadir.BeginRestore(disk); err != nil {
+		return err
+	}
+	if err := p.placeSnapshot(ctx, disk, o); err != nil {
+		return err
+	}
+	machine, err := statemachine.Open(disk, o.Store)
+	if err != nil {
+		return err
+	}
+	view := p.newest.Base.View
+	if err = p.rollForward(ctx, machine, o); err == nil {
+		err = salvage.BeginLog(machine, o.Log, view, statemachine.Predecessor{Log: p.Log, Position: p.Target})
+	}
+	base := machine.State().Applied
+	if err := errors.Join(err, machine.Close()); err != nil {
+		return err
+	}
+	if err := salvage.ResetLog(disk, base, view); err != nil {
+		return err
+	}
+	return datadir.EndRestore(disk, p.Cluster, o.Slot, base.Roster.Version)
+}
+
+// placeSnapshot makes the snapshot the directory's only checkpoint, as yet without its segments. The checkpoint
+// names the new log already, because the id index belongs to one log and should be built only once.
+func (p *Plan) placeSnapshot(ctx context.Context, disk vfs.FS, o Options) error {
+	blobs, err := blob.Open(disk)
+	if err != nil {
+		return err
+	}
+	defer blobs.Close()
+	state := p.base.State()
+	if err := p.download(ctx, blobs, state, func(i int) { o.Advanced(state[i].Size) }); err != nil {
+		return err
+	}
+	m := *p.base
+	m.Settings, m.Base.Roster = p.Settings.Encode(), p.Roster
+	m.Base.Roster.Log = o.Log
+	ref, err := blobs.Put(m.Encode(), blob.MaxChunkBytes)
+	if err := errors.Join(err, disk.MkdirAll(checkpoint.Dir), checkpoint.Sweep(disk, nil)); err != nil {
+		return err
+	}
+	return checkpoint.Mark(disk, checkpoint.Marker{Index: m.Base.Index, Manifest: ref})
+}
+
+// download fetches blobs side by side, beginning them in order, and reports the index of each that has arrived.
+func (p *Plan) download(ctx context.Context, to *blob.Store, refs []blob.Ref, arrived func(i int)) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(archive.Parallelism)
+	for i, ref := range refs {
+		group.Go(func() error {
+			err := p.Download(ctx, to, ref)
+			if err == nil {
+				arrived(i)
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// rollForward is a pipeline of three stages: it downloads segments, redoes those after the snapshot, and indexes all.
+func (p *Plan) rollForward(ctx context.Context, machine *statemachine.Machine, o Options) error {
+	var refs []blob.Ref
+	var arrived []chan struct{}
+	for _, s := range slices.Concat(p.redone, p.base.Held()) { // the redo is sequential, so it starts first
+		refs, arrived = append(refs, s.Ref), append(arrived, make(chan struct{}))
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		return p.download(ctx, machine.Blobs(), refs, func(i int) {
+			close(arrived[i])
+			if i >= len(p.redone) {
+				o.Advanced(refs[i].Size)
+			}
+		})
+	})
+	var supplied atomic.Bool
+	group.Go(func() error {
+		defer supplied.Store(true)
+		for i := range refs {
+			select {
+			case <-arrived[i]:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			if i < len(p.redone) {
+				if err := machine.RollForward(p.redone[i], machine.Blobs().Stream(refs[i]), p.Target); err != nil {
+					return fmt.Errorf("redo %s: %w", refs[i].Path(), err)
+				}
+				o.Advanced(refs[i].Size)
+			}
+		}
+		return nil
+	})
+	group.Go(func() error { return index(ctx, machine, &supplied) })
+	return group.Wait()
+}
+
+// index indexes segments as they arrive, until all have been supplied and the index has no more work.
+func index(ctx context.Context, machine *statemachine.Machine, supplied *atomic.Bool) error {
+	for ctx.Err() == nil {
+		switch last := supplied.Load(); {
+		case machine.State().CompactDue:
+			if err := machine.Compact(); storage.IsFatal(err) {
+				return err
+			}
+		case last:
+			return nil
+		default:
+			time.Sleep(5 * time.Millisecond)
+		}
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,121 @@
+package statemachine
+
+import (
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/wire"
+)
+
+// Archive is the part of [Settings] that makes expiry wait for the archive. All of it comes from
+// the log, so expiry stays a function of the log, and execution never touches a bucket.
+type Archive struct {
+	// URL names the bucket. It is empty if history is not archived.
+	URL string
+	// Restarts counts the requests to archive all that is retained again. A new URL implies such a request.
+	Restarts uint64
+	// SkipThrough is the last position that an operator has allowed to expire unarchived.
+	SkipThrough ledger.Position
+	// Progress is changed by entries of [vsr.KindArchive], whatever a change of settings proposes.
+	Progress ArchiveProgress
+}
+
+// ArchiveProgress says what one replica has uploaded and another has read back. It is also the body of an
+// entry of [vsr.KindArchive], which is a compare-and-set: it takes effect only if its Serial is the next.
+type ArchiveProgress struct {
+	Serial uint64 // a restart raises it too, so nothing that was begun before the restart counts
+	Mark   uint64 // tells this archive from any other at the same URL; zero until the first step
+
+	// From and Through are the latest run of archived positions that has no gap. Both are zero if nothing is archived.
+	From, Through ledger.Position
+	ThroughAge    time.Duration // the log's age at Through
+
+	Snapshot ArchivedSnapshot // the latest
+}
+
+// An ArchivedSnapshot describes a checkpoint that the archive holds whole.
+type ArchivedSnapshot struct {
+	Entry           vsr.Index
+	Position        ledger.Position
+	Age             time.Duration
+	SettingsVersion uint64
+}
+
+// KeepFrom returns the first position that must not expire, or zero if history is not archived.
+func (a Archive) KeepFrom() ledger.Position {
+	if a.URL == "" {
+		return 0
+	}
+	return max(a.Progress.Through, a.SkipThrough) + 1
+}
+
+// changedTo returns the result of a change of settings.
+func (a Archive) changedTo(proposed Archive) Archive {
+	proposed.Progress = a.Progress
+	if proposed.URL != a.URL || proposed.Restarts != a.Restarts {
+		proposed.Progress = ArchiveProgress{Serial: a.Progress.Serial + 1}
+	}
+	return proposed
+}
+
+// advancedTo returns the result of an entry of [vsr.KindArchive].
+func (a Archive) advancedTo(next ArchiveProgress) Archive {
+	if next.Serial == a.Progress.Serial+1 {
+		a.Progress = next
+	}
+	return a
+}
+
+// checkWord covers all that decides what expires. It is zero if history is not archived.
+func (a *Archive) checkWord() uint64 {
+	if a.URL == "" {
+		return 0
+	}
+	return xxh3.HashStringSeed(a.URL, uint64(a.KeepFrom())) ^ a.Progress.Serial
+}
+
+func (a Archive) append(b []byte) []byte {
+	b = wire.AppendUvarints(wire.AppendBytes(b, []byte(a.URL)), a.Restarts, uint64(a.SkipThrough))
+	return a.Progress.Append(b)
+}
+
+func readArchive(r *wire.Reader) Archive {
+	return Archive{URL: string(r.Bytes()), Restarts: r.Uvarint(), SkipThrough: ledger.Position(r.Uvarint()), Progress: ReadArchiveProgress(r)}
+}
+
+// Encode returns the body of an entry that sets p.
+func (p ArchiveProgress) Encode() []byte { return p.Append(nil) }
+
+// Append encodes p.
+func (p ArchiveProgress) Append(b []byte) []byte {
+	b = wire.AppendUvarints(b, p.Serial, p.Mark, uint64(p.From), uint64(p.Through), uint64(p.ThroughAge))
+	return wire.AppendUvarints(b, uint64(p.Snapshot.Entry), uint64(p.Snapshot.Position), uint64(p.Snapshot.Age), p.Snapshot.SettingsVersion)
+}
+
+// ReadArchiveProgress decodes what [ArchiveProgress.Append] wrote.
+func ReadArchiveProgress(r *wire.Reader) ArchiveProgress {
+	return ArchiveProgress{
+		Serial: r.Uvarint(), Mark: r.Uvarint(),
+		From: ledger.Position(r.Uvarint()), Through: ledger.Position(r.Uvarint()), ThroughAge: time.Duration(r.Uvarint()),
+		Snapshot: ArchivedSnapshot{vsr.Index(r.Uvarint()), ledger.Position(r.Uvarint()), time.Duration(r.Uvarint()), r.Uvarint()},
+	}
+}
+
+// DecodeArchiveProgress decodes the body of an entry of [vsr.KindArchive].
+func DecodeArchiveProgress(body []byte) (ArchiveProgress, error) {
+	r := wire.NewReader(body)
+	p := ReadArchiveProgress(r)
+	return p, r.Finish()
+}
+
+// UnarchivedBytes returns the size of the retained history that the archive lacks. It never waits for the disk.
+func (m *Machine) UnarchivedBytes() int64 {
+	snap := m.snapshot.Load()
+	if through := snap.settings.Archive.Progress.Through; through < snap.history.Last() {
+		return snap.history.Bytes() - snap.history.BytesBefore(through+1)
+	}
+	return 0
+}

@@ -1,0 +1,26 @@
+# A restore redoes records, and begins a new log
+
+**Status: current.**
+
+## The problem
+
+An operator's mistake is at one position, and snapshots are an hour apart. The archive holds segments, and not the log's entries.
+
+## The decision
+
+Download the snapshot before the position, and redo the later records on its accounts, as a restart does up to a bookmark. Whole segments are adopted as they are.
+Only the last is cut and written again. Then begin a new log, [as a salvage does](salvage-begins-a-new-log.md).
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Where a restore may end | At any position, but not between a resolve and the record that ends its hold | At the end of an entry, as first planned. An entry holds thousands of other clients' payments, which would be undone without need. |
+| Which settings | The snapshot's, but the newest snapshot's revocations, members, addresses and archive | All the newest would keep a mistaken retention. All the old would let a revoked certificate back in. |
+| A cut after the snapshot | Made again from the accounts, with its digest | A snapshot at every cut, which a client may ask for every second. |
+| Before the first snapshot | Redo from the empty log, if the archive begins at position 1 | Refusing would leave out all that was written before `set archive`. |
+| Counting undone payments | A count in each descriptor | A scan would read 600 GB for each day that is undone, only to print a plan. |
+| The id index | Built during the download, under the new log's id | Leaving it to the first start, as a salvage does, reads all history a second time. |
+
+## What went wrong on the way
+
+The first restore across a cut never ended. The redo had hashed the cut, and sealing the last segment staged that cut's hashing again, from a position before the segment.
+Only the test that drives the commands found it, because it had both a cut in an adopted segment and a target inside a later one.
