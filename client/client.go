@@ -29,8 +29,8 @@
 // # Failover and overload
 //
 // When its replica fails, the client switches to another and sends the unanswered requests
-// again, until each call's deadline. A busy client keeps a spare connection open, and can then
-// switch within a few round trips.
+// again, until each call's deadline. A busy client keeps a spare connection open. It sends a request
+// that is overdue there too, and goes on with the replica that answers first.
 //
 // Each request tells the replica its deadline, and the replica refuses what it could not answer in
 // time. When the cluster is overloaded, the client retries only within a budget, and then fails
@@ -158,17 +158,16 @@ func New(options Options) (*Client, error) {
 	c.http = sync.OnceValue(c.newHTTPClient)
 	c.batcher = newBatcher(c.ctx, &c.mu, c.clock, options.MaxPending)
 	c.balancer = balancer.New(c.ctx, balancer.Config{
-		Addresses:   options.Addresses,
-		InOrder:     options.InOrder,
-		MayDial:     options.mayDial,
-		KeepSpare:   options.KeepSpare,
-		LogID:       logID,
-		Transport:   options.transport(),
-		Sender:      c.batcher,
-		Lock:        &c.mu,
-		Clock:       c.clock,
-		Timer:       c.batcher.timer,
-		RetryBudget: &c.batcher.retries,
+		Addresses: options.Addresses,
+		InOrder:   options.InOrder,
+		MayDial:   options.mayDial,
+		KeepSpare: options.KeepSpare,
+		LogID:     logID,
+		Transport: options.transport(),
+		Sender:    c.batcher,
+		Lock:      &c.mu,
+		Clock:     c.clock,
+		Timer:     c.batcher.timer,
 	})
 	c.batcher.balancer = c.balancer
 	c.balancer.Start()

@@ -1,16 +1,13 @@
 package client
 
 import (
-	"context"
 	"errors"
 	"math"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client/internal/balancer"
 	"github.com/ledgerlog/ledgerlog/client/internal/timing"
-	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
 // Before cluster version 5, deduplication makes a retry harmless only while the batch's ids are retained, and an
@@ -130,76 +127,18 @@ func (d attemptsInDoubt) resolve(w waiter, a answer, timeLeft time.Duration) {
 	}
 }
 
-// lateResponses keeps a dropped link open for a while, to hear the responses to its writes.
-type lateResponses struct {
-	byTag  map[uint64]*lateResponse
-	hangUp context.CancelFunc // closes the link
-}
-
-// listenLate records the attempts that are in flight on a link that is being dropped, and closes the link once they are answered.
-func (s *stream) listenLate(ctx context.Context) {
-	listening, hangUp := context.WithTimeout(ctx, balancer.StallTimeout)
-	context.AfterFunc(listening, s.link.Close)
-	s.late = lateResponses{map[uint64]*lateResponse{}, hangUp}
-	for tag, b := range s.inFlight {
-		if b.isWrite() && !s.link.KeepsIDs() {
-			s.late.byTag[tag] = newLateResponse(listening, b.count)
-		}
-		b.doubts.add(b.horizon, s.late.byTag[tag])
+// leaveInDoubt records that a batch no longer waits for its copy on a stream. The copy may still run.
+func (q *batcher) leaveInDoubt(s *stream, tag uint64, b *batch) {
+	var late *lateResponse
+	if b.isWrite() && !s.link.KeepsIDs() {
+		late = s.late.expect(q.ctx, tag, b)
 	}
-	if len(s.late.byTag) == 0 {
-		hangUp()
-	}
-}
-
-// receive handles a message on the dropped link.
-func (l *lateResponses) receive(response *pb.StreamResponse) {
-	if late := l.byTag[response.GetTag()]; late != nil {
-		late.record(response)
-	}
-	delete(l.byTag, response.GetTag())
-	if len(l.byTag) == 0 {
-		l.hangUp()
-	}
-}
-
-// A lateResponse is a future for the response to a write on a link that has been dropped.
-// After a fast failover, the old replica has usually only paused, and answers a moment later.
-type lateResponse struct {
-	count     int             // operations in the write
-	ctx       context.Context // done when the response has come, or the link is closed
-	cancel    context.CancelFunc
-	positions atomic.Pointer[[]uint64] // of the response's receipts, sorted; nil if there are none
-}
-
-func newLateResponse(listening context.Context, count int) *lateResponse {
-	late := &lateResponse{count: count}
-	late.ctx, late.cancel = context.WithCancel(listening)
-	return late
-}
-
-func (late *lateResponse) record(response *pb.StreamResponse) {
-	defer late.cancel()
-	if response.GetFailure() != nil {
-		return
-	}
-	var a answer
-	if err := a.decode(pb.Verb_VERB_SUBMIT, late.count, response); err != nil {
-		return
-	}
-	positions := make([]uint64, len(a.receipts))
-	for i, r := range a.receipts {
-		positions[i] = r.Position
-	}
-	slices.Sort(positions)
-	late.positions.Store(&positions)
+	b.inDoubt = true
+	b.doubts.add(b.horizon, late)
 }
 
 // contains reports whether the response has come, with a receipt at this position.
 // The receiver may be nil.
-func (late *lateResponse) contains(position uint64) (found bool) {
-	if late != nil && late.positions.Load() != nil {
-		_, found = slices.BinarySearch(*late.positions.Load(), position)
-	}
-	return found
+func (late *lateResponse) contains(position uint64) bool {
+	return late != nil && slices.ContainsFunc(late.result(), func(r Receipt) bool { return r.Position == position })
 }

@@ -28,8 +28,8 @@ func (e *evidence) message() *pb.Seen {
 	return &pb.Seen{Position: e.position, RecordPosition: e.recordPosition, RecordTime: e.recordTime}
 }
 
-// observe takes in the successful answer to a batch on a stream.
-func (q *batcher) observe(s *stream, b *batch, a *answer) {
+// observe takes in the successful answer to a request on a stream, and the evidence that the request carried.
+func (q *batcher) observe(s *stream, carried evidence, a *answer) {
 	shown := evidence{position: a.position}
 	for i := range a.receipts {
 		shown.addRecord(a.receipts[i].Position, a.receipts[i].Time)
@@ -37,7 +37,7 @@ func (q *batcher) observe(s *stream, b *batch, a *answer) {
 	if n := len(a.page.records); n > 0 {
 		shown.addRecord(a.page.records[n-1].Position, a.page.records[n-1].Time)
 	}
-	s.confirmed.add(b.seen)
+	s.confirmed.add(carried)
 	s.confirmed.add(shown)
 	q.seen.add(shown)
 }

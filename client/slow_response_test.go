@@ -76,10 +76,10 @@ func TestAClientWhoseOwnLinkIsThinStaysForItsResponses(t *testing.T) {
 	for _, roundTrips := range [][]float64{alone, threeSites} {
 		inWorld(t, roundTrips, func(w *world) {
 			_, lookUp := w.withTrickle(len(roundTrips))
-			first := lookUp()
-			for range 3 {
-				if took := lookUp(); took > first-2*time.Second {
-					w.Errorf("the first look-up took %v, and a later one %v", first, took)
+			const transit = 6340 * time.Millisecond // of one response
+			for i := range 4 {
+				if took := lookUp(); took > transit {
+					w.Errorf("look-up %d took %v", i, took)
 				}
 			}
 		})

@@ -91,7 +91,8 @@ func TestAReplicaWhoseDiskHoldsUpOnlyReadsIsLeftToo(t *testing.T) {
 	})
 }
 
-func TestNothingIsSentTwiceWhenMovingWouldNotHelp(t *testing.T) {
+// Each spare that is tried gets the writes of one hedge delay, which here is 7 ms. The budget alone would allow 456.
+func TestLittleIsSentTwiceWhenMovingWouldNotHelp(t *testing.T) {
 	for name, fault := range map[string]struct {
 		inject, heal func(*machine)
 		until        time.Duration
@@ -108,7 +109,7 @@ func TestNothingIsSentTwiceWhenMovingWouldNotHelp(t *testing.T) {
 					time.AfterFunc(fault.until, func() { fault.heal(m) })
 				}
 				w.stream(c, time.Second)
-				if sent := w.writesSeen() - before; sent != 1000 || c.Address() != w.machines[0].address {
+				if sent := w.writesSeen() - before; sent > 1050 || c.Address() != w.machines[0].address {
 					w.Errorf("1,000 writes were sent %d times, and the client is at %s", sent, c.Address())
 				}
 			})

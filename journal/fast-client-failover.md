@@ -1,6 +1,6 @@
 # A busy client keeps a spare connection, and fails over when a probe shows that it will help
 
-**Status: partly superseded.** The ways to change replicas [became one](one-failover-path.md). The guard against late copies was
+**Status: partly superseded.** The client [now hedges](hedge-and-follow-the-winner.md). The ways to change replicas [became one](one-failover-path.md). The guard against late copies was
 replaced by [the horizon](horizon-stops-late-duplicates.md), and the allowance of 16 KiB by
 [admission control](admission-control-by-queueing-delay.md).
 

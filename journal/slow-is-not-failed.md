@@ -1,6 +1,6 @@
 # The Go client tells a slow answer from a failed replica
 
-**Status: current.**
+**Status: partly superseded.** [Hedging](hedge-and-follow-the-winner.md) replaced fast failover and most of the back-off.
 
 The client's failure detector judged by time alone, and its only remedy was to dial another replica and send everything again. Under overload, on a thin link, or with a
 request that is slow everywhere, that remedy made the cause worse. Five rules now limit it.

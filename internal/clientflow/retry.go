@@ -18,7 +18,7 @@ const (
 // answered, after a small initial allowance. That is enough to carry a call through a brief
 // overload, and too little to prolong one.
 //
-// The budget pays for two things: retries after a refusal for overload, and fast failover.
+// The budget pays for two things: retries after a refusal for overload, and hedges.
 // A batch whose outcome is in doubt is retried whatever the budget holds.
 type RetryBudget struct{ tokens int }
 

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client/internal/timing"
-	"github.com/ledgerlog/ledgerlog/internal/clientflow"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
@@ -22,28 +21,16 @@ const ms = time.Millisecond
 
 // A fixture is a Balancer of the replicas a, b and c, in that order, and the Balancer's Sender.
 // The dialer never runs: a test opens links by hand.
-type fixture struct {
-	*Balancer
-	faults map[string]fault // by address
-}
-
-type fault int
-
-const (
-	noFault fault = iota
-	frozen        // the replica answers nothing
-	hung          // the replica answers only pings
-)
+type fixture struct{ *Balancer }
 
 // withFixture runs a test, which holds the lock except while it sleeps.
 func withFixture(t *testing.T, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		f, clock := &fixture{faults: map[string]fault{}}, timing.NewClock()
+		f, clock := &fixture{}, timing.NewClock()
 		ctx, cancel := context.WithCancel(t.Context())
 		f.Balancer = New(ctx, Config{
 			Addresses: []string{"a", "b", "c"}, InOrder: true, LogID: []byte{1},
 			Sender: f, Lock: new(sync.Mutex), Clock: clock, Timer: timing.NewTimer(clock, f.tick),
-			RetryBudget: new(clientflow.NewRetryBudget()),
 		})
 		f.mu.Lock()
 		defer f.mu.Unlock()
@@ -77,21 +64,6 @@ func (f *fixture) open(index int) *Link {
 	return l
 }
 
-// openBusy opens links to a and b, for a client that gets many prompt responses.
-func (f *fixture) openBusy() (active, spare *Link) {
-	active = f.open(0)
-	for range busyResponses {
-		sent := f.clock.Now()
-		f.RequestSent(active, pb.Verb_VERB_SUBMIT, 1, sent)
-		f.sleep(ms)
-		f.Received(active, &pb.StreamResponse{}, f.clock.Now())
-		f.ObserveLatency(active, pb.Verb_VERB_SUBMIT, sent, f.clock.Now())
-		active.RequestEnded(pb.Verb_VERB_SUBMIT, 1, f.clock.Now())
-	}
-	f.sleep(5 * ms)
-	return active, f.open(1)
-}
-
 func (f *fixture) targets() string { return addresses(f.dialTargets(f.clock.Now())) }
 
 func addresses(replicas []*replica) string {
@@ -108,62 +80,9 @@ func (f *fixture) RetryNow()               {}
 func (f *fixture) QueueEmpty() bool        { return true }
 func (f *fixture) FailQueued(error) func() { return func() {} }
 
-// WakeWriter answers a ping or a probe after a millisecond, unless the replica's fault prevents it.
-func (f *fixture) WakeWriter(l *Link) {
-	ping := l.TakePing()
-	_, _, probe := l.TakeProbe()
-	fault := f.faults[l.Address()]
-	ping, probe = ping && fault != frozen, probe && fault == noFault
-	if !ping && !probe {
-		return
-	}
-	time.AfterFunc(ms, func() {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		now := f.clock.Now()
-		f.Received(l, &pb.StreamResponse{}, now)
-		if ping {
-			l.PingAnswered(now)
-		}
-		if probe {
-			l.ProbeAnswered(true, now)
-		}
-		f.Update(now)
-	})
-}
+func (f *fixture) WakeWriter(*Link) {}
 
-func TestWhenABusyClientLeavesAFaultyReplica(t *testing.T) {
-	for name, test := range map[string]struct {
-		faults          map[string]fault
-		items           int           // in the request that is never answered
-		notBefore, upTo time.Duration // upTo is zero if the client should stay
-	}{
-		"frozen":                             {map[string]fault{"a": frozen}, 1, 12 * ms, 16 * ms},
-		"hung":                               {map[string]fault{"a": hung}, 1, 12 * ms, 16 * ms},
-		"frozen, and too much to send again": {map[string]fault{"a": frozen}, 5000, 200 * ms, 250 * ms},
-		"hung, and too much to send again":   {map[string]fault{"a": hung}, 5000, 600 * ms, 650 * ms},
-		"the whole cluster is hung":          {map[string]fault{"a": hung, "b": hung}, 1, 5 * time.Second, 0},
-	} {
-		t.Run(name, func(t *testing.T) {
-			withFixture(t, func(t *testing.T, f *fixture) {
-				active, spare := f.openBusy()
-				f.faults = test.faults
-				f.RequestSent(active, pb.Verb_VERB_SUBMIT, test.items, f.clock.Now())
-				f.sleep(test.notBefore)
-				if f.Active() != active {
-					t.Fatalf("it left within %v", test.notBefore)
-				}
-				if test.upTo == 0 {
-					return
-				}
-				f.sleep(test.upTo - test.notBefore)
-				if f.Active() != spare || !active.Dropped() {
-					t.Errorf("it has not left after %v", test.upTo)
-				}
-			})
-		})
-	}
-}
+func (f *fixture) Hedge(_, _ *Link, _ timing.Instant) timing.Instant { return timing.Never }
 
 func TestAPlannedSwitchLetsTheOldLinkFinish(t *testing.T) {
 	withFixture(t, func(t *testing.T, f *fixture) {

@@ -73,6 +73,7 @@ func (b *Balancer) RefreshPosition(l *Link) {
 	b.beginWait(l, now)
 	l.refreshing = true
 	b.ping(l, now)
+	b.timer.WakeBy(now.Add(b.tolerableSilence(l, now)))
 }
 
 // Refreshing reports whether the replica has been silent since [Balancer.RefreshPosition] pinged it.

@@ -18,6 +18,15 @@ const trialInterval = 50 * time.Millisecond
 // thousands at once would crowd out the handshakes that calls are waiting for.
 const maxMeasurements = 16
 
+// When the whole cluster pauses, each of a process's thousands of quiet clients suspects its own replica, and their
+// handshakes would turn the pause into an overload. So they take turns to dial, as in TCP's slow start. A replica
+// that is at fault loses 10,000 clients in four rounds of dials.
+const (
+	turnPeriod        = 500 * time.Millisecond
+	turnsPerPeriod    = 16
+	turnsPerDeparture = 8
+)
+
 // These errors stand for a dial that the circuit breaker has held back.
 var (
 	errHostDown    = errors.New("this process has just failed to reach it")
@@ -43,6 +52,9 @@ type host struct {
 	// A circuit breaker. While fault is set, a dial is made only once in each trialInterval.
 	fault     error
 	nextTrial timing.Instant
+
+	turns      int            // how many more clients may look for another replica
+	turnsUntil timing.Instant // when turns starts over
 }
 
 // hosts holds each address for as long as a client that knows it is open.
@@ -116,4 +128,26 @@ func (h *host) checkDial() error {
 	}
 	h.nextTrial = now.Add(trialInterval)
 	return nil
+}
+
+// takeTurn reports whether one more client may dial other replicas because it suspects this one.
+func (h *host) takeTurn() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if now := h.clock.Now(); now >= h.turnsUntil {
+		h.turns, h.turnsUntil = turnsPerPeriod, now.Add(turnPeriod)
+	}
+	if h.turns == 0 {
+		return false
+	}
+	h.turns--
+	return true
+}
+
+// noteDeparture records that a client which suspected this replica has found a better one.
+func (h *host) noteDeparture() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.turns += turnsPerDeparture
+	h.turnsUntil = h.clock.Now().Add(turnPeriod)
 }

@@ -1,6 +1,7 @@
 package balancer
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client/internal/timing"
@@ -9,8 +10,7 @@ import (
 
 // Under overload every replica is late, and so is every spare. To look for a better one costs TLS
 // handshakes, each of which takes as much of a full link as a hundred transfers, and so makes responses
-// later still. A client that sees an overload therefore makes no fast failover, sends no early probe,
-// and neither opens nor replaces a spare. It still leaves a replica that is certainly at fault.
+// later still. So a client that sees an overload opens no spare, unless its replica is at fault.
 //
 // An overloaded or stalled cluster also makes sound replicas send their clients away, since each sees only
 // its own queue. The client's backlog would then cross the links on which the quorum is trying to catch up.
@@ -24,11 +24,10 @@ const (
 	maxRefusalHold = time.Second
 	// refusalMemory is how long a refusal counts as a sign of overload. It lets the next one arrive.
 	refusalMemory = 2 * maxRefusalHold
-	// proofTimeout is how long a spare has to commit an empty write, before another is tried.
-	proofTimeout = StallTimeout + maxRefusalHold
-	// maxProofWait is how long a client waits for that. It is the longest that a failure may stop writes.
+	// maxProofWait is how long a client waits for an empty write to commit. It is the longest that a failure may stop writes,
+	// and the time for one more probe.
 	// After it, another replica may at least serve reads, as when all disks are full.
-	maxProofWait = 5 * time.Second
+	maxProofWait = 5*time.Second + pingAfter
 )
 
 // observeQueue takes a late response to a write as a sign of overload.
@@ -46,26 +45,9 @@ func (l *Link) RequestRefused(verb pb.Verb, now timing.Instant) {
 	}
 }
 
-// isCautious reports whether the active link is healthy, and there is a reason to expect it to be slow.
-func (b *Balancer) isCautious(now timing.Instant) bool {
-	l := b.active
-	if l == nil || b.state != healthy {
-		return false
-	}
-	return now < max(l.writesSlowUntil, l.refusingUntil) || b.patience.extra > 0
-}
-
-// watchCaution returns when to look whether a client that keeps a spare may open one again. A quiet
-// client's timer would otherwise stop, and nothing would notice that the reason for caution has passed.
-func (b *Balancer) watchCaution(now timing.Instant) (next timing.Instant) {
-	b.spareDeferred = b.keepSpare && b.isCautious(now)
-	if !b.spareDeferred {
-		return timing.Never
-	}
-	if b.active.requests == 0 {
-		b.patience.expire(now)
-	}
-	return now.Add(time.Second)
+// seesOverload reports whether the active link is healthy, and there is a reason to expect it to be slow.
+func (b *Balancer) seesOverload(now timing.Instant) bool {
+	return b.active != nil && b.state == healthy && now < max(b.active.writesSlowUntil, b.active.refusingUntil)
 }
 
 // needsProof reports whether the active replica stopped serving during an overload, and expects to serve again.
@@ -83,18 +65,35 @@ func (b *Balancer) needsProof(now timing.Instant) bool {
 // seekProof reports whether the spare has just committed an empty write. If it has not, seekProof
 // sends one, unless one is under way. The caller must look again within pingAfter.
 func (b *Balancer) seekProof(now timing.Instant) (proved bool) {
-	p := &b.spare.probe
-	switch {
-	case p.pending || b.spare.requests > 0:
-		return false
-	case p.proof && !p.failed && now.Since(p.ended) < baseTimeout:
-		return true
-	case !p.proof || !p.failed || now.Since(p.ended) > proofTimeout:
-		*p = probe{verb: pb.Verb_VERB_SUBMIT, sent: now, proof: true}
+	s := b.spare
+	switch p := &s.probe; {
+	case p.pending || s.isDraining():
 	case now.Since(p.ended) < pingAfter:
-		return false
+		return p.committed
+	default:
+		*p = probe{due: true, pending: true}
+		s.onTrial = cmp.Or(s.onTrial, now)
+		b.sender.WakeWriter(s)
 	}
-	p.due, p.pending = true, true
-	b.sender.WakeWriter(b.spare)
 	return false
+}
+
+// A probe is an empty write, which goes the whole way through the log.
+type probe struct {
+	due       bool // it is yet to be written
+	pending   bool // it is unanswered
+	committed bool
+	ended     timing.Instant // when the response came
+}
+
+// TakeProbe reports whether a probe is due. If so, the caller must write it, with [ProbeTag].
+func (l *Link) TakeProbe() (due bool) {
+	due = l.probe.due
+	l.probe.due = false
+	return due
+}
+
+// ProbeAnswered records the response to a probe.
+func (l *Link) ProbeAnswered(committed bool, now timing.Instant) {
+	l.probe = probe{committed: committed, ended: now}
 }

@@ -31,14 +31,13 @@ var errRetired = errors.New("the cluster no longer has a replica at this address
 
 // A replica is what one Balancer knows of one address.
 type replica struct {
-	address     string
-	host        *host           // what the whole process knows of the address
-	rank        int             // the index in Balancer.ranked
-	roundTrip   time.Duration   // the shortest that was measured, or unmeasured
-	pingLatency latencyEstimate // of pings on its links
-	degraded    bool            // it has said that its disk or link is slower than its peers'
-	lastError   error           // why the last dial failed, or nil
-	watched     bool            // watchDegraded is running
+	address   string
+	host      *host         // what the whole process knows of the address
+	rank      int           // the index in Balancer.ranked
+	roundTrip time.Duration // the shortest that was measured, or unmeasured
+	degraded  bool          // it has said that its disk or link is slower than its peers'
+	lastError error         // why the last dial failed, or nil
+	watched   bool          // watchDegraded is running
 
 	failedHandshakes int            // slow failures since the last success, for the back-off
 	turnedAway       int            // the same for quick failures, as from a replica that sheds load
