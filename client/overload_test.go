@@ -243,3 +243,21 @@ func TestALinkThatOpensDuringAnOverloadDoesNotRefuseCallsAfterIt(t *testing.T) {
 		}
 	})
 }
+
+// A caller whose calls all expire in the queue would otherwise never get ahead of its deadlines.
+func TestOnceACallHasExpiredUnsentHopelessCallsAreRefusedAtOnce(t *testing.T) {
+	inWorld(t, []float64{10, 10}, func(w *world) {
+		c := w.connected(client.Options{InOrder: true})
+		w.stream(c, time.Millisecond)
+		w.machines[0].kill()
+		time.Sleep(time.Millisecond)
+		_, err := c.Transfer(w.within(time.Millisecond), payment())
+		w.wantFailure(err, client.ErrRefused)
+		w.must(c.Connect(w.Context()))
+		var ends tally
+		c.SubmitAsync(time.Now().Add(time.Millisecond), payments(1), ends.count)
+		if ends.refused.Load() != 1 {
+			w.Error("the call was queued")
+		}
+	})
+}
