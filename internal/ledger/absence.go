@@ -27,7 +27,7 @@ func (s shard) groupChecks() []uint64 {
 // left to [table.suspect], which reports them in a way that does not depend on the secret seed.
 func (t *table) checkGroup(shard, group int) {
 	s := *t.shards[shard].Load()
-	difference, parityErrors := t.groupChecks[shard][group], 0
+	difference, parityErrors := t.tallies[shard].groupChecks[group], 0
 	for i := group * groupCells; i < min((group+1)*groupCells, len(s)); i++ {
 		c := cell(s[i].Load())
 		difference ^= uint64(c)
@@ -40,11 +40,10 @@ func (t *table) checkGroup(shard, group int) {
 	}
 }
 
-// expect records the cell that a new account should get. It hashes the id itself, so that a shard's
+// expect records the cell that a new account should get. Its caller hashes the id apart from the insertion, so that a shard's
 // two sums differ if the insertion is left out, or computes a wrong hash, ordinal or shard.
-func (t *table) expect(id *ID, o Ordinal) {
-	hash := t.hash(id)
-	t.expectedSums[hash%shardCount] += uint64(newCell(hash, o))
+func (t *table) expect(hash uint64, o Ordinal) {
+	t.tallies[hash%shardCount].expectedSum += uint64(newCell(hash, o))
 }
 
 // checkReachable reports corruption unless a search of a shard comes to a cell with this value.
@@ -68,7 +67,7 @@ func (d *Directory) checkAbsence(id *ID) {
 	t := d.table
 	hash := t.hash(id)
 	shard := int(hash % shardCount)
-	if t.sums[shard] != t.expectedSums[shard] || t.hash(new(ID)) != t.seedCheck {
+	if t.tallies[shard].sum != t.tallies[shard].expectedSum || t.hash(new(ID)) != t.seedCheck {
 		t.corrupt.Store(true)
 	}
 	s := *t.shards[shard].Load()

@@ -57,14 +57,17 @@ func (d *Directory) attributes(o Ordinal) *attributes {
 //
 // Methods that only read, such as Get, may run concurrently. Any other method needs exclusive access.
 type Accounts struct {
-	directory     Directory
-	balances      []*balancePage
-	checks        []*checkPage
-	shared        []bool         // for each page of balances, whether a snapshot may be reading it
-	snapshots     []*Snapshot    // not yet seen to be released, oldest first
-	spare         []*balancePage // free pages, for copies
-	attributesSum uint64         // see [checksum]
-	tree          hashTree
+	directory Directory
+	balances  []*balancePage
+	checks    []*checkPage
+	shared    []bool         // for each page of balances, whether a snapshot may be reading it
+	snapshots []*Snapshot    // not yet seen to be released, oldest first
+	spare     []*balancePage // free pages, for copies
+	tree      hashTree
+
+	changes     changeLog      // since the last checkpoint
+	spareChunks []*changeChunk // free memory for that log
+	sharesTaken int            // by [Accounts.NextShare]
 
 	standings  standingColumn
 	amendments vector[amendment] // in the order of the accounts' first amendments
@@ -78,6 +81,7 @@ type Accounts struct {
 	attributesArena arena[[pageAccounts]attributes]
 	balanceArena    arena[balancePage]
 	checkArena      arena[checkPage]
+	chunkArena      arena[changeChunk]
 }
 
 // NewAccounts returns an empty ledger.
@@ -126,34 +130,37 @@ func (a *Accounts) writable(o Ordinal) *int64 {
 
 // add appends an account to the columns and to the hash tree, but not to the table.
 func (a *Accounts) add(t attributes) {
-	o := a.appendRow(t)
+	a.grow(a.directory.count + 1)
+	o := Ordinal(a.directory.count)
+	a.directory.setAttributes(o, t)
+	a.directory.table.expect(a.directory.table.hash(&a.directory.attributes(o).id), o)
 	a.tree.insert(o, t.hash(o)+balanceHash(o, 0))
-	a.setBalance(o, 0)
+	page, row := o.locate()
+	*a.writable(o), present(a.checks[page])[row] = 0, balanceCheck(0)
 }
 
-// appendRow appends an account to the columns. The caller must set the account's balance, and add the account to the hash tree.
-func (a *Accounts) appendRow(t attributes) Ordinal {
-	if uint64(a.directory.count) == math.MaxUint32 {
+// grow extends the columns to count accounts. The caller must fill the new rows, and add them to the hash tree.
+func (a *Accounts) grow(count int) {
+	if uint64(count) > math.MaxUint32 {
 		panic("ledger: more accounts than ordinals") // the limit on accounts is reached first
 	}
-	if a.directory.count%pageAccounts == 0 {
+	for len(a.balances)*pageAccounts < count {
 		a.directory.pages = append(a.directory.pages, a.attributesArena.next())
 		a.balances = append(a.balances, a.balanceArena.next())
 		a.checks = append(a.checks, a.checkArena.next())
 		a.shared = append(a.shared, false)
-		// After a snapshot, nearly every page is copied within a moment, and page faults on that
+		// After a snapshot of all accounts, nearly every page is copied within a moment, and page faults on that
 		// much new memory would stall execution. So each page comes with a pre-faulted spare.
 		spare := a.balanceArena.next()
 		spare[0] = 0
 		a.spare = append(a.spare, spare)
 	}
-	a.directory.count++
-	o := Ordinal(a.directory.count)
+	a.directory.count = count
+}
+
+func (d *Directory) setAttributes(o Ordinal, t attributes) {
 	t.check = t.checkWord()
-	*a.directory.attributes(o) = t
-	a.attributesSum += t.checksum(o)
-	a.directory.table.expect(&a.directory.attributes(o).id, o)
-	return o
+	*d.attributes(o) = t
 }
 
 // Prefix returns the directory as it was when it had at most count accounts.

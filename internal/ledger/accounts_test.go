@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
 func numbered(n int) (id ID) {
@@ -139,14 +141,18 @@ func TestSnapshotsStandStill(t *testing.T) {
 	}
 }
 
-const minParallelAccounts = 1 << 16
+func newRestorer(count int) *Restorer {
+	r := NewRestorer(count, work.Team{Size: 3})
+	r.Grow(count)
+	return r
+}
 
 func restore(count int, attributes, balances []byte) (*Accounts, error) {
-	r := NewRestorer(count)
-	if err := errors.Join(r.AddAttributes(attributes, count), r.AddBalances(balances, count)); err != nil {
+	r := newRestorer(count)
+	if err := errors.Join(r.AddAttributes(attributes, 0, count), r.AddBalances(balances, 0, count)); err != nil {
 		return nil, err
 	}
-	return r.Finish(minParallelAccounts, nil)
+	return r.Finish()
 }
 
 func TestASnapshotNeedsNoNewMemory(t *testing.T) {
@@ -163,7 +169,7 @@ func TestASnapshotNeedsNoNewMemory(t *testing.T) {
 }
 
 func TestRestore(t *testing.T) {
-	for _, count := range []int{0, 1, 3*pageAccounts + 7, 3 * minParallelAccounts} {
+	for _, count := range []int{0, 1, 3*pageAccounts + 7, 3 << 16} {
 		want := populated(count)
 		s := want.Snapshot()
 		attributes, balances := s.AppendAttributes(nil, 0, count), s.AppendBalances(nil, 0, count)

@@ -82,7 +82,7 @@ func block[T any](count int) []T {
 func prefaultedBlock[T any](count int) []T {
 	s := block[T](count)
 	bytes := bytesOf(s)
-	workers := workersFor(len(bytes) > maxBlockBytes)
+	workers := work.Scheduler(nil).Team(len(bytes) > maxBlockBytes).Size
 	work.Parallel(workers, workers, func(worker, _ int) {
 		for at := len(bytes) / workers * worker; at < len(bytes)/workers*(worker+1); at += 4 << 10 {
 			bytes[at] = 0
@@ -93,14 +93,4 @@ func prefaultedBlock[T any](count int) []T {
 
 func bytesOf[T any](s []T) []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(s))), len(s)*int(unsafe.Sizeof(s[0])))
-}
-
-const maxWorkers = 4
-
-// workersFor returns how many cores should do a job.
-func workersFor(large bool) int {
-	if large {
-		return maxWorkers
-	}
-	return 1
 }

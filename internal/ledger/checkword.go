@@ -6,7 +6,7 @@ import (
 	"math/bits"
 )
 
-// A [checksum] covers all accounts, and so only a pass over all of them can check it. An answer can't wait
+// A [verification] reads millions of accounts. An answer can't wait
 // for that. So each account also has check words, which are verified whenever it is read: one for its attributes,
 // one for its balance, and a parity bit in its cell of the table. Each finds any one flipped bit.
 //
@@ -58,12 +58,9 @@ func (a *Accounts) addToBalance(o Ordinal, amount int64) {
 	present(a.checks[page])[row] ^= balanceCheck(*balance ^ (*balance + amount))
 	a.tree.update(o, *balance, *balance+amount)
 	*balance += amount
-}
-
-// setBalance gives an account its first balance. It leaves the hash tree to the caller.
-func (a *Accounts) setBalance(o Ordinal, balance int64) {
-	page, row := o.locate()
-	*a.writable(o), present(a.checks[page])[row] = balance, balanceCheck(balance)
+	if amount != 0 {
+		a.logChange(o, *balance)
+	}
 }
 
 // cellParityBit is the lowest bit of the high half of a cell. It makes the number of set bits even.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"unsafe"
 )
@@ -187,14 +188,15 @@ func TestAWrongMoveToALargerShardHidesNoAccount(t *testing.T) {
 
 func TestAWrongHashInARestorationHidesNoAccount(t *testing.T) {
 	const count = 1000
-	snapshot, r := openedAccounts(count).Snapshot(), NewRestorer(count)
-	err := errors.Join(
-		r.AddAttributes(snapshot.AppendAttributes(nil, 0, count), count),
-		r.AddBalances(snapshot.AppendBalances(nil, 0, count), count))
+	source, r, batch := openedAccounts(count).directory, newRestorer(count), new(tableBatch)
 	d := &r.accounts.directory
-	entries := d.partition([maxWorkers][]tableEntry{}, 0, count, 1)[0]
-	entries[4].hash ^= 1 << 50
-	if err = errors.Join(err, d.insertAll(entries)); err != nil {
+	for o := Ordinal(1); o <= count; o++ {
+		d.setAttributes(o, *source.attributes(o))
+		batch.add(d, o)
+	}
+	entries := batch.entries[d.table.hash(new(d.ID(5)))%shardCount]
+	entries[slices.IndexFunc(entries, func(e tableEntry) bool { return e.ordinal == 5 })].hash ^= 1 << 50
+	if err := r.insertBatch(batch); err != nil {
 		t.Fatal(err)
 	}
 	if hiddenSilently(r.accounts, d.ID(5)) {
@@ -222,11 +224,11 @@ func TestASearchThatMissesAnAccountInASoundTableIsFound(t *testing.T) {
 func TestNoReadOfAnUnknownAccountFailsInSoundMemory(t *testing.T) {
 	const count = 20_000
 	grown := populated(count)
-	snapshot, restorer := grown.Snapshot(), NewRestorer(count)
+	snapshot, restorer := grown.Snapshot(), newRestorer(count)
 	err := errors.Join(
-		restorer.AddAttributes(snapshot.AppendAttributes(nil, 0, count), count),
-		restorer.AddBalances(snapshot.AppendBalances(nil, 0, count), count))
-	restored, finishErr := restorer.Finish(0, nil)
+		restorer.AddAttributes(snapshot.AppendAttributes(nil, 0, count), 0, count),
+		restorer.AddBalances(snapshot.AppendBalances(nil, 0, count), 0, count))
+	restored, finishErr := restorer.Finish()
 	if err = errors.Join(err, finishErr); err != nil {
 		t.Fatal(err)
 	}

@@ -6,6 +6,10 @@ const (
 	treeFanoutBits = 5
 	treeFanout     = 1 << treeFanoutBits
 	treeLevels     = 4
+
+	// A block is the accounts below one node of this level. It is the unit of a [verification].
+	blockLevel    = 2
+	blockAccounts = 1 << (treeFanoutBits * (blockLevel + 1))
 )
 
 // A hashTree is a Merkle tree over all accounts, built on an incremental hash: a node is the sum of
@@ -17,6 +21,8 @@ const (
 type hashTree struct {
 	levels [treeLevels][]uint64 // the children of the first level are accounts
 	root   uint64
+	// standings is how much of each block's hash comes from standings, which a snapshot does not have. It may be shorter than the blocks.
+	standings []uint64
 }
 
 // Hash returns a hash of all accounts, open holds and writers. It depends only on what those are, and not
@@ -50,21 +56,6 @@ func (t *hashTree) insert(o Ordinal, hash uint64) {
 	t.add(o, hash)
 }
 
-// preallocate makes room in an empty tree for count accounts.
-func (t *hashTree) preallocate(count int) {
-	t.levels[0] = make([]uint64, 0, (count+treeFanout-1)/treeFanout)
-}
-
-// load adds part of an account's hash to the first level alone. The account is the next, or
-// has been loaded before. The tree is not valid until [hashTree.sumUpperLevels] has run.
-func (t *hashTree) load(o Ordinal, hash uint64) {
-	node := int(o-1) >> treeFanoutBits
-	if node == len(t.levels[0]) {
-		t.levels[0] = append(t.levels[0], 0)
-	}
-	t.levels[0][node] += hash
-}
-
 // sumUpperLevels computes the rest of the tree from the first level.
 func (t *hashTree) sumUpperLevels() {
 	for level := 1; level < treeLevels; level++ {
@@ -83,6 +74,29 @@ func (t *hashTree) sumUpperLevels() {
 // update takes in a change of an account's balance.
 func (t *hashTree) update(o Ordinal, before, after int64) {
 	t.add(o, balanceHash(o, after)-balanceHash(o, before))
+}
+
+// addToStanding takes in a change of the hash of an account's standing.
+func (t *hashTree) addToStanding(o Ordinal, difference uint64) {
+	block := int(o-1) / blockAccounts
+	for block >= len(t.standings) {
+		t.standings = append(t.standings, 0)
+	}
+	t.standings[block] += difference
+	t.add(o, difference)
+}
+
+// withoutStandings returns what the root says of the attributes and balances in a range of blocks.
+func (t *hashTree) withoutStandings(first, end int) uint64 {
+	sum := t.root
+	for block, hash := range t.levels[blockLevel] {
+		if block < first || block >= end {
+			sum -= hash
+		} else if block < len(t.standings) {
+			sum -= t.standings[block]
+		}
+	}
+	return sum
 }
 
 func (t *hashTree) add(o Ordinal, difference uint64) {

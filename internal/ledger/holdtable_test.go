@@ -39,9 +39,9 @@ func TestManyHoldsExpireInOrderAndSnapshotsKeepThem(t *testing.T) {
 		}
 	}
 
-	s, r := a.Snapshot(), NewRestorer(accounts)
+	s, r := a.Snapshot(), newRestorer(accounts)
 	rows := s.AppendHolds(nil, 0, len(open))
-	if r.AddAttributes(s.AppendAttributes(nil, 0, accounts), accounts) != nil || r.AddBalances(s.AppendBalances(nil, 0, accounts), accounts) != nil || r.AddHolds(rows, len(open)) != nil {
+	if r.AddAttributes(s.AppendAttributes(nil, 0, accounts), 0, accounts) != nil || r.AddBalances(s.AppendBalances(nil, 0, accounts), 0, accounts) != nil || r.AddHolds(rows, len(open)) != nil {
 		t.Fatal("the snapshot can't be restored")
 	}
 	if r.accounts.Hash() != a.Hash() || !bytes.Equal(r.accounts.Snapshot().AppendHolds(nil, 0, len(open)), rows) {

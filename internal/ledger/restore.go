@@ -1,67 +1,93 @@
 package ledger
 
 import (
-	"errors"
+	"encoding/binary"
 	"fmt"
 	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
-// A Restorer rebuilds the accounts from what a [Snapshot] encoded. An account's attributes must be
-// added before its balance, and may be added long before. Amendments and holds come after all balances.
+// A Restorer rebuilds the accounts from what a [Snapshot] encoded: first attributes, then balances, then each delta,
+// and then the rest. AddAttributes, AddBalances and AddChanges may each get several parts at once.
 type Restorer struct {
-	accounts          *Accounts
-	indexed, balanced int  // how many accounts are in the table, and how many have balances
-	summed            bool // the hash tree is complete
+	accounts *Accounts
+	team     work.Team
+	balanced atomic.Int64 // how many accounts have balances
+	summed   bool         // the check words and the hash tree are complete
+
+	shardLocks [shardCount]sync.Mutex
+	batches    sync.Pool     // of *tableBatch
+	batchCount atomic.Uint32 // so far
 }
 
 // NewRestorer prepares for about this many accounts.
-func NewRestorer(count int) *Restorer {
+func NewRestorer(count int, team work.Team) *Restorer {
 	a, pages := NewAccounts(), (count+pageAccounts-1)/pageAccounts
 	a.attributesArena.preallocate(pages)
 	a.balanceArena.preallocate(2 * pages) // half for the copies that a snapshot causes
 	a.checkArena.preallocate(pages)
 	a.directory.table.preallocate(count)
-	a.tree.preallocate(count)
-	return &Restorer{accounts: a}
+	return &Restorer{accounts: a, team: team, batches: sync.Pool{New: func() any { return new(tableBatch) }}}
 }
 
-// AddAttributes takes the next count accounts, as AppendAttributes encoded them.
-func (r *Restorer) AddAttributes(encoded []byte, count int) error {
-	rows := wire.NewReader(encoded)
-	for ; count > 0 && rows.Len() > 0; count-- {
-		var t attributes
-		rows.Fill(t.id[:])
-		rows.Fill(t.currency[:])
-		t.overdraft = int64(rows.Uvarint() - 1)
-		rows.Require(t.overdraft >= Unlimited && t.currency.valid())
-		o := r.accounts.appendRow(t)
-		r.accounts.tree.load(o, t.hash(o))
+// Grow makes room for the attributes of count accounts in all.
+func (r *Restorer) Grow(count int) { r.accounts.grow(count) }
+
+// AddAttributes takes what AppendAttributes encoded, and inserts those accounts into the table.
+func (r *Restorer) AddAttributes(encoded []byte, skip, count int) error {
+	d, batch := &r.accounts.directory, r.batches.Get().(*tableBatch)
+	for o := Ordinal(skip + 1); count > 0 && len(encoded) > idBytes+len(Currency{}) && d.has(o); o, count = o+1, count-1 {
+		limit, rest, ok := uvarint(encoded[idBytes+len(Currency{}):])
+		t := attributes{id: ID(encoded), currency: Currency(encoded[idBytes:]), overdraft: int64(limit - 1)}
+		if !ok || t.overdraft < Unlimited || !t.currency.valid() {
+			break
+		}
+		d.setAttributes(o, t)
+		batch.add(d, o)
+		encoded = rest
 	}
-	rows.Require(count == 0)
-	if err := rows.Finish(); err != nil {
-		return fmt.Errorf("accounts' attributes: %w", err)
+	if err := endRows("accounts' attributes", encoded, count); err != nil {
+		return err
 	}
-	return nil
+	return r.insertBatch(batch)
 }
 
-// AddBalances takes the next count balances, as AppendBalances encoded them.
-func (r *Restorer) AddBalances(encoded []byte, count int) error {
-	rows := wire.NewReader(encoded)
-	for ; count > 0 && rows.Len() > 0 && r.balanced < r.accounts.directory.count; count-- {
-		r.balanced++
-		o, balance := Ordinal(r.balanced), rows.Varint()
-		r.accounts.setBalance(o, balance)
-		r.accounts.tree.load(o, balanceHash(o, balance))
+// AddBalances takes what AppendBalances encoded.
+func (r *Restorer) AddBalances(encoded []byte, skip, count int) error {
+	r.balanced.Add(int64(count))
+	for o := uint64(skip + 1); count > 0 && r.readBalance(&encoded, o); o++ {
+		count--
 	}
-	rows.Require(count == 0)
-	if err := rows.Finish(); err != nil {
-		return fmt.Errorf("accounts' balances: %w", err)
+	return endRows("accounts' balances", encoded, count)
+}
+
+// AddChanges takes what AppendChanges encoded.
+func (r *Restorer) AddChanges(encoded []byte, count int) error {
+	for o := uint64(0); count > 0; count-- {
+		gap, rest, ok := uvarint(encoded)
+		if !ok || o+gap <= o || !r.readBalance(&rest, o+gap) {
+			break
+		}
+		o, encoded = o+gap, rest
 	}
-	return nil
+	return endRows("changed balances", encoded, count)
+}
+
+// readBalance takes an account's balance from the front of some bytes. It reports false if either is missing.
+func (r *Restorer) readBalance(encoded *[]byte, ordinal uint64) bool {
+	balance, size := binary.Varint(*encoded)
+	if size <= 0 || ordinal > uint64(r.accounts.directory.count) {
+		return false
+	}
+	page, row := Ordinal(ordinal).locate()
+	present(r.accounts.balances[page])[row] = balance
+	*encoded = (*encoded)[size:]
+	return true
 }
 
 // AddWriters takes the next count writers, as AppendWriters encoded them.
@@ -136,71 +162,74 @@ func endRows(table string, rest []byte, count int) error {
 	return nil
 }
 
-// Index inserts the accounts that were added so far into the table, so that Finish need not.
-func (r *Restorer) Index() error { return r.index(nil, 1) }
-
-// index works in rounds of two phases. First each worker hashes some of the accounts. Then each
-// worker inserts the accounts that belong in its own range of the table's shards.
-func (r *Restorer) index(scheduler work.Scheduler, workers int) error {
-	const roundAccounts = 1 << 18
-	d := &r.accounts.directory
-	var sorted [maxWorkers][maxWorkers][]tableEntry // by the worker that hashed them, then the one that inserts them
-	var errs [maxWorkers]error
-	for r.indexed < d.count && errors.Join(errs[:]...) == nil {
-		first, count := r.indexed, min(d.count-r.indexed, roundAccounts)
-		scheduler.Parallel("hashing of accounts", workers, workers, func(worker, _ int) {
-			sorted[worker] = d.partition(sorted[worker], first+count*worker/workers, first+count*(worker+1)/workers, workers)
-		})
-		scheduler.Parallel("insertion of accounts", workers, workers, func(worker, _ int) {
-			for from := 0; from < workers && errs[worker] == nil; from++ {
-				errs[worker] = d.insertAll(sorted[from][worker])
-			}
-		})
-		r.indexed += count
-	}
-	return errors.Join(errs[:]...)
-}
-
-// Finish returns the accounts. If at least minParallelAccounts are not in the table yet, several
-// workers insert them.
-func (r *Restorer) Finish(minParallelAccounts int, scheduler work.Scheduler) (*Accounts, error) {
+// Finish returns the accounts.
+func (r *Restorer) Finish() (*Accounts, error) {
 	if err := r.endBalances(); err != nil {
 		return nil, err
 	}
-	return r.accounts, r.index(scheduler, workersFor(r.balanced-r.indexed >= minParallelAccounts))
+	return r.accounts, nil
 }
 
-// endBalances completes the hash tree, once every account has its balance.
+// endBalances computes the balances' check words and the hash tree, once every account has its last balance.
 func (r *Restorer) endBalances() error {
-	if count := r.accounts.directory.count; r.balanced != count {
-		return fmt.Errorf("%d accounts have %d balances", count, r.balanced)
+	a, count := r.accounts, r.accounts.directory.count
+	if balanced := r.balanced.Load(); balanced != int64(count) {
+		return fmt.Errorf("%d accounts have %d balances", count, balanced)
 	}
-	if !r.summed {
-		r.accounts.tree.sumUpperLevels()
-		r.summed = true
+	if r.summed {
+		return nil
 	}
+	leaves := block[uint64]((count + treeFanout - 1) / treeFanout)
+	r.team.Parallel("hashing of accounts", (count+blockAccounts-1)/blockAccounts, func(_, piece int) {
+		for i := piece * blockAccounts; i < min((piece+1)*blockAccounts, count); i++ {
+			o := Ordinal(i + 1)
+			page, row := o.locate()
+			balance := a.uncheckedBalance(o)
+			present(a.checks[page])[row] = balanceCheck(balance)
+			leaves[i/treeFanout] += a.directory.attributes(o).hash(o) + balanceHash(o, balance)
+		}
+	})
+	a.tree.levels[0] = leaves
+	a.tree.sumUpperLevels()
+	r.summed = true
 	return nil
 }
 
-// A tableEntry is an account that is about to be inserted into the table.
+// A tableBatch is some accounts that are about to be inserted into the table, by shard.
+type tableBatch struct {
+	entries      [shardCount][]tableEntry
+	expectedSums [shardCount]uint64 // see [table.expect]
+}
+
 type tableEntry struct {
 	hash    uint64
 	ordinal Ordinal
 }
 
-// partition hashes the accounts with ordinals in (after, through], and divides them by their shards
-// among the first shares lists.
-func (d *Directory) partition(lists [maxWorkers][]tableEntry, after, through, shares int) [maxWorkers][]tableEntry {
-	for i := range lists {
-		lists[i] = lists[i][:0]
+func (b *tableBatch) add(d *Directory, o Ordinal) {
+	id := &d.attributes(o).id
+	hash, again := d.table.hash(id), d.table.hash(id)
+	b.entries[hash%shardCount] = append(b.entries[hash%shardCount], tableEntry{hash, o})
+	b.expectedSums[again%shardCount] += uint64(newCell(again, o))
+}
+
+// insertBatch empties a batch into the table. Batches begin at shards that lie far apart, so that they seldom wait for each other.
+func (r *Restorer) insertBatch(b *tableBatch) error {
+	const goldenStep = 159
+	d, first := &r.accounts.directory, r.batchCount.Add(1)*goldenStep
+	for step := range uint32(shardCount) {
+		i := (first + step) % shardCount
+		r.shardLocks[i].Lock()
+		d.table.tallies[i].expectedSum += b.expectedSums[i]
+		err := d.insertAll(b.entries[i])
+		r.shardLocks[i].Unlock()
+		if err != nil {
+			return err
+		}
+		b.entries[i], b.expectedSums[i] = b.entries[i][:0], 0
 	}
-	for i := after; i < through; i++ {
-		ordinal := Ordinal(i + 1)
-		hash := d.table.hash(&d.attributes(ordinal).id)
-		list := &lists[int(hash%shardCount)*shares/shardCount]
-		*list = append(*list, tableEntry{hash, ordinal})
-	}
-	return lists
+	r.batches.Put(b)
+	return nil
 }
 
 // insertAll inserts accounts into the table. It overlaps its cache misses as Resolve does.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/binary"
+	"iter"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -21,17 +22,38 @@ type Snapshot struct {
 	freedCells []slot // likewise, of the holds that have ended
 
 	verification verification
+
+	changes []changeBucket // since the previous checkpoint; see [Accounts.Checkpoint]
+	delta   deltaEncoder
 }
 
 // Snapshot freezes the accounts and the holds. Release it to stop the copying of pages.
-func (a *Accounts) Snapshot() *Snapshot {
-	a.reclaim()
-	for page := range a.shared {
+func (a *Accounts) Snapshot() *Snapshot { return a.snapshot(a.newVerification(0, 1)) }
+
+// Checkpoint is a [Accounts.Snapshot] that also takes over the changes since the last call. It freezes only the balances that
+// it will verify, and the ranges that rewritten yields as skip and count. No other balance may be read from it.
+func (a *Accounts) Checkpoint(rewritten iter.Seq2[int, int]) *Snapshot {
+	s := a.NextShare()
+	for skip, count := range rewritten {
+		a.share(skip, skip+count)
+	}
+	s.changes, a.changes = a.changes.buckets, changeLog{}
+	return s
+}
+
+// share makes execution copy the balances of the accounts in (after, through] before it changes them.
+func (a *Accounts) share(after, through int) {
+	for page := after / pageAccounts; page*pageAccounts < through; page++ {
 		a.shared[page] = true
 	}
+}
+
+func (a *Accounts) snapshot(v verification) *Snapshot {
+	a.reclaim()
+	a.share(v.first, v.end)
 	s := &Snapshot{Directory: a.directory, balances: slices.Clone(a.balances), amendments: a.amendments.snapshot()}
 	s.holds = holdRows{a.holds.cells, a.holds.heap.snapshot()}
-	s.verification.expected = a.expectedChecksum()
+	s.verification = v
 	a.snapshots = append(a.snapshots, s)
 	return s
 }
@@ -39,6 +61,7 @@ func (a *Accounts) Snapshot() *Snapshot {
 // Release ends the snapshot, which must not be read again.
 func (s *Snapshot) Release() {
 	s.balances, s.amendments, s.holds = nil, vector[amendment]{}, holdRows{}
+	s.delta = deltaEncoder{}
 	s.released.Store(true)
 }
 
@@ -64,6 +87,9 @@ func (a *Accounts) reclaim() {
 	for len(a.snapshots) > 0 && a.snapshots[0].released.Load() {
 		a.spare = append(a.spare, a.snapshots[0].replaced...)
 		a.holds.cells.free = append(a.holds.cells.free, a.snapshots[0].freedCells...)
+		for _, bucket := range a.snapshots[0].changes {
+			a.spareChunks = append(a.spareChunks, bucket.chunks...)
+		}
 		a.snapshots = slices.Delete(a.snapshots, 0, 1)
 		if len(a.snapshots) == 0 {
 			a.holds.heap.onSnapshotsReleased()

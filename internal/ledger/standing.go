@@ -133,12 +133,12 @@ func (a *Accounts) changeStanding(o Ordinal, edit func(*standing)) {
 		c.free = append(c.free, c.slotOf(o))
 		c.setSlot(o, 0)
 		present(a.checks[page])[row] ^= hasStanding
-		a.tree.add(o, -before)
+		a.tree.addToStanding(o, -before)
 		return
 	}
 	after := s.hash(o)
 	s.check = uint32(after)
-	a.tree.add(o, after-before)
+	a.tree.addToStanding(o, after-before)
 }
 
 func accountOf(t *attributes, balance, held int64, c controls) Account {

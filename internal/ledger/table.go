@@ -18,17 +18,23 @@ type table struct {
 	// seed is secret, so that a client can't choose ids that collide. It decides
 	// where a word lies in the table and nothing that can be observed, so it may
 	// differ between replicas and between runs of one simulation.
-	seed   maphash.Seed
-	shards [shardCount]atomic.Pointer[shard]
-	counts [shardCount]int    // of the cells that each shard has in use
-	sums   [shardCount]uint64 // of each shard's cells; see [checksum]
-
-	groupChecks  [shardCount][]uint64 // see [groupCells]
-	expectedSums [shardCount]uint64   // see [table.expect]
-	seedCheck    uint64               // the hash of the zero id, as a check word for the seed
+	seed      maphash.Seed
+	shards    [shardCount]atomic.Pointer[shard]
+	seedCheck uint64 // the hash of the zero id, as a check word for the seed
 
 	corrupt atomic.Bool           // see [Directory.Corruption]
 	strays  atomic.Pointer[stray] // see [table.keepStrays]
+
+	tallies [shardCount]tally
+}
+
+// A tally is what the goroutine that inserts keeps about one shard. It fills two cache lines, so that shards can be loaded side by side.
+type tally struct {
+	count       int      // of the cells in use
+	sum         uint64   // of the cells; see [verification]
+	expectedSum uint64   // see [table.expect]
+	groupChecks []uint64 // see [groupCells]
+	_           [80]byte
 }
 
 func newTable() *table {
@@ -41,7 +47,7 @@ func newTable() *table {
 }
 
 func (t *table) setShard(i int, s shard) {
-	t.groupChecks[i] = s.groupChecks()
+	t.tallies[i].groupChecks = s.groupChecks()
 	t.shards[i].Store(&s)
 }
 
@@ -75,7 +81,7 @@ func (t *table) first(hash uint64) cell {
 func (t *table) touch(hash uint64) uint64 {
 	s := *t.shards[hash%shardCount].Load()
 	home := s.home(hash)
-	return s[home].Load() + t.groupChecks[hash%shardCount][home/groupCells]
+	return s[home].Load() + t.tallies[hash%shardCount].groupChecks[home/groupCells]
 }
 
 // find returns the first ordinal that has hash's tag and for which accept is true, or zero.
@@ -105,7 +111,7 @@ func (t *table) insert(hash uint64, ordinal Ordinal, same func(Ordinal) bool) bo
 	i := int(hash % shardCount)
 	s := *t.shards[i].Load()
 	// The load limit runs from 1/2 for the first shard to 3/4 for the last.
-	if (t.counts[i]+1)*4*shardCount > len(s)*(2*shardCount+i) {
+	if (t.tallies[i].count+1)*4*shardCount > len(s)*(2*shardCount+i) {
 		s = s.doubled()
 		t.replaceShard(i, s)
 	}
@@ -124,9 +130,9 @@ func (t *table) insert(hash uint64, ordinal Ordinal, same func(Ordinal) bool) bo
 func (t *table) fill(i, at int, value uint64) {
 	s := *t.shards[i].Load()
 	s[at].Store(value)
-	t.counts[i]++
-	t.sums[i] += value
-	t.groupChecks[i][at/groupCells] ^= value
+	t.tallies[i].count++
+	t.tallies[i].sum += value
+	t.tallies[i].groupChecks[at/groupCells] ^= value
 	t.checkReachable(s, value)
 }
 
@@ -134,7 +140,7 @@ func (t *table) fill(i, at int, value uint64) {
 func (t *table) replaceShard(i int, larger shard) {
 	old := *t.shards[i].Load()
 	t.keepStrays(old)
-	for group := range t.groupChecks[i] {
+	for group := range t.tallies[i].groupChecks {
 		t.checkGroup(i, group)
 	}
 	t.setShard(i, larger)
@@ -158,7 +164,7 @@ func (t *table) preallocate(count int) {
 	cells := shard(prefaultedBlock[atomic.Uint64](total))
 	for i := range t.shards {
 		empty := cells[:size(i)]
-		t.groupChecks[i] = empty.zeroChecks()
+		t.tallies[i].groupChecks = empty.zeroChecks()
 		t.shards[i].Store(&empty)
 		cells = cells[size(i):]
 	}

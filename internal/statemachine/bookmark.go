@@ -10,7 +10,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
-// A checkpoint writes every balance, so checkpoints are far apart, and executing the log between
+// A checkpoint writes millions of balances, so checkpoints are far apart, and executing the log between
 // two of them takes seconds. Nearly all of that time goes to finding out what the segments already
 // say: which operations were new, which accounts they named, and what came of them. So a restart
 // redoes the records up to the last bookmark, and executes only the entries after the bookmark.

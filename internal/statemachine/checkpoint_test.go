@@ -18,9 +18,9 @@ func TestUnchangedPartsAreNotWrittenAgain(t *testing.T) {
 		accounts.Execute(&op, new(ledger.Resolved), ledger.Unbounded())
 	}
 	write := func(earlier *checkpoint.Manifest) *checkpoint.Manifest {
-		w := checkpoint.Writer{Manifest: checkpoint.Manifest{Oldest: 1}, State: tablesOf(accounts, new(cuts)), PartRows: defaults.PartRows, ChunkBytes: 64}
+		w := checkpoint.Writer{Manifest: checkpoint.Manifest{Oldest: 1}, State: tablesOf(accounts, new(cuts), checkpoint.Rotation{}), PartRows: defaults.PartRows, ChunkBytes: 64}
 		for w.More() {
-			if _, err := w.WritePart(blobs, earlier, func(err error) { check(t, err) }); err != nil {
+			if err := w.Step(blobs, earlier, func(err error) { check(t, err) }); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -55,20 +55,18 @@ func TestALoaderReadsAttributesOnceAcrossCheckpoints(t *testing.T) {
 			accounts.Execute(&op, new(ledger.Resolved), ledger.Unbounded())
 		}
 		accounts.Execute(&ledger.Op{Kind: ledger.Transfer, Debit: ledger.ID{1, 1}, Credit: ledger.ID{1, 2}, Amount: 1}, new(ledger.Resolved), ledger.Unbounded())
-		w := checkpoint.Writer{Manifest: checkpoint.Manifest{Oldest: 1}, State: tablesOf(accounts, new(cuts)), PartRows: defaults.PartRows, ChunkBytes: chunkBytes}
+		w := checkpoint.Writer{Manifest: checkpoint.Manifest{Oldest: 1}, State: tablesOf(accounts, new(cuts), checkpoint.Rotation{}), PartRows: defaults.PartRows, ChunkBytes: chunkBytes}
 		for w.More() {
-			if _, err := w.WritePart(blobs, nil, func(err error) { check(t, err) }); err != nil {
+			if err := w.Step(blobs, nil, func(err error) { check(t, err) }); err != nil {
 				t.Fatal(err)
 			}
 		}
 		return must(checkpoint.Read(blobs, must(w.Finish(blobs, nil))))
 	}
 	for _, laterChunkBytes := range []int{64, 100} {
-		loader, loaded := checkpoint.NewLoader(blobs, format.NewState, defaults.ReadAheadRows, nil), 0
+		loader := checkpoint.NewLoader(blobs, format.NewState, defaults.ParallelRestoreRows, nil)
 		early := write(200, 64)
-		for must(loader.Advance(early)) {
-			loaded++
-		}
+		loaded := must(loader.Advance(early))
 		late := write(150, laterChunkBytes)
 		if laterChunkBytes == 64 {
 			err := blobs.Collect(func(hash blob.Hash) bool { return hash != early.Table(checkpoint.AttributesTable).Parts[0].Ref.Hash })

@@ -8,12 +8,12 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
 )
 
-// hashStepRows is how many records, holds or accounts one call of Flush hashes, which takes about 10 ms.
+// hashStepRows is how many records, holds or accounts one call of WriteState hashes, which takes about 10 ms.
 const hashStepRows = 64 << 10
 
 // A cutHasher computes the cuts' digests. A digest covers every record since the previous cut, with its
 // accounts' ids, and each id costs a cache miss. So execution only stages the work as each segment ends, and
-// Flush does it. A log pays nothing until its first cut.
+// WriteState does it. A log pays nothing until its first cut.
 type cutHasher struct {
 	digest   *ledger.Digest // of the next cut
 	previous [32]byte       // the digest of the latest cut

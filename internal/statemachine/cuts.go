@@ -11,7 +11,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
-// A cut costs execution one copy-on-write snapshot, and makes a checkpoint fall on its entry. Flush hashes the snapshot,
+// A cut costs execution one copy-on-write snapshot, and makes a checkpoint fall on its entry. WriteState hashes the snapshot,
 // and writes it as frozen tables of that checkpoint, which later checkpoints list again. So a cut takes no memory
 // once it is written, and is confirmed, copied, scrubbed and repaired as any other part of a checkpoint is.
 
@@ -19,7 +19,7 @@ const (
 	// KeptCuts is how many of the latest cuts can be read.
 	KeptCuts = 4
 	// cutRowsPerMillisecond sets the least time from one cut to the next, by the first one's accounts and holds.
-	// BenchmarkCut shows several times that pace. So cuts can't keep Flush from writing history.
+	// BenchmarkCut shows several times that pace. So cuts can't keep other checkpoints from being written.
 	cutRowsPerMillisecond = 1000
 )
 
@@ -89,7 +89,7 @@ func (c *cuts) tables() checkpoint.StateSnapshot {
 	if c.hasher == nil {
 		return state
 	}
-	// When Flush comes to these tables, it has hashed all that precedes the checkpoint, and nothing later.
+	// When WriteState comes to these tables, it has hashed all that precedes the checkpoint, and nothing later.
 	kept, hasher := c.kept, c.hasher
 	appendList := func(b []byte, _, _ int) []byte { return appendCuts(b, hasher.digest.AppendState(nil), kept) }
 	state.Tables = []checkpoint.TableSnapshot{{Name: cutsTable, Rows: 1, Append: appendList}}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -140,5 +141,8 @@ func (s *replicatedState) beginCheckpoint() {
 	if s.rules().KeepsIDs {
 		manifest.SpentIDs = s.spent.encode()
 	}
-	s.history.StageCheckpoint(manifest, tablesOf(s.accounts, &s.cuts), s.chunkBytes())
+	count, listed := s.accounts.Changes()
+	changes := checkpoint.Changes{Rows: s.accounts.Directory().Len(), Count: count, Listed: listed && s.rules().Deltas}
+	rotation := s.history.Rotate(changes, s.chunkBytes())
+	s.history.StageCheckpoint(manifest, tablesOf(s.accounts, &s.cuts, rotation), s.chunkBytes())
 }

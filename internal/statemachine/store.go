@@ -12,7 +12,13 @@ import (
 
 // These methods need no knowledge of money, and only pass the call on to the store.
 
-// Flush does one bounded step of writing or deleting files, or of hashing for a cut. Call it while [State.FlushDue].
+// WriteHistory does one bounded step of writing or deleting segments. Call it while [State.HistoryDue].
+func (m *Machine) WriteHistory() error { return m.store.WriteHistory() }
+
+// WriteState does one bounded step of writing a checkpoint, or of hashing for a cut. Call it while [State.StateDue].
+func (m *Machine) WriteState() error { return m.store.WriteState() }
+
+// Flush does a step of each, for an owner that gives both one lane. Call it while [State.FlushDue].
 func (m *Machine) Flush() error { return m.store.Flush() }
 
 // Scrub verifies about budgetBytes of the disk, and reports whether it has finished a round.

@@ -7,10 +7,11 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 	"github.com/ledgerlog/ledgerlog/internal/wire"
+	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
 // This file lists the tables of a checkpoint. A new table needs an element in tablesOf, and a case in
-// [stateBuilder.Add]. A table with no rows is not stored, so an earlier cluster version never sees it.
+// [stateBuilder.Begin]. A table with no rows is not stored, so an earlier cluster version never sees it.
 
 const (
 	writersTable    = "writers"
@@ -19,20 +20,25 @@ const (
 
 	// partHolds makes a part of a table of holds about as large as a part of the balances, if each hold has few legs.
 	partHolds = 16 << 10
+	// verifyStepAccounts is how many accounts one step of a checkpoint verifies, which takes about 5 ms.
+	verifyStepAccounts = 512 << 10
 )
 
 // tablesOf takes a snapshot of the state. The first two tables have a row for each account, in the order of opening.
-func tablesOf(accounts *ledger.Accounts, cuts *cuts) checkpoint.StateSnapshot {
-	s, ofCuts := accounts.Snapshot(), cuts.tables()
+func tablesOf(accounts *ledger.Accounts, cuts *cuts, rotation checkpoint.Rotation) checkpoint.StateSnapshot {
+	s, ofCuts := accounts.Checkpoint(rotation.Rewritten), cuts.tables()
 	tables := []checkpoint.TableSnapshot{
 		{Name: checkpoint.AttributesTable, AppendOnly: true, Rows: s.Len(), Append: s.AppendAttributes},
-		// Verify covers the attributes too, so it goes with the table that is encoded second.
-		{Name: checkpoint.BalancesTable, Rows: s.Len(), Append: s.AppendBalances, Verify: s.Verify},
+		{Name: checkpoint.BalancesTable, Rows: s.Len(), Append: s.AppendBalances, Rotation: rotation, AppendChanges: s.AppendChanges},
 		{Name: writersTable, AppendOnly: true, Rows: s.Writers(), Append: s.AppendWriters},
 		{Name: amendmentsTable, Rows: s.Amended(), Append: s.AppendAmendments},
 		{Name: holdsTable, Rows: s.OpenHolds(), Append: s.AppendHolds, MaxPartRows: partHolds},
 	}
-	return checkpoint.StateSnapshot{Tables: append(tables, ofCuts.Tables...), Release: func() {
+	verify := func() (bool, error) {
+		err := s.Verify(verifyStepAccounts)
+		return s.Verified(), err
+	}
+	return checkpoint.StateSnapshot{Tables: append(tables, ofCuts.Tables...), Verify: verify, Release: func() {
 		ofCuts.Release()
 		s.Release()
 	}}
@@ -47,29 +53,42 @@ type stateBuilder struct {
 	cuts cuts
 }
 
-func newStateBuilder(m *checkpoint.Manifest) checkpoint.StateBuilder {
-	b := &stateBuilder{Restorer: ledger.NewRestorer(accountsIn(m))}
+func newStateBuilder(m *checkpoint.Manifest, team work.Team) checkpoint.StateBuilder {
+	b := &stateBuilder{Restorer: ledger.NewRestorer(accountsIn(m), team)}
 	b.ExpectHolds(m.Table(holdsTable).Rows())
 	return b
 }
 
-func (b *stateBuilder) Add(table string, encoded []byte, rows int) (err error) {
-	switch table {
-	case checkpoint.AttributesTable:
-		return b.AddAttributes(encoded, rows)
-	case checkpoint.BalancesTable:
-		return b.AddBalances(encoded, rows)
-	case writersTable:
-		return b.AddWriters(encoded, rows)
-	case amendmentsTable:
-		return b.AddAmendments(encoded, rows)
-	case holdsTable:
-		return b.AddHolds(encoded, rows)
-	case cutsTable:
-		b.cuts, err = decodeCuts(encoded)
-		return err
+func (b *stateBuilder) Begin(run checkpoint.Run) (checkpoint.Decoder, error) {
+	var add func(encoded []byte, rows int) error
+	switch table := run.Table; {
+	case run.Delta && table == checkpoint.BalancesTable:
+		add = b.AddChanges
+	case run.Delta:
+	case table == checkpoint.AttributesTable:
+		b.Grow(run.End())
+		return checkpoint.Decoder{Decode: b.AddAttributes, Concurrent: true}, nil
+	case table == checkpoint.BalancesTable:
+		return checkpoint.Decoder{Decode: b.AddBalances, Concurrent: true}, nil
+	case table == writersTable:
+		add = b.AddWriters
+	case table == amendmentsTable:
+		add = b.AddAmendments
+	case table == holdsTable:
+		add = b.AddHolds
+	case table == cutsTable:
+		add = b.addCuts
 	}
-	return fmt.Errorf("a checkpoint has the table %q: %w", table, wire.ErrUnknownFormat)
+	if add == nil {
+		return checkpoint.Decoder{}, fmt.Errorf("a checkpoint has the table %q: %w", run.Table, wire.ErrUnknownFormat)
+	}
+	decode := func(encoded []byte, _, rows int) error { return add(encoded, rows) }
+	return checkpoint.Decoder{Decode: decode, Concurrent: run.Delta}, nil
+}
+
+func (b *stateBuilder) addCuts(encoded []byte, _ int) (err error) {
+	b.cuts, err = decodeCuts(encoded)
+	return err
 }
 
 // loadAccounts loads and verifies those of a manifest's accounts that the loader lacks, and
@@ -82,18 +101,21 @@ func loadAccounts(loader *checkpoint.Loader, manifest *checkpoint.Manifest, opti
 	if len(manifest.Table(checkpoint.BalancesTable).Parts) > 1 {
 		options.Probe("store: accounts loaded from several parts")
 	}
+	if len(manifest.Table(checkpoint.BalancesTable).Deltas) > 1 {
+		options.Probe("store: accounts loaded through several deltas")
+	}
 	if builder == nil {
 		return ledger.NewAccounts(), cuts{}, nil
 	}
 	b := builder.(*stateBuilder)
 	b.cuts.stagedTo = manifest.End()
-	accounts, err := b.Finish(options.Thresholds.ParallelRestoreRows, options.Scheduler)
+	accounts, err := b.Finish()
 	return accounts, b.cuts, err
 }
 
 // readAccounts is loadAccounts with a new loader.
 func readAccounts(blobs *blob.Store, manifest *checkpoint.Manifest, options Options) (*ledger.Accounts, cuts, error) {
 	options = options.WithDefaults()
-	loader := checkpoint.NewLoader(blobs, format.NewState, options.Thresholds.ReadAheadRows, options.Scheduler)
+	loader := checkpoint.NewLoader(blobs, format.NewState, options.Thresholds.ParallelRestoreRows, options.Scheduler)
 	return loadAccounts(loader, manifest, options)
 }

@@ -12,7 +12,7 @@ import (
 func TestLowThresholdsChangeNoAnswer(t *testing.T) {
 	low := tiny
 	low.Thresholds = storage.Thresholds{
-		PartRows: 4, ReadAheadRows: 1, WarmIndexPositions: 1, ParallelIndexBytes: 1,
+		PartRows: 4, WarmIndexPositions: 1, ParallelIndexBytes: 1,
 		ParallelReadBytes: 1, ParallelSearchPositions: 1, ParallelSearchIDs: 2,
 		ParallelRestoreRows: 1, SampleStrideIDs: 2,
 	}

@@ -69,7 +69,7 @@ func (s *Store) newOpenCheckpoint(ref blob.Ref, m *checkpoint.Manifest) *OpenChe
 		Checkpoint:    CheckpointOf(ref, m),
 		Contents:      m,
 		StateBlobs:    append([]blob.Ref{ref}, m.State()...),
-		Loader:        checkpoint.NewLoader(s.blobs, s.format.NewState, s.options.Thresholds.ReadAheadRows, s.options.Scheduler),
+		Loader:        checkpoint.NewLoader(s.blobs, s.format.NewState, s.options.Thresholds.ParallelRestoreRows, s.options.Scheduler),
 	}
 }
 
@@ -190,7 +190,6 @@ func (s *Store) collect() error {
 	s.checkpoints.needsGC = false
 	set := s.checkpoints
 	roots := set.complete()
-	tasks := slices.Clone(s.backlog.tasks)
 	s.mu.Unlock()
 
 	var markers []checkpoint.Marker
@@ -220,6 +219,24 @@ func (s *Store) collect() error {
 			}
 		}
 	}
+	if err := s.deleteBlobs(needed); err != nil {
+		return err
+	}
+	for _, ref := range released {
+		needed[ref.Hash] = true // the mark is needed, in case the install is abandoned
+	}
+	s.blobs.ForgetMarks(func(hash blob.Hash) bool { return needed[hash] })
+	s.forgetReleased(&set)
+	return nil
+}
+
+// deleteBlobs deletes every blob that is neither needed nor in an unwritten checkpoint.
+func (s *Store) deleteBlobs(needed map[blob.Hash]bool) error {
+	s.writingState.Lock()
+	defer s.writingState.Unlock()
+	s.mu.Lock()
+	tasks := slices.Clone(s.backlog.state)
+	s.mu.Unlock()
 	for _, t := range tasks {
 		if t.checkpoint != nil {
 			for _, each := range onDisk(t.checkpoint.expired) {
@@ -230,15 +247,7 @@ func (s *Store) collect() error {
 			}
 		}
 	}
-	if err := s.blobs.Collect(func(hash blob.Hash) bool { return needed[hash] }); err != nil {
-		return err
-	}
-	for _, ref := range released {
-		needed[ref.Hash] = true // the mark is needed, in case the install is abandoned
-	}
-	s.blobs.ForgetMarks(func(hash blob.Hash) bool { return needed[hash] })
-	s.forgetReleased(&set)
-	return nil
+	return s.blobs.Collect(func(hash blob.Hash) bool { return needed[hash] })
 }
 
 // forgetReleased removes the released segments from the cache, and their ids from the index. The

@@ -80,9 +80,8 @@ func (s *Store) RollBack(restore func(*OpenCheckpoint) error) error {
 		return err
 	}
 	s.options.Probe("store: rolled back")
-	s.flusher.abort()
+	s.dropBacklog()
 	s.mu.Lock()
-	s.backlog = backlog{}
 	s.checkpoints.unconfirmed, s.checkpoints.confirmed = nil, nil
 	s.checkpoints.needsGC = true
 	s.mu.Unlock()

@@ -56,13 +56,9 @@ type Options struct {
 type Thresholds struct {
 	// PartRows is the most rows in one part of a checkpoint. It changes the stored bytes, so it
 	// must be the same on every replica, always. The default is 262,144. Each part costs syncs,
-	// but a large part keeps segments from the disk for long. Ten million rows make 39 parts.
+	// but a checkpoint rewrites whole parts. Ten million rows make 39 parts.
 	PartRows int
-	// ReadAheadRows is the size from which a checkpoint's part is read in the background, while
-	// earlier parts are decoded. The default is 65,536.
-	ReadAheadRows int
-	// ParallelRestoreRows is the number of loaded rows from which several cores build the table
-	// that finds those rows. The default is 65,536.
+	// ParallelRestoreRows is the size of a table from which several cores load a checkpoint. The default is 65,536.
 	ParallelRestoreRows int
 	// WarmIndexPositions is the length of history above which the id index is opened while the
 	// checkpoint loads, and is given its memory in advance. The default is 1,048,576.
@@ -102,7 +98,6 @@ func (o Options) WithDefaults() Options {
 	}
 	t := &o.Thresholds
 	t.PartRows = cmp.Or(t.PartRows, 1<<18)
-	t.ReadAheadRows = cmp.Or(t.ReadAheadRows, 1<<16)
 	t.ParallelRestoreRows = cmp.Or(t.ParallelRestoreRows, 1<<16)
 	t.WarmIndexPositions = cmp.Or(t.WarmIndexPositions, 1<<20)
 	t.ParallelIndexBytes = cmp.Or(t.ParallelIndexBytes, 1<<18)

@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
 // Most of this package is tested through package statemachine, against a model of the ledger. The
@@ -16,8 +17,6 @@ import (
 
 // A byteTable is a state whose rows have one byte in each column.
 type byteTable struct{ immutable, mutable []byte }
-
-func (t *byteTable) Index() error { return nil }
 
 func (t *byteTable) snapshot() checkpoint.StateSnapshot {
 	table := func(name string, rows []byte) checkpoint.TableSnapshot {
@@ -30,10 +29,12 @@ func (t *byteTable) snapshot() checkpoint.StateSnapshot {
 	return checkpoint.StateSnapshot{Tables: tables, Release: func() {}}
 }
 
-func (t *byteTable) Add(table string, encoded []byte, _ int) error {
-	rows := map[string]*[]byte{checkpoint.AttributesTable: &t.immutable, checkpoint.BalancesTable: &t.mutable}[table]
-	*rows = append(*rows, encoded...)
-	return nil
+func (t *byteTable) Begin(run checkpoint.Run) (checkpoint.Decoder, error) {
+	rows := map[string]*[]byte{checkpoint.AttributesTable: &t.immutable, checkpoint.BalancesTable: &t.mutable}[run.Table]
+	return checkpoint.Decoder{Decode: func(encoded []byte, _, _ int) error {
+		*rows = append(*rows, encoded...)
+		return nil
+	}}, nil
 }
 
 // A fixedRecord is a 16-byte id and a body.
@@ -47,7 +48,7 @@ var fixedFormat = Format{
 		}
 		return data, true
 	},
-	NewState: func(*checkpoint.Manifest) checkpoint.StateBuilder { return new(byteTable) },
+	NewState: func(*checkpoint.Manifest, work.Team) checkpoint.StateBuilder { return new(byteTable) },
 }
 
 func check(t *testing.T, err error) {

@@ -162,7 +162,7 @@ func (d *Divergence) Compare(stored *statemachine.State) {
 	d.checkpoints.AddConfirmed(checkpointSample(stored.Checkpoint))
 	if written := checkpointSample(stored.Written); written.Index > d.checkpoints.Latest().Index {
 		d.checkpoints.Add(written)
-		d.verifiedAt = d.host.Now()        // writing a checkpoint checks the accounts
+		d.verifiedAt = d.host.Now()        // writing a checkpoint checks a share of the accounts
 		d.peers.HastenBeacon(d.host.Now()) // the peers need the sample to confirm their own checkpoints
 	}
 	d.hashes.Compare()
@@ -181,7 +181,7 @@ func (d *Divergence) Compare(stored *statemachine.State) {
 		d.disputedSince = 0
 	case d.disputedSince == 0:
 		d.disputedSince = d.host.Now()
-		d.verifyAccounts()
+		d.verifyAccounts(stored.AccountShares())
 	case d.disputeIsOverdue():
 		d.host.Probe("dispute with no third replica ends in a repair")
 		d.BeginRepair("another replica has a different state, and no third has settled which is right", false)
@@ -190,8 +190,8 @@ func (d *Divergence) Compare(stored *statemachine.State) {
 
 // Tick advances a repair. drained says that no job is executing entries or compacting the index.
 func (d *Divergence) Tick(drained bool) {
-	if d.host.Now()-d.verifiedAt > d.config.VerifyInterval {
-		d.verifyAccounts()
+	if d.host.Now()-d.verifiedAt > d.config.VerifyInterval/time.Duration(d.host.Stored().AccountShares()) {
+		d.verifyAccounts(1)
 	}
 	// The log's short form may name an account by its ordinal only once a peer has confirmed that ordinal.
 	if d.hashes.Confirmed().Index >= d.accounts.index && !d.Unresolved() {
@@ -224,14 +224,16 @@ func (d *Divergence) Tick(drained bool) {
 	}
 }
 
-// verifyAccounts starts a check of the accounts in memory, without waiting for a checkpoint to do it.
-func (d *Divergence) verifyAccounts() {
+// verifyAccounts starts a check of some shares of the accounts in memory, without waiting for a checkpoint to do it.
+func (d *Divergence) verifyAccounts(shares int) {
 	if d.verifying {
 		return
 	}
 	d.verifying = true
 	d.host.Go(work.Scrub, func() func() {
-		d.store.VerifyAccounts()
+		for range shares {
+			d.store.VerifyAccounts()
+		}
 		return func() {
 			d.verifying = false
 			d.verifiedAt = d.host.Now()

@@ -21,11 +21,12 @@ func FuzzDecode(f *testing.F) {
 	for _, version := range []vsr.Version{0, namedTablesVersion} {
 		m := Manifest{
 			Base: vsr.Base{Roster: vsr.Roster{Version: version}}, Oldest: 5, Settings: []byte{1},
-			Tables:   []Table{{AttributesTable, true, false, []Part{{3, ref}}}, {BalancesTable, false, false, []Part{{3, ref}}}},
+			Tables:   []Table{{Name: AttributesTable, AppendOnly: true, Parts: []Part{{3, ref, 0}}}, {Name: BalancesTable, Parts: []Part{{3, ref, 0}}}},
 			Segments: []Segment{{Span: segment.Span{First: 5, Count: 2, Size: 100}, Ref: ref}},
 		}
 		if version == namedTablesVersion {
-			m.Tables = append(m.Tables, Table{"third", false, true, []Part{{1, ref}, {2, ref}}})
+			m.Tables = append(m.Tables, Table{Name: "third", Frozen: true, Parts: []Part{{1, ref, 0}, {2, ref, 0}}},
+				Table{Name: "fourth", Parts: []Part{{1, ref, 2}, {2, ref, 0}}, Deltas: [][]Part{{{2, ref, 0}}, nil}})
 		}
 		if got := must(Decode(m.Encode())); !reflect.DeepEqual(got, &m) {
 			f.Fatalf("a manifest changed in encoding, from\n%+v to\n%+v", &m, got)

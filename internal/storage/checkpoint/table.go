@@ -16,12 +16,15 @@ type Table struct {
 	// Frozen says that the table never changes, and is read from the disk when it is needed. A [Loader] passes over it.
 	Frozen bool
 	Parts  []Part // in the order of their rows
+	// Deltas change some of the rows in Parts, and apply in this order. The parts of one delta change different rows. See [Rotation].
+	Deltas [][]Part
 }
 
 // A Part is a range of a table's rows, in one blob. Each row takes at least one byte.
 type Part struct {
-	Rows int
-	Ref  blob.Ref
+	Rows   int
+	Ref    blob.Ref
+	Behind int // how many of the table's deltas are newer than the part
 }
 
 // The two tables that a manifest from before [namedTablesVersion] has. Their parts have equal numbers of rows.
@@ -70,6 +73,7 @@ const (
 	mutableTable = iota
 	appendOnlyTable
 	frozenTable
+	incrementalTable // a mutable table with deltas
 )
 
 func (t Table) class() byte {
@@ -78,6 +82,8 @@ func (t Table) class() byte {
 		return frozenTable
 	case t.AppendOnly:
 		return appendOnlyTable
+	case len(t.Deltas) > 0:
+		return incrementalTable
 	}
 	return mutableTable
 }
@@ -89,12 +95,49 @@ func (m *Manifest) appendTables(b []byte) []byte {
 	b = binary.AppendUvarint(b, uint64(len(m.Tables)))
 	for _, t := range m.Tables {
 		b = append(wire.AppendBytes(b, []byte(t.Name)), t.class())
-		b = binary.AppendUvarint(b, uint64(len(t.Parts)))
-		for _, part := range t.Parts {
-			b = binary.AppendUvarint(part.Ref.Append(b), uint64(part.Rows))
+		b = appendParts(b, t.Parts)
+		if t.class() == incrementalTable {
+			b = t.appendDeltas(b)
 		}
 	}
 	return b
+}
+
+func appendParts(b []byte, parts []Part) []byte {
+	b = binary.AppendUvarint(b, uint64(len(parts)))
+	for _, part := range parts {
+		b = binary.AppendUvarint(part.Ref.Append(b), uint64(part.Rows))
+	}
+	return b
+}
+
+func readParts(r *wire.Reader) (parts []Part) {
+	for range r.Count(len(blob.Hash{})) {
+		parts = append(parts, readPart(r, blob.ReadRef(r)))
+	}
+	return parts
+}
+
+func (t Table) appendDeltas(b []byte) []byte {
+	for _, part := range t.Parts {
+		b = append(b, byte(part.Behind))
+	}
+	for _, delta := range t.Deltas {
+		b = appendParts(b, delta)
+	}
+	return b
+}
+
+// readDeltas also sets how far behind each part is.
+func readDeltas(r *wire.Reader, parts []Part) (deltas [][]Part) {
+	for i := range parts {
+		parts[i].Behind = int(r.Byte())
+	}
+	for range deltasNeeded(parts) {
+		deltas = append(deltas, readParts(r))
+	}
+	r.Require(len(deltas) > 0)
+	return deltas
 }
 
 func (m *Manifest) readTables(r *wire.Reader) {
@@ -105,9 +148,10 @@ func (m *Manifest) readTables(r *wire.Reader) {
 	for range r.Count(len(blob.Hash{})) {
 		name, class := string(r.Bytes()), r.Byte()
 		t := Table{Name: name, AppendOnly: class == appendOnlyTable, Frozen: class == frozenTable}
-		r.Require(class <= frozenTable)
-		for range r.Count(len(blob.Hash{})) {
-			t.Parts = append(t.Parts, readPart(r, blob.ReadRef(r)))
+		r.Require(class <= incrementalTable)
+		t.Parts = readParts(r)
+		if class == incrementalTable {
+			t.Deltas = readDeltas(r, t.Parts)
 		}
 		r.Require(len(t.Parts) > 0 && len(m.Table(t.Name).Parts) == 0)
 		m.Tables = append(m.Tables, t)

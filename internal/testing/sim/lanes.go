@@ -116,13 +116,13 @@ func (p *process) mayInterleave(which work.Lane) bool {
 	return p.replica.Position() > 0 && (which != work.Prefetch || p.lanes[work.Apply].cancel == nil)
 }
 
-// takesLock reports whether a lane's job may take the store's lock on writing.
+// takesLock reports whether a lane's job may take one of the store's locks on writing.
 func (p *process) takesLock(which work.Lane) bool {
 	if which == work.Apply { // it installs checkpoints, and rolls back to them
 		s := p.replica.Status()
 		return s.Rebuild.Phase != status.Idle || s.Diverged
 	}
-	return which == work.Flush || which == work.Receive || which == work.Compact && p.replica.Store().Thinning()
+	return which == work.Flush || which == work.Checkpoint || which == work.Receive || which == work.Compact && p.replica.Store().Thinning()
 }
 
 func (p *process) runAsCoroutine(which work.Lane) {

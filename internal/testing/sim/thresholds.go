@@ -18,7 +18,6 @@ func (p *plan) drawThresholds(seed uint64) {
 	}
 	p.replica.Store.Thresholds = storage.Thresholds{
 		PartRows:                pick(r, 0, 4, 8, 16),
-		ReadAheadRows:           pick(r, 1, 1, 4),
 		ParallelRestoreRows:     pick(r, 1, 1, 16),
 		WarmIndexPositions:      pick[storage.Position](r, 1, 1, 100),
 		ParallelIndexBytes:      pick[int64](r, 1, 1, 300),
