@@ -59,6 +59,10 @@ var drills = map[string]drill{
 
 	"pause-and-wipe":      {blind, func(c *cluster, v victims) { c.pauseAndLose(v, false) }},
 	"pause-and-old-image": {blind, func(c *cluster, v victims) { c.pauseAndLose(v, true) }},
+
+	"bucket-outage":  {"", (*cluster).bucketOutage},
+	"kill-uploader":  {"", (*cluster).killUploader},
+	"corrupt-object": {"", (*cluster).corruptObject},
 }
 
 // lose stops replicas in some way, and then leaves each with a blank disk, or with an image from two seconds earlier.

@@ -159,11 +159,17 @@ func local(ctx context.Context) (r *Record, v verdict, err error) {
 	}()
 	names := drillNames()
 	c.found()
+	if *archived && *earlierPath == "" {
+		c.archive()
+	}
 	var played bool
 	if len(names) > 0 {
 		c.drill(ctx, names)
 	} else {
 		played = c.nemesis(ctx)
+	}
+	if *archived && ctx.Err() == nil {
+		c.destroyAndRestore()
 	}
 	c.finish(3 * resumeLimit)
 	if played && ctx.Err() == nil && wanted(salvageEpisode) {

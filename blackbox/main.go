@@ -61,6 +61,12 @@ var (
 	// Turn it on in a run with retention, as the whole check in blackbox/README.md does.
 	// Journal: journal/checks/review-of-the-tests-for-version-5.md.
 	datedIDs = flag.Bool("dated-ids", false, "make half of the load's ids UUIDv7s")
+	// -archive gives the cluster an archive, and ends the load with the loss of every replica, and a restore.
+	// Gain: every fault also meets uploads, and rebuilds from the archive.
+	// Off because expiry then waits for the archive, and old reads reach it, which the episodes about expiry do not allow for.
+	// Turn it on with drills, or in a run without retention.
+	// Journal: journal/restore-by-redo.md.
+	archived = flag.Bool("archive", false, "local: archive history, and at the end destroy every replica and restore")
 	// -move-limit changes max_accounts about once a second.
 	// Gain: the rule `limit` is tested, and catches a checkpoint that forgets the limit.
 	// Off because many openings are then declined, and transfers between their accounts test little.

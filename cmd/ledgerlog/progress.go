@@ -32,7 +32,8 @@ func reportProgress(line func() string) (stop func()) {
 	}()
 	return func() {
 		close(quit)
-		if <-done; terminal {
+		<-done
+		if terminal {
 			fmt.Fprint(os.Stderr, eraseLine)
 		}
 	}

@@ -297,6 +297,9 @@ func showDonors(r *status.Rebuild) string {
 			shares = append(shares, fmt.Sprintf("%s from replica %d", showBytes(bytes), slot))
 		}
 	}
+	if r.BytesFromArchive > 0 {
+		shares = append(shares, showBytes(r.BytesFromArchive)+" from the archive")
+	}
 	if len(shares) == 0 {
 		return ""
 	}

@@ -33,6 +33,17 @@ func (s source) ReadAt(ref blob.Ref, b []byte, offset int64) error {
 	return s.archive.readRange(s.ctx, ref, b, int64(ref.TableBytes())+offset)
 }
 
+// ReadPiece returns one chunk of a blob, or its table if the number is negative. It does not verify them.
+func (a Archive) ReadPiece(ctx context.Context, ref blob.Ref, chunk int) ([]byte, error) {
+	offset, length := int64(0), ref.TableBytes()
+	if chunk >= 0 {
+		offset, length = ref.Chunk(chunk)
+		offset += int64(ref.TableBytes())
+	}
+	piece := vfs.Aligned(length)
+	return piece, a.readRange(ctx, ref, piece, offset)
+}
+
 func (a Archive) readRange(ctx context.Context, ref blob.Ref, b []byte, offset int64) error {
 	if len(b) == 0 {
 		return nil
@@ -49,7 +60,8 @@ func (a Archive) readRange(ctx context.Context, ref blob.Ref, b []byte, offset i
 func fill(b []byte, body io.Reader) error {
 	for len(b) > 0 {
 		n, err := body.Read(b)
-		if b = b[n:]; len(b) > 0 && err == io.EOF {
+		b = b[n:]
+		if len(b) > 0 && err == io.EOF {
 			return ErrDamaged
 		} else if len(b) > 0 && err != nil {
 			return err

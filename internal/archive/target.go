@@ -24,7 +24,9 @@ func (t *Target) UnmarshalText(text []byte) error {
 		*t = Target{Position: order.Position(p)}
 	} else if at, err := time.Parse(time.RFC3339Nano, string(text)); err == nil && at.Equal(time.Unix(0, at.UnixNano())) {
 		*t = Target{Time: at}
-	} else if *t = (Target{}); string(text) != "latest" {
+	} else if string(text) == "latest" {
+		*t = Target{}
+	} else {
 		return fmt.Errorf("%q is not a position from 1 on, a time such as 2027-01-31T17:00:00Z, or the word latest", text)
 	}
 	return nil
@@ -45,7 +47,7 @@ func (v Inventory) Resolve(ctx context.Context, t Target) (order.Position, error
 		return cmp.Or(t.Position, v.End()), nil
 	}
 	at := t.Time.UnixNano()
-	s, err := v.SegmentAfter(ctx, at)
+	s, err := v.SegmentAfter(ctx, at-1) // records of one time are of one entry, and so in one segment
 	if errors.Is(err, ErrNotArchived) {
 		// Only a later snapshot shows that nothing more had been written by then.
 		newest, err := v.Snapshot(ctx, v.Snapshots[len(v.Snapshots)-1])

@@ -171,6 +171,7 @@ func (s scrape) rebuild() {
 	s.gauge("rebuild_remaining_bytes", "What is left to copy.", float64(r.BytesLeft))
 	s.gauge("rebuild_remaining_seconds", "How long that should take; 0 if unknown.", r.TimeLeft.Seconds())
 	s.counter("rebuild_served_bytes_total", "Sent to replicas that were copying.", r.BytesServed)
+	s.gauge("rebuild_archive_bytes", "Received from the archive in the current copy, or the last.", float64(r.BytesFromArchive))
 	for donor, bytes := range r.BytesByDonor {
 		if donor != s.Slot {
 			s.gauge("rebuild_received_bytes", "Received from the donor in the current copy, or the last.", float64(bytes), "donor", strconv.Itoa(donor))

@@ -38,7 +38,7 @@ func (c *diskCredit) left() int64 {
 
 // storedBytes implements [Agent.StoredBytes]. It assumes that every outstanding request is as large as the largest.
 func (r *Receiver) storedBytes() int64 {
-	outstanding := int64(r.scheduler.PendingRequests()) * r.credit.largestBytes
+	outstanding := int64(r.scheduler.PendingRequests()+r.archive.pending) * r.credit.largestBytes
 	return r.credit.spentBytes - int64(r.unwrittenBytes()) - outstanding
 }
 

@@ -20,6 +20,7 @@
 // Start with message.go, then donor.go and receiver.go. The receiver's parts are:
 //
 //   - peers.go: which peer holds what, and which to ask;
+//   - archive.go: the archive as one more donor;
 //   - copy_phase.go, copy_plan.go and copy.go: copying a checkpoint;
 //   - download.go, download_queue.go, chunks.go, small_blobs.go and repair_list.go: fetching blobs, for a copy or a repair;
 //   - pull.go, range_queue.go and staging_queue.go: fetching log entries;

@@ -16,10 +16,10 @@ const newRebuildGap = 10 * time.Second
 // progress keeps the figures of the current rebuild, or of the last.
 type progress struct {
 	throughput   rate.Throughput
-	bytesByDonor [vsr.MaxSlots]int64 // received from each slot, after decompression
-	receivedAt   time.Duration       // when data last came
-	rebuilding   bool                // a checkpoint or the log is being fetched
-	rebuildingAt time.Duration       // when rebuilding was last true
+	bytesByDonor [archiveSlot + 1]int64 // received from each slot and from the archive, after decompression
+	receivedAt   time.Duration          // when data last came
+	rebuilding   bool                   // a checkpoint or the log is being fetched
+	rebuildingAt time.Duration          // when rebuilding was last true
 }
 
 // setPhase notes the present phase. A repair alone does not count as a rebuild.
@@ -29,7 +29,7 @@ func (p *progress) setPhase(now time.Duration, phase status.Phase) {
 		return
 	}
 	if now-p.rebuildingAt > newRebuildGap {
-		p.bytesByDonor = [vsr.MaxSlots]int64{}
+		clear(p.bytesByDonor[:])
 	}
 	p.rebuildingAt = now
 }
@@ -93,10 +93,12 @@ func (r *Receiver) bytesLeft() int64 {
 func (r *Receiver) report() status.Rebuild {
 	p := &r.progress
 	report := status.Rebuild{
-		Phase:        r.reportedPhase(),
-		BytesByDonor: slices.Clone(p.bytesByDonor[:r.peers.end]),
-		MaxRate:      r.scheduler.Limits.MaxRate,
-		Repaired:     r.repairs.repaired,
+		Phase:            r.reportedPhase(),
+		BytesByDonor:     slices.Clone(p.bytesByDonor[:r.peers.end]),
+		BytesFromArchive: p.bytesByDonor[archiveSlot],
+		BytesDone:        p.bytesByDonor[archiveSlot],
+		MaxRate:          r.scheduler.Limits.MaxRate,
+		Repaired:         r.repairs.repaired,
 	}
 	for _, bytes := range report.BytesByDonor {
 		report.BytesDone += bytes
@@ -107,6 +109,7 @@ func (r *Receiver) report() status.Rebuild {
 	report.BytesLeft = r.bytesLeft()
 	report.BytesPerSecond = int64(p.throughput.Rate())
 	report.FallingBehind = p.throughput.FallingBehind()
+	report.AllowedRate = int64(r.scheduler.Paced.Rate())
 	for _, donor := range r.peers.all {
 		allowed, backingOff := donor.flow.State()
 		report.AllowedRate += int64(allowed)

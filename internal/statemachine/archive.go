@@ -119,3 +119,20 @@ func (m *Machine) UnarchivedBytes() int64 {
 	}
 	return 0
 }
+
+// A knownArchive is where a log was archived after one entry.
+type knownArchive struct {
+	url   string
+	log   vsr.LogID
+	index vsr.Index
+}
+
+// NewestArchive returns the archive's URL, which may be empty, and the log. A checkpoint
+// that is being copied counts from the moment that its manifest arrives.
+func (m *Machine) NewestArchive() (url string, log vsr.LogID) {
+	snap := m.snapshot.Load()
+	if copied := m.copiedArchive.Load(); copied != nil && copied.index > snap.applied.Index {
+		return copied.url, copied.log
+	}
+	return snap.settings.Archive.URL, snap.applied.Roster.Log
+}

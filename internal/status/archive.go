@@ -51,7 +51,8 @@ func (r *Replica) ArchiveTimeLeft() (time.Duration, bool) {
 
 func (o *Overview) adviseOnArchive(witness *Replica) {
 	a := witness.Archive
-	if o.Archive = a; a == nil || a.Problem == "" && a.Lag < archiveLate {
+	o.Archive = a
+	if a == nil || a.Problem == "" && a.Lag < archiveLate {
 		return
 	}
 	trouble := fmt.Sprintf("The archive is %v behind", a.Lag.Round(time.Second))

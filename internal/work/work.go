@@ -30,6 +30,7 @@ const (
 	Watermark              // writes the watermark, which is on another device
 	Archive                // uploads to the archive's bucket, and reads uploads back
 	Checkpoint             // writes the parts of checkpoints, and hashes cuts
+	Fetch                  // reads chunks from the archive, for a rebuild or a repair
 
 	Lanes // the number of lanes
 )
@@ -42,6 +43,9 @@ func (l Lane) Width() int {
 	}
 	if l == Index {
 		return 2 // one job indexes up to four segments, which on busy processors is only 550 MB/s
+	}
+	if l == Fetch {
+		return 32 // chunks of 256 KiB then come at 280 MB/s from a bucket that answers in 30 ms
 	}
 	if l == Serve {
 		return 6 // a chunk of 256 KiB takes up to a millisecond to hash and to read or write, and 10 Gbit/s brings 4.5 in that time

@@ -60,7 +60,13 @@ func openS3(u, endpoint *url.URL, region string) (Bucket, error) {
 	if found, err := keys.GetWithContext(nil); err != nil || found.SignerType.IsAnonymous() {
 		return nil, errors.New("there are no credentials for the archive: " + credentialSources)
 	}
-	client, err := minio.NewCore(endpoint.Host, &minio.Options{Creds: keys, Secure: endpoint.Scheme == "https", Region: region, MaxRetries: 3})
+	secure := endpoint.Scheme == "https"
+	transport, err := minio.DefaultTransport(secure)
+	if err != nil {
+		return nil, err
+	}
+	transport.MaxIdleConnsPerHost = 64 // more than a rebuild has requests under way
+	client, err := minio.NewCore(endpoint.Host, &minio.Options{Creds: keys, Secure: secure, Transport: transport, Region: region, MaxRetries: 3})
 	if err != nil {
 		return nil, err
 	}
@@ -107,7 +113,8 @@ func (s *s3) List(ctx context.Context, dir, after string, limit int) (names []st
 		if object.Err != nil {
 			return nil, s.translate(object.Err)
 		}
-		if names = append(names, strings.TrimPrefix(object.Key, options.Prefix)); len(names) == limit {
+		names = append(names, strings.TrimPrefix(object.Key, options.Prefix))
+		if len(names) == limit {
 			break
 		}
 	}

@@ -46,6 +46,7 @@ type Limits struct {
 type Scheduler struct {
 	// Limits may be changed at any time.
 	Limits  Limits
+	Paced   Pacer         // for the archive
 	timeout time.Duration // the shortest wait before a request or a poll is taken for lost
 	flows   []*Flow
 
@@ -141,7 +142,9 @@ func (s *Scheduler) share(f *Flow) float64 {
 }
 
 // AtSpeed reports whether the copy runs at more than twice its minimum total rate.
-func (s *Scheduler) AtSpeed(now time.Duration) bool { return s.totalRate() > 2*s.minTotalRate(now) }
+func (s *Scheduler) AtSpeed(now time.Duration) bool {
+	return s.totalRate()+s.Paced.Rate() > 2*s.minTotalRate(now)
+}
 
 // PendingRequests returns the number of outstanding requests to all donors.
 func (s *Scheduler) PendingRequests() (count int) {
@@ -171,6 +174,7 @@ func (s *Scheduler) Request(now time.Duration, f *Flow, bytes int) *Request {
 	if !f.active {
 		s.activate(now, f)
 	}
+	s.chargeMaxRate(now, bytes)
 	return f.add(now, bytes)
 }
 
@@ -201,6 +205,7 @@ func (s *Scheduler) Tick(now time.Duration, backpressure bool) {
 	elapsed := min(now-s.tickedAt, maxElapsed)
 	s.tickedAt = now
 	primarySlow := s.anyFresh(now, func(f *Flow) bool { return f.report.Leading && f.report.CommitsSlow })
+	s.Paced.tick(now, elapsed, backpressure || primarySlow, s.minTotalRate(now))
 	for _, f := range s.flows {
 		rateLimited := f.rateLimited(now)
 		stalled := f.expire(now)

@@ -12,6 +12,7 @@ package archiver
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"math/rand/v2"
 	"sync"
@@ -68,6 +69,7 @@ type Archiver struct {
 	buckets     *buckets
 	coordinator coordinator
 	worker      worker
+	stop        context.CancelFunc // ends the worker's lifetime
 
 	heard Message // the primary's latest order, for status
 	// The record after position caughtUpAt was written after the log had reached caughtUpAge.
@@ -83,6 +85,7 @@ func New(host Host, config Config, store Store) *Archiver {
 	a := &Archiver{host: host, store: store, buckets: &buckets{open: config.Open}}
 	a.coordinator = coordinator{host: host, config: config, send: a.send}
 	a.worker = worker{host: host, config: config, send: a.send, store: store, buckets: a.buckets}
+	a.worker.lifetime, a.stop = context.WithCancel(context.Background())
 	return a
 }
 
@@ -117,10 +120,10 @@ func (a *Archiver) Tick() {
 }
 
 // Stop cancels this replica's task for good, so that a bucket that hangs does not delay a shutdown.
-func (a *Archiver) Stop() {
-	a.worker.stopped = true
-	a.worker.abandon()
-}
+func (a *Archiver) Stop() { a.stop() }
+
+// Lifetime returns a context that Stop ends, for any other request to the bucket. It may be called from any goroutine.
+func (a *Archiver) Lifetime() context.Context { return a.worker.lifetime }
 
 // Bucket returns the bucket at a URL. It may be called from any goroutine but the loop's.
 func (a *Archiver) Bucket(url string) (bucket.Bucket, error) { return a.buckets.get(url) }

@@ -83,12 +83,13 @@ func (j *job) upload(ctx context.Context, own *checkpoint.Manifest) (batch Batch
 		batch.First, batch.End = backlog[0].First, backlog[len(refs)].End()
 		refs = append(refs, backlog[len(refs)].Ref)
 	}
-	catchesUp, after := len(refs) == len(backlog), withSegments(j.order.Progress, backlog[:len(refs)])
+	batch.Hurried = len(refs) < len(backlog)
+	after := withSegments(j.order.Progress, backlog[:len(refs)])
 	settings, err := statemachine.DecodeSettings(own.Settings)
 	if err != nil {
 		return batch, err
 	}
-	if catchesUp && j.config.snapshotDue(&after, own.Base, settings.Version) {
+	if !batch.Hurried && j.config.snapshotDue(&after, own.Base, settings.Version) {
 		batch.Manifest = j.checkpoint.Manifest
 	}
 	if batch == (Batch{}) {
@@ -100,7 +101,7 @@ func (j *job) upload(ctx context.Context, own *checkpoint.Manifest) (batch Batch
 	if batch.Manifest != (blob.Ref{}) {
 		refs = append(append(refs, j.snapshotBlobs(ctx, own, &after)...), batch.Manifest)
 	}
-	j.meter.plan(sizeOf(refs))
+	j.meter.plan(sizeOf(refs), batch.Hurried)
 	for _, ref := range refs {
 		if err := j.archive.Upload(ctx, j.blobs, ref); err != nil {
 			return batch, err
@@ -183,7 +184,7 @@ func (j *job) verify(ctx context.Context, own *checkpoint.Manifest) (after state
 	for _, s := range segments {
 		bytes += s.Size
 	}
-	j.meter.plan(bytes)
+	j.meter.plan(bytes, batch.Hurried)
 
 	if batch.First > before.Through+1 {
 		if err := j.archive.PublishGap(ctx, before.Through, batch.First); err != nil {

@@ -31,7 +31,8 @@ type coordinator struct {
 	repeatAt   time.Duration // when the order is next sent
 	heardAt    time.Duration // when the worker last replied
 	advancedAt time.Duration // when the worker last moved a byte
-	committing bool
+	verified   []byte        // the body of the entry that ends the batch, which is proposed until it has been executed
+	committing bool          // a proposal of that entry is unanswered
 
 	usual    [verifying + 1]vsr.SlotSet // by stage, the replica that has last had it; empty after a failure
 	failures int                        // since the last success
@@ -43,18 +44,16 @@ type coordinator struct {
 func (c *coordinator) tick() {
 	now, settings := c.host.Now(), &c.host.Stored().Settings.Archive
 	if !c.host.State().Leading || settings.URL == "" {
-		c.order, c.failures, c.sealedAt = Message{}, 0, now
+		c.order, c.verified, c.failures, c.sealedAt = Message{}, nil, 0, now
 		return
 	}
 	c.sealQuietLog()
 	if c.order.Progress != settings.Progress { // a batch has committed, or an operator has restarted the archive
-		c.order, c.failures, c.resumeAt = Message{Progress: settings.Progress}, 0, now
+		c.order, c.verified, c.failures, c.resumeAt = Message{Progress: settings.Progress}, nil, 0, now
 	}
 	switch {
 	case c.order.Stage == idle:
-		if !c.committing && now >= c.resumeAt && c.batchDue() {
-			c.assign(uploading, Batch{})
-		}
+		c.proceed()
 	case now-c.heardAt > silenceIntervals*c.config.Interval:
 		c.fail("it has stopped answering")
 	case now-c.advancedAt > stallIntervals*c.config.Interval:
@@ -65,6 +64,19 @@ func (c *coordinator) tick() {
 		for slot := range (c.host.FitPeers() | vsr.SetOf(c.host.State().Slot)).All {
 			c.send(slot, c.order)
 		}
+	}
+}
+
+// proceed commits the last batch, or begins the next.
+func (c *coordinator) proceed() {
+	switch {
+	case c.committing || c.host.Now() < c.resumeAt:
+	case c.verified != nil:
+		c.committing = true
+		c.rest(silenceIntervals) // the entry's execution ends this rest
+		c.host.Commit(c.verified, func(error) { c.committing = false })
+	case c.batchDue():
+		c.assign(uploading, Batch{})
 	}
 }
 
@@ -122,9 +134,8 @@ func (c *coordinator) onReply(from vsr.Slot, m Message) {
 	case m.Problem != "":
 		c.fail(m.Problem)
 	case c.order.Stage == verifying:
-		c.rest(silenceIntervals) // the entry's execution ends this rest
-		c.committing = true
-		c.host.Commit(m.Progress.Encode(), func(error) { c.committing = false })
+		c.verified = m.Progress.Encode()
+		c.rest(0)
 	case m.Batch == Batch{}:
 		c.rest(1) // the uploader's checkpoint is not confirmed yet
 		c.usual[uploading] = 0

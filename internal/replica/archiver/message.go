@@ -22,6 +22,7 @@ type Batch struct {
 	Mark       uint64         // of the archive that the uploader found
 	First, End order.Position // of the segments; equal if there are none
 	Manifest   blob.Ref       // of a snapshot that ends with those segments; zero if there is none
+	Hurried    bool           // more segments are waiting than one batch takes
 }
 
 // A Message is the primary's order, which every replica hears, or a worker's reply to that order.
@@ -59,6 +60,7 @@ func (m *Message) Walk(c *wire.Codec) {
 	wire.Number(c, 11, &m.BytesDone)
 	wire.Number(c, 12, &m.Bytes)
 	wire.String(c, 13, &m.Problem, maxProblemBytes)
+	c.Bool(14, &m.Batch.Hurried)
 	c.End()
 	c.Require(m.Stage <= verifying)
 }

@@ -23,14 +23,18 @@ type meter struct {
 	sleep func(time.Duration)
 
 	planned, done atomic.Int64 // bytes
+	hurried       atomic.Bool
 }
 
-func (m *meter) plan(bytes int64) { m.planned.Store(m.done.Load() + bytes) }
+// plan says how much the task will move. A hurried task is not paced.
+func (m *meter) plan(bytes int64, hurried bool) {
+	m.planned.Store(m.done.Load() + bytes)
+	m.hurried.Store(hurried)
+}
 
 func (m *meter) count(bytes int64) {
 	done, planned := m.done.Add(bytes), m.planned.Load()
-	fallenBehind := planned >= maxBatchBytes
-	if bursts := done/burstBytes - (done-bytes)/burstBytes; bursts > 0 && m.sleep != nil && !fallenBehind {
+	if bursts := done/burstBytes - (done-bytes)/burstBytes; bursts > 0 && m.sleep != nil && !m.hurried.Load() {
 		rate := max(float64(planned)/batchTime.Seconds(), minBytesPerSecond)
 		m.sleep(time.Duration(float64(bursts*burstBytes) / rate * float64(time.Second)))
 	}

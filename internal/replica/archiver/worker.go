@@ -11,24 +11,24 @@ import (
 
 // A worker runs the task that the primary has given this replica, and answers each repetition of the order.
 type worker struct {
-	host    Host
-	config  Config
-	send    func(vsr.Slot, Message)
-	store   Store
-	buckets *buckets
+	host     Host
+	config   Config
+	send     func(vsr.Slot, Message)
+	store    Store
+	buckets  *buckets
+	lifetime context.Context
 
 	reply   Message // the state of the current task; zero if there is none
 	primary vsr.Slot
 	heardAt time.Duration // when the primary last repeated the order
 	running *job          // perhaps of an earlier task; nil if the lane is free
-	stopped bool
 }
 
 func (w *worker) onOrder(primary vsr.Slot, m Message) {
 	if m.Task != w.reply.Task {
 		w.abandon()
 	}
-	if m.Stage == idle || m.Worker != w.host.State().Slot || w.stopped {
+	if m.Stage == idle || m.Worker != w.host.State().Slot || w.lifetime.Err() != nil {
 		return
 	}
 	w.primary, w.heardAt, w.reply.Reply, w.reply.Task = primary, w.host.Now(), true, m.Task
@@ -61,7 +61,7 @@ func (w *worker) start(m Message) {
 	if stored.Checkpoint.Last+1 < m.Batch.End || !w.store.Pin(stored.Checkpoint) {
 		return
 	}
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(w.lifetime)
 	j := &job{
 		config: w.config, order: m, settings: stored.Settings, checkpoint: stored.Checkpoint, blobs: w.store.Blobs(),
 		freshMark: w.config.Rand.Uint64() | 1, meter: &meter{sleep: w.config.Sleep}, cancel: cancel,

@@ -315,7 +315,7 @@ func (w *world) twinSlot(t *task, m *machine) {
 func (w *world) someLanes() (lanes []work.Lane) {
 	all := w.chance(0.4)
 	for lane := range work.Lanes {
-		if used := lane != work.Archive || w.plan.bucket != nil; used && (all || w.chance(0.3)) {
+		if used := !usesBucket(lane) || w.plan.bucket != nil; used && (all || w.chance(0.3)) {
 			lanes = append(lanes, lane)
 		}
 	}

@@ -1,0 +1,131 @@
+package bucket_test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
+	"github.com/ledgerlog/ledgerlog/internal/testing/membucket"
+	"github.com/ledgerlog/ledgerlog/internal/testing/seaweed"
+)
+
+func open(t *testing.T, url string) bucket.Bucket {
+	b, err := bucket.Open(url)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return b
+}
+
+func TestDirectory(t *testing.T) { checkContract(t, open(t, "file://"+t.TempDir())) }
+func TestMemory(t *testing.T)    { checkContract(t, new(membucket.Bucket)) }
+func TestSeaweedFS(t *testing.T) { checkContract(t, open(t, seaweed.Start(t).URL)) }
+
+func checkContract(t *testing.T, b bucket.Bucket) {
+	ctx := t.Context()
+	expect := func(got, want error) {
+		t.Helper()
+		if !errors.Is(got, want) {
+			t.Fatalf("got %v, want %v", got, want)
+		}
+	}
+	reads := func(name string, offset, length int64, want string) {
+		t.Helper()
+		body, err := b.Read(ctx, name, offset, length)
+		expect(err, nil)
+		defer body.Close()
+		if got, err := io.ReadAll(body); err != nil || string(got) != want {
+			t.Errorf("%d bytes at %d of %s are %q, %v; want %q", length, offset, name, got, err, want)
+		}
+	}
+	expect(b.Create(ctx, "log/a/x", strings.NewReader("first"), 5), nil)
+	expect(b.Create(ctx, "log/a/x", strings.NewReader("other"), 5), bucket.ErrExists)
+	reads("log/a/x", 0, 1000, "first")
+	reads("log/a/x", 0, 1, "f")
+	reads("log/a/x", 1, 3, "irs")
+	reads("log/a/x", 9, 3, "")
+	expect(b.Replace(ctx, "log/a/x", strings.NewReader("mended"), 6), nil)
+	reads("log/a/x", 0, 1000, "mended")
+
+	torn := io.MultiReader(strings.NewReader(strings.Repeat("x", 3<<20)), iotest.ErrReader(errors.New("the disk failed")))
+	if b.Create(ctx, "log/a/torn", torn, 4<<20) == nil {
+		t.Error("an upload succeeded without its end")
+	}
+	expect(b.Delete(ctx, "log/a/x"), nil)
+	for _, name := range []string{"log/a/x", "log/a/torn", "nowhere/x"} {
+		_, err := b.Read(ctx, name, 0, 1)
+		expect(err, bucket.ErrMissing)
+		expect(b.Delete(ctx, name), nil)
+	}
+
+	var names []string
+	for i := range 12 {
+		names = append(names, fmt.Sprintf("%02d-x", i))
+		expect(b.Create(ctx, "log/b/"+names[i], strings.NewReader("x"), 1), nil)
+	}
+	expect(b.Create(ctx, "log/bb/x", strings.NewReader("x"), 1), nil)
+	for _, c := range []struct {
+		dir, after string
+		limit      int
+		want       []string
+	}{{"log/b", "", 5000, names}, {"log/b", "03", 1, names[3:4]}, {"log/b", "03-x", 3, names[4:7]}, {"log/b", "12", 3, nil}, {"log/c", "", 3, nil}} {
+		if got, err := b.List(ctx, c.dir, c.after, c.limit); err != nil || !slices.Equal(got, c.want) {
+			t.Errorf("%+v lists %v, %v", c, got, err)
+		}
+	}
+}
+
+func TestNoURLCarriesASecret(t *testing.T) {
+	for _, url := range []string{
+		"s3://key:hunter2@books", "s3://key:hunter2/more@books", "s3://key:/hunter2@books", "s3://books?secret=hunter2", "s3://books#hunter2",
+		"s3://books?endpoint=https://key:hunter2@host", "s3://books?endpoint=https://key:hunter2%40host", "s3://books?endpoint=https://host/hunter2",
+		"s3://books?region=a&region=hunter2", "file://key:hunter2@/x", "file:///x?hunter2", "file://hunter2/x", "https://hunter2", "%hunter2", "",
+	} {
+		if err := bucket.CheckURL(url); err == nil || strings.Contains(err.Error(), "hunter2") {
+			t.Errorf("%q gives %v", url, err)
+		}
+	}
+}
+
+// A reader that took an outage for a missing object would say that history does not exist.
+func TestAnOutageIsNeverAMissingObject(t *testing.T) {
+	seaweed.UseCredentials(t)
+	urls := []string{"file://" + filepath.Join(t.TempDir(), "unmounted")}
+	for code, status := range map[string]int{"NoSuchBucket": 404, "InvalidAccessKeyId": 403} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			w.WriteHeader(status)
+			fmt.Fprintf(w, "<Error><Code>%s</Code><Message>%s</Message></Error>", code, r.Header.Get("Authorization"))
+		}))
+		defer server.Close()
+		urls = append(urls, "s3://books?region=here&endpoint="+server.URL, "s3://books?endpoint="+server.URL)
+	}
+	for _, url := range urls {
+		b := open(t, url)
+		_, readErr := b.Read(t.Context(), "a/x", 0, 1)
+		_, listErr := b.List(t.Context(), "a", "", 1)
+		for _, err := range []error{readErr, listErr} {
+			if err == nil || errors.Is(err, bucket.ErrMissing) || strings.Contains(err.Error(), seaweed.AccessKey) {
+				t.Errorf("%s gives %v", url, err)
+			}
+		}
+	}
+}
+
+func TestMissingCredentialsAreNamed(t *testing.T) {
+	seaweed.UseCredentials(t)
+	t.Setenv("AWS_ACCESS_KEY_ID", "")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "")
+	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("a request was sent") }))
+	defer server.Close()
+	if _, err := bucket.Open("s3://books?endpoint=" + server.URL); err == nil || !strings.Contains(err.Error(), "AWS_ACCESS_KEY_ID") {
+		t.Errorf("got %v", err)
+	}
+}

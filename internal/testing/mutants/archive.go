@@ -1,0 +1,25 @@
+package main
+
+// These mutants let history expire that no archive holds, or make a restore or a rebuild go wrong.
+func init() {
+	archiver := func(name, test string, patches ...patch) mutant {
+		return mutant{name: name, tests: []string{"./internal/replica/archiver", "-run=" + test}, patches: patches}
+	}
+	mutants = append(mutants,
+		archiver("expiry-ignores-the-archive", "NothingExpires",
+			patch{"statemachine/retention.go", `s.Archive.KeepFrom()`, `0`}),
+		archiver("snapshot-is-not-read-back", "NothingExpires",
+			patch{"replica/archiver/batch.go", `j.archive.CheckBlob(ctx, ref); err != nil`, `j.archive.CheckBlob(ctx, ref); false`}),
+		archiver("late-archive-progress-counts", "BeforeAChangeOfBucket",
+			patch{"statemachine/archive.go", `next.Serial == a.Progress.Serial+1`, `true`}),
+		archiver("archive-is-scattered", "OwnDirectory",
+			patch{"replica/archiver/batch.go", `origin.Mark != mark`, `origin.Mark == 0`}),
+		archiver("overlapping-branch-is-archived", "AnotherBranch",
+			patch{"archive/write.go", `other != s.Range &&`, `false &&`}),
+		archiver("pruning-takes-retained-segments", "Pruning",
+			patch{"archive/prune.go", `range BlobsOf(m) {`, `range m.State() {`}),
+		mutant{name: "rebuild-waits-for-the-archive", tests: []string{"./internal/rebuild", "-run=BadArchive"}, patches: []patch{
+			{"rebuild/archive.go", `r.now-min(a.keptUpAt, a.repliedAt) > r.config.Timeout`, `false`},
+		}},
+	)
+}
