@@ -79,16 +79,16 @@ func Start(t testing.TB) Service {
 	return Service{server.Process, "s3://books/ledger?region=us-east-1&endpoint=http://" + addresses[0]}
 }
 
-// makeBucket returns once the service stores objects.
+// makeBucket returns once the service stores objects. A new service may store one, and then none for 15 s.
 func makeBucket(t testing.TB, address string) error {
 	client, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(AccessKey, SecretKey, ""), Region: "us-east-1", MaxRetries: 1})
 	if err != nil {
 		return err
 	}
-	for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(100 * time.Millisecond) {
+	for began, stored := time.Now(), 0; stored < 5 && time.Since(began) < time.Minute; time.Sleep(100 * time.Millisecond) {
 		_ = client.MakeBucket(t.Context(), "books", minio.MakeBucketOptions{}) // the next request shows whether this one has worked
 		if _, err = client.PutObject(t.Context(), "books", "ready", strings.NewReader("yes"), 3, minio.PutObjectOptions{}); err == nil {
-			break
+			stored++
 		}
 	}
 	return err
