@@ -65,6 +65,7 @@ linters:
           list-mode: strict
           allow:
             - $gostd
+            - github.com/ledgerlog/ledgerlog/internal/cacheline
             - github.com/ledgerlog/ledgerlog/internal/order
             - github.com/ledgerlog/ledgerlog/internal/wire
             - github.com/ledgerlog/ledgerlog/internal/work
@@ -165,6 +166,7 @@ linters:
             - $gostd
             - github.com/klauspost/reedsolomon
             - github.com/zeebo/xxh3
+            - github.com/ledgerlog/ledgerlog/internal/cacheline
             - github.com/ledgerlog/ledgerlog/internal/lineage
             - github.com/ledgerlog/ledgerlog/internal/storage/kept # the index and the receipts must agree on which ids are UUIDv7
             - github.com/ledgerlog/ledgerlog/internal/storage/repair
@@ -173,7 +175,7 @@ linters:
             - github.com/ledgerlog/ledgerlog/internal/wire
             - github.com/ledgerlog/ledgerlog/internal/work
         foundations: # anything may import them, so they import nothing of ours
-          files: ["**/internal/{lineage,order,wire,work,storage/vfs}/*.go", "!$test"]
+          files: ["**/internal/{cacheline,lineage,order,wire,work,storage/vfs}/*.go", "!$test"]
           list-mode: strict
           allow: [$gostd, golang.org/x/sys/unix]
         clock:

@@ -1,7 +1,5 @@
 package ledger
 
-import "runtime"
-
 // Stride is how many operations are resolved or warmed together. It is large enough for a core to
 // overlap its cache misses, and small enough that the data is still in the first-level cache when
 // it is used.
@@ -25,34 +23,28 @@ func (d *Directory) resolve(p Parties) (Resolved, bool) {
 // directory. It clears the other elements. If ops[i] is in short form, named[i] has its parties.
 func (d Directory) Resolve(ops []Op, named []Parties, resolved []Resolved) {
 	clear(resolved)
-	for i := 0; i < len(ops) && d.count > 0; i += Stride {
-		d.resolveStride(ops[i:min(i+Stride, len(ops))], named[i:], resolved[i:])
+	if d.count == 0 {
+		return
+	}
+	// Among millions of accounts, finding one costs two cache misses: its cell in the table, and its attributes.
+	// So this is a software pipeline, which loads one stride's attributes while it reads those of the stride before.
+	var guesses [2][Stride]Parties
+	stride := func(n int) []Op { return ops[min(n*Stride, len(ops)):min((n+1)*Stride, len(ops))] }
+	d.guess(stride(0), named, &guesses[0])
+	for n := 0; n*Stride < len(ops); n++ {
+		if next := stride(n + 1); len(next) > 0 {
+			d.guess(next, named[(n+1)*Stride:], &guesses[(n+1)%2])
+		}
+		d.confirm(stride(n), named[n*Stride:], &guesses[n%2], resolved[n*Stride:])
 	}
 }
 
-// resolveStride is software prefetching. Among millions of accounts, finding one costs two cache
-// misses: its cell in the table, and its attributes. Taken one operation at a time, the misses would
-// come one after another. So each step is a tight loop over many operations, whose loads overlap.
-func (d *Directory) resolveStride(ops []Op, named []Parties, resolved []Resolved) {
-	var (
-		guesses [Stride]Parties
-		touched int64 // keeps the compiler from dropping loads that only warm the cache
-	)
-	copy(guesses[:], named[:len(ops)])
-	d.guess(ops, guesses[:])
-	for i, p := range guesses[:len(ops)] {
-		if p.Known() && d.Holds(p) && !ops[i].shortLegs {
-			touched += d.attributes(p.Debit).overdraft + d.attributes(p.Credit).overdraft
-		} else {
-			guesses[i] = Parties{}
-		}
-	}
-	runtime.KeepAlive(touched)
-
+// confirm resolves the transfers whose guesses are right.
+func (d *Directory) confirm(ops []Op, named []Parties, guesses *[Stride]Parties, resolved []Resolved) {
 	// A tag can match the wrong account. The transfer then stays unresolved, and Decide looks again.
 	for i := range ops {
 		op, p := &ops[i], guesses[i]
-		if !p.Known() {
+		if !d.has(p.Debit) || !d.has(p.Credit) {
 			continue
 		}
 		if named[i].Known() || d.attributes(p.Debit).id == op.Debit && d.attributes(p.Credit).id == op.Credit {
@@ -63,28 +55,27 @@ func (d *Directory) resolveStride(ops []Op, named []Parties, resolved []Resolved
 	}
 }
 
-// guess asks the table for the parties of the transfers that have none yet. It compares only
-// hash tags, so the caller must check the ids.
-func (d *Directory) guess(ops []Op, guesses []Parties) {
+// guess finds the likely parties of up to Stride transfers, and begins to load their attributes. For a
+// transfer that names no ordinals it compares only hash tags, so the caller must check the ids.
+func (d *Directory) guess(ops []Op, named []Parties, guesses *[Stride]Parties) {
 	var (
-		places  [Stride]int
-		hashes  [2 * Stride]uint64
-		touched uint64
+		places [Stride]uint8
+		hashes [2 * Stride]uint64
 	)
 	count := 0
 	for i := range ops {
-		if ops[i].Kind == Transfer && !guesses[i].Known() {
-			places[count] = i
+		guesses[i] = named[i]
+		if ops[i].Kind != Transfer {
+			guesses[i] = Parties{}
+		} else if !named[i].Known() {
+			places[count] = uint8(i)
 			hashes[2*count], hashes[2*count+1] = d.table.hash(&ops[i].Debit), d.table.hash(&ops[i].Credit)
 			count++
 		}
 	}
-	for _, hash := range hashes[:2*count] {
-		touched += uint64(d.table.first(hash))
+	d.table.warmCells(hashes[:2*count])
+	for n, i := range places[:count] { // the table may be ahead of this directory
+		guesses[i] = Parties{d.table.find(hashes[2*n], d.has), d.table.find(hashes[2*n+1], d.has)}
 	}
-	runtime.KeepAlive(touched)
-	held := func(o Ordinal) bool { return int(o) <= d.count } // the table may be ahead of this directory
-	for n, i := range places[:count] {
-		guesses[i] = Parties{d.table.find(hashes[2*n], held), d.table.find(hashes[2*n+1], held)}
-	}
+	d.warmAttributes(guesses[:len(ops)])
 }

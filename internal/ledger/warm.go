@@ -1,6 +1,11 @@
 package ledger
 
-import "runtime"
+import (
+	"runtime"
+	"slices"
+
+	"github.com/ledgerlog/ledgerlog/internal/cacheline"
+)
 
 // Warming is software prefetching, for what changes and so can't be resolved in advance. An operation may follow a
 // chain of cache misses: a hold's bucket, its row, its accounts, and their standings. Each link is taken in one tight loop
@@ -16,18 +21,33 @@ type warmList struct {
 	legs  []shortLeg
 }
 
-// Warm loads into the processor's cache what up to Stride operations are about to need.
+// Warm begins to load into the processor's cache what up to Stride operations will need. It does not wait for
+// a transfer's accounts, so call it one stride ahead.
 func (a *Accounts) Warm(ops []Op, resolved []Resolved) {
-	touched := int64(0)
+	var lines [2 * Stride * linesPerAccount]cacheline.Address
+	touched, count := int64(0), 0
 	for i := range ops {
-		// The shorter this loop is, the more of its loads overlap.
 		if accounts := &resolved[i]; accounts.Known() {
-			touched += a.touch(accounts.Debit) + a.touch(accounts.Credit)
+			a.listLines((*[linesPerAccount]cacheline.Address)(lines[count:]), accounts.Debit)
+			a.listLines((*[linesPerAccount]cacheline.Address)(lines[count+linesPerAccount:]), accounts.Credit)
+			count += 2 * linesPerAccount
 		} else {
 			touched += a.warm(&ops[i], Parties{})
 		}
 	}
+	cacheline.Prefetch(lines[:count])
 	runtime.KeepAlive(touched + a.warmListed(resolved[:len(ops)]))
+}
+
+// linesPerAccount is how many cache lines a change of a balance may miss: the balance, its check word, and two levels of the hash tree.
+const linesPerAccount = 4
+
+func (a *Accounts) listLines(lines *[linesPerAccount]cacheline.Address, o Ordinal) {
+	page, row := o.locate()
+	lines[0] = cacheline.Of(&present(a.balances[page])[row])
+	lines[1] = cacheline.Of(&present(a.checks[page])[row])
+	lines[2] = cacheline.Of(&a.tree.levels[0][(o-1)>>treeFanoutBits])
+	lines[3] = cacheline.Of(&a.tree.levels[1][(o-1)>>(2*treeFanoutBits)])
 }
 
 // WarmHolds loads what [Accounts.IsOpenHold] will need for up to Stride ids.
@@ -103,15 +123,38 @@ func (c *standingColumn) warm(legs []shortLeg) (touched int64) {
 	return touched
 }
 
-// WarmRecords loads the attributes that expanding some transfers will need.
-func (d Directory) WarmRecords(records []StoredRecord) {
-	touched := int64(0)
-	for i := range records {
-		if p := records[i].Parties; p.Known() && d.Holds(p) {
-			touched += d.attributes(p.Debit).overdraft + d.attributes(p.Credit).overdraft
+// warmAttributes begins to load the attributes of up to Stride pairs of accounts. It skips pairs that this directory lacks.
+func (d *Directory) warmAttributes(parties []Parties) {
+	var lines [2 * Stride]cacheline.Address
+	count := 0
+	for _, p := range parties {
+		if d.has(p.Debit) && d.has(p.Credit) {
+			lines[count], lines[count+1] = cacheline.Of(d.attributes(p.Debit)), cacheline.Of(d.attributes(p.Credit))
+			count += 2
 		}
 	}
-	runtime.KeepAlive(touched)
+	cacheline.Prefetch(lines[:count])
+}
+
+// WarmRecords loads the attributes that expanding some transfers will need.
+func (d Directory) WarmRecords(records []StoredRecord) {
+	var parties [Stride]Parties
+	for stride := range slices.Chunk(records, Stride) {
+		for i := range stride {
+			parties[i] = stride[i].Parties
+		}
+		d.warmAttributes(parties[:len(stride)])
+	}
+}
+
+// warmCells begins to load the cells at which up to 2*Stride searches begin.
+func (t *table) warmCells(hashes []uint64) {
+	var lines [2 * Stride]cacheline.Address
+	for i, hash := range hashes {
+		s := *t.shards[hash%shardCount].Load()
+		lines[i] = cacheline.Of(&s[s.home(hash)])
+	}
+	cacheline.Prefetch(lines[:len(hashes)])
 }
 
 // WarmParties is [Directory.WarmRecords] for legs too, and also loads the cells that [Directory.VerifyParties] will need.
@@ -133,8 +176,6 @@ func (d Directory) WarmParties(records []StoredRecord) {
 			hashes = append(hashes, d.table.hash(&d.attributes(p.Debit).id), d.table.hash(&d.attributes(p.Credit).id))
 		}
 	}
-	for _, hash := range hashes {
-		touched += int64(d.table.first(hash))
-	}
+	d.table.warmCells(hashes)
 	runtime.KeepAlive(touched)
 }

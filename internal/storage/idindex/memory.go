@@ -3,7 +3,6 @@ package idindex
 import (
 	"runtime"
 	"slices"
-	"sync/atomic"
 	"unsafe"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
@@ -70,8 +69,3 @@ func asWords[T key | uint32 | uint64](bytes []byte) []T {
 // address and addressOf return a pointer as a number, for a check word. The collector moves nothing on the heap.
 func address[T any](s []T) uint64  { return addressOf(unsafe.SliceData(s)) }
 func addressOf[T any](p *T) uint64 { return uint64(uintptr(unsafe.Pointer(p))) }
-
-// prefetch starts to load the cache line at p, which must be four-byte aligned. Go has no prefetch
-// instruction. But the compiler never removes an atomic load, and the processor does not wait for a
-// load whose result is unused.
-func prefetch[T any](p *T) { atomic.LoadUint32((*uint32)(unsafe.Pointer(p))) }

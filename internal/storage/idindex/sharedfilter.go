@@ -4,6 +4,8 @@ import (
 	"math/bits"
 	"slices"
 	"sync/atomic"
+
+	"github.com/ledgerlog/ledgerlog/internal/cacheline"
 )
 
 const (
@@ -68,11 +70,13 @@ func (sf *sharedFilter) addConcurrently(entries []entry) {
 	}
 	words, shape := asWords[uint64](sf.bytes), sf.filterShape
 	var indexes, masks [groupSize]uint64
+	var lines [groupSize]cacheline.Address
 	for group := range slices.Chunk(entries, groupSize) {
 		for i := range group {
 			indexes[i], masks[i] = shape.locate(group[i].hash)
-			prefetch(&words[indexes[i]])
+			lines[i] = cacheline.Of(&words[indexes[i]])
 		}
+		cacheline.Prefetch(lines[:len(group)])
 		for i := range group {
 			word := &words[indexes[i]]
 			atomic.StoreUint64(word, withBits(*word, masks[i]))
@@ -88,10 +92,13 @@ func (sf *sharedFilter) keepMatches(passed, lookups []lookup) (_ []lookup, corru
 	}
 	words, shape := asWords[uint64](sf.bytes), sf.filterShape
 	var indexes, masks, loaded [groupSize]uint64
+	var lines [groupSize]cacheline.Address
 	for group := range slices.Chunk(lookups, groupSize) {
 		for i := range group {
 			indexes[i], masks[i] = shape.locate(group[i].hash)
+			lines[i] = cacheline.Of(&words[indexes[i]])
 		}
+		cacheline.Prefetch(lines[:len(group)])
 		for i := range group {
 			loaded[i] = atomic.LoadUint64(&words[indexes[i]])
 		}

@@ -1,0 +1,8 @@
+//go:build amd64 || arm64
+
+package cacheline
+
+// Prefetch starts to load the cache lines at some addresses.
+//
+//go:noescape
+func Prefetch(lines []Address)
