@@ -42,7 +42,7 @@ func (op *Op) sameTransfer(other *Op) bool {
 }
 
 func (op *Op) appendTransfer(b []byte) []byte {
-	return op.appendAmountAndMemo(append(append(b, op.Debit[:]...), op.Credit[:]...))
+	return op.appendAmountAndMemo(appendID(appendID(b, &op.Debit), &op.Credit))
 }
 
 func (op *Op) appendAmountAndMemo(b []byte) []byte {
