@@ -75,6 +75,7 @@ linters:
           allow:
             - $gostd
             - github.com/zeebo/xxh3
+            - github.com/ledgerlog/ledgerlog/internal/cacheline
             - github.com/ledgerlog/ledgerlog/internal/ledger
             - github.com/ledgerlog/ledgerlog/internal/storage
             - github.com/ledgerlog/ledgerlog/internal/vsr
@@ -151,6 +152,7 @@ linters:
           files: ["**/internal/storage/**", "!$test"]
           list-mode: lax
           allow:
+            - github.com/ledgerlog/ledgerlog/internal/cacheline
             - github.com/ledgerlog/ledgerlog/internal/lineage
             - github.com/ledgerlog/ledgerlog/internal/order
             - github.com/ledgerlog/ledgerlog/internal/storage

@@ -6,3 +6,8 @@ package cacheline
 //
 //go:noescape
 func Prefetch(lines []Address)
+
+// PrefetchBytes starts to load the cache lines of some bytes.
+//
+//go:noescape
+func PrefetchBytes(b []byte)

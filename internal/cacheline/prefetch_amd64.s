@@ -16,3 +16,19 @@ next:
 
 done:
 	RET
+
+// func PrefetchBytes(b []byte)
+TEXT ·PrefetchBytes(SB), NOSPLIT|NOFRAME, $0-24
+	MOVQ  b_base+0(FP), SI
+	MOVQ  b_len+8(FP), CX
+	TESTQ CX, CX
+	JZ    done
+
+next:
+	PREFETCHT0 (SI)
+	ADDQ       $64, SI
+	SUBQ       $64, CX
+	JG         next
+
+done:
+	RET

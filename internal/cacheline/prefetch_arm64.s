@@ -14,3 +14,18 @@ next:
 
 done:
 	RET
+
+// func PrefetchBytes(b []byte)
+TEXT ·PrefetchBytes(SB), NOSPLIT|NOFRAME, $0-24
+	MOVD b_base+0(FP), R0
+	MOVD b_len+8(FP), R1
+	CBZ  R1, done
+
+next:
+	PRFM (R0), PLDL1KEEP
+	ADD  $64, R0
+	SUBS $64, R1
+	BGT  next
+
+done:
+	RET

@@ -4,3 +4,6 @@ package cacheline
 
 // Prefetch does nothing on this processor.
 func Prefetch([]Address) {}
+
+// PrefetchBytes does nothing on this processor.
+func PrefetchBytes([]byte) {}

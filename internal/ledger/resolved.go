@@ -62,6 +62,7 @@ func (d *Directory) guess(ops []Op, named []Parties, guesses *[Stride]Parties) {
 		places [Stride]uint8
 		hashes [2 * Stride]uint64
 	)
+	d.warmPageTable(named[len(ops):min(len(ops)+Stride, len(named))])
 	count := 0
 	for i := range ops {
 		guesses[i] = named[i]

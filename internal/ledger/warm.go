@@ -22,9 +22,10 @@ type warmList struct {
 }
 
 // Warm begins to load into the processor's cache what up to Stride operations will need. It does not wait for
-// a transfer's accounts, so call it one stride ahead.
+// a transfer's accounts, so call it one stride ahead. If resolved goes on beyond ops, Warm prepares for the next stride too.
 func (a *Accounts) Warm(ops []Op, resolved []Resolved) {
 	var lines [2 * Stride * linesPerAccount]cacheline.Address
+	a.warmPageTables(lines[:0], resolved[len(ops):min(len(ops)+Stride, len(resolved))])
 	touched, count := int64(0), 0
 	for i := range ops {
 		if accounts := &resolved[i]; accounts.Known() {
@@ -37,6 +38,32 @@ func (a *Accounts) Warm(ops []Op, resolved []Resolved) {
 	}
 	cacheline.Prefetch(lines[:count])
 	runtime.KeepAlive(touched + a.warmListed(resolved[:len(ops)]))
+}
+
+// warmPageTables begins to load the pointers to some accounts' pages. The lists of pages are too long to stay in a core's cache.
+func (a *Accounts) warmPageTables(lines []cacheline.Address, resolved []Resolved) {
+	for i := range resolved {
+		if p := resolved[i].Parties; p.Known() {
+			debit, _ := p.Debit.locate()
+			credit, _ := p.Credit.locate()
+			lines = append(lines, cacheline.Of(&a.balances[debit]), cacheline.Of(&a.checks[debit]), cacheline.Of(&a.shared[debit]),
+				cacheline.Of(&a.balances[credit]), cacheline.Of(&a.checks[credit]), cacheline.Of(&a.shared[credit]))
+		}
+	}
+	cacheline.Prefetch(lines)
+}
+
+// warmPageTable does the same for the attributes of up to Stride pairs of accounts.
+func (d *Directory) warmPageTable(parties []Parties) {
+	lines := make([]cacheline.Address, 0, 2*Stride)
+	for _, p := range parties {
+		if d.has(p.Debit) && d.has(p.Credit) {
+			debit, _ := p.Debit.locate()
+			credit, _ := p.Credit.locate()
+			lines = append(lines, cacheline.Of(&d.pages[debit]), cacheline.Of(&d.pages[credit]))
+		}
+	}
+	cacheline.Prefetch(lines)
 }
 
 // linesPerAccount is how many cache lines a change of a balance may miss: the balance, its check word, and two levels of the hash tree.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/ledgerlog/ledgerlog/internal/cacheline"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/wire"
@@ -16,6 +17,10 @@ import (
 // operations and accounts then stay in a core's own cache from one pass to the next. A reader of
 // balances waits for at most one group.
 const groupBytes = 96 << 10
+
+// readAheadBytes is how far ahead of decoding an entry is loaded. Another core received the entry, and the
+// processor's own prefetcher does not hide that distance.
+const readAheadBytes = 2 << 10
 
 // A group is consecutive entries, decoded, that Apply executes together. Each later stage is a pass over
 // all their operations, so many small entries cost no more than one large entry. The next group
@@ -143,7 +148,13 @@ func (g *group) add(e *vsr.Entry) (err error) {
 
 func (g *group) addOperations(e *groupEntry) (err error) {
 	var decoder ledger.LogDecoder
+	cold := e.Body // the part that has not been prefetched
 	for rest := e.Body; len(rest) > 0 && err == nil; {
+		if len(cold) > 0 && len(rest)-len(cold) < readAheadBytes {
+			size := min(len(cold), readAheadBytes)
+			cacheline.PrefetchBytes(cold[:size])
+			cold = cold[size:]
+		}
 		i := len(g.ops)
 		g.ops = slices.Grow(g.ops, 1)[:i+1]
 		op := &g.ops[i]

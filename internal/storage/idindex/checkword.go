@@ -115,7 +115,7 @@ func (s *search) trusts(runs *runSet, within span) bool {
 		return false
 	}
 	for c := range classes {
-		if len(s.lookups[c]) > 0 && !s.trustsList(young[first:end], c) {
+		if first < end && len(s.lookupsOf(c)) > 0 && !s.trustsList(young[first:end], c) {
 			return false
 		}
 		if runs.partitioned.overlaps(within) && !s.trustsPartitions(runs, c) {
@@ -128,7 +128,7 @@ func (s *search) trusts(runs *runSet, within span) bool {
 // trustsPartitions verifies the list of each partition that has a lookup of a class.
 func (s *search) trustsPartitions(runs *runSet, c class) bool {
 	var verified [partitions]bool
-	for _, q := range s.lookups[c] {
+	for _, q := range s.lookupsOf(c) {
 		p := q.hash.partition()
 		if !verified[p] && !s.trustsList(runs.lists[p], c) {
 			return false
