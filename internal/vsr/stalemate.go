@@ -34,11 +34,14 @@ func (r *Replica) stalemateLasted(timeouts time.Duration) bool {
 	return current && s.lasted >= timeouts*r.tuning.Election
 }
 
-// awaitsElection reports whether to leave the work to an election. It counts the voters by their own
-// word, because this log may end in a vacancy of which their logs know nothing.
+// awaitsElection reports whether to leave the work to an election.
 func (r *Replica) awaitsElection(reports *peerReports) bool {
-	voters := reports.where(func(report peerReport) bool { return report.from.Voter })
-	return r.Membership().HasQuorum(voters) && !r.poll.checksDisks
+	return r.votersAreQuorum(reports) && !r.poll.checksDisks
+}
+
+// votersAreQuorum counts the voters by their own word, because this log may end in a vacancy of which their logs know nothing.
+func (r *Replica) votersAreQuorum(reports *peerReports) bool {
+	return r.Membership().HasQuorum(reports.where(func(report peerReport) bool { return report.from.Voter }))
 }
 
 // diskCheckLasts is for how many election timeouts a completed write shows that a disk works.

@@ -95,6 +95,7 @@ func drawWholePlan(seed uint64, random *rand.Rand) plan {
 	p.drawMembership(seed)
 	p.drawUpgrade(seed)
 	p.drawColdStart(seed)
+	p.drawRollCallFaults(seed)
 	p.drawPayments(seed)
 	p.drawStatements(seed)
 	p.drawArchive(seed)
@@ -157,6 +158,11 @@ func (w *world) runSeed() {
 	}
 	if w.chance(0.1) {
 		w.runDirectedFault((*world).straggler)
+		w.heal()
+		w.requireRecovery()
+	}
+	if w.plan.rollCallFault != nil {
+		w.runDirectedFault(w.plan.rollCallFault)
 		w.heal()
 		w.requireRecovery()
 	}

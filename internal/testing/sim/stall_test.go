@@ -38,7 +38,6 @@ func TestAReplicaThatNobodyCanDialBeginsNoRollCall(t *testing.T) {
 
 // No three voters reach each other, so the restarted replica must call the roll. The call takes the voters' seats.
 func TestFourReplicasGoOnIfTheFifthDiesDuringANeededRollCall(t *testing.T) {
-	knownbug.Open(t, "default-needless-roll-call-stalls-four")
 	t.Parallel()
 	s := &script{t: t}
 	s.playAll(`
