@@ -27,8 +27,8 @@ A list of incarnations has no bound. So a call now adds one to an incumbent's in
 
 ## Evidence
 
-The runs `incumbents-*` hold at up to 50 million states, with second processes, three successive calls, or five replicas. Two runs were given up at 3 GB, with no counterexample:
-three entries and two views with second processes and every fault (48 million states), and two views with a standby (44 million).
+The runs `incumbents-*` hold at up to 50 million states, with second processes, three successive calls, or five replicas. Three runs were given up at 3 GB, with no counterexample:
+three entries and two views with second processes and every fault (48 million states), four entries and two views (43 million), and two views with a standby (44 million).
 
 The script `death-in-a-roll-call` has the caller's death and the story above. The seeds have a directed fault, and the simulator's oracle judges each such call by which process really sent each frame.
 

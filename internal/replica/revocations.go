@@ -107,6 +107,15 @@ func (s *shared) revokedSlots() vsr.SlotSet {
 	return vsr.FirstSlots(vsr.MaxSlots) &^ s.config.Certificates.Spared(s.loggedSettings().Revoked)
 }
 
+// mayBeRevoked returns the replicas that the list in force names, and that are not known to use a certificate which it spares.
+func (s *shared) mayBeRevoked() vsr.SlotSet {
+	if s.config.Certificates == nil {
+		return 0
+	}
+	list := s.machineState.Settings.Revoked
+	return s.config.Certificates.Named(statemachine.Revocations{}, list) &^ s.config.Certificates.Spared(list)
+}
+
 // revokesQuorum reports whether a change of settings revokes a member that this primary cannot do without.
 //
 // A member that an earlier change revoked may have answered a moment ago. So the members that

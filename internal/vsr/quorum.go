@@ -9,6 +9,7 @@ type Sender struct {
 	Voter       bool     // the sender knew its seat to be committed; it may be a standby, whose word counts for nothing
 	Log         LogID    // the log that the sender belongs to; zero if it does not know
 	Versions    Versions // what the sender's build supports
+	Relayed     bool     // the message came by way of a third replica; set by the recipient's host
 
 	Standing    lineage.Standing   // the latest commit on which the sender relies
 	Generation  lineage.Generation // the one in which the sender's log ends

@@ -1,6 +1,6 @@
 # One broken link between two members kept the cluster from restarting after a power cut
 
-**Status: partly fixed.**
+**Status: fixed.**
 
 **How it showed.** All five members came back with their data, and one link was down. If the replica at one end held one entry more than the others, nothing ever committed, and status awaited nobody.
 The same stall followed when the link between two sites was down, and the replica in the third site restarted.
@@ -14,7 +14,13 @@ If it is far behind, it first pulls what is committed. The specification has the
 
 **Cost.** A new kind of message, `LogEnd`, which is sent only to a replica that asks for it.
 
-**What remains.** Some replica with history must reach every replica that had a seat. Answers are not relayed. So three broken links can block the restart of five, if every replica is at an end of one.
-`TestAColdStartEndsAlthoughNoReplicaReachesAllOthers` shows it, and is expected to fail. Mend one of the links.
-No fix has been tried, because none is both small and safe. A relay would have to carry the poll, the call, the second ask and their answers, which takes a new message, and trust in one replica to speak for another.
-To go on without the slot that the caller cannot hear is a short call, which can lose a write if a watermark is fooled, and so is not the default.
+**A second stall.** Some replica still had to reach every other, so three broken links could block the restart of five. From cluster version 5, a request that gets no answer also goes through each peer that does answer,
+and the answer returns the same way (`internal/replica/relay.go`). One hop is enough for any links that connect five replicas. The specification is unchanged, since it does not say how a message travels.
+
+- Entries are not relayed, so a replica calls only if it reaches a quorum itself (`reachesQuorums`). A primary needs that in any case.
+- The recipient cannot see the sender's certificate, and the peer in between may be blank and know no revocations. So a slot that the recipient's list names is heard only on its own connection.
+
+The first attempt had two faults, which the script `cold-start-with-a-broken-link` showed. It relayed after one election timeout, and so made a primary of the replica with the broken link, although others reached everyone. It now waits twelve.
+And it sent each answer both ways. Over a link that was broken in one direction, the direct answer made the caller stop relaying, and two calls failed before one closed.
+
+To go on without the slot that the caller cannot hear would be a short call, which can lose a write. The tests are `TestAColdStartEndsAlthoughNoReplicaReachesAllOthers` and `TestAColdStartEndsOverAnyLinksThatConnectFiveReplicas`.

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"syscall"
 
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
@@ -101,6 +102,17 @@ func (w *world) mayGoWithout(caller *process, roster *vsr.Roster) bool {
 		trusted |= only(caller.slot)
 	}
 	return mostOf(roster, trusted&seatsOf(roster))
+}
+
+// heardIncumbents reports whether a roll call has heard a quorum of the very processes that a roster
+// seats, each of which has voted. It goes by which process sent each frame, and not by what the frames claim.
+func (o *oracle) heardIncumbents(caller *process, roster *vsr.Roster) bool {
+	answerers := o.calls[caller.state.Incarnation].answerers
+	answerers[caller.slot] = append(answerers[caller.slot], caller)
+	return mostOf(roster, seatsWhere(roster, func(seat vsr.Incarnation) bool {
+		holder := o.senders[seat]
+		return holder != nil && o.hasVoted[holder] && slices.Contains(answerers[holder.slot], holder)
+	}))
 }
 
 // badWatermark deletes, corrupts, hangs or breaks a machine's watermark.

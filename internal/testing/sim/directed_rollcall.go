@@ -1,6 +1,10 @@
 package sim
 
-import "github.com/ledgerlog/ledgerlog/internal/vsr"
+import (
+	"math/rand/v2"
+
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
 
 // staleRollCall delays a roll call while the cluster recovers without it. Replicas whose disks have
 // forgotten then answer the old call, one after another.
@@ -101,6 +105,56 @@ func (w *world) partialVacancy(t *task, m *machine) {
 	}
 	t.sleep(2*election + w.faultDuration())
 	w.start(m, 0)
+}
+
+// drawRollCallFaults gives a fifth of the seeds a fault that is aimed at a roll call. It has a
+// random stream of its own, like [plan.drawThresholds].
+func (p *plan) drawRollCallFaults(seed uint64) {
+	if r := rand.New(rand.NewPCG(seed, 0x726f6c6c63616c6c)); r.IntN(5) == 0 {
+		p.rollCallFault = pick(r, (*world).deathInRollCall, (*world).coldStartOverBrokenLinks)
+	}
+}
+
+// deathInRollCall has a restarted replica call the roll among voters, and takes a member away while that call
+// runs. The restarted replica may be a second process, whose paused original then returns.
+func (w *world) deathInRollCall(t *task, m *machine) {
+	dropLeadership := w.intercept(func(p *packet) bool {
+		kind := kindOf(p.message)
+		return kind == "Prepare" || kind == "Keepalive" || kind == "StartViewChange"
+	})
+	call := w.onEvent(pick(w.rand, "roll call begins", "RollAnswer", "roll call closes"), func(p *process) {
+		w.isolate(only(pick(w.rand, p.slot, w.pickTarget().slot))) // until the cluster is healed
+	})
+	if w.chance(0.3) {
+		w.spawn(func(t *task) { w.twinSlot(t, m) })
+	} else {
+		w.kill(m, killed)
+		w.start(m, 0)
+	}
+	t.await(15*election, func() bool { return call.firedOn != nil })
+	w.removeRule(dropLeadership)
+	w.spawn(func(t *task) {
+		t.sleep(w.upTo(8 * election))
+		pick(w.rand, triggeredFaults...).run(w, t, w.pickTarget())
+	})
+	t.sleep(6*election + w.faultDuration())
+}
+
+// coldStartOverBrokenLinks cuts the power, and breaks one link of each machine. Another fault may strike meanwhile.
+func (w *world) coldStartOverBrokenLinks(t *task, victim *machine) {
+	for _, m := range w.machines {
+		w.kill(m, powerLost)
+		if w.chance(0.2) {
+			w.forgetSomehow(m)
+		}
+		w.cut(only(m.slot), w.some(1, w.everyone()&^only(m.slot))) // until the cluster is healed
+		w.start(m, 0)
+	}
+	if w.chance(0.5) {
+		t.sleep(w.upTo(14 * election))
+		pick(w.rand, triggeredFaults...).run(w, t, victim)
+	}
+	t.await(20*election, func() bool { return w.primary() != nil })
 }
 
 // runDirectedFault runs one directed fault to its end on a healthy cluster. In the fault phase, the

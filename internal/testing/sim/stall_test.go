@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -55,7 +56,6 @@ func TestFourReplicasGoOnIfTheFifthDiesDuringANeededRollCall(t *testing.T) {
 
 // Replicas 1, 2 and 4 reach each other, but every replica is at one end of a broken link.
 func TestAColdStartEndsAlthoughNoReplicaReachesAllOthers(t *testing.T) {
-	knownbug.Open(t, "known-one-broken-link-blocks-cold-start")
 	t.Parallel()
 	s := &script{t: t}
 	s.playAll(`
@@ -66,6 +66,44 @@ func TestAColdStartEndsAlthoughNoReplicaReachesAllOthers(t *testing.T) {
 		cut 2 -> 3
 		start all
 		expect leader all`)
+}
+
+// Each case lists the links that work, in both directions. Replica 0 alone holds the last entry.
+func TestAColdStartEndsOverAnyLinksThatConnectFiveReplicas(t *testing.T) {
+	t.Parallel()
+	for _, links := range []string{"01 12 23 34", "01 02 13 24", "04 14 24 34", "04 14 34 23", "02 23 34 13", "01 12 23 34 04"} {
+		for _, fault := range []string{"settle", "wipe 4"} {
+			if fault == "wipe 4" && strings.Count(links, "4") > 2 {
+				continue // no replica with history would reach a quorum
+			}
+			t.Run(links+", "+fault, func(t *testing.T) {
+				s := &script{t: t}
+				s.playAll(`
+					cluster 5
+					write a at 0
+					isolate 0
+					send b at 0
+					settle
+					power-cut all
+					mend
+					` + fault)
+				for from := range 5 {
+					for to := range 5 {
+						if from != to && !strings.Contains(links, fmt.Sprintf("%d%d", min(from, to), max(from, to))) {
+							s.playAll(fmt.Sprintf("cut %d -> %d", from, to))
+						}
+					}
+				}
+				s.playAll(`
+					start all
+					expect leader all
+					wait 10
+					never probe roll call begins
+					expect leader all
+					heal`)
+			})
+		}
+	}
 }
 
 func TestStatusNamesTheLinksThatAColdStartAwaits(t *testing.T) {
