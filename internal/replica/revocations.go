@@ -107,6 +107,35 @@ func (s *shared) revokedSlots() vsr.SlotSet {
 	return vsr.FirstSlots(vsr.MaxSlots) &^ s.config.Certificates.Spared(s.loggedSettings().Revoked)
 }
 
+// A banList has the replicas whose certificates were revoked while this process voted, until each connects with a valid one.
+// The primary vacates their seats, because a cold start would await them, and refuse their answers.
+type banList struct {
+	list  statemachine.Revocations // the latest that was executed
+	slots vsr.SlotSet
+	// from is when the bans take effect. A replica that has a new certificate already may reconnect by then, and keep its seat.
+	from time.Duration
+}
+
+func (r *Replica) tickBans() {
+	certificates, list, bans := r.config.Certificates, r.machineState.Settings.Revoked, &r.bans
+	if certificates == nil {
+		return
+	}
+	// A replica that is catching up executes old revocations, of slots that may only be out of its reach.
+	if list != bans.list && r.state.Voter && r.applied() > r.seatedAt {
+		bans.slots |= certificates.Named(bans.list, list)
+		bans.from = r.now + 2*r.tuning.Heartbeat
+	}
+	bans.list = list
+	bans.slots &= r.state.Membership.Slots()
+	if bans.slots != 0 {
+		bans.slots &= r.mayBeRevoked()
+	}
+	if r.now >= bans.from {
+		r.protocol.SetBanned(bans.slots)
+	}
+}
+
 // mayBeRevoked returns the replicas that the list in force names, and that are not known to use a certificate which it spares.
 func (s *shared) mayBeRevoked() vsr.SlotSet {
 	if s.config.Certificates == nil {

@@ -104,6 +104,23 @@ func TestThePrimaryCountsNoReplicaThatAnEarlierChangeRevoked(t *testing.T) {
 	}
 }
 
+func TestARevokedReplicaHasNoSeatUntilItIsUnrevoked(t *testing.T) {
+	c := newClusterWithCertificates(t)
+	primary := c.primary()
+	err := primary.revoke(3)
+	c.runFor(2 * time.Second)
+	if seated := primary.replica.state.Roster.Seated(); err != nil || seated != vsr.FirstSlots(5)&^vsr.SetOf(3) {
+		t.Fatalf("after the revocation: %v are seated, %v", seated, err)
+	}
+	next := primary.replica.machineState.Settings.Successor(1)
+	next.Revoked = statemachine.Revocations{}
+	primary.after(0, func() { primary.replica.Configure(next, func(error) {}) })
+	c.runFor(2 * time.Second)
+	if !c.machines[3].replica.Ready() {
+		t.Error("the unrevoked replica does not serve")
+	}
+}
+
 // Replica 1 is asked. What it hears of the others plays no part.
 func TestThePrimaryRefusesToRevokeAVoterThatItNeeds(t *testing.T) {
 	c := newClusterWithCertificates(t)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -77,7 +76,6 @@ func TestAChangeOfPeersIsAnsweredOnlyOnceAQuorumOfDisksShowsItsCommit(t *testing
 
 // The power fails once the entry that unrevokes replica 3 is on four disks, and before the command is answered.
 func TestAPowerCutDuringAnUnrevocationDoesNotStallTheRestart(t *testing.T) {
-	knownbug.Open(t, "stall-power-cut-after-a-change-of-peers")
 	c := newRestartable(t)
 	primary := c.primary()
 	if err := primary.revoke(3); err != nil {

@@ -1,6 +1,6 @@
 # A power cut just after `certs unrevoke replica-N` or `member remove` had succeeded stalled the restart
 
-**Status: partly fixed.**
+**Status: fixed.**
 
 **How it showed.** An independent tester of the operator's tools killed every replica of a quiet cluster within 0.1 s of such a command's success, and started every member again. The cluster stayed down.
 After `unrevoke`, the others still refused the replica whose answer the roll call needed. After `remove`, three members awaited the two machines that the operator had just been told to erase. No write was lost.
@@ -11,11 +11,20 @@ The change was the last entry, and its checkpoint was not yet written. The prima
 **The fix.** After a change that adds, moves or removes a replica, or lifts a replica's revocation, the replica that was asked commits an empty write before it answers. That entry's header records the commit
 on a quorum of disks. A second copy of the change would have served too, but would begin another checkpoint.
 
-**What is left.** The fix covers a command that has succeeded at its first attempt. A retry that finds the change made gets no empty write. If the power fails while the command runs, or the empty write fails too, as it does on full disks, the window lasts until the checkpoint is written.
-A restart may then need `ledgerlog resume`, with the refused replica stopped. To close that window, replicas would have to admit a revoked certificate, or overlook a silent machine, by an entry that may never commit.
+**What that left.** It covered only a command that had succeeded at its first attempt. On real processes with slow disks, all 12 cuts just after a plain success resumed, but 23 of 36 cuts during the command stalled.
+A retry that found the change made got no empty write either.
 
-**Review.** A second tester found that retry, on real processes with slow disks; it has no test of its own. All 12 cuts just after a plain success resumed. Of 36 cuts during the command, 23 stalled, and `resume` ended each stall.
+**The second fix** takes the last entry's commit out of the question.
 
-**The test** is `TestAChangeOfPeersIsAnsweredOnlyOnceAQuorumOfDisksShowsItsCommit` in `internal/replica`. `TestAPowerCutDuringAnUnrevocationDoesNotStallTheRestart` shows what is left, and is expected to fail.
+- *A replica that the cluster refuses has no seat.* The primary vacates it two heartbeats after the revocation, and not after a minute of silence (`banList` in `internal/replica/revocations.go`).
+  A cold start then does not await that replica, whatever has become of an `unrevoke`. The specification already lets a primary vacate any seat at any time.
+- *A removed machine is not awaited once the log marks it as removed,* even by an entry that may never commit (`SetRetired` in `internal/vsr/trust.go`). That mark is appended only after the removal from the roster has committed.
 
-**The cost.** Such a change takes one more commit. Every release accepts an empty write, so the protocol is unchanged.
+Two other designs were not built. To admit a certificate by an `unrevoke` that has not committed would undo a revocation that is still in force. To take an entry for committed because four disks hold it would lose a write
+if two of them are old images, as the specification's run `any-reporter` shows.
+
+A replica that is revoked, or a machine that is dead, is still awaited like any machine that is down if the power fails before the vacancy or the mark is in the log. The first takes about 0.1 s.
+
+**The tests** are `TestAChangeOfPeersIsAnsweredOnlyOnceAQuorumOfDisksShowsItsCommit` and `TestAPowerCutDuringAnUnrevocationDoesNotStallTheRestart` in `internal/replica`, and `TestARestartAwaitsNoMachineThatTheLogsLastEntryRetires` in the simulator.
+
+**The cost.** Such a change takes one more commit. A revoked replica that gets a new certificate within the minute must now ask for its seat again, which it does by itself.

@@ -111,7 +111,7 @@ func (w *world) partialVacancy(t *task, m *machine) {
 // random stream of its own, like [plan.drawThresholds].
 func (p *plan) drawRollCallFaults(seed uint64) {
 	if r := rand.New(rand.NewPCG(seed, 0x726f6c6c63616c6c)); r.IntN(5) == 0 {
-		p.rollCallFault = pick(r, (*world).deathInRollCall, (*world).coldStartOverBrokenLinks)
+		p.rollCallFault = pick(r, (*world).deathInRollCall, (*world).deathInRollCall, (*world).coldStartOverBrokenLinks, (*world).coldStartOverBrokenLinks, (*world).banReplica)
 	}
 }
 

@@ -133,6 +133,7 @@ func (w *world) start(m *machine, crashAfterCalls int) {
 	config.Unlisted &^= vsr.SetOf(m.slot)
 	config.Logger = slog.New(slog.DiscardHandler)
 	config.Store.Scheduler = p.choose
+	config.Certificates = certificates{}
 	if device := w.watermarkDevice(m); device != nil {
 		config.WatermarkFS, config.WatermarkName = watchedFS{device, p}, watermarkName
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
@@ -104,6 +105,27 @@ func TestAColdStartEndsOverAnyLinksThatConnectFiveReplicas(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Two machines have been removed, and are gone. The entry that strikes their addresses is the last on every disk.
+func TestARestartAwaitsNoMachineThatTheLogsLastEntryRetires(t *testing.T) {
+	t.Parallel()
+	s := &script{t: t}
+	s.playAll(`
+		cluster 3 standbys=2
+		write a at 0
+		change at 0 remove=3,4
+		isolate 3,4
+		hold acknowledgements PrepareOK,Stored all -> all`)
+	s.sendSettingsChange(s.primary(), s.newSettingsChange(func(next *statemachine.Settings) {
+		next.Directory = next.Directory.With(3, statemachine.Location{Removed: true}).With(4, statemachine.Location{Removed: true})
+	}))
+	s.playAll(`
+		settle
+		power-cut all
+		lift acknowledgements
+		start 0,1,2
+		expect votes 0,1,2`)
 }
 
 func TestStatusNamesTheLinksThatAColdStartAwaits(t *testing.T) {
