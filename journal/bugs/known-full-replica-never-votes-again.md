@@ -26,8 +26,18 @@ A review accepted that step: the last part keeps the 95 MB that it had, and `hos
 The seeds do not reach this path, so `TestNoWriteIsLostIfTwoReplicasDiscardAndTwoAreWiped` does: it leaves one disk with state, and cuts the power at random moments.
 `TestADiscardedReplicaThatLosesItsBaseClaimsNoHistory` covers the loss of `wal/base`, of which there is one copy. The documents had promised more than the fix gives, and now state what remains.
 
+**A second fix.** Every replica keeps its log from the checkpoint before the newest, for peers that lag. A full replica makes no further checkpoint, so it kept that part for good. It now trims the log up to its newest confirmed checkpoint, which costs it no state.
+`TestAFullReplicaCatchesUpWhereABlankOneFitsThoughNothingExpires` passes. The simulator enlarged four full disks in steps of 50 kB, with checkpoints every 0.26 MB and a headroom of 2.0 MB:
+
+| | Space beyond the history at which it served |
+|---|---|
+| Before | 2.10 to 2.35 MB |
+| Now | 1.80 to 1.90 MB |
+| A blank replica | 1.20 to 1.40 MB |
+
 **What remains.** A replica discards nothing until some of its history has expired, while a peer still has the entries that it lacks, or while its disk has not even four blocks free.
-So a disk that is enlarged by just enough for a blank replica can stay `full`. `TestAFullReplicaCatchesUpWhereABlankOneFitsThoughNothingExpires` shows the first case, and is expected to fail.
+So a disk that is enlarged by just enough for a blank replica can stay `full`, if it has less than its headroom. The difference is the replica's own newest checkpoint and the log after it.
+`TestAFullReplicaCatchesUpOnADiskThatStaysLow` shows the first case, and is expected to fail.
 Dropping that condition would make every replica whose disk is simply too small delete a state that `salvage` could still use, and gain nothing.
 
 **What was tried for that.** A prototype also discarded if the missing segments and the floor would fit in the space that its log and bookmarks held. It passed the test, but was not kept, because the estimate
