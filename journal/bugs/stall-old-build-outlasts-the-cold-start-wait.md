@@ -1,6 +1,6 @@
 # A replica that kept restarting on too old a build blocked a cold start, although `cold_start_wait` was set
 
-**Status: partly fixed.**
+**Status: fixed.**
 
 **How it showed.** It was [an admitted limit](../checks/limits-that-were-never-run.md), which an independent check ran in the simulator. The power fails during `upgrade finalize`,
 and one machine returns on the earlier build. Its process exits when it meets the new version, and a supervisor starts it again, as the systemd unit does after two seconds.
@@ -23,8 +23,8 @@ One defence is thinner: the first release does not report the slots in its clust
 
 **Cost.** None in speed, format or messages. If the old build's disk is needed for a quorum, the wait now begins only once that machine runs the right build.
 
-**What remains.** An old build whose disk has no history is still awaited, on purpose. Its watermark may be the only proof of a commit that the other disks have forgotten, and the first release does not report its watermark.
-`TestAShortColdStartGoesOnWhileABlankReplicaKeepsRestartingOnTooOldABuild` shows the stall, and is expected to fail. Start the right build on that machine, or stop its service. The replica's log names the version that it needs.
+**A disk without history** was at first still awaited. Its watermark may be the only proof of a commit that the other disks have forgotten, and the first release did not report its watermark.
+Every build that can still be a peer does report it, so the same test now applies to a blank disk. See `TestAShortColdStartGoesOnWhileABlankReplicaKeepsRestartingOnTooOldABuild`.
 
 **Review.** An independent review found no way to lose a write that the old wait would have kept. It ran 96 variations of the power cut in the simulator, with and without the fix. Every restart that had worked still did.
 Six came later, by about one wait, which is the cost above: they needed the old build's disk for a quorum.
