@@ -250,6 +250,18 @@ func Judge(voters []Voter, quorum int, marginBytes int64) Decision {
 	return Admit
 }
 
+// HasReserve reports whether a quorum of the voters still have three quarters of their headroom. The first quarter may
+// go to the entries that let holds expire while writes are refused. The floor is less than half of the headroom.
+func HasReserve(voters []Voter, quorum int) bool {
+	count := 0
+	for _, v := range voters {
+		if v.State != status.DiskFull && v.FreeBytes-v.PendingBytes >= v.HeadroomBytes*3/4 {
+			count++
+		}
+	}
+	return count >= quorum
+}
+
 // Crowded reports whether too few of the voters that the primary can reach have room for more kept receipts.
 func Crowded(voters []Voter, quorum int) bool {
 	withRoom, crowded := 0, false

@@ -224,6 +224,17 @@ func (s *Space) costAfter(index vsr.Index) int64 {
 
 // Judge says whether the voters that this replica hears have room for more writes.
 func (s *Space) Judge() headroom.Decision {
+	s.listVoters()
+	return headroom.Judge(s.voters, s.host.State().Membership.Quorum(), s.meter.marginBytes)
+}
+
+// HasReserve says whether those voters can take an empty write, even if they have no room for others.
+func (s *Space) HasReserve() bool {
+	s.listVoters()
+	return headroom.HasReserve(s.voters, s.host.State().Membership.Quorum())
+}
+
+func (s *Space) listVoters() {
 	s.voters = s.voters[:0]
 	add := func(report *health.SpaceReport) {
 		s.voters = append(s.voters, headroom.Voter{Disk: report.Disk, PendingBytes: s.costAfter(report.Through)})
@@ -236,7 +247,6 @@ func (s *Space) Judge() headroom.Decision {
 			add(&p.Space)
 		}
 	}
-	return headroom.Judge(s.voters, s.host.State().Membership.Quorum(), s.meter.marginBytes)
 }
 
 // expireWithoutWrites keeps retention going while writes are refused, and works off a backlog of expired history.

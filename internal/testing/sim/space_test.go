@@ -124,6 +124,41 @@ func (c *finiteCluster) wantStops(most int) {
 	}
 }
 
+// Each hold has a deadline of its own. An entry for each of 1,500 would fill the disks.
+func TestHoldsExpireWhileWritesAreRefusedForSpace(t *testing.T) {
+	t.Parallel()
+	for _, holds := range []int{3, 1500} {
+		c := newFiniteCluster(t, 0)
+		opening := ledger.Op{Kind: ledger.OpenAccount, Currency: ledger.Currency{'U', 'S', 'D'}, Overdraft: int64(holds)}
+		leg := ledger.Leg{Debit: c.newID(), Credit: c.newID(), Amount: 1}
+		var ops []*operation
+		for _, opening.ID = range []ledger.ID{leg.Debit, leg.Credit} {
+			ops = append(ops, c.clients.operation(opening))
+		}
+		for n := range holds {
+			deadline := c.primary().Wall().Add(5*time.Second + time.Duration(n)*10*time.Millisecond)
+			hold, err := ledger.NewTransaction(c.newID(), ledger.TransactionTerms{Legs: []ledger.Leg{leg}, Expires: deadline.UnixNano()})
+			must(err)
+			ops = append(ops, c.clients.operation(hold))
+		}
+		must(c.answer(c.write(c.primary(), ops...)))
+		c.runFor(time.Second) // until the headroom allows for the holds
+		for _, m := range c.machines {
+			c.resize(m, 0)
+		}
+		c.loadUntil("writes are refused", fillRate, c.outOfSpace)
+		c.offer(fillRate, time.Second)
+		before := c.primary().replica.Store().State().OpenHolds
+		c.offer(100, 22*time.Second)
+		if after := c.primary().replica.Store().State().OpenHolds; int(before) != holds || after != 0 {
+			t.Errorf("of %d holds, %d were open when the disks filled, and %d after the last deadline", holds, before, after)
+		}
+		if c.probes["disk is full"] > 0 {
+			t.Errorf("the expiry of %d holds filled a disk", holds)
+		}
+	}
+}
+
 func TestEqualDisksNeverFill(t *testing.T) {
 	t.Parallel()
 	for _, rate := range []int{fillRate, 10 * fillRate} {
