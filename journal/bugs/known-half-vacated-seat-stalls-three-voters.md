@@ -34,6 +34,8 @@ So there is always a time at which a replica that wakes is no voter until a quor
 
 The stall could be removed only by never vacating a silent seat, so that every dead machine would block every later cold start, or by risking that write.
 
+[A roll call of incumbents](../incumbents-finish-a-roll-call.md) does not help either. It could prove that 1, 3 and 4 hold every commit. But its entry would then rest on 4's copy, and steps 3 and 4 would lose it.
+
 An operator chooses the balance with [`vacate`](../../docs/configuration.md#protocol): until it has passed, a silent replica keeps its vote, and a cold start awaits it.
 
 **What has changed.** A seat is now vacated [only if no replica hears its holder](protocol-one-faulty-primary-stalls-for-ever.md), so broken links to the primary no longer lead here.
