@@ -157,6 +157,13 @@ func (w *world) coldStartOverBrokenLinks(t *task, victim *machine) {
 	t.await(20*election, func() bool { return w.primary() != nil })
 }
 
+// requireRecoveryFrom runs a directed fault, and heals the cluster.
+func (w *world) requireRecoveryFrom(fault func(*world, *task, *machine)) {
+	w.runDirectedFault(fault)
+	w.heal()
+	w.requireRecovery()
+}
+
 // runDirectedFault runs one directed fault to its end on a healthy cluster. In the fault phase, the
 // longer directed faults are nearly always disturbed by another fault, or cancelled.
 func (w *world) runDirectedFault(run func(*world, *task, *machine)) {

@@ -152,19 +152,13 @@ func (w *world) runSeed() {
 		w.requireRecovery()
 	}
 	if w.chance(0.1) {
-		w.runDirectedFault(pick(w.rand, (*world).staleRollCall, (*world).staleRollCall, (*world).partialVacancy, (*world).forgottenVote, (*world).unseatUnnoticed))
-		w.heal()
-		w.requireRecovery()
+		w.requireRecoveryFrom(pick(w.rand, (*world).staleRollCall, (*world).staleRollCall, (*world).partialVacancy, (*world).forgottenVote, (*world).unseatUnnoticed))
 	}
 	if w.chance(0.1) {
-		w.runDirectedFault((*world).straggler)
-		w.heal()
-		w.requireRecovery()
+		w.requireRecoveryFrom((*world).straggler)
 	}
 	if w.plan.rollCallFault != nil {
-		w.runDirectedFault(w.plan.rollCallFault)
-		w.heal()
-		w.requireRecovery()
+		w.requireRecoveryFrom(w.plan.rollCallFault)
 	}
 	if w.chance(0.05) {
 		w.requireServiceWithFullDisks()

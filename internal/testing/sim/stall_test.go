@@ -102,6 +102,9 @@ func TestAColdStartEndsOverAnyLinksThatConnectFiveReplicas(t *testing.T) {
 					never probe roll call begins
 					expect leader all
 					heal`)
+				if calls := s.probes["roll call closes"]; calls != 1 {
+					t.Errorf("%d calls closed, so some caller could not commit its entry", calls)
+				}
 			})
 		}
 	}
