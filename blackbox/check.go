@@ -11,6 +11,7 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
+	"github.com/ledgerlog/ledgerlog/blackbox/books"
 	"github.com/ledgerlog/ledgerlog/blackbox/pb"
 )
 
@@ -65,10 +66,11 @@ type checker struct {
 	writes    map[string]*sending
 	log       []Entry
 	byID      map[string]Entry
+	lines     map[books.ID][]Line // the whole statement of each account
 }
 
 func check(r *Record) verdict {
-	k := checker{Record: r, writes: map[string]*sending{}, byID: map[string]Entry{}, highest: []uint64{0}}
+	k := checker{Record: r, writes: map[string]*sending{}, byID: map[string]Entry{}, lines: map[books.ID][]Line{}, highest: []uint64{0}}
 	k.violations, k.tested = map[string][]string{}, map[string]int{}
 	k.tested["steps of the time of day"] = len(r.Steps)
 	k.findLongestLog()
@@ -91,6 +93,7 @@ func check(r *Record) verdict {
 		k.checkTimes()
 		k.checkReads()
 		k.checkPayments()
+		k.checkPast()
 		k.linearize()
 	}
 	return k.verdict

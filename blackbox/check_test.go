@@ -293,7 +293,7 @@ func plants() []plant {
 	for i, rule := range observed {
 		list = append(list, plant{rule, func(r *Record) { r.Observations[i].Got = "1" }})
 	}
-	return append(list, paymentPlants()...)
+	return slices.Concat(list, paymentPlants(), pastPlants())
 }
 
 func TestASoundRecordPasses(t *testing.T) {

@@ -71,6 +71,7 @@ func startLoad(r *Record, endpoints, admins []endpoint, inUse []int, alone bool)
 	l.running.Go(l.pay)
 	l.running.Go(l.holdForLong)
 	l.running.Go(l.audit)
+	l.running.Go(l.askAboutThePast)
 	l.running.Go(func() { r.watchClock(l.ctx) })
 	for i := range l.tails {
 		l.tails[i] = reader{Log: Log{Name: fmt.Sprint("tail ", i)}, next: l.first, from: l.anywhere, polls: i == 2, span: given(i == 0, span{})}

@@ -267,6 +267,7 @@ func (c *cluster) found() {
 	l, err := startLoad(record, endpoints, admins, c.all(), true)
 	must(err)
 	c.load = l
+	record.Archived = *archived
 	c.surge(c.surgers, 2, 8, 200*time.Millisecond, false) // so that there are checkpoints to make, and segments to copy
 	c.running.Go(c.pollStatus)
 	c.running.Go(c.commandLineClient)

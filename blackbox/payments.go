@@ -54,6 +54,7 @@ func (k *checker) enter(b *books.Books, e Entry) *books.Record {
 	} else if err != nil {
 		k.fail("replay", "%v: %+v", err, e)
 	}
+	k.addLines(b, r, e)
 	k.tested["writer"]++
 	writers := []string{""}
 	if w := k.writes[e.Op.ID]; w != nil && (w.sent >= k.KeepsIDs || e.Op.Body != "") {

@@ -21,6 +21,7 @@ type Record struct {
 	Retention    time.Duration // the age at which history may expire; 0 if it never does
 	KeepsIDs     time.Duration // from when on expiry frees no id: 0, or the end of an upgrade to version 5
 	Shared       bool          // the log may have other clients' operations
+	Archived     bool          `json:",omitempty"` // an archive has all history
 	Calls        []Call
 	Logs         []Log
 	Notes        []Note
@@ -65,6 +66,9 @@ const (
 	readCut  = "cut"    // all its pages
 	page     = "page"   // of the log
 	tailed   = "tailed" // a page of a tail, which need not reach the end of the log
+
+	statement   = "statement" // all its pages
+	pastBalance = "past-balance"
 )
 
 // What a call may be told.
@@ -94,6 +98,7 @@ type Call struct {
 	Terms      Terms  `json:",omitzero"`  // of the account that was read
 	Ending     *Entry `json:",omitempty"` // of the hold in Entry
 	Cut        *Cut   `json:",omitempty"`
+	Past       *Past  `json:",omitempty"`
 	From       uint64 `json:",omitempty"` // where a page was to begin
 	HadRoom    bool   `json:",omitempty"` // the page was far from full, or was longer when it was read again
 	Oldest     uint64 `json:",omitempty"` // the first position that the replica had, if From had expired

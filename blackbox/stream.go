@@ -121,6 +121,9 @@ func (s *stream) send(ctx context.Context, r *request) error {
 		}
 	}
 	resp, err := s.exchange(ctx, req)
+	if resp.GetArchived() {
+		resp, err = s.exchange(ctx, &pb.StreamRequest{Verb: pb.Verb_VERB_ARCHIVE_LOOKUPS, Payload: req.Payload})
+	}
 	if err != nil {
 		return err
 	}

@@ -56,6 +56,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/ledgerlog/ledgerlog/client/internal/balancer"
 	"github.com/ledgerlog/ledgerlog/client/internal/timing"
 )
@@ -135,6 +137,8 @@ type Client struct {
 	ctx     context.Context // done once the client is closed
 	cancel  context.CancelFunc
 	http    func() *http.Client // for the admin service; made on first use
+	// archiveLookups is a semaphore of maxArchiveLookups.
+	archiveLookups *semaphore.Weighted
 
 	// One lock guards the batcher, the balancer and the timer that they share.
 	// No caller's callback runs under the lock.
@@ -153,7 +157,7 @@ func New(options Options) (*Client, error) {
 	options.MaxPending = cmp.Or(options.MaxPending, 1<<17)
 	logID, _ := hex.DecodeString(options.LogID) // checked above
 
-	c := &Client{options: options, clock: timing.NewClock()}
+	c := &Client{options: options, clock: timing.NewClock(), archiveLookups: semaphore.NewWeighted(maxArchiveLookups)}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.http = sync.OnceValue(c.newHTTPClient)
 	c.batcher = newBatcher(c.ctx, &c.mu, c.clock, options.MaxPending)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
 	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
+	"github.com/ledgerlog/ledgerlog/internal/history/archived"
 	"github.com/ledgerlog/ledgerlog/internal/order"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
@@ -248,7 +249,10 @@ func (v *archivePruneVerb) Run(ctx context.Context) error {
 		fmt.Println("\nNothing has been changed. To go ahead, run the same command with --accept-data-loss")
 		return nil
 	}
-	if err := plan.Run(ctx); err != nil {
+	if err = plan.Run(ctx); err == nil {
+		err = archived.Prune(ctx, found.Archive, plan.Through+1)
+	}
+	if err != nil {
 		return exitError{fmt.Errorf("%w; run the command again to delete the rest", err), exitUnknown}
 	}
 	fmt.Println("\nPruned.")

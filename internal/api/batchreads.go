@@ -33,15 +33,19 @@ func (s ledgerService) BatchLookup(ctx context.Context, r *connect.Request[pb.Ba
 	if err != nil {
 		return nil, err
 	}
-	f := checkUnderstood(r.Msg.GetUnderstands(), answer.Operations...)
+	records, err := s.completeLookup(ctx, callerOf(ctx).memory.tenant, r.Msg.GetUnderstands(), answer.Operations)
+	if err != nil {
+		return nil, rpcError(readFailure(err))
+	}
+	f := checkUnderstood(r.Msg.GetUnderstands(), records...)
 	if !r.Msg.GetAcceptsExpired() {
-		f = cmp.Or(s.lookupFailure(answer.Operations, true), f)
+		f = cmp.Or(s.lookupFailure(records, true), f)
 	}
 	if f != nil {
 		return nil, rpcError(f)
 	}
 	cost := 0
-	for _, record := range answer.Operations {
+	for _, record := range records {
 		if record != nil {
 			cost += costOfPage([]ledger.Record{*record})
 		}
@@ -50,7 +54,7 @@ func (s ledgerService) BatchLookup(ctx context.Context, r *connect.Request[pb.Ba
 		return nil, errEvicted
 	}
 	response := &pb.BatchLookupResponse{Position: uint64(answer.OperationsAt)}
-	for _, record := range answer.Operations {
+	for _, record := range records {
 		response.Results = append(response.Results, &pb.LookupResult{Record: showRecord(record)})
 	}
 	return respond(response, checkAnswer(answer))

@@ -3,24 +3,38 @@ package api
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/history"
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
 )
+
+// Reads of the archive have a [pageScheduler] of their own, so a slow bucket delays no read of retained history.
+const (
+	archiveTurns = 8
+	archiveWait  = 8 * time.Second // a search by time takes about a hundred requests in a row
+	// archiveLookupTime bounds a look-up in the archive whose caller has set no deadline.
+	archiveLookupTime = time.Minute
+)
+
+var errSlowArchive = fmt.Errorf("%w: the archive has not answered in time", replica.ErrNotReady)
 
 // A historyStep is a bounded part of a read of history. It reports whether the read is done, and how many records it has added.
 type historyStep func(*history.View) (done bool, records int, _ error)
 
 // inSteps runs a read of history to its end. Each step waits for a turn of its own, so a long read delays no other.
+// A step that meets expired history is run again with the archive, if there is one.
 // After an error, a step may still be running, so the caller must not touch what the steps change.
 func (s *Server) inSteps(ctx context.Context, t *tenant, step historyStep) error {
 	for {
-		done, err := inTurn(ctx, s.pages, t, messagePages, func() (done bool, records int, err error) {
-			err = s.backend.ReadHistory(func(v *history.View) (err error) {
-				done, records, err = step(v)
-				return err
-			})
-			return done, records, err
-		})
+		done, err := s.takeStep(ctx, t, false, step)
+		if s.mayBeArchived(err) {
+			done, err = s.takeStep(ctx, t, true, step)
+		}
 		if _, ok := errors.AsType[history.RangeError](err); ok {
 			return invalidRead(err)
 		}
@@ -28,4 +42,77 @@ func (s *Server) inSteps(ctx context.Context, t *tenant, step historyStep) error
 			return err
 		}
 	}
+}
+
+func (s *Server) mayBeArchived(err error) bool {
+	_, expired := errors.AsType[*storage.ExpiredError](err)
+	return expired && s.backend.HasArchive()
+}
+
+func (s *Server) takeStep(ctx context.Context, t *tenant, withArchive bool, step historyStep) (done bool, _ error) {
+	queue := s.pages
+	if withArchive {
+		queue = s.archivePages
+	}
+	ctx, cancel := context.WithCancel(ctx) // ends the requests of a step that has been given up
+	defer cancel()
+	return inTurn(ctx, queue, t, messagePages, func() (done bool, records int, err error) {
+		err = s.backend.ReadHistory(ctx, withArchive, func(v *history.View) (err error) {
+			done, records, err = step(v)
+			return err
+		})
+		return done, records, err
+	})
+}
+
+// readArchivedPage is [fillPage] from a position that is no longer retained.
+func (s *Server) readArchivedPage(ctx context.Context, t *tenant, q *pageQuery, from, last ledger.Position) (logPage, error) {
+	var page logPage
+	_, err := s.takeStep(ctx, t, true, func(v *history.View) (_ bool, _ int, err error) {
+		page, err = fillPage(q, from, last, func(account ledger.ID, from ledger.Position, maxBytes int) ([]ledger.Record, ledger.Position, error) {
+			if from < v.Retained.Oldest() {
+				return v.Records(account, from, maxBytes)
+			}
+			records, next, err := s.scan(account, from, maxBytes)
+			return records, next, v.UnlessMoved(err)
+		})
+		return true, messagesIn(page.records) * int(q.format.recordTime) / int(messagePages.recordTime), err
+	})
+	if err != nil {
+		return logPage{}, err
+	}
+	return page, nil
+}
+
+// archiveMayKnowMore reports whether the result of a look-up has a kept receipt or an expired id, and there is an archive.
+func (s *Server) archiveMayKnowMore(records []*ledger.Record) bool {
+	return slices.ContainsFunc(records, func(r *ledger.Record) bool { return r != nil && r.Expired() }) && s.backend.HasArchive()
+}
+
+// completeLookup returns the result of a look-up with what the archive adds. See [history.Lookup].
+// A kept receipt is a true answer, so only an expired id makes the look-up fail in an outage.
+func (s *Server) completeLookup(ctx context.Context, t *tenant, understands uint32, records []*ledger.Record) ([]*ledger.Record, error) {
+	if !s.archiveMayKnowMore(records) {
+		return records, nil
+	}
+	lookup := history.NewLookup(records)
+	var err error
+	for done := false; !done && err == nil; {
+		done, err = s.takeStep(ctx, t, true, func(v *history.View) (bool, int, error) {
+			done, err := lookup.Step(v)
+			return done, 0, err
+		})
+	}
+	switch {
+	case err == nil:
+		for i, r := range lookup.Records {
+			if checkUnderstood(understands, r) != nil && records[i].Expired() { // such a reader still gets the receipt
+				lookup.Records[i] = &ledger.Record{Position: r.Position, Time: r.Time, Outcome: r.Outcome, Op: ledger.Op{ID: r.Op.ID}}
+			}
+		}
+		return lookup.Records, nil
+	case slices.ContainsFunc(records, func(r *ledger.Record) bool { return r != nil && r.Outcome == ledger.IDExpired }):
+		return nil, err
+	}
+	return records, nil
 }

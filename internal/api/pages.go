@@ -108,9 +108,12 @@ func (s *Server) readPage(ctx context.Context, memory *reservation, q pageQuery)
 			return logPage{next: next, atEnd: !q.follow, idle: true}, err
 		}
 		page, err := inTurn(ctx, s.pages, memory.tenant, q.format, func() (logPage, int, error) {
-			page, err := s.fillPage(&q, next, last)
+			page, err := fillPage(&q, next, last, s.scan)
 			return page, messagesIn(page.records), err
 		})
+		if q.from != 0 && s.mayBeArchived(err) {
+			page, err = s.readArchivedPage(ctx, memory.tenant, &q, next, last)
+		}
 		switch expired, ok := errors.AsType[*storage.ExpiredError](err); {
 		case ok && q.from == 0 && expired.Oldest > next:
 			next = expired.Oldest
@@ -126,13 +129,13 @@ const recordBytes = 64
 
 // fillPage covers at least one position, and goes on until the page is full or reaches last. One read of
 // the backend may stop sooner, at the end of a segment.
-func (s *Server) fillPage(q *pageQuery, from, last ledger.Position) (logPage, error) {
+func fillPage(q *pageQuery, from, last ledger.Position, scan scanFunc) (logPage, error) {
 	page := logPage{next: from}
 	if q.account != (ledger.ID{}) {
 		last = 0 // one scan is as much as a turn allows
 	}
 	for room := q.format.maxBytes; page.next == from || page.next <= last && room >= recordBytes+ledger.MaxMemoBytes; {
-		records, next, err := s.scan(q.account, page.next, room)
+		records, next, err := scan(q.account, page.next, room)
 		if err != nil || next == page.next {
 			return logPage{}, cmp.Or(err, errUnconfirmed) // an install may take the confirmed position back
 		}
@@ -158,7 +161,10 @@ func (s *Server) fillPage(q *pageQuery, from, last ledger.Position) (logPage, er
 	return page, nil
 }
 
-// scan reads the backend once. It returns the records that name the account, or all if that is zero, and where to go on.
+// A scanFunc reads history once. It returns the records that name the account, or all if that is zero, and where to go on.
+type scanFunc func(account ledger.ID, from ledger.Position, maxBytes int) (_ []ledger.Record, next ledger.Position, _ error)
+
+// scan is the [scanFunc] of retained history.
 func (s *Server) scan(account ledger.ID, from ledger.Position, maxBytes int) (records []ledger.Record, next ledger.Position, err error) {
 	if account != (ledger.ID{}) {
 		return s.backend.RecordsOf(account, from, maxScanned, maxBytes)
@@ -217,19 +223,34 @@ var (
 type pageScheduler struct {
 	turns *semaphore.Weighted // first come, first served
 	slow  *semaphore.Weighted // held by the reads that have given up their turns
+
+	gateOf  func(*tenant) *semaphore.Weighted // see awaitTurn
+	wait    time.Duration                     // for a turn and its read together
+	errLate error                             // for a reader that has waited so long
 }
 
 // newPageScheduler gives readers about a quarter of the processors.
 func newPageScheduler() *pageScheduler {
-	return &pageScheduler{turns: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/4, 1))), slow: semaphore.NewWeighted(maxSlowReads)}
+	return &pageScheduler{
+		turns: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/4, 1))), slow: semaphore.NewWeighted(maxSlowReads),
+		gateOf: func(t *tenant) *semaphore.Weighted { return t.nextReader }, wait: readWait, errLate: errNoTurn,
+	}
+}
+
+// newArchiveScheduler has more turns, since its reads mostly wait for the bucket.
+func newArchiveScheduler() *pageScheduler {
+	return &pageScheduler{
+		turns: semaphore.NewWeighted(int64(min(max(runtime.GOMAXPROCS(0)/2, 1), archiveTurns))), slow: semaphore.NewWeighted(archiveTurns),
+		gateOf: func(t *tenant) *semaphore.Weighted { return t.nextArchiveReader }, wait: archiveWait, errLate: errSlowArchive,
+	}
 }
 
 // inTurn waits for a turn, and then calls readPage, which also returns how many records the page is worth.
-// inTurn gives up after readWait, or when ctx ends.
+// inTurn gives up after the scheduler's wait, or when ctx ends.
 func inTurn[Page any](ctx context.Context, p *pageScheduler, t *tenant, format pageFormat, readPage func() (Page, int, error)) (none Page, _ error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, readWait, errNoTurn)
+	ctx, cancel := context.WithTimeoutCause(ctx, p.wait, p.errLate)
 	defer cancel()
-	err := awaitTurn(ctx, t.nextReader, p.turns)
+	err := awaitTurn(ctx, p.gateOf(t), p.turns)
 	if err != nil {
 		return none, context.Cause(ctx)
 	}

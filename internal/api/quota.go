@@ -43,11 +43,12 @@ type quota struct {
 
 // A tenant is the usage of one certificate identity, or of one address without a certificate.
 type tenant struct {
-	name          string
-	id            flow.Tenant               // the same name, for the replica
-	nextReader    *semaphore.Weighted       // held by the one reader that is queued in the [pageScheduler]
-	nextSeenCheck *semaphore.Weighted       // the same, for [Server.checkRecord]
-	reservations  map[*reservation]struct{} // guarded by the quota's lock
+	name              string
+	id                flow.Tenant               // the same name, for the replica
+	nextReader        *semaphore.Weighted       // held by the one reader that is queued in the [pageScheduler]
+	nextArchiveReader *semaphore.Weighted       // the same, for reads of the archive
+	nextSeenCheck     *semaphore.Weighted       // the same, for [Server.checkRecord]
+	reservations      map[*reservation]struct{} // guarded by the quota's lock
 
 	since      time.Time // the origin of the pacer's clock
 	refusalsMu sync.Mutex
@@ -85,7 +86,7 @@ func (q *quota) open(name string, socket io.Closer) *reservation {
 	if t == nil {
 		t = &tenant{
 			name: name, id: id, since: time.Now(),
-			nextReader: semaphore.NewWeighted(1), nextSeenCheck: semaphore.NewWeighted(1),
+			nextReader: semaphore.NewWeighted(1), nextArchiveReader: semaphore.NewWeighted(1), nextSeenCheck: semaphore.NewWeighted(1),
 			reservations: map[*reservation]struct{}{},
 		}
 		q.tenants[id] = t

@@ -22,24 +22,33 @@ func (s *session) read(r reply, request *pb.StreamRequest, timeout time.Duration
 	if r.verb == pb.Verb_VERB_HOLDS {
 		most = streamcodec.MaxHoldIDs
 	}
-	count := len(payload) / idBytes
-	if count == 0 || count > most || len(payload)%idBytes != 0 {
-		return failf(pb.Reason_REASON_INVALID, "a read takes 1 to %d ids of %d bytes, not %d bytes", most, idBytes, len(payload))
+	ids, f := unpackIDs(payload, most)
+	if f != nil {
+		return f
 	}
-	r.ids = make([]ledger.ID, count)
-	for i := range r.ids {
-		r.ids[i] = ledger.ID(payload[i*idBytes:])
-	}
+	r.ids = ids
 	query, each := replica.Query{Accounts: r.ids}, accountCost
 	if r.verb != pb.Verb_VERB_BALANCES {
 		query, each = replica.Query{Operations: r.ids, Holds: r.verb == pb.Verb_VERB_HOLDS}, recordCost
 	}
 	query.Tenant, query.Timeout = s.memory.tenant.id, timeout
-	r.cost += count * each
+	r.cost += len(ids) * each
 	if s.charge(r.cost) {
 		s.startRead(r, request.GetSeen(), query)
 	}
 	return nil
+}
+
+func unpackIDs(payload []byte, most int) ([]ledger.ID, *pb.Failure) {
+	count := len(payload) / idBytes
+	if count == 0 || count > most || len(payload)%idBytes != 0 {
+		return nil, failf(pb.Reason_REASON_INVALID, "a read takes 1 to %d ids of %d bytes, not %d bytes", most, idBytes, len(payload))
+	}
+	ids := make([]ledger.ID, count)
+	for i := range ids {
+		ids[i] = ledger.ID(payload[i*idBytes:])
+	}
+	return ids, nil
 }
 
 func (s *session) startRead(begun reply, seen *pb.Seen, query replica.Query) {

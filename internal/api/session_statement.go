@@ -1,8 +1,14 @@
 package api
 
 import (
+	"cmp"
+	"context"
+	"time"
+
 	"google.golang.org/protobuf/proto"
 
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
@@ -46,6 +52,39 @@ func (s *session) readPastBalance(r reply, request *pb.StreamRequest) *pb.Failur
 			r.err = list.Message(response)
 			r.packed = list.Bytes
 		}
+		return cap(r.packed)
+	})
+	return nil
+}
+
+func (s *session) lookUpInArchive(r reply, request *pb.StreamRequest, timeout time.Duration) *pb.Failure {
+	ids, f := unpackIDs(request.GetPayload(), streamcodec.MaxIDs)
+	if f != nil {
+		return f
+	}
+	seen, t := request.GetSeen(), s.memory.tenant
+	find := func(ctx context.Context, r *reply) ([]*ledger.Record, error) {
+		ctx, end, err := s.server.beginPage(ctx, s.memory, seen)
+		if err != nil {
+			return nil, err
+		}
+		defer end()
+		answer, err := s.server.awaitRead(ctx, replica.Query{Operations: ids, Tenant: t.id})
+		if err != nil || !answer.Intact() {
+			return nil, cmp.Or(err, errCorruptResult)
+		}
+		r.packedAt = answer.OperationsAt
+		return s.server.completeLookup(ctx, t, streamcodec.PaymentsVersion, answer.Operations)
+	}
+	s.sendPage(r, func(r *reply) int {
+		ctx, cancel := context.WithTimeout(s.server.closed, cmp.Or(timeout, archiveLookupTime))
+		defer cancel()
+		records, err := find(ctx, r)
+		list := streamcodec.Packer{Understands: streamcodec.PaymentsVersion}
+		for _, record := range records {
+			list.Record(record)
+		}
+		r.packed, r.err = list.Bytes, err
 		return cap(r.packed)
 	})
 	return nil

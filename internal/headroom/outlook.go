@@ -15,6 +15,8 @@ const (
 	maxReadsPerID = 0.5
 	// advisedReadsPerID is what the memory that status advises should achieve.
 	advisedReadsPerID = 0.35
+	// listBytesPerRecord is what a transfer adds to the posting lists. BenchmarkLists gives 5 if a few accounts are busy, and 10 if none is.
+	listBytesPerRecord = 8
 	// maxHistoryBytes stands for a history that nothing limits.
 	maxHistoryBytes = 1 << 55
 )
@@ -63,9 +65,9 @@ func Forecast(h statemachine.Growth, roomBytes int64) status.Outlook {
 
 func idsPerByte(h statemachine.Growth) float64 { return float64(h.IDs) / float64(max(h.Bytes, 1)) }
 
-// diskPerByte returns the disk that a byte of history takes, with its part of the id index.
+// diskPerByte returns the disk that a byte of history takes, with its part of the id index and of the posting lists.
 func diskPerByte(h statemachine.Growth) float64 {
-	return 1 + idsPerByte(h)*float64(idindex.DiskBytes(1))
+	return 1 + idsPerByte(h)*float64(idindex.DiskBytes(1)+listBytesPerRecord)
 }
 
 // timeFor returns how long an amount takes at some pace a second, but at most longestForecast.

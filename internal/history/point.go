@@ -74,6 +74,7 @@ func (v *View) searchTime(time int64, end ledger.Position) (ledger.Position, err
 	}
 	if v.Archive != nil {
 		segment, exists, err := v.Archive.SegmentAfter(time - 1)
+		err = v.fromArchive(err)
 		if err == nil && exists && segment.First < start {
 			found, certain, err = v.searchBetween(time, segment.First, min(segment.Last+1, start))
 		}
@@ -82,7 +83,7 @@ func (v *View) searchTime(time int64, end ledger.Position) (ledger.Position, err
 		}
 	}
 	// No earlier record is known to have so late a time. That settles the search only if the record before still exists.
-	_, err = v.archivedSegment(found - 1)
+	_, err = v.archivedSpan(found - 1)
 	return found, err
 }
 

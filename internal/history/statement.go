@@ -70,7 +70,8 @@ type Statement struct {
 	anchor        Anchor
 	from, through Point
 	onlyBalance   bool
-	room          PageLimits // what is left of the page
+	goneBefore    ledger.Position // the default start is no earlier
+	room          PageLimits      // what is left of the page
 	phase         phase
 
 	unsummed      ledger.Position // the first position that the next two fields lack
@@ -86,7 +87,8 @@ const (
 )
 
 // NewStatement begins the first page. Both points are included. By default, the statement
-// begins at the oldest position that the replicas retain, and ends with the anchor.
+// begins at the oldest position that the replicas retain, and ends with the anchor. One that ends before that
+// position begins where the archive does.
 func NewStatement(anchor Anchor, from, through Point, limits PageLimits) *Statement {
 	return &Statement{anchor: anchor, from: from, through: through, room: limits}
 }
@@ -112,8 +114,6 @@ func (s *Statement) Step(v *View) (done bool, err error) {
 		return false, storage.ErrDamaged // a repair has taken the state back
 	case s.Through > s.anchor.At:
 		return false, beyondEnd(s.Through, s.anchor.At)
-	case s.outlivedDefault(v.Retained.Oldest()):
-		s.phase = locating
 	}
 	switch s.phase {
 	case locating:
@@ -123,7 +123,8 @@ func (s *Statement) Step(v *View) (done bool, err error) {
 	case listing:
 		err = s.list(a)
 	}
-	if expired, ok := errors.AsType[*storage.ExpiredError](err); ok && s.outlivedDefault(expired.Oldest) {
+	if expired, ok := errors.AsType[*storage.ExpiredError](err); ok && s.mayStartAt(expired.Oldest) {
+		s.phase, s.goneBefore = locating, expired.Oldest
 		return false, nil
 	}
 	done = err == nil && s.phase == listing && (s.Finished() || s.full())
@@ -138,10 +139,10 @@ func (s *Statement) MayEnd() bool { return s.phase == listing && !s.Finished() }
 
 func (s *Statement) full() bool { return s.room.Lines <= 0 || s.room.Bytes <= 0 }
 
-// outlivedDefault reports whether the default start has expired before any line was found, so that a later one should be chosen.
-func (s *Statement) outlivedDefault(oldest ledger.Position) bool {
-	byDefault := s.phase != locating && s.from.kind == unset && !s.onlyBalance
-	return byDefault && len(s.Lines) == 0 && s.Next < oldest && oldest <= s.Through+1
+// mayStartAt reports whether a statement that has found history gone before a position can begin again from there.
+func (s *Statement) mayStartAt(p ledger.Position) bool {
+	free := s.from.kind == unset && !s.onlyBalance && len(s.Lines) == 0
+	return free && s.goneBefore < p && p <= s.Through+1
 }
 
 // locate turns the two points into positions.
@@ -155,6 +156,8 @@ func (s *Statement) locate(v *View) (err error) {
 		s.From = s.Through + 1
 	case s.from.kind == unset && oldest <= s.Through+1:
 		s.From = oldest
+	case s.from.kind == unset:
+		s.From = max(s.goneBefore, 1)
 	default:
 		if s.From, err = v.first(s.from, s.anchor.At); err != nil {
 			return err
@@ -165,7 +168,7 @@ func (s *Statement) locate(v *View) (err error) {
 		return RangeError("the statement would end before it begins: exchange its two ends")
 	}
 	if s.From < oldest {
-		if _, err := v.archivedSegment(s.From); err != nil {
+		if _, err := v.archivedSpan(s.From); err != nil {
 			return err
 		}
 	}
@@ -221,8 +224,11 @@ func (s *Statement) sum(a accountReader) error {
 
 // list adds the next lines to the page.
 func (s *Statement) list(a accountReader) error {
-	const batchLines = 512 // as many records of the largest size take 6 MB
-	for work := 0; !s.Finished() && !s.full() && work < stepWork; {
+	batchLines, budget := 512, stepWork // so many records of the largest size take 6 MB
+	if a.archived(s.Next) {
+		batchLines, budget = batchLines/4, budget/8 // each line may take four requests
+	}
+	for work := 0; !s.Finished() && !s.full() && work < budget; {
 		p, err := a.firstPiece(postings.Range{First: s.Next, Last: s.Through})
 		if err != nil {
 			return err
@@ -244,7 +250,7 @@ func (s *Statement) list(a accountReader) error {
 		} else if len(records) < limit {
 			s.Next = p.Last + 1
 		}
-		work += p.work() + len(records)/recordsPerWork
+		work += p.work() + len(records)/linesPerWork
 	}
 	return nil
 }

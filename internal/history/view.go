@@ -8,8 +8,9 @@
 package history
 
 import (
+	"cmp"
 	"errors"
-	"sort"
+	"fmt"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
@@ -23,18 +24,22 @@ type View struct {
 	Retained statemachine.Past
 	Lists    *postings.Index
 	Archive  Archive // has the positions before those retained; nil for a view that must not wait for a bucket
+
+	unlisted postings.Range // the latest range of level 0 for which the archive has had no list
 }
 
 // An Archive is history in a bucket. Its methods may be called concurrently.
 type Archive interface {
-	// Segment returns the segment that has a position. If the bucket answers that it has none, the
+	// Span returns the positions of the segment that has a position. If the bucket answers that it has none, the
 	// error is a [*storage.ExpiredError] with the next position that is archived, or else the largest position.
-	Segment(ledger.Position) (segment.File, error)
+	Span(ledger.Position) (postings.Range, error)
+	// Read reads from that segment, and may fail as Span does.
+	segment.Reader
 	// SegmentAfter returns the first segment with a record that is later than a time, if there is one.
 	SegmentAfter(time int64) (_ postings.Range, found bool, _ error)
 	// List returns a list that has a position, or nil, and Reject stops a damaged list from being returned.
 	List(ledger.Position) (*postings.List, error)
-	Reject(*postings.List)
+	Reject(*postings.List) error
 	// Parallel runs some pieces of work that wait for the bucket.
 	Parallel(pieces int, do func(piece int))
 }
@@ -42,16 +47,34 @@ type Archive interface {
 // archived reports whether a position must be read from the archive.
 func (v *View) archived(p ledger.Position) bool { return v.Archive != nil && p < v.Retained.Oldest() }
 
-// archivedSegment returns the segment with a position that is no longer retained.
-func (v *View) archivedSegment(p ledger.Position) (segment.File, error) {
+// archivedSpan returns the segment with a position that is no longer retained.
+func (v *View) archivedSpan(p ledger.Position) (postings.Range, error) {
 	if v.Archive == nil {
-		return segment.File{}, &storage.ExpiredError{Oldest: v.Retained.Oldest()}
+		return postings.Range{}, &storage.ExpiredError{Oldest: v.Retained.Oldest()}
 	}
-	file, err := v.Archive.Segment(p)
+	span, err := v.Archive.Span(p)
+	return span, v.fromArchive(err)
+}
+
+// fromArchive completes an error of the archive.
+func (v *View) fromArchive(err error) error {
 	if gone, ok := errors.AsType[*storage.ExpiredError](err); ok {
-		err = &storage.ExpiredError{Oldest: min(gone.Oldest, v.Retained.Oldest())}
+		return &storage.ExpiredError{Oldest: min(gone.Oldest, v.Retained.Oldest())}
+	} else if err != nil {
+		return fmt.Errorf("read the archive: %w", err)
 	}
-	return file, err
+	return nil
+}
+
+// ErrMoved says that records have expired since a view with an archive was taken. A later view finds them in that archive.
+var ErrMoved = errors.New("those records have just moved to the archive: try again")
+
+// UnlessMoved is given the error of a read of retained history. If the view has an archive, it turns an expiry into [ErrMoved].
+func (v *View) UnlessMoved(err error) error {
+	if _, expired := errors.AsType[*storage.ExpiredError](err); expired && v.Archive != nil {
+		return ErrMoved
+	}
+	return err
 }
 
 // A visitor is given records that are not expanded, and that are valid only during the call.
@@ -83,30 +106,41 @@ func (v *View) scan(r postings.Range, background bool, visit visitor) (err error
 // read reads at least one record, and at most a few hundred kilobytes of one segment.
 func (v *View) read(from ledger.Position, limit int, background bool, decode segment.Decoder) error {
 	if !v.archived(from) {
-		return v.Retained.Scan(from, limit, background, decode)
+		return v.UnlessMoved(v.Retained.Scan(from, limit, background, decode))
 	}
-	file, err := v.archivedSegment(from)
-	if err != nil {
-		return err
-	}
-	return file.Read(from, limit, storage.ScanBytes, decode)
+	return v.fromArchive(v.Archive.Read(from, limit, storage.ScanBytes, decode))
 }
 
 // recordsAt returns the records at some positions, which must be in order. The records are not expanded.
 func (v *View) recordsAt(positions ...ledger.Position) ([]ledger.StoredRecord, error) {
 	records := make([]ledger.StoredRecord, len(positions))
-	keepFrom := func(i int) segment.Decoder {
-		return visitor(func(one []ledger.StoredRecord) {
-			records[i] = one[0]
-			records[i].Detach()
-			i++
-		}).decoder()
+	keepFrom := func(i int) visitor {
+		return func(read []ledger.StoredRecord) {
+			for j := range read {
+				if read[j].Position == positions[i] {
+					records[i] = read[j]
+					records[i].Detach()
+					i++
+				}
+			}
+		}
 	}
-	old := sort.Search(len(positions), func(i int) bool { return !v.archived(positions[i]) })
-	if err := v.each(old, func(i int) error { return v.read(positions[i], 1, false, keepFrom(i)) }); err != nil {
+	const nearRecords = 256 // fetching so many takes far less time than another request
+	var runs []int          // the index of each archived position that is not near the one before
+	old := 0
+	for ; old < len(positions) && v.archived(positions[old]); old++ {
+		if old == 0 || positions[old]-positions[old-1] > nearRecords {
+			runs = append(runs, old)
+		}
+	}
+	runs = append(runs, old)
+	err := v.each(len(runs)-1, func(i int) error {
+		return v.scan(postings.Range{First: positions[runs[i]], Last: positions[runs[i+1]-1]}, false, keepFrom(runs[i]))
+	})
+	if err != nil {
 		return nil, err
 	}
-	return records, v.Retained.ReadEach(positions[old:], keepFrom(old))
+	return records, v.UnlessMoved(v.Retained.ReadEach(positions[old:], keepFrom(old).decoder()))
 }
 
 // each runs independent pieces of work, concurrently if they may wait for the bucket. It returns the first piece's error.
@@ -133,26 +167,33 @@ type piece struct {
 // The work of one step is counted in searches of a list, which take 0.02 ms, or 0.3 ms if the pages are not cached.
 const (
 	stepWork       = 64
-	scanWork       = 8
-	recordsPerWork = 8
+	linesPerWork   = 8
+	scannedPerWork = 8192
 )
 
 func (p *piece) work() int {
 	if p.list == nil {
-		return scanWork
+		return 1 + int(p.Width()/scannedPerWork)
 	}
 	return 1
 }
 
-// firstPiece returns the first piece of a range that is not empty.
+// firstPiece returns the first piece of a range that is not empty. It allows one caller at a time.
 func (v *View) firstPiece(r postings.Range) (p piece, err error) {
-	p.list = v.Lists.Covering(r.First)
-	if p.list == nil && v.archived(r.First) {
-		p.list, err = v.Archive.List(r.First)
-	}
 	whole := v.Lists.Geometry().Around(r.First, 0)
+	if !v.archived(r.First) {
+		p.list = v.Lists.Covering(r.First)
+	} else if whole != v.unlisted {
+		p.list, err = v.Archive.List(r.First)
+		err = v.fromArchive(err)
+	}
 	if p.list != nil {
 		whole = p.list.Range
+	} else if v.archived(r.First) && err == nil {
+		v.unlisted = whole
+		var span postings.Range
+		span, err = v.archivedSpan(r.First)
+		whole.Last = min(whole.Last, span.Last) // so that the small segments of a quiet log are scanned side by side
 	}
 	p.First, p.Last = r.First, min(r.Last, whole.Last)
 	return p, err
@@ -162,17 +203,17 @@ func (v *View) firstPiece(r postings.Range) (p piece, err error) {
 func (v *View) checked(p piece, err error) error {
 	switch {
 	case !errors.Is(err, postings.ErrDamaged):
-	case v.Lists.Covering(p.First) == p.list:
+	case v.archived(p.First):
+		return cmp.Or(v.fromArchive(v.Archive.Reject(p.list)), err)
+	default:
 		v.Lists.Reject(p.list)
-	case v.Archive != nil:
-		v.Archive.Reject(p.list)
 	}
 	return err
 }
 
-// endStep returns the error of a step of work. A damaged list is no failure, since the next step does without that list.
+// endStep returns the error of a step of work. It drops the errors that the next step, with a new view, will not meet.
 func (v *View) endStep(err error) error {
-	if err != nil && !errors.Is(err, postings.ErrDamaged) {
+	if err != nil && !errors.Is(err, postings.ErrDamaged) && !errors.Is(err, ErrMoved) {
 		return err
 	}
 	return v.Retained.Check()

@@ -2,7 +2,7 @@ package ledger
 
 import "slices"
 
-// Names reports whether a record names an account, whatever its outcome. Those records are the account's statement.
+// Names reports whether a record names an account, whatever its outcome.
 func (r *Record) Names(account ID) bool {
 	legs := r.HoldLegs
 	switch r.Op.Kind {

@@ -9,4 +9,6 @@ func (s scrape) index() {
 	s.gauge("index_memory_needed_bytes", "The index_memory with which a new random id would cost a tenth of a read.", float64(x.NeededBytes))
 	s.gauge("index_disk_bytes", "The size of the id index's files.", float64(x.DiskBytes))
 	s.gauge("index_files", "The number of those files, each of which is kept open.", float64(x.Files))
+	s.gauge("lists_bytes", "The size of the posting lists.", float64(s.Lists.Bytes))
+	s.gauge("lists_unlisted_records", "Retained records that are in no posting list, and that a statement must scan.", float64(s.Lists.UnlistedRecords))
 }

@@ -18,6 +18,11 @@ func (s *Script) PickAccount(draw uint64) uint64 {
 		first, next := uint64(s.quantiles[i]), uint64(s.quantiles[i+1])
 		rank = first + Below(draw<<quantileBits, next-first)
 	}
+	return s.AccountOfRank(rank)
+}
+
+// AccountOfRank returns the number of an account, given how many are more popular.
+func (s *Script) AccountOfRank(rank uint64) uint64 {
 	// A prime stride scatters the popular accounts, which would otherwise have
 	// been opened together and lie side by side in a replica's memory.
 	const prime = 2_654_435_761

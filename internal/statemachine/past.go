@@ -1,6 +1,8 @@
 package statemachine
 
 import (
+	"time"
+
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
@@ -24,6 +26,21 @@ func (p Past) Last() ledger.Position { return p.snap.history.Last() }
 
 // Time returns the time of the last entry, in Unix nanoseconds. No record is later.
 func (p Past) Time() int64 { return p.snap.applied.Time }
+
+// Archive returns the archive's settings, which the caller must not change.
+func (p Past) Archive() *Archive { return &p.snap.settings.Archive }
+
+// ForgetsIDs reports whether [Settings.RetainIDs] has dropped any kept receipt.
+func (p Past) ForgetsIDs() bool { return p.snap.spent.forgetsIDs() }
+
+// DateOf returns the date of a UUIDv7.
+func DateOf(id ledger.ID) time.Time { return time.UnixMilli(millisOf(id)) }
+
+// ClosedAfter bounds where an id in a closed second can have run without leaving a kept receipt: only
+// in a segment that has a record later than the time returned. See [sieve].
+func ClosedAfter(id ledger.ID) time.Time {
+	return time.Unix(secondOf(id), 0).Add(-maxIDLead - time.Nanosecond)
+}
 
 // Directory returns the accounts that exist.
 func (p Past) Directory() *ledger.Directory { return &p.snap.accounts }

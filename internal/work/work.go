@@ -14,23 +14,25 @@ type Lane uint8
 
 // The lanes of a replica.
 const (
-	Log        Lane = iota // writes and syncs the log
-	Apply                  // executes committed entries
-	Prefetch               // looks up the ids of entries before those entries commit
-	Precheck               // checks on disk whether new requests are duplicates of old operations
-	Read                   // answers balance reads
-	Lookup                 // answers look-ups by id, which may touch the disk
-	Flush                  // writes segments, bookmarks and manifests
-	Compact                // flushes and compacts the id index
-	Scrub                  // rereads stored data to find corruption
-	Serve                  // reads chunks and entries for a peer, and verifies and writes the chunks that come from one
-	Receive                // opens and commits the files that are copied from a peer
-	Index                  // indexes the ids of copied segments
-	Space                  // measures free space
-	Watermark              // writes the watermark, which is on another device
-	Archive                // uploads to the archive's bucket, and reads uploads back
-	Checkpoint             // writes the parts of checkpoints, and hashes cuts
-	Fetch                  // reads chunks from the archive, for a rebuild or a repair
+	Log       Lane = iota // writes and syncs the log
+	Apply                 // executes committed entries
+	Prefetch              // looks up the ids of entries before those entries commit
+	Precheck              // checks on disk whether new requests are duplicates of old operations
+	Read                  // answers balance reads
+	Lookup                // answers look-ups by id, which may touch the disk
+	Flush                 // writes segments, bookmarks and manifests
+	Compact               // flushes and compacts the id index
+	Scrub                 // rereads stored data to find corruption
+	Serve                 // reads chunks and entries for a peer, and verifies and writes the chunks that come from one
+	Receive               // opens and commits the files that are copied from a peer
+	Index                 // indexes the ids of copied segments
+	Space                 // measures free space
+	Watermark             // writes the watermark, which is on another device
+	Archive               // uploads to the archive's bucket, and reads uploads back
+	// ArchiveLists adds posting lists to the bucket.
+	ArchiveLists
+	Checkpoint // writes the parts of checkpoints, and hashes cuts
+	Fetch      // reads chunks from the archive, for a rebuild or a repair
 
 	Lanes // the number of lanes
 )

@@ -5,7 +5,7 @@
 //  3. The primary commits the new [statemachine.ArchiveProgress], which lets those segments expire.
 //
 // Every step is idempotent, so any failure is handled by beginning the batch again, with other replicas.
-// Only jobs on [work.Archive] touch the bucket, and nothing else waits for that lane.
+// Its jobs touch the bucket only on [work.Archive], and nothing else waits for that lane.
 //
 // coordinator.go is the primary's part, worker.go runs a task, and batch.go has the two tasks themselves.
 package archiver

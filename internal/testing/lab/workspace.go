@@ -134,7 +134,7 @@ func cloneDir(from, to string) error {
 }
 
 func immutable(name string) bool {
-	return (filepath.Dir(name) == "blobs" || filepath.Dir(name) == "index") && !unfinished(name)
+	return slices.Contains([]string{"blobs", "index", "postings"}, filepath.Dir(name)) && !unfinished(name)
 }
 
 func unfinished(name string) bool {

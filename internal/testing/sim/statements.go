@@ -71,6 +71,10 @@ func (w *world) readPast(p *process) {
 	if w.plan.statements == 0 || len(w.oracle.reference.opened) == 0 || !w.chance(w.plan.statements) {
 		return
 	}
+	if w.plan.bucket != nil {
+		w.readOldRecords(p)
+		w.lookUpInArchive(p)
+	}
 	s, a, b := w.wholeStatement(), w.anyPosition(), w.anyPosition()
 	if w.chance(0.7) {
 		s.from, s.wantFrom = w.anyPoint(min(a, b), false)
@@ -98,7 +102,7 @@ func (w *world) readStatementPage(p *process, s *statementRead) {
 		}
 		w.inSteps(p, page.Step, func(err error) {
 			if expired, ok := errors.AsType[*storage.ExpiredError](err); ok {
-				w.checkGone(p, s.firstNeeded(anchor.At, page.Next), expired)
+				w.checkGone(p, s.firstNeeded(anchor.At, page), expired)
 				s.ended = true
 				return
 			}
@@ -112,42 +116,16 @@ func (w *world) readStatementPage(p *process, s *statementRead) {
 }
 
 // firstNeeded returns the earliest position that a page may have had to read. A time needs the record before its own.
-func (s *statementRead) firstNeeded(end, chosen ledger.Position) ledger.Position {
+func (s *statementRead) firstNeeded(end ledger.Position, page *history.Statement) ledger.Position {
 	switch {
 	case s.cursor.Next != 0:
 		return s.cursor.Next
-	case s.onlyBalance:
+	case s.onlyBalance || s.wantFrom == nil && len(page.Lines) == 0:
 		return s.wantThrough(end)
-	case s.wantFrom == nil && chosen != 0:
-		return chosen
 	case s.wantFrom == nil:
-		return s.wantThrough(end)
+		return page.Next
 	}
 	return s.wantFrom(end) - 1
-}
-
-// inSteps runs a read of history, with time for faults between its steps. It calls done with nil
-// or with a [*storage.ExpiredError]. After a refusal that a client would retry, it does not call done.
-func (w *world) inSteps(p *process, step func(*history.View) (bool, error), done func(error)) {
-	w.after(w.upTo(tick), func() {
-		p.input(func() {
-			finished := false
-			err := p.replica.ReadHistory(nil, func(v *history.View) (err error) {
-				finished, err = step(v)
-				return err
-			})
-			_, expired := errors.AsType[*storage.ExpiredError](err)
-			switch {
-			case p.crashed() || errors.Is(err, storage.ErrDamaged):
-			case expired || err == nil && finished:
-				w.clients.answered = append(w.clients.answered, func() { done(err) })
-			case err == nil:
-				w.inSteps(p, step, done)
-			default:
-				violate(soundness, "%v failed to read the past: %v", p, err)
-			}
-		})
-	})
 }
 
 // checkGone checks the refusal of a read that needed a position.

@@ -101,8 +101,8 @@ type LedgerServiceClient interface {
 	// began. With `at`, it reads the balance at an earlier position or time, and may fail as Statement does.
 	GetBalance(context.Context, *connect.Request[v1.GetBalanceRequest]) (*connect.Response[v1.GetBalanceResponse], error)
 	// Finds an operation by its id. The result reflects every write that was acknowledged before the
-	// call began. If the cluster no longer knows whether the id ran, the call fails with OUT_OF_RANGE,
-	// REASON_EXPIRED and Failure.id_expired.
+	// call began. An expired operation is read from the archive, if there is one. If neither knows whether
+	// the id ran, the call fails with OUT_OF_RANGE, REASON_EXPIRED and Failure.id_expired.
 	Lookup(context.Context, *connect.Request[v1.LookupRequest]) (*connect.Response[v1.LookupResponse], error)
 	// GetBalance for many accounts, which are all read at one position.
 	BatchGetBalance(context.Context, *connect.Request[v1.BatchGetBalanceRequest]) (*connect.Response[v1.BatchGetBalanceResponse], error)
@@ -118,8 +118,8 @@ type LedgerServiceClient interface {
 	ReadCut(context.Context, *connect.Request[v1.ReadCutRequest]) (*connect.Response[v1.ReadCutResponse], error)
 	// Returns one page of committed history. The page is full, or has every write that was
 	// acknowledged before the call began. Without a filter, only an empty page means the end of the log:
-	// there the call first waits a second for more records. If the position has expired, the call fails
-	// with OUT_OF_RANGE and REASON_EXPIRED.
+	// there the call first waits a second for more records. If the position has expired and is not
+	// in the archive, the call fails with OUT_OF_RANGE and REASON_EXPIRED.
 	ReadLog(context.Context, *connect.Request[v1.ReadLogRequest]) (*connect.Response[v1.ReadLogResponse], error)
 	// Streams committed history, in order and without gaps, and keeps waiting for more. If the
 	// stream breaks, resume at any replica from the position after the last one received.
@@ -326,8 +326,8 @@ type LedgerServiceHandler interface {
 	// began. With `at`, it reads the balance at an earlier position or time, and may fail as Statement does.
 	GetBalance(context.Context, *connect.Request[v1.GetBalanceRequest]) (*connect.Response[v1.GetBalanceResponse], error)
 	// Finds an operation by its id. The result reflects every write that was acknowledged before the
-	// call began. If the cluster no longer knows whether the id ran, the call fails with OUT_OF_RANGE,
-	// REASON_EXPIRED and Failure.id_expired.
+	// call began. An expired operation is read from the archive, if there is one. If neither knows whether
+	// the id ran, the call fails with OUT_OF_RANGE, REASON_EXPIRED and Failure.id_expired.
 	Lookup(context.Context, *connect.Request[v1.LookupRequest]) (*connect.Response[v1.LookupResponse], error)
 	// GetBalance for many accounts, which are all read at one position.
 	BatchGetBalance(context.Context, *connect.Request[v1.BatchGetBalanceRequest]) (*connect.Response[v1.BatchGetBalanceResponse], error)
@@ -343,8 +343,8 @@ type LedgerServiceHandler interface {
 	ReadCut(context.Context, *connect.Request[v1.ReadCutRequest]) (*connect.Response[v1.ReadCutResponse], error)
 	// Returns one page of committed history. The page is full, or has every write that was
 	// acknowledged before the call began. Without a filter, only an empty page means the end of the log:
-	// there the call first waits a second for more records. If the position has expired, the call fails
-	// with OUT_OF_RANGE and REASON_EXPIRED.
+	// there the call first waits a second for more records. If the position has expired and is not
+	// in the archive, the call fails with OUT_OF_RANGE and REASON_EXPIRED.
 	ReadLog(context.Context, *connect.Request[v1.ReadLogRequest]) (*connect.Response[v1.ReadLogResponse], error)
 	// Streams committed history, in order and without gaps, and keeps waiting for more. If the
 	// stream breaks, resume at any replica from the position after the last one received.

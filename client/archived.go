@@ -1,0 +1,74 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+)
+
+// maxArchiveLookups bounds the look-ups in the archive that a client has under way, since each has a connection.
+const maxArchiveLookups = 4
+
+// A lookup is a [waiter] that asks about its expired ids again if the cluster has an archive. It does so on a connection
+// of its own. On the client's usual connection, a slow bucket would look like a slow replica, and delay writes.
+type lookup struct {
+	recordsFunc
+	client   *Client
+	ctx      context.Context
+	deadline time.Time // zero for the default
+}
+
+func (l *lookup) deliver(a *answer, from, to int) {
+	records := a.records[from:to:to]
+	var ids []byte
+	var expired []**Record
+	for i := 0; a.archived && i < len(records); i++ {
+		if r := records[i]; r != nil && r.Expired() {
+			ids, expired = append(ids, r.Op.ID[:]...), append(expired, &records[i])
+		}
+	}
+	if ids == nil {
+		l.recordsFunc.deliver(a, from, to)
+		return
+	}
+	go func(position uint64) {
+		if err := l.complete(ids, expired); err != nil && recordsError(records) != nil { // a kept receipt is a true answer
+			l.fail(err)
+		} else {
+			l.recordsFunc(records, position, recordsError(records))
+		}
+	}(a.position)
+}
+
+func (l *lookup) complete(ids []byte, records []**Record) error {
+	c, deadline := l.client, l.deadline
+	if deadline.IsZero() {
+		deadline = time.Now().Add(c.options.Timeout)
+	}
+	ctx, cancel := context.WithDeadline(l.ctx, deadline)
+	defer cancel()
+	err := c.archiveLookups.Acquire(ctx, 1)
+	if err == nil {
+		defer c.archiveLookups.Release(1)
+		err = pager{
+			variant: variant{verb: pb.Verb_VERB_ARCHIVE_LOOKUPS}, first: ids,
+			advance: func(*page) ([]byte, error) { return nil, nil },
+			visit: func(p *page) error {
+				if len(p.found) != len(records) {
+					return errors.New("a replica has not answered for every id")
+				}
+				for i, record := range records {
+					*record = p.found[i]
+				}
+				return nil
+			},
+		}.run(ctx, c)
+	}
+	if err != nil && !errors.Is(err, ErrRefused) {
+		return callError(false, fmt.Errorf("only the archive knows whether the id ran, and it could not be read: %w", err))
+	}
+	return err
+}

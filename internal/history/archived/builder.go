@@ -1,0 +1,192 @@
+package archived
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/ledgerlog/ledgerlog/internal/archive"
+	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
+	"github.com/ledgerlog/ledgerlog/internal/order"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/storage/postings"
+)
+
+// A list of level 0 is stored only if its records are in at least this many segments, as on a quiet log. A scan
+// takes four requests for each segment. On a busy log, the wider list follows within seconds.
+const sparseLeafSegments = 8
+
+// A Builder adds posting lists to an archive, in the order of their positions. It takes its place from the bucket,
+// so another replica's Builder can take over at any moment. It allows one caller at a time.
+//
+// These lists are not copies of a replica's own. They also index ids, and are merged beyond what a replica retains.
+type Builder struct {
+	Geometry postings.Geometry
+
+	next      [postings.Levels]order.Position // where each level's next list begins
+	placed    int                             // how many levels, from the widest, know their next
+	collector postings.Collector
+	leaves    []*postings.List // from next[1] to next[0]
+
+	merge  *upload             // under way, or nil
+	remade postings.Descriptor // the latest list that a merge has found damaged
+
+	// These are the current step's. A merge outlasts a step, and its inputs read through them.
+	ctx     context.Context
+	archive archive.Archive
+}
+
+// An upload is a merge into the bucket.
+type upload struct {
+	*postings.Merge
+	level    int
+	merged   bool   // the merge has given its last pages
+	unstored []byte // pages that the bucket does not have yet
+	parts    int64  // that have been stored
+}
+
+// Step does some work on the lists through an archived position, and reports whether there was any. After an error it may be called again.
+func (b *Builder) Step(ctx context.Context, a archive.Archive, source postings.Source, through order.Position) (worked bool, err error) {
+	b.ctx, b.archive = ctx, a
+	switch {
+	case b.placed < postings.Levels:
+		return true, b.findPlace()
+	case b.merge != nil:
+		return true, b.continueMerge()
+	}
+	for level := postings.Levels - 1; level > 0; level-- {
+		if b.Geometry.Around(b.next[level], level).Last < b.next[level-1] {
+			return true, b.beginMerge(level)
+		}
+	}
+	if r := b.Geometry.Around(b.next[0], 0); r.Last <= through {
+		return true, b.addLeaf(source, r)
+	}
+	return false, nil
+}
+
+// findPlace moves one level past some of the lists that the bucket has.
+func (b *Builder) findPlace() error {
+	level := postings.Levels - 1 - b.placed
+	b.next[level] = max(slices.Max(b.next[level:]), 1)
+	if level == 0 { // the next merge needs all its inputs in memory
+		b.placed++
+		return nil
+	}
+	lists, err := listsFrom(b.ctx, b.archive, level, b.next[level])
+	if len(lists) > 0 {
+		b.next[level] = lists[len(lists)-1].Last + 1
+	} else if err == nil {
+		b.placed++
+	}
+	return err
+}
+
+func (b *Builder) addLeaf(source postings.Source, r postings.Range) error {
+	leaf, err := b.collector.Make(source, r)
+	if gap, ok := errors.AsType[*storage.ExpiredError](err); ok {
+		b.leaves, b.next[0] = nil, b.Geometry.Around(gap.Oldest-1, 0).Last+1
+		b.next[1] = b.Geometry.Around(b.next[0], 1).First
+		return nil
+	} else if err != nil {
+		return err
+	}
+	segments, err := b.archive.Ranges(b.ctx, r.First, sparseLeafSegments)
+	if len(segments) == sparseLeafSegments && segments[len(segments)-1].First <= r.Last {
+		b.merge = &upload{Merge: postings.NewMerge([]*postings.List{leaf})}
+	}
+	if err == nil {
+		b.leaves, b.next[0] = append(b.leaves, leaf), r.Last+1
+	}
+	return err
+}
+
+// beginMerge begins a level's next list, or passes over that list if history has a gap there.
+func (b *Builder) beginMerge(level int) error {
+	r, inputs := b.Geometry.Around(b.next[level], level), b.leaves
+	if level > 1 {
+		stored, err := listsFrom(b.ctx, b.archive, level-1, r.First)
+		if err != nil {
+			return err
+		}
+		inputs = nil
+		for _, d := range stored {
+			inputs = append(inputs, &postings.List{Descriptor: d, Fetch: func(offset int64, length int) ([]byte, error) {
+				return openList(b.ctx, b.archive, d).Fetch(offset, length)
+			}})
+		}
+	}
+	count, next := 0, r.First
+	for ; count < len(inputs) && inputs[count].First == next && next <= r.Last; count++ {
+		next = inputs[count].Last + 1
+	}
+	if next == r.Last+1 {
+		b.merge = &upload{Merge: postings.NewMerge(inputs[:count]), level: level}
+	} else {
+		b.passOver(level, r)
+	}
+	return nil
+}
+
+func (b *Builder) passOver(level int, r postings.Range) {
+	b.next[level] = r.Last + 1
+	if level == 1 {
+		b.leaves = nil
+	}
+}
+
+// continueMerge stores the next part, and after the last part the descriptor.
+func (b *Builder) continueMerge() (err error) {
+	m := b.merge
+	if len(m.unstored) == 0 && !m.merged {
+		m.unstored, m.merged, err = m.Next(partBytes)
+	}
+	d := m.Descriptor()
+	if input, ok := errors.AsType[*postings.InputError](err); ok && errors.Is(err, postings.ErrDamaged) {
+		b.merge = nil
+		b.remake(input.List.Descriptor, m.level, d.Range)
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if size := min(len(m.unstored), partBytes); size > 0 {
+		if err := b.store(partName(b.archive, d, m.parts), m.unstored[:size]); err != nil {
+			return err
+		}
+		m.unstored, m.parts = m.unstored[size:], m.parts+1
+		return nil
+	}
+	if err := b.store(b.archive.Dir(levelDir(m.level))+"/"+d.String(), []byte("\n")); err != nil {
+		return err
+	}
+	b.merge = nil
+	b.passOver(m.level, d.Range)
+	return nil
+}
+
+// remake goes back to make a damaged input of a merge again. If that has been tried, it gives the merge up.
+func (b *Builder) remake(damaged postings.Descriptor, level int, merged postings.Range) {
+	if damaged == b.remade || level == 0 {
+		b.passOver(level, merged)
+		return
+	}
+	b.remade, b.leaves = damaged, nil
+	for narrower := range level {
+		b.next[narrower] = b.Geometry.Around(damaged.First, 1).First
+	}
+}
+
+// store makes an object have some bytes, whether it is new or damaged, and reads the object back.
+func (b *Builder) store(name string, data []byte) error {
+	for _, write := range [...]func(context.Context, string, io.Reader, int64) error{b.archive.Bucket.Create, b.archive.Bucket.Replace} {
+		if err := write(b.ctx, name, bytes.NewReader(data), int64(len(data))); err != nil && !errors.Is(err, bucket.ErrExists) {
+			return err
+		}
+		if stored, err := readRange(b.ctx, b.archive.Bucket, name, 0, int64(len(data))); err != nil || bytes.Equal(stored, data) {
+			return err
+		}
+	}
+	return &archive.ObjectError{Name: name, Err: archive.ErrDamaged}
+}

@@ -1,0 +1,134 @@
+package archived
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"slices"
+	"sort"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
+	"github.com/ledgerlog/ledgerlog/internal/order"
+	"github.com/ledgerlog/ledgerlog/internal/storage/postings"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// These bound a cache to about 40 MB.
+const (
+	cachedReads     = 8192
+	cachedReadBytes = 4096
+	cachedRanges    = 8192
+	rejectedLists   = 1024
+)
+
+// A Cache remembers names and small reads of one archive. Objects never change, so nothing in it goes stale
+// but by a prune or a repair. A read that meets either clears the cache. It is safe for concurrent use.
+type Cache struct {
+	reads    *lru.Cache[readKey, []byte]
+	rejected *lru.Cache[postings.Descriptor, struct{}]
+	segments rangeCache[vsr.LogID] // of the archive that has each
+	lists    [postings.Levels]rangeCache[listName]
+}
+
+// NewCache returns an empty cache.
+func NewCache() *Cache {
+	c := new(Cache)
+	c.reads, _ = lru.New[readKey, []byte](cachedReads) // these fail only for a size below one
+	c.rejected, _ = lru.New[postings.Descriptor, struct{}](rejectedLists)
+	return c
+}
+
+func (c *Cache) clear() {
+	c.reads.Purge()
+	c.segments.clear()
+	for level := range c.lists {
+		c.lists[level].clear()
+	}
+}
+
+type readKey struct {
+	name           string
+	offset, length int64
+}
+
+// A cachingBucket serves small reads from a cache.
+type cachingBucket struct {
+	bucket.Bucket
+	cache *Cache
+}
+
+func (b cachingBucket) Read(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+	key := readKey{name, offset, length}
+	data, ok := b.cache.reads.Get(key)
+	if !ok {
+		var err error
+		if data, err = readRange(ctx, b.Bucket, name, offset, length); err != nil {
+			return nil, err
+		}
+		if len(data) <= cachedReadBytes {
+			b.cache.reads.Add(key, bytes.Clone(data))
+		}
+	}
+	return io.NopCloser(bytes.NewReader(data)), nil
+}
+
+// readRange returns fewer bytes if the object ends first.
+func readRange(ctx context.Context, b bucket.Bucket, name string, offset, length int64) ([]byte, error) {
+	body, err := b.Read(ctx, name, offset, length)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	data := bytes.NewBuffer(make([]byte, 0, length+bytes.MinRead))
+	_, err = data.ReadFrom(body)
+	return data.Bytes(), err
+}
+
+// A rangeCache maps ranges that do not overlap to values. It starts afresh when it is full.
+type rangeCache[T any] struct {
+	mu      sync.Mutex
+	entries []rangeEntry[T] // in order
+}
+
+type rangeEntry[T any] struct {
+	postings.Range
+	value T
+}
+
+type cachedSegment = rangeEntry[vsr.LogID]
+
+func (c *rangeCache[T]) search(p order.Position) (i int, found bool) {
+	i = sort.Search(len(c.entries), func(i int) bool { return c.entries[i].Last >= p })
+	return i, i < len(c.entries) && c.entries[i].First <= p
+}
+
+func (c *rangeCache[T]) find(p order.Position) (entry rangeEntry[T], found bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if i, found := c.search(p); found {
+		return c.entries[i], true
+	}
+	return entry, false
+}
+
+func (c *rangeCache[T]) add(entries []rangeEntry[T]) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.entries) >= cachedRanges {
+		c.entries = nil
+	}
+	for _, entry := range entries {
+		if i, found := c.search(entry.First); !found {
+			c.entries = slices.Insert(c.entries, i, entry)
+		}
+	}
+}
+
+func (c *rangeCache[T]) clear() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.entries = nil
+}
