@@ -1,0 +1,17 @@
+package main
+
+// These are the mutants of statements, posting lists and old reads.
+func init() {
+	tested := func(name, pkg, test, file, old, replacement string) mutant {
+		return mutant{name: name, tests: []string{"./internal/" + pkg, "-run=" + test}, patches: []patch{{file, old, replacement}}}
+	}
+	mutants = append(mutants,
+		tested("list-of-another-history-is-adopted", "storage/postings", "ARestartAdopts", "storage/postings/files.go", `useful = stamp == d.Stamp`, `useful = stamp != 0`),
+		tested("list-is-not-verified", "storage/postings", "ADamagedList", "storage/postings/list.go", `; l.checksum(first+i, page) !=`, `; false && l.checksum(first+i, page) !=`),
+		tested("statement-need-not-add-up", "history", "AListThatContradicts", "history/statement.go", `s.Running != s.Closing`, `false`),
+		tested("expired-time-gives-a-short-statement", "history", "StatementsAgree", "history/point.go", `_, err = v.archivedSpan(found - 1)`, ``),
+		tested("gap-proves-that-an-id-never-ran", "history", "AGapInTheArchive", "history/lookup.go", `!l.coveredAfter.After(statemachine.ClosedAfter(id))`, `id != (ledger.ID{})`),
+		tested("empty-bucket-is-believed", "history", "AnOutage", "history/archived/reader.go", `if r.Mark == 0 {`, `if true {`),
+		tested("corrupt-leg-reaches-a-reader", "history", "ACorruptID", "statemachine/read.go", `snap.accounts.Corruption(); err != nil {`, `snap.accounts.Corruption(); false {`),
+	)
+}
