@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -106,7 +107,7 @@ func (p *Plan) download(ctx context.Context, to *blob.Store, refs []blob.Ref, ar
 	return group.Wait()
 }
 
-// rollForward is a pipeline of three stages: it downloads segments, redoes those after the snapshot, and indexes all.
+// rollForward is a pipeline. It downloads segments, reads and redoes those after the snapshot, and indexes all.
 func (p *Plan) rollForward(ctx context.Context, machine *statemachine.Machine, o Options) error {
 	var refs []blob.Ref
 	var arrived []chan struct{}
@@ -114,7 +115,10 @@ func (p *Plan) rollForward(ctx context.Context, machine *statemachine.Machine, o
 		refs, arrived = append(refs, s.Ref), append(arrived, make(chan struct{}))
 	}
 	group, ctx := errgroup.WithContext(ctx)
+	var suppliers atomic.Int32 // the stages that may yet give the index more work
+	suppliers.Store(2)
 	group.Go(func() error {
+		defer suppliers.Add(-1)
 		return p.download(ctx, machine.Blobs(), refs, func(i int) {
 			close(arrived[i])
 			if i >= len(p.redone) {
@@ -122,32 +126,53 @@ func (p *Plan) rollForward(ctx context.Context, machine *statemachine.Machine, o
 			}
 		})
 	})
-	var supplied atomic.Bool
+	contents := make(chan []byte)
+	group.Go(func() error { return readAhead(ctx, machine.Blobs(), refs[:len(p.redone)], arrived, contents) })
 	group.Go(func() error {
-		defer supplied.Store(true)
-		for i := range refs {
+		defer suppliers.Add(-1)
+		for _, s := range p.redone {
 			select {
-			case <-arrived[i]:
+			case data := <-contents:
+				if err := machine.RollForward(s, bytes.NewReader(data), p.Target); err != nil {
+					return fmt.Errorf("redo %s: %w", s.Ref.Path(), err)
+				}
+				o.Advanced(s.Size)
 			case <-ctx.Done():
 				return ctx.Err()
-			}
-			if i < len(p.redone) {
-				if err := machine.RollForward(p.redone[i], machine.Blobs().Stream(refs[i]), p.Target); err != nil {
-					return fmt.Errorf("redo %s: %w", refs[i].Path(), err)
-				}
-				o.Advanced(refs[i].Size)
 			}
 		}
 		return nil
 	})
-	group.Go(func() error { return index(ctx, machine, &supplied) })
+	group.Go(func() error { return index(ctx, machine, &suppliers) })
 	return group.Wait()
 }
 
+// readAhead is double buffering. It sends each blob's contents, which are valid until the next are received.
+func readAhead(ctx context.Context, blobs *blob.Store, refs []blob.Ref, arrived []chan struct{}, contents chan<- []byte) (err error) {
+	var buffers [2][]byte
+	for i, ref := range refs {
+		select {
+		case <-arrived[i]:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		buffers[i%2], err = blobs.ReadInto(buffers[i%2], ref)
+		if err != nil {
+			return err
+		}
+		select {
+		case contents <- buffers[i%2]:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
 // index indexes segments as they arrive, until all have been supplied and the index has no more work.
-func index(ctx context.Context, machine *statemachine.Machine, supplied *atomic.Bool) error {
+func index(ctx context.Context, machine *statemachine.Machine, suppliers *atomic.Int32) error {
 	for ctx.Err() == nil {
-		switch last := supplied.Load(); {
+		switch last := suppliers.Load() == 0; {
 		case machine.State().CompactDue:
 			if err := machine.Compact(); storage.IsFatal(err) {
 				return err
