@@ -232,7 +232,9 @@ func (v *archivePruneVerb) Run(ctx context.Context) error {
 		return err
 	}
 	keep, err := found.Resolve(ctx, v.Before)
-	if err != nil && !errors.Is(err, archive.ErrNotArchived) {
+	if errors.Is(err, archive.ErrBeyondEnd) && v.Before.Position == 0 && v.Before.Time.Before(time.Now()) {
+		keep = found.End() // the log has been quiet since
+	} else if err != nil && !errors.Is(err, archive.ErrNotArchived) {
 		return err
 	}
 	plan, err := found.PlanPruning(ctx, keep)

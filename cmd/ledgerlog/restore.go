@@ -25,7 +25,7 @@ type restoreVerb struct {
 	archiveSource
 	To       archive.Target `required:"" placeholder:"POSITION|TIME" help:"The last position to keep, a time such as 2027-01-31T17:00:00Z, or latest."`
 	Slot     *uint8         `placeholder:"N" help:"The replica that will start on the directory. By default the first member."`
-	Export   string         `type:"path" placeholder:"FILE" help:"Write the operations that the restore undoes to a new file, as JSON lines."`
+	Export   string         `type:"path" placeholder:"FILE" help:"Write the operations that the restore undoes to a file, as JSON lines."`
 	Snapshot *uint64        `placeholder:"POSITION" help:"Start from no snapshot after this position, as when a later one is damaged."`
 	// AcceptDataLoss carries out the plan.
 	// Gain: a cluster can run again from its archive alone. Off because later payments are undone, and the log gets a new id.
@@ -82,9 +82,9 @@ func printRestorePlan(p *restore.Plan) {
 	fmt.Println("Refused from then on: the old disks, and every client or reader that names the old log.")
 }
 
-// export leaves a whole file or none.
+// export leaves a whole file or an empty one.
 func (v *restoreVerb) export(ctx context.Context, plan *restore.Plan) error {
-	file, err := os.OpenFile(v.Export, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	file, err := os.OpenFile(v.Export, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
@@ -98,8 +98,8 @@ func (v *restoreVerb) export(ctx context.Context, plan *restore.Plan) error {
 		})
 	})
 	stop()
-	if err := errors.Join(err, out.Flush(), file.Sync(), file.Close()); err != nil {
-		return errors.Join(err, os.Remove(v.Export))
+	if err := errors.Join(err, out.Flush(), file.Close()); err != nil {
+		return errors.Join(err, os.Truncate(v.Export, 0))
 	}
 	fmt.Printf("\nExported %d records to %s.\n", count.Load(), v.Export)
 	return nil
