@@ -68,6 +68,6 @@ func (a *Accounts) decideOpening(d *Decision, op *Op, maxAccounts int64) Outcome
 }
 
 func (a *Accounts) warmOpening(op *Op) int64 {
-	table := a.directory.table
-	return int64(table.first(table.hash(&op.ID)))
+	a.warming.openings = append(a.warming.openings, a.directory.table.hash(&op.ID))
+	return 0
 }

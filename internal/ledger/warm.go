@@ -17,8 +17,9 @@ const warmedLegs = 8
 
 // A warmList has what [Accounts.warm] leaves to the loops of [Accounts.warmListed].
 type warmList struct {
-	holds []ID
-	legs  []shortLeg
+	holds    []ID
+	legs     []shortLeg
+	openings []uint64 // the hashes of the new accounts' ids
 }
 
 // Warm begins to load into the processor's cache what up to Stride operations will need. It does not wait for
@@ -87,13 +88,16 @@ func (a *Accounts) warmListed(transfers []Resolved) (touched int64) {
 		touched = a.holds.warm(list.holds) + a.listHeldLegs(list)
 	}
 	touched += a.warmLegs(list.legs)
+	for _, hash := range list.openings {
+		touched += int64(a.directory.table.touch(hash))
+	}
 	if !a.standings.empty() {
 		for i := range transfers {
 			list.legs = append(list.legs, shortLeg{Parties: transfers[i].Parties})
 		}
 		touched += a.standings.warm(list.legs)
 	}
-	list.holds, list.legs = list.holds[:0], list.legs[:0]
+	list.holds, list.legs, list.openings = list.holds[:0], list.legs[:0], list.openings[:0]
 	return touched
 }
 
