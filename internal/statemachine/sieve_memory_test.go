@@ -8,7 +8,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/storage/kept"
 )
 
-// BenchmarkSieveOfOpenings sifts a segment of accounts with UUIDv7 ids, all of whose receipts wait for its end.
+// BenchmarkSieveOfOpenings sifts a segment of accounts with UUIDv7 ids.
 func BenchmarkSieveOfOpenings(b *testing.B) {
 	const openings = 2_800_000
 	var record ledger.StoredRecord
@@ -17,10 +17,13 @@ func BenchmarkSieveOfOpenings(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		var s sieve
+		var share sieveShare
 		count := 0
 		keep := func(*kept.Receipt) { count++ }
 		for range openings {
-			s.take(&record, ledger.Directory{}, keep)
+			share.block, share.candidates = append(share.block[:0], record), share.candidates[:0]
+			share.takeBlock(ledger.Directory{})
+			s.take(&share, keep)
 		}
 		s.finish(keep)
 		if count != openings {

@@ -63,7 +63,7 @@ type Thresholds struct {
 	// WarmIndexPositions is the length of history above which the id index is opened while the
 	// checkpoint loads, and is given its memory in advance. The default is 1,048,576.
 	WarmIndexPositions Position
-	// ParallelIndexBytes is the size from which copied segments are indexed several at a time.
+	// ParallelIndexBytes is the size from which copied segments are indexed several at a time, and from which several workers thin a segment.
 	// The default is 256 KiB.
 	ParallelIndexBytes int64
 	// ParallelReadBytes is the size from which the records that a search needs from a segment

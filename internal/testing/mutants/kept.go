@@ -10,7 +10,7 @@ func init() {
 	}
 	const model = "SpentIDsAgainstModel"
 	mutants = append(mutants,
-		mutant{name: "kept-receipts-are-dropped", patches: []patch{{"statemachine/sieve.go", `keep(&s.receipt)`, ``}}},
+		mutant{name: "kept-receipts-are-dropped", patches: []patch{{"statemachine/sieve.go", "} else {\n\t\t\tkeep(&r.Receipt)", "} else {"}}},
 		machine("closed-second-reopens", model,
 			patch{"statemachine/thinning.go", `&thinning{closed: s.closed}`, `&thinning{}`}),
 		machine("stragglers-leave-no-receipt", model,
