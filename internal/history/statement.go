@@ -147,9 +147,11 @@ func (s *Statement) mayStartAt(p ledger.Position) bool {
 
 // locate turns the two points into positions.
 func (s *Statement) locate(v *View) (err error) {
-	if s.Through, err = v.last(s.through, s.anchor.At); err != nil {
+	through, err := v.last(s.through, s.anchor.At)
+	if err != nil {
 		return err
 	}
+	s.Through = through
 	oldest := v.Retained.Oldest()
 	switch {
 	case s.onlyBalance:

@@ -65,7 +65,13 @@ func (f *fixture) checkStatement(view func() *View, oldest ledger.Position) {
 	}
 
 	if f.IntN(4) == 0 {
-		from, first, through, last = Point{}, f.machine.State().Oldest, Point{}, f.machine.Last()
+		through, last = Point{}, f.machine.Last()
+	}
+	if f.IntN(3) == 0 {
+		from, first = Point{}, f.machine.State().Oldest
+		if last+1 < first {
+			first = oldest
+		}
 	}
 	limits := PageLimits{Lines: pick(f, 3, 50, 1000), Bytes: pick(f, 700, 1<<20)}
 	page := NewStatement(f.anchor(account), from, through, limits)
