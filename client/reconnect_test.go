@@ -156,3 +156,25 @@ func TestAQuietClientThatHasLeftTwoReplicasReturnsInOneMove(t *testing.T) {
 		})
 	}
 }
+
+func TestTheCrowdOfADeadReplicaSpreadsItsHandshakesAndThenGathersNearby(t *testing.T) {
+	inWorld(t, threeSites, func(w *world) {
+		clients := w.manyClients(800)
+		for _, m := range w.machines[1:] {
+			m.slowTo(100 * time.Microsecond)
+		}
+		wantAtNeighbour := func(after time.Duration, least, most int) {
+			time.Sleep(after)
+			at := map[string]int{}
+			for _, c := range clients {
+				at[c.Address()]++
+			}
+			if n := at[w.machines[1].address]; at[""] > 0 || n < least || n > most {
+				w.Errorf("after %v, the clients are at %v", after, at)
+			}
+		}
+		w.machines[0].kill()
+		wantAtNeighbour(150*time.Millisecond, 200, 400) // the neighbour alone would need 320 ms
+		wantAtNeighbour(time.Minute, 800, 800)
+	})
+}

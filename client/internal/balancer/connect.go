@@ -24,6 +24,8 @@ const (
 	// crowdHandshakes is how many of a process's handshakes a replica must answer during a head start,
 	// for a client to conclude that its dial only waits for its turn.
 	crowdHandshakes = 4
+	// arrivalsPerReplica is about how many handshakes a replica makes in a third of a head start.
+	arrivalsPerReplica = 100
 	// maxUrgentHold is the longest that the circuit breaker holds back a client whose calls are waiting.
 	maxUrgentHold = time.Second
 )
@@ -102,3 +104,22 @@ func (b *Balancer) calmDown(took time.Duration, now timing.Instant) {
 		b.dialer.calmUntil = now.Add(timing.Backoff(0, calmFactor*took, maxCalm))
 	}
 }
+
+// spreadCrowd moves to the front the first target to which the process is not already moving a crowd. The clients of
+// a failed replica all prefer its neighbour, but every replica can make only so many handshakes a second.
+// The caller must call done when it has finished dialling.
+func spreadCrowd(targets []*replica, now timing.Instant) (done func()) {
+	best := 0
+	for i, r := range targets {
+		if r.ejectedUntil <= now && !r.degraded && r.host.crowds() < targets[best].host.crowds() {
+			best = i
+		}
+	}
+	first := targets[best]
+	copy(targets[1:], targets[:best])
+	targets[0] = first
+	first.host.arriving.Add(1)
+	return func() { first.host.arriving.Add(-1) }
+}
+
+func (h *host) crowds() int64 { return h.arriving.Load() / arrivalsPerReplica }
