@@ -27,6 +27,27 @@ A batch that is overdue goes on the spare too, and the link that answers first b
 - **The empty write under overload.** A replica that sends its clients away holds no request to race against. A real batch in its place would put the backlog on the links that the quorum needs.
 - **A back-off.** A large request holds up the ping behind it. One number is left, which doubles with each link that is dropped.
 
+## A crowd's failover
+
+In `targets/crowd`, the 8,000 clients of a wiped replica all dialled its neighbour, which makes about 3,000 handshakes a second. A process now sends each further
+hundred to the replica that the fewest are dialling. They return to the nearest later, at leisure, which costs most of them a second handshake.
+These runs alternated on an idle machine of 32 cores, *unchecked*, at 8c9ca2c1. No call failed in any.
+
+| p99, ms | Steady | Worst second | From 2 s after the wipe | Other sites, in the first 2 s |
+|---|---|---|---|---|
+| All dial the neighbour | 65, 56, 43 | 3,703, 3,867, 3,834 | 770, 692, 721 | 123 to 187 |
+| They spread | 47, 43, 40 | 1,802, 1,548, 1,425 | 338, 194, 215 | 672 to 926 |
+
+The aims of 15 ms and 1 s are missed. The handshakes now saturate the one machine: the generators ran up to 0.6 s late, which the other sites' clients feel too.
+A quiet client's call costs its generator 47 µs, of which system calls are 29%. The rest of that profile is flat.
+On 16 shared cores the steady p99 was 479 ms, and the generators ran half a second late. Such a run measures the machine.
+
+## A caller that is a deadline behind
+
+On those 16 cores, `calm-after-overload` failed with hedging and also at 0286c766: no write was sent for 13 s. The generator had fallen 2 s behind, so each call had microseconds left.
+"One call may always go" admitted it, and it woke a thread and expired in the queue. That cost so much that the generator never gained.
+After a batch has expired unsent, the client now refuses such calls at once. The longest gap was then 0.17 s.
+
 ## What went wrong on the way
 
 - A window of one hedge delay made the last calls wait for a distant spare's first response: 29 ms, against a limit of 28. It now includes the spare's round trip.

@@ -24,7 +24,7 @@ const (
 	// crowdHandshakes is how many of a process's handshakes a replica must answer during a head start,
 	// for a client to conclude that its dial only waits for its turn.
 	crowdHandshakes = 4
-	// arrivalsPerReplica is about how many handshakes a replica makes in a third of a head start.
+	// arrivalsPerReplica is about how many handshakes a replica makes in a third of a head start. No other value was tried.
 	arrivalsPerReplica = 100
 	// maxUrgentHold is the longest that the circuit breaker holds back a client whose calls are waiting.
 	maxUrgentHold = time.Second
