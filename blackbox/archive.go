@@ -147,6 +147,7 @@ func (c *cluster) destroyAndRestore() {
 	text := c.operate(0, "restore", c.data(founder), "--slot", fmt.Sprint(founder), "--from", "file://"+c.vault(), "--to", fmt.Sprint(target), "--accept-data-loss")
 	c.observe("archive", true, strings.Contains(text, fmt.Sprintf("ends at position %d.", target)), "the restore ends where it was told to: %s", text)
 	receipts := c.forgetAfter(target, began)
+	c.Restored = c.now()
 	c.start(c.all()...)
 	c.operate(0, "init", "--timeout", "1m")
 	c.settle()

@@ -63,8 +63,8 @@ var (
 	datedIDs = flag.Bool("dated-ids", false, "make half of the load's ids UUIDv7s")
 	// -archive gives the cluster an archive, and ends the load with the loss of every replica, and a restore.
 	// Gain: every fault also meets uploads, and rebuilds from the archive.
-	// Off because expiry then waits for the archive, and old reads reach it, which the episodes about expiry do not allow for.
-	// Turn it on with drills, or in a run without retention.
+	// Off because rebuilds then spare the peers, and so test less of the copy between replicas.
+	// Turn it on in further runs, as the whole check in blackbox/README.md does.
 	// Journal: journal/restore-by-redo.md.
 	archived = flag.Bool("archive", false, "local: archive history, and at the end destroy every replica and restore")
 	// -move-limit changes max_accounts about once a second.

@@ -20,6 +20,7 @@ type Record struct {
 	Replicas     int           // at the end, standbys included
 	Retention    time.Duration // the age at which history may expire; 0 if it never does
 	KeepsIDs     time.Duration // from when on expiry frees no id: 0, or the end of an upgrade to version 5
+	Restored     time.Duration // when a restore began a new log; 0 if none did
 	Shared       bool          // the log may have other clients' operations
 	Archived     bool          `json:",omitempty"` // an archive has all history
 	Calls        []Call

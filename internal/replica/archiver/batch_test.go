@@ -36,6 +36,27 @@ func TestNothingExpiresUntilTheBucketHoldsItIntact(t *testing.T) {
 	}
 }
 
+func TestTheVerifierFindsAnyOneDamagedWrite(t *testing.T) {
+	for damaged, writes := 1, 1; damaged <= writes; damaged++ {
+		f := newFixture(t, 0)
+		writes = 0
+		f.bucket.Mangle = func(_ string, data []byte) []byte {
+			writes++
+			if writes == damaged {
+				data[len(data)-2] ^= 1
+			}
+			return data
+		}
+		f.pay(5)
+		if f.catchUp() != nil {
+			f.must(f.catchUp())
+		}
+		if problems := f.problems(); len(problems) > 0 {
+			t.Errorf("after write %d was damaged, the archive has %v", damaged, problems)
+		}
+	}
+}
+
 func TestReplicasThatEachHaveTheirOwnDirectoryArchiveNothing(t *testing.T) {
 	f := newFixture(t, 0)
 	f.pay(3)

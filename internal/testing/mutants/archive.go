@@ -8,7 +8,7 @@ func init() {
 	mutants = append(mutants,
 		archiver("expiry-ignores-the-archive", "NothingExpires",
 			patch{"statemachine/retention.go", `s.Archive.KeepFrom()`, `0`}),
-		archiver("snapshot-is-not-read-back", "NothingExpires",
+		archiver("snapshot-is-not-read-back", "AnyOneDamagedWrite",
 			patch{"replica/archiver/batch.go", `j.archive.CheckBlob(ctx, ref); err != nil`, `j.archive.CheckBlob(ctx, ref); false`}),
 		archiver("late-archive-progress-counts", "BeforeAChangeOfBucket",
 			patch{"statemachine/archive.go", `next.Serial == a.Progress.Serial+1`, `true`}),
