@@ -1,7 +1,6 @@
 package history
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
@@ -62,55 +61,99 @@ func (a accountReader) sumThrough(list *postings.List, last ledger.Position) (po
 	if err != nil || len(rows) == 0 || rows[0].Positions()[0] > last {
 		return postings.Sums{}, err
 	}
-	later, err := a.readRows(piece{postings.Range{First: last + 1, Last: list.Last}, list}, rows[:1], len(rows[0].Positions()))
+	later, err := a.readSelected(selectRows(piece{postings.Range{First: last + 1, Last: list.Last}, list}, rows[:1], len(rows[0].Positions())))
 	return rows[0].Before.Plus(rows[0].Sums).Minus(total(later.changes)), err
 }
 
-// find returns the account's first records in a piece, up to a limit.
-func (a accountReader) find(p piece, limit int) (found accountRecords, err error) {
-	if p.list == nil {
-		err = a.scan(p.Range, false, a.matching(func(r *ledger.StoredRecord, change postings.Sums) {
-			if len(found.records) < limit {
-				r.Detach()
-				found.records, found.changes = append(found.records, *r), append(found.changes, change)
-			}
-		}))
-		return found, err
-	}
-	rows, err := p.list.Rows(accountKey(a.account), p.First, limit)
-	if err != nil {
-		return found, err
-	}
-	return a.readRows(p, rows, limit)
+// A selection is some of an account's rows in the list of a piece, and the positions to read of those rows.
+type selection struct {
+	piece
+	rows      []postings.Row
+	positions []ledger.Position
 }
 
-// readRows is find, given the rows. Each record must have an effect on the account, and each row that is read whole must add up.
-func (a accountReader) readRows(p piece, rows []postings.Row, limit int) (found accountRecords, err error) {
-	var positions []ledger.Position
+// selectRows takes the first positions that lie in the piece, up to a limit.
+func selectRows(p piece, rows []postings.Row, limit int) selection {
+	s := selection{piece: p, rows: rows}
 	for i := range rows {
 		for _, at := range rows[i].Positions() {
-			if p.First <= at && at <= p.Last && len(positions) < limit {
-				positions = append(positions, at)
+			if p.First <= at && at <= p.Last && len(s.positions) < limit {
+				s.positions = append(s.positions, at)
 			}
 		}
 	}
-	if found.records, err = a.recordsAt(positions...); err != nil || len(positions) == 0 {
+	return s
+}
+
+// find returns the account's first records in a range, up to a limit, and the first position that it has not covered.
+// It either scans one piece, or searches up to some lists and then reads all their records together, so that those reads overlap.
+func (a accountReader) find(r postings.Range, limit, lists int) (_ accountRecords, next ledger.Position, _ error) {
+	var selections []selection
+	for r.First <= r.Last && limit > 0 && len(selections) < lists {
+		p, err := a.firstPiece(r)
+		if err != nil {
+			return accountRecords{}, 0, err
+		} else if p.list == nil && selections == nil {
+			return a.findByScan(p.Range, limit)
+		} else if p.list == nil {
+			break
+		}
+		rows, err := p.list.Rows(accountKey(a.account), p.First, limit)
+		if err != nil {
+			return accountRecords{}, 0, a.checked(p, err)
+		}
+		s := selectRows(p, rows, limit)
+		selections, limit, r.First = append(selections, s), limit-len(s.positions), p.Last+1
+		if limit == 0 {
+			r.First = s.positions[len(s.positions)-1] + 1
+		}
+	}
+	found, err := a.readSelected(selections...)
+	return found, r.First, err
+}
+
+func (a accountReader) findByScan(r postings.Range, limit int) (found accountRecords, next ledger.Position, err error) {
+	next = r.Last + 1
+	err = a.scan(r, false, a.matching(func(record *ledger.StoredRecord, change postings.Sums) {
+		if len(found.records) == limit {
+			next = min(next, record.Position)
+			return
+		}
+		record.Detach()
+		found.records, found.changes = append(found.records, *record), append(found.changes, change)
+	}))
+	return found, next, err
+}
+
+// readSelected reads the records of some selections, and gives up any list that its records contradict.
+func (a accountReader) readSelected(selections ...selection) (found accountRecords, err error) {
+	var positions []ledger.Position
+	for i := range selections {
+		positions = append(positions, selections[i].positions...)
+	}
+	if len(positions) == 0 {
+		return found, nil
+	}
+	if found.records, err = a.recordsAt(positions...); err != nil {
 		return found, err
 	}
-	a.matching(func(_ *ledger.StoredRecord, change postings.Sums) { found.changes = append(found.changes, change) })(found.records)
-	if len(found.changes) != len(positions) {
-		return found, contradicted(p.list, positions[0])
-	}
-	for i := range rows {
-		listed := rows[i].Positions()
-		at, begun := slices.BinarySearch(positions, listed[0])
-		if whole := begun && at+len(listed) <= len(positions); whole && total(found.changes[at:][:len(listed)]) != rows[i].Sums {
-			return found, contradicted(p.list, listed[0])
+	addChanges := a.matching(func(_ *ledger.StoredRecord, change postings.Sums) { found.changes = append(found.changes, change) })
+	for _, s := range selections {
+		first := len(found.changes)
+		addChanges(found.records[first:][:len(s.positions)])
+		if !s.agreesWith(found.changes[first:]) {
+			return found, a.checked(s.piece, postings.ErrDamaged)
 		}
 	}
 	return found, nil
 }
 
-func contradicted(list *postings.List, at ledger.Position) error {
-	return fmt.Errorf("%w: list %v disagrees with the records at position %d", postings.ErrDamaged, list.Descriptor, at)
+// agreesWith reports whether each selected record has had an effect on the account, and each row that is selected whole adds up.
+func (s *selection) agreesWith(changes []postings.Sums) bool {
+	return len(changes) == len(s.positions) && !slices.ContainsFunc(s.rows, func(row postings.Row) bool {
+		listed := row.Positions()
+		at, begun := slices.BinarySearch(s.positions, listed[0])
+		whole := begun && at+len(listed) <= len(s.positions)
+		return whole && total(changes[at:][:len(listed)]) != row.Sums
+	})
 }

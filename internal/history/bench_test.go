@@ -14,7 +14,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// BenchmarkLists makes the lists of levels 0 and 1 for transfers among two million accounts, and scans those transfers.
+// BenchmarkLists makes the lists of levels 0 and 1 for transfers among two million accounts, and reads those transfers.
 func BenchmarkLists(b *testing.B) {
 	const accounts, transfers, batch = 1 << 21, 1 << 21, 4096
 	r := rand.New(rand.NewPCG(1, 1))
@@ -28,7 +28,7 @@ func BenchmarkLists(b *testing.B) {
 			if err != nil {
 				b.Fatal(err)
 			}
-			s := newStore(b, disk, statemachine.Options{}, statemachine.DefaultSettings())
+			s := newStore(b, disk, statemachine.Options{MemoryBytes: 1 << 20}, statemachine.DefaultSettings())
 			for n := uint64(0); n < accounts+transfers; {
 				var body []byte
 				for end := n + batch; n < end; n++ {
@@ -40,6 +40,7 @@ func BenchmarkLists(b *testing.B) {
 				}
 				s.apply(vsr.Entry{Kind: vsr.KindOperations}, body, time.Millisecond)
 			}
+			s.apply(vsr.Entry{Kind: vsr.KindCheckpoint}, nil, 1)
 			wanted := postings.Range{First: accounts + 1, Last: accounts + transfers}
 			b.Run("list", func(b *testing.B) {
 				for b.Loop() {
@@ -51,6 +52,14 @@ func BenchmarkLists(b *testing.B) {
 				}
 				b.ReportMetric(float64(b.Elapsed())/float64(b.N)/transfers, "ns/transfer")
 				b.ReportMetric(float64(s.lists.Bytes())/transfers, "bytes/transfer")
+			})
+			b.Run("statement", func(b *testing.B) {
+				var page *Statement
+				for b.Loop() {
+					page = NewStatement(s.anchor(name(200*7919)), AtPosition(wanted.First), Point{}, PageLimits{1000, 1 << 20})
+					s.must(finish(page.Step, s.view))
+				}
+				b.ReportMetric(float64(len(page.Lines)), "lines")
 			})
 			b.Run("scan", func(b *testing.B) {
 				for b.Loop() {

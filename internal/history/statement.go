@@ -2,6 +2,7 @@ package history
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
@@ -194,6 +195,9 @@ func (s *Statement) sum(a accountReader) error {
 		if err != nil {
 			return err
 		}
+		if p.list != nil {
+			p.list.WillRead(accountKey(a.account), p.Last)
+		}
 		pieces, next, work = append(pieces, p), p.Last+1, work+p.work()
 	}
 	sums := make([]postings.Sums, len(pieces))
@@ -226,33 +230,25 @@ func (s *Statement) sum(a accountReader) error {
 
 // list adds the next lines to the page.
 func (s *Statement) list(a accountReader) error {
-	batchLines, budget := 512, stepWork // so many records of the largest size take 6 MB
+	lines, lists := 512, stepWork // so many records of the largest size take 6 MB
 	if a.archived(s.Next) {
-		batchLines, budget = batchLines/4, budget/8 // each line may take four requests
+		lines, lists = lines/4, lists/8 // each line or list may take four requests
 	}
-	for work := 0; !s.Finished() && !s.full() && work < budget; {
-		p, err := a.firstPiece(postings.Range{First: s.Next, Last: s.Through})
-		if err != nil {
-			return err
-		}
-		limit := min(s.room.Lines, batchLines)
-		found, err := a.find(p, limit)
-		if err != nil {
-			return a.checked(p, err)
-		}
-		records, err := a.Retained.Expand(found.records, s.room.Bytes)
-		if err != nil {
-			return err
-		}
-		for i := range records {
-			s.addLine(&records[i], found.changes[i])
-		}
-		if len(records) < len(found.records) {
-			s.room.Bytes = 0
-		} else if len(records) < limit {
-			s.Next = p.Last + 1
-		}
-		work += p.work() + len(records)/linesPerWork
+	found, next, err := a.find(postings.Range{First: s.Next, Last: s.Through}, min(s.room.Lines, lines), lists)
+	if err != nil {
+		return err
+	}
+	records, err := a.Retained.Expand(found.records, s.room.Bytes)
+	if err != nil {
+		return err
+	}
+	s.Lines = slices.Grow(s.Lines, len(records))
+	for i := range records {
+		s.addLine(&records[i], found.changes[i])
+	}
+	s.Next = next
+	if len(records) < len(found.records) {
+		s.Next, s.room.Bytes = found.records[len(records)].Position, 0
 	}
 	return nil
 }
@@ -261,7 +257,6 @@ func (s *Statement) addLine(r *ledger.Record, sums postings.Sums) {
 	change, b := balanceOf(sums), &s.Running
 	*b = Balance{b.Balance + change.Balance, b.Held + change.Held, b.Open || change.Open}
 	s.Lines = append(s.Lines, Line{*r, change.Balance, change.Held, b.Balance, b.Held})
-	s.Next = r.Position + 1
 	s.room.Lines--
 	s.room.Bytes -= lineBytes + r.VariableBytes()
 }

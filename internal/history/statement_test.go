@@ -28,9 +28,15 @@ func (f *fixture) anyPosition() ledger.Position {
 	return ledger.Position(len(f.records) - f.IntN(min(len(f.records), pick(f, 200, 1<<30))))
 }
 
+// finish runs a read as package api does: a step gets the archive only once it has failed without.
 func finish(step func(*View) (bool, error), view func() *View) error {
 	for {
-		if done, err := step(view()); done || err != nil {
+		v := view()
+		done, err := step(&View{Retained: v.Retained, Lists: v.Lists})
+		if _, expired := errors.AsType[*storage.ExpiredError](err); expired && v.Archive != nil {
+			done, err = step(v)
+		}
+		if done || err != nil {
 			return err
 		}
 	}

@@ -167,7 +167,6 @@ type piece struct {
 // The work of one step is counted in searches of a list, which take 0.02 ms, or 0.3 ms if the pages are not cached.
 const (
 	stepWork       = 64
-	linesPerWork   = 8
 	scannedPerWork = 8192
 )
 

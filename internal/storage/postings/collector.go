@@ -55,7 +55,7 @@ func (c *Collector) finish(last order.Position, stamp uint64) *List {
 	if usual := 4 * int(w.Width()); len(c.postings) > usual {
 		*c = Collector{} // transactions of many legs must not leave their memory behind
 	}
-	return &List{w.Descriptor, func(offset int64, length int) ([]byte, error) { return data[offset:][:length], nil }}
+	return &List{Descriptor: w.Descriptor, Fetch: func(offset int64, length int) ([]byte, error) { return data[offset:][:length], nil }}
 }
 
 // sort is a radix sort by key. It is stable, so each key's positions stay in order.

@@ -95,7 +95,13 @@ func (x *Index) deleteOne() (bool, error) {
 // listInFile returns a list that opens its file for each read. So readers hold no file, and any list can be deleted at once.
 func (x *Index) listInFile(d Descriptor, mode vfs.Mode) *List {
 	path := pathOf(d.String())
-	return &List{d, func(offset int64, length int) ([]byte, error) {
+	willFetch := func(offset int64) {
+		if file, err := x.fs.Open(path, vfs.Cached); err == nil {
+			defer file.Close()
+			file.WillRead(offset, PageBytes)
+		}
+	}
+	return &List{Descriptor: d, willFetch: willFetch, Fetch: func(offset int64, length int) ([]byte, error) {
 		pages := vfs.Aligned(length)
 		file, err := x.fs.Open(path, mode)
 		if err == nil {

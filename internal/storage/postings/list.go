@@ -50,6 +50,8 @@ type List struct {
 	Descriptor
 	// Fetch returns some whole pages, which the caller does not change.
 	Fetch func(offset int64, length int) ([]byte, error)
+	// willFetch, if set, asks the disk for a page, and does not wait.
+	willFetch func(offset int64)
 }
 
 func (l *List) readPages(first, count int) ([]byte, error) {
@@ -82,6 +84,16 @@ func (l *List) seek(key Key, p order.Position) (index int, _ error) {
 		index += max(later-1, 0)
 	}
 	return index, nil
+}
+
+// WillRead says that [List.Rows] will soon be called, so that the reads of many lists overlap on one goroutine.
+func (l *List) WillRead(key Key, from order.Position) {
+	if l.willFetch == nil {
+		return
+	}
+	if number, err := l.seek(key, from); err == nil {
+		l.willFetch(int64(number) * PageBytes)
+	}
 }
 
 // Rows returns consecutive rows of a key. They begin with the last row that starts at or before from, or else with the
