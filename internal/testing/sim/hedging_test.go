@@ -14,13 +14,15 @@ import (
 // is decided by that client's own code in package clientflow. The choice of links follows package balancer,
 // but dials take no time, and there are neither pings nor probes.
 type hedgingClient struct {
-	home          vsr.Slot // the replica that it ranks first; the others follow in a ring
-	active, spare *process
-	ejectedUntil  [vsr.MaxSlots]time.Duration
-	ejections     [vsr.MaxSlots]int
-	timer         clientflow.HedgeTimer
-	budget        clientflow.RetryBudget
-	calls         []*hedgedCall // oldest first
+	home                     vsr.Slot // the replica that it ranks first; the others follow in a ring
+	active, spare            *process
+	ejectedUntil             [vsr.MaxSlots]time.Duration
+	ejections                [vsr.MaxSlots]int
+	timer                    clientflow.HedgeTimer
+	latency                  clientflow.Latency
+	refusingUntil, lateUntil time.Duration // until when a refusal, or a late write, is a sign of overload
+	budget                   clientflow.RetryBudget
+	calls                    []*hedgedCall // oldest first
 }
 
 // A hedgedCall is a write through all its attempts.
@@ -36,6 +38,7 @@ type hedgedCall struct {
 
 // The Go client's own times, without their jitter.
 const (
+	refusalMemory, overloadedTrial = 2 * time.Second, 1600 * time.Millisecond
 	spareTimeout                   = 200 * time.Millisecond
 	firstEjection, maxEjection     = 1500 * time.Millisecond, 22 * time.Second
 	firstRetryDelay, maxRetryDelay = 3 * time.Millisecond, 135 * time.Millisecond
@@ -121,6 +124,9 @@ func (h *hedgingClient) send(w *world) {
 }
 
 func (h *hedgingClient) hedge(w *world) {
+	if w.now < h.refusingUntil {
+		return
+	}
 	var oldest *request
 	for _, call := range h.calls {
 		if len(call.copies) == 0 || w.now-call.copies[0].began < h.timer.Delay() {
@@ -160,21 +166,28 @@ func (h *hedgingClient) collect(now time.Duration, report func(call *hedgedCall,
 func (h *hedgingClient) advance(call *hedgedCall, now time.Duration) (ended, succeeded bool) {
 	if i := slices.IndexFunc(call.copies, func(r *request) bool { return r.ended && r.err == nil }); i >= 0 {
 		h.timer.Observe(now - call.copies[i].began)
+		h.latency.Observe(now-call.copies[i].began, now)
+		h.lateUntil = max(h.lateUntil, now+4*h.latency.QueueDelay(now))
 		h.budget.Earn(len(call.ops))
 		if i > 0 && call.copies[0].at == h.active {
 			h.eject(h.active, now)
 		}
 		return true, true
 	}
-	overloaded := false
+	overloaded, timeout := false, spareTimeout+h.latency.Base()+min(2*h.latency.QueueDelay(now), time.Second)
+	if now < max(h.refusingUntil, h.lateUntil) {
+		timeout += overloadedTrial
+	}
 	call.copies = slices.DeleteFunc(call.copies, func(r *request) bool {
-		dropped := !r.ended && r.at != h.active && now-r.began > spareTimeout+h.timer.Delay()
+		dropped := !r.ended && r.at != h.active && now-r.began > timeout
 		if !r.ended && !dropped {
 			return false
 		}
 		overloaded = errors.Is(r.err, replica.ErrOverloaded)
 		if _, tryAnother := errors.AsType[replica.OverloadedHereError](r.err); tryAnother || !overloaded {
 			h.eject(r.at, now)
+		} else if r.at == h.active {
+			h.refusingUntil = now + refusalMemory
 		}
 		call.inDoubt = call.inDoubt || dropped || errors.Is(r.err, replica.ErrUnknown)
 		call.notBefore = now + min(firstRetryDelay<<min(call.attempts-1, 6), maxRetryDelay)
