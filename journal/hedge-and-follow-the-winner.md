@@ -21,7 +21,35 @@ A batch that is overdue goes on the spare too, and the link that answers first b
 | A client with an empty budget could never leave. | After 0.6 s with no response, the oldest batch is hedged free, one at a time. |
 | A quiet client has no spare, and 40,000 would dial in one slow second. | The clients of a process take turns: 16 in half a second, and 8 more for each that moves. Clients in separate processes still all dial, as they did before. |
 
+## Figures
+
+[The score](grey-score.md) has a second model of a client, which shares the real one's timer, window and budget. It keeps a spare, and its dials take no time.
+
+| Clients | Miss, of 150 | Stall | Late failures | Runs with a needless view change, of 80 |
+|---|---|---|---|---|
+| Neither retry nor hedge, at 0286c766 | 22 | 6 | 3,871 | 1 |
+| Retry as the Go client does, with the gateway's resend | 15 | 3 | 2,432 | not run |
+| Hedge too, with or without that resend | 7 | 1 | 4,990 | 0 |
+
+So hedging halves the misses, but **doubles the late failures**. Three seeds have nearly all of those: 1022, 1074 and 1113. In the last two the primary throttles writes for a faulty follower.
+We guessed that the model lacked the real client's caution under overload. Adding that left 4,909, and the cause is not known.
+
+Real processes ran 3,000 transfers a second on two saturated cores, alternately, against the same servers. No call failed.
+
+| Worst second's p99 in the worst site, ms | 0286c766 | Hedging |
+|---|---|---|
+| Steady | 81, 93, 58 | 57, 51, 73 |
+| A follower freezes | 51, 46, 46 | 57, 36, 48 |
+| A follower is cut off from its peers | 161, 442, 178 | 62, 52, 69 |
+| A follower is killed | 78, 86, 81 | 107, 63, 66 |
+| The primary freezes | 643, 610, 635 | 680, 664, 557 |
+| The primary is killed | 153, 155, 108 | 154, 108, 122 |
+
+Hedges were 0.1 to 0.6% of what was sent in the calm phase of `calm-after-overload`, and 4 to 8% while its processors were saturated. In the backlog of `retry-storm` they were under 0.1%.
+
 ## What hedging did not replace
+
+We expected the balancer to shrink by a quarter. It went from 2,659 lines to 2,524, and the client as a whole grew.
 
 - **Pings.** A quiet client must decide when to dial. Without a ping it would dial after 0.3 s of any lateness, or leave a frozen replica only after 0.6 s. A read of the log has no latency to race.
 - **The empty write under overload.** A replica that sends its clients away holds no request to race against. A real batch in its place would put the backlog on the links that the quorum needs.
@@ -29,9 +57,9 @@ A batch that is overdue goes on the spare too, and the link that answers first b
 
 ## A crowd's failover
 
-In `targets/crowd`, the 8,000 clients of a wiped replica all dialled its neighbour, which makes about 3,000 handshakes a second. A process now sends each further
+In `targets/crowd`, the 8,000 clients of a wiped replica all dialled its neighbour, and took nearly 4 s to connect. A process now sends each further
 hundred to the replica that the fewest are dialling. They return to the nearest later, at leisure, which costs most of them a second handshake.
-These runs alternated on an idle machine of 32 cores, *unchecked*, at 8c9ca2c1. No call failed in any.
+These runs alternated on a machine of 32 cores that ran nothing else, *unchecked*, at 8c9ca2c1. No call failed in any.
 
 | p99, ms | Steady | Worst second | From 2 s after the wipe | Other sites, in the first 2 s |
 |---|---|---|---|---|
