@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"encoding/binary"
+	"errors"
 	"flag"
 	"math/rand/v2"
 	"runtime/debug"
@@ -12,6 +13,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
 var (
@@ -43,21 +45,22 @@ func (w *wideBench) account() ledger.ID {
 }
 
 // openAccounts puts the accounts straight into memory, as if the records of their openings had expired.
-func (w *wideBench) openAccounts() {
-	var ops [ledger.Stride]ledger.Op
-	var resolved [ledger.Stride]ledger.Resolved
-	for context := ledger.Unbounded(); w.next < *manyAccounts; {
-		stride := ops[:min(ledger.Stride, *manyAccounts-w.next)]
-		for i := range stride {
-			stride[i] = opening(0)
-			stride[i].ID = timedID(w.next)
-			w.next++
+func (w *wideBench) openAccounts(b *testing.B) {
+	count, team := int(*manyAccounts), work.Scheduler(nil).Team(true)
+	r, errs := ledger.NewRestorer(count, team), make([]error, team.Size)
+	r.Grow(count)
+	team.Parallel("", (count-1)/defaults.PartRows+1, func(worker, part int) {
+		skip := part * defaults.PartRows
+		rows := min(defaults.PartRows, count-skip)
+		attributes := make([]byte, 0, rows*ledger.MaxAttributesBytes)
+		for i := range rows {
+			id := timedID(uint64(skip + i))
+			attributes = append(append(attributes, id[:]...), "EUR\x00"...) // with an unlimited overdraft
 		}
-		w.state.accounts.Warm(stride, resolved[:])
-		for i := range stride {
-			w.state.accounts.Execute(&stride[i], &resolved[i], context)
-		}
-	}
+		errs[worker] = errors.Join(errs[worker], r.AddAttributes(attributes, skip, rows), r.AddBalances(make([]byte, rows), skip, rows))
+	})
+	check(b, errors.Join(errs...))
+	w.state.accounts, w.next = must(r.Finish()), *manyAccounts
 	w.publish()
 }
 
@@ -110,7 +113,7 @@ func BenchmarkManyAccounts(b *testing.B) {
 	w.zipf = rand.NewZipf(w.rng, 1.1, 1, *manyAccounts-1)
 	began := time.Now()
 	applyAll(b, w.Machine, w.log.next(vsr.KindFounding, settings.Encode()))
-	w.openAccounts()
+	w.openAccounts(b)
 	applyAll(b, w.Machine, w.log.next(vsr.KindCheckpoint, nil))
 	b.ReportMetric(time.Since(began).Seconds(), "set-up-s")
 
