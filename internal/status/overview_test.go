@@ -221,3 +221,14 @@ func TestASalvagedLogIsShownAndNotItsPredecessor(t *testing.T) {
 		t.Errorf("status shows log %q, with the advice %q", o.LogID, o.Advice)
 	}
 }
+
+func TestAFollowerThatHasYetToLearnOfItsLostSeatIsNotCounted(t *testing.T) {
+	reports := cluster("PFFFF")
+	for _, report := range reports {
+		report.Roster = []string{"a", "b", "c", "d", ""}
+	}
+	reports[4].Roster[4] = "e"
+	if o := Assess(reports...); o.Voters != 4 || o.Spare != 1 || o.Members[4].Counts {
+		t.Errorf("%d vote, and %d more may fail", o.Voters, o.Spare)
+	}
+}
