@@ -274,7 +274,11 @@ func (k *checker) checkChanges() {
 		if hasMajority(sites) {
 			k.failAt(m.At, "site-majority", "the members are %+v", m.Members)
 		}
-		if before := k.Memberships[max(i-1, 0)]; m.Epoch < before.Epoch || m.Epoch == before.Epoch && !slices.Equal(slotsOf(m.Members), slotsOf(before.Members)) {
+		before := k.Memberships[max(i-1, 0)]
+		if before.At < k.Restored && k.Restored < m.At {
+			before.Epoch = 0 // a new log counts from its founding
+		}
+		if m.Epoch < before.Epoch || m.Epoch == before.Epoch && !slices.Equal(slotsOf(m.Members), slotsOf(before.Members)) {
 			k.failAt(m.At, "member", "the membership went from %+v to %+v", before, m)
 		}
 	}
