@@ -342,6 +342,7 @@ type standing struct {
 	Roster            []string
 	Ready             bool
 	Epoch             float64
+	Oldest            float64
 	Accounts          number
 	ClusterVersion    float64 `json:"cluster_version"`
 	Build             struct {

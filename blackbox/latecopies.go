@@ -154,6 +154,9 @@ func (c *cluster) awaitExpiry(id string, committed bool, limit time.Duration) bo
 		if call.expired() || call.Answer == answered && !hasBody && (committed || call.Found) {
 			return true
 		}
+		if *archived && hasBody && float64(call.Entry.Position) < c.endpoints[at].standing().Oldest {
+			return true // the body has come from the archive
+		}
 		committed = committed || hasBody
 	}
 	return false

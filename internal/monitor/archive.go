@@ -1,12 +1,14 @@
 package monitor
 
-import "math"
+import (
+	"cmp"
+	"math"
+
+	"github.com/ledgerlog/ledgerlog/internal/status"
+)
 
 func (s scrape) archive() {
-	a := s.Archive
-	if a == nil {
-		return
-	}
+	a := cmp.Or(s.Archive, new(status.Archive))
 	s.gauge("archive_position", "The last position that is uploaded and verified.", float64(a.Through))
 	s.gauge("archive_lag_bytes", "Retained history that is not archived yet.", float64(a.LagBytes))
 	s.gauge("archive_lag_seconds", "How long the oldest write that is not archived has waited.", a.Lag.Seconds())

@@ -169,18 +169,13 @@ func readAhead(ctx context.Context, blobs *blob.Store, refs []blob.Ref, arrived 
 	return nil
 }
 
-// index indexes segments as they arrive, until all have been supplied and the index has no more work.
+// index indexes segments for as long as more are arriving.
 func index(ctx context.Context, machine *statemachine.Machine, suppliers *atomic.Int32) error {
-	for ctx.Err() == nil {
-		switch last := suppliers.Load() == 0; {
-		case machine.State().CompactDue:
-			if err := machine.Compact(); storage.IsFatal(err) {
-				return err
-			}
-		case last:
-			return nil
-		default:
+	for ctx.Err() == nil && (suppliers.Load() > 0 || machine.Thinning()) { // the next checkpoint may need the thinning
+		if !machine.State().CompactDue {
 			time.Sleep(5 * time.Millisecond)
+		} else if err := machine.Compact(); storage.IsFatal(err) {
+			return err
 		}
 	}
 	return ctx.Err()

@@ -285,7 +285,7 @@ func TestASalvagedLogRunsNoExpiredIDAgain(t *testing.T) {
 
 	machine, err := statemachine.Open(disk, options)
 	must(t, err)
-	must(t, errors.Join(finishBackgroundWork(machine), executeNew(machine, vsr.Entry{Kind: vsr.KindOperations}, 17, all)))
+	must(t, errors.Join(finishBackgroundWork(machine, true), executeNew(machine, vsr.Entry{Kind: vsr.KindOperations}, 17, all)))
 	if state := machine.State(); state.Position != accounts || state.Kept.Count < accounts/2 {
 		t.Errorf("after the retries the last position is %d, with %+v kept", state.Position, state.Kept)
 	}
@@ -319,7 +319,7 @@ func TestASalvagedLogKeepsHoldsWritersAndCuts(t *testing.T) {
 	machine, err := statemachine.Open(disk, options)
 	must(t, err)
 	post, err := ledger.NewResolve(ledger.ID{5}, ledger.ResolveTerms{Hold: hold.ID, Action: ledger.Post})
-	must(t, errors.Join(err, finishBackgroundWork(machine), executeNew(machine, vsr.Entry{Kind: vsr.KindOperations}, 17, post.Append(nil))))
+	must(t, errors.Join(err, finishBackgroundWork(machine, true), executeNew(machine, vsr.Entry{Kind: vsr.KindOperations}, 17, post.Append(nil))))
 	cut, err := machine.ReadCut(ledger.ID{4}, 0, 1<<20)
 	must(t, err)
 	now, _, err := machine.Accounts([]ledger.ID{{2}})

@@ -20,8 +20,9 @@ type Archive struct {
 	LagBytes int64         `json:"lag_bytes"` // of retained history that is not archived
 	Lag      time.Duration `json:"lag_ns"`    // how long the oldest of that history has waited, at most
 
-	Task    *ArchiveTask `json:"task,omitempty"`
-	Problem string       `json:"problem,omitempty"` // the latest failure, unless something has been archived since
+	Checkpointing bool         `json:"checkpointing"` // this replica is writing a checkpoint
+	Task          *ArchiveTask `json:"task,omitempty"`
+	Problem       string       `json:"problem,omitempty"` // the latest failure, unless something has been archived since
 }
 
 // An ArchiveTask is the upload or the verification that is under way.

@@ -75,7 +75,7 @@ func (c *coordinator) proceed() {
 		c.committing = true
 		c.rest(silenceIntervals) // the entry's execution ends this rest
 		c.host.Commit(c.verified, func(error) { c.committing = false })
-	case c.batchDue():
+	case c.batchDue() && c.host.FitPeers() != 0: // a new primary has yet to hear its peers
 		c.assign(uploading, Batch{})
 	}
 }
