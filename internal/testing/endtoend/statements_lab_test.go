@@ -30,9 +30,17 @@ func BenchmarkFirstPage(b *testing.B) {
 	file, err := config.Load(*labCluster)
 	c := &testcluster.Cluster{TB: b, Config: file}
 	c.Must(err)
-	shape, rank := load.Harborline().Shape, *labRank
-	shape.Seed = 1
-	script, ledger := recording.NewScript(shape), c.Client(client.Options{Addresses: file.ClientAddresses()[:1]})
+	script, rank := recording.NewScript(load.Harborline().Shape), *labRank
+	ledger := c.Client(client.Options{Addresses: file.ClientAddresses()[:1]})
+	nextAccount := func() (account client.ID) {
+		rank += 7
+		opening := script.AccountOfRank(rank) + 1
+		c.Must(ledger.ReadLog(b.Context(), client.LogQuery{From: opening, Through: opening}, func(page client.LogPage) error {
+			account = page.Records[0].Op.ID
+			return nil
+		}))
+		return account
+	}
 	ways := map[string]func(client.ID) int{"go": func(account client.ID) (lines int) {
 		_ = ledger.Statement(b.Context(), client.StatementQuery{Account: account}, func(page client.StatementPage) error {
 			lines = len(page.Lines)
@@ -51,11 +59,12 @@ func BenchmarkFirstPage(b *testing.B) {
 	for _, name := range []string{"go", "grpc", "json"} {
 		b.Run(name, func(b *testing.B) {
 			times := map[string][]float64{}
-			for ; b.Loop(); rank += 7 {
+			for b.Loop() {
+				account := nextAccount()
 				for _, read := range []string{"cold", "warm"} {
 					time.Sleep(10 * time.Millisecond) // for the last page's turn to end
 					began := time.Now()
-					if lines := ways[name](client.ID(script.ID(script.AccountOfRank(rank)))); lines != 1000 {
+					if lines := ways[name](account); lines != 1000 {
 						b.Fatalf("the account of rank %d has a page of %d lines", rank, lines)
 					}
 					times[read] = append(times[read], time.Since(began).Seconds()*1e3)
