@@ -22,11 +22,25 @@ The recorder of [an earlier check](check-of-local-answers-and-quorum-reads.md) r
 
 ## Seed 6302
 
-At e437de40 it failed P5: "a checkpoint is made". The simulator sent a new change of settings whenever the last had timed out, which was every 330 ms, and each change forces a checkpoint.
-Replica 0 had a slow disk and began behind. It executed about one change in that time, so it stayed six behind and never answered. The other four made every checkpoint.
+At e437de40 and 84578a01 it failed P5: "a checkpoint is made". Our first account was wrong. It said that replica 0 stayed six entries behind for good, and d33c854b made the simulator retry less.
+That changed a fault test and not the system, and it has been undone. The replica's progress shows what happened:
 
-The test was changed, and the product was not: a change is now repeated only once the replica has executed the last. The limit and the assertions are the same.
-So a stream of changes of settings can still keep a replica with a slow disk behind. Letting such a replica skip superseded checkpoints was not tried.
+| Seconds after the faults ended | Executed | Committed |
+|---|---|---|
+| 0 | 70 | 289 |
+| 4.1 | 178 | 301 |
+| 8.2 | 290 | 313 |
+| 10 | 313 | 319 |
+
+Replica 0 had been slow for 6 s, while the others wrote as fast as their disks allowed. With a disk like theirs, it needed 8.2 s for those old writes. That is by design: one slow follower sets no pace, and status shows it as lagging.
+
+The bug was that the replica went on committing changes of settings meanwhile, although it was too far behind to read their outcomes. Each ended as unknown, was sent again, and forced a checkpoint.
+Those 29 repeats added over 2 s to the backlog, and the limit is 10 s.
+
+Now a replica that has a backlog reads the settings before it commits a change, and refuses the change as not ready if it cannot. The admin API already made such a read, so an operator could seldom have met this bug.
+The fix shifts the seed's timing, so `TestAReplicaThatIsFarBehindCommitsNoChangeOfSettingsInVain` pins the case: seven attempts committed seven changes, and now commit one.
+
+A replica that is seconds behind still reports that it is ready. Its writes are answered by the primary, and its reads fail after 1.2 s. Letting it copy a peer's checkpoint instead was not tried.
 
 ## A run of seeds filled 122 GB
 
