@@ -158,6 +158,9 @@ func (s *Store) ThinningDone(h *History) error {
 	return ErrBusy
 }
 
+// ThinningEnd returns the position after the last that a history's thinning reads.
+func (h *History) ThinningEnd() Position { return h.thinning.inputs[len(h.thinning.inputs)-1].End() }
+
 // ThinningBytes returns about how much a history's thinning may still write, if every record leaves a receipt.
 func (h *History) ThinningBytes() (bytes int64) {
 	if t := h.thinning; t != nil && !t.done.Load() {

@@ -28,7 +28,7 @@ func init() {
 		machine("merge-drops-dated-receipts", model,
 			patch{"storage/thinning.go", `done = t.section == kept.Dated`, `done = true`}),
 		machine("checkpoint-does-not-wait-for-its-thinning", "ExecutionGoesOnBeside",
-			patch{"statemachine/thinning.go", `if s.thinning == nil || !s.checkpointDue(e)`, `if true || !s.checkpointDue(e)`}),
+			patch{"statemachine/thinning.go", `case !s.checkpointDue(e)`, `case true || !s.checkpointDue(e)`}),
 		machine("thinned-index-outlives-its-checkpoint", "FallingBack",
 			patch{"storage/resume.go", `s.forgetThinnedSince(held[chosen])`, ``}),
 		machine("thinned-history-is-taken-as-shared", "AnotherHistoryHidesAKept",
