@@ -36,7 +36,7 @@ type modelFollower struct {
 // newModel returns a cluster whose primary is offered, and can execute, all of modelCapacity.
 func newModel(maxLag time.Duration, rates ...float64) *model {
 	m := &model{
-		credit: NewCredit(Tuning{MaxFollowerLag: maxLag}.WithDefaults(), len(rates), 256<<10),
+		credit: NewCredit(Tuning{MaxFollowerLag: maxLag}.WithDefaults(), len(rates)),
 		meter:  NewLagMeter(len(rates)), quorum: len(rates)/2 + 1, offered: 1, executeRate: 1,
 	}
 	for _, rate := range rates {
@@ -61,7 +61,7 @@ func (m *model) run(seconds int) (percents []int) {
 
 func (m *model) tick() {
 	m.now += tick
-	if bytes := min(bytesInTick(m.offered), m.credit.Room(m.now, m.proposed-m.executed)); bytes > 0 {
+	if bytes := min(bytesInTick(m.offered), m.credit.Room(m.now)); bytes > 0 {
 		m.credit.Spend(m.now, bytes)
 		m.proposed += bytes
 	}
@@ -82,7 +82,7 @@ func (m *model) tick() {
 		}
 		followers = append(followers, Follower{Lag: m.meter.Lag(m.now, slot), Votes: !f.unseated})
 	}
-	m.credit.Tick(m.now, Activity{Elapsed: tick, Pending: busy, Executing: busy, Overloaded: m.overloaded}, m.quorum, followers)
+	m.credit.Tick(m.now, Activity{Elapsed: tick, Executing: busy, Overloaded: m.overloaded}, m.quorum, followers)
 }
 
 // trueCatchUp returns how long a follower would need if writes stopped.
@@ -239,40 +239,6 @@ func TestAFollowerBehindAnInstalledCheckpointIsLagging(t *testing.T) {
 	}
 }
 
-func TestTheWindowSettlesAtWhatExecutesInItsSpan(t *testing.T) {
-	for _, bytesPerTick := range []int{1 << 10, 10 << 10} {
-		c := NewCredit(tuning, 0, 256<<10)
-		for now := tick; now <= 10*time.Second; now += tick {
-			c.Tick(now, Activity{Elapsed: tick, Pending: true}, 2, nil)
-			c.Executed(bytesPerTick)
-		}
-		want := windowMinBytes + bytesPerTick*int(tuning.ExecutionWindow/tick)
-		if got := c.Room(0, 0); got < want*99/100 || got > want*101/100 {
-			t.Errorf("at %d bytes a tick there is room for %d, want about %d", bytesPerTick, got, want)
-		}
-	}
-}
-
-func TestTheWindowIsCapped(t *testing.T) {
-	c := NewCredit(tuning, 0, 1000)
-	c.Executed(1 << 30)
-	if got := c.Room(0, 100); got != windowMaxBytes-100 {
-		t.Errorf("there is room for %d bytes", got)
-	}
-}
-
-func TestANewPrimaryWhoseQuorumLagsBeginsWithASmallWindow(t *testing.T) {
-	for opening, small := range map[time.Duration]bool{levelDelay / 2: false, 2 * levelDelay: true} {
-		c := NewCredit(tuning, 0, windowMaxBytes)
-		for now := tick; now <= opening; now += tick {
-			c.Tick(now, Activity{Elapsed: tick, Pending: true, Opening: true}, 3, nil)
-		}
-		if got := c.WindowBytes(); (got == windowMinBytes) != small {
-			t.Errorf("its first entry took %v to commit, and its window is %d bytes", opening, got)
-		}
-	}
-}
-
 func TestOneLongStepOfASlowSpareReleasesNoBurst(t *testing.T) {
 	m := newModel(0, 1, 1, 0.3, 0.3)
 	m.run(30)
@@ -346,6 +312,22 @@ func TestOnlyASlowCopySlowsAnOverload(t *testing.T) {
 		b.tick(tick, blank, true)
 		if rate := b.overloadRate(blank, capacity); rate < capacity != slows {
 			t.Errorf("a copy at %.0f bytes a second limits the log to %.0f", fetching, rate)
+		}
+	}
+}
+
+func TestSparesThatAreAsGoodAsFailedSetNoPace(t *testing.T) {
+	for name, test := range map[string]struct {
+		pace           float64
+		blocked, slows bool
+	}{"slow": {2 * MinSparePace, false, true}, "blocked": {2 * MinSparePace, true, false}, "too slow": {MinSparePace / 2, false, false}} {
+		level := Follower{Lag: Lag{WorkingFor: time.Minute}, Votes: true}
+		spare := level
+		spare.Delay, spare.BytesPerSecond, spare.Blocked = 2*time.Second, test.pace, test.blocked
+		c := NewCredit(tuning, 4)
+		c.Tick(time.Minute, Activity{Elapsed: tick}, 3, []Follower{level, level, spare, spare})
+		if room := c.Room(time.Minute); room < math.MaxInt != test.slows {
+			t.Errorf("%s: there is room for %d bytes", name, room)
 		}
 	}
 }

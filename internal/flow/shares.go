@@ -202,6 +202,9 @@ func (s *Shares) MostPeersHaveRoom(replicas int) bool {
 	return 2*busy < replicas-1
 }
 
+// Largest returns the tenant that holds the most in the whole cluster.
+func (s *Shares) Largest() Tenant { return s.largest }
+
 // AnyPeerBusy reports whether some other gateway is busy.
 func (s *Shares) AnyPeerBusy() bool {
 	return slices.ContainsFunc(s.peers, func(peer peerUsage) bool { return peer.busy })

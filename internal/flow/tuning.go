@@ -14,8 +14,9 @@
 //
 // At the primary:
 //
+//	window.go       how much may be proposed and not yet confirmed
 //	lag.go          how long each follower needs to catch up
-//	credit.go       how much may be proposed, given that lag and the primary's own execution
+//	credit.go       how fast the log may grow, given that lag
 //	overload.go     how much the log must leave to a replica that has been away
 //
 // On every replica:
@@ -61,8 +62,8 @@ type Tuning struct {
 	// and for the primary's entries. They were tuned with the lab scenario "steady".
 	ForwardSpacing, EntrySpacing time.Duration
 
-	// ExecutionWindow is how long the entries that the primary has proposed may take to commit and execute.
-	ExecutionWindow time.Duration
+	// WindowSpan is how long a full [Window] takes to be confirmed, unless the cluster is slow without any queue.
+	WindowSpan time.Duration
 	// MaxFollowerLag is the time to catch up at which [Credit] holds the spare, or [NoLagBound].
 	MaxFollowerLag time.Duration
 
@@ -92,7 +93,7 @@ func (t Tuning) WithDefaults() Tuning {
 	set(&t.ForwardSpacing, 80*time.Microsecond)
 	set(&t.EntrySpacing, 150*time.Microsecond)
 
-	set(&t.ExecutionWindow, target*8/3)
+	set(&t.WindowSpan, target*8/3)
 	set(&t.MaxFollowerLag, DefaultMaxFollowerLag)
 
 	set(&t.MaxTickGap, target*4/3)

@@ -13,7 +13,11 @@ func (s scrape) replication() {
 	s.gauge("unproven", lacks, boolValue(len(own.Unproven.Links) > 0), "reason", "link")
 	s.gauge("unproven", lacks, boolValue(len(own.Unproven.Backlogs) > 0), "reason", "backlog")
 	s.gauge("unproven", lacks, boolValue(own.Unproven.Execution), "reason", "execution")
-	s.gauge("credit_window_bytes", "How much it may propose, as primary, beyond what it has executed.", float64(s.Credit.WindowBytes))
+	s.gauge("credit_window_bytes", "How much it may propose, as primary, beyond what a peer has confirmed.", float64(s.Credit.WindowBytes))
+	s.gauge("credit_unconfirmed_bytes", "How much of that window is in use.", float64(s.Credit.UnconfirmedBytes))
+	for _, limit := range status.WriteLimits {
+		s.gauge("writes_limited", "Whether a limit has held writes back here within the last second.", boolValue(s.Credit.Binding == limit), "by", string(limit))
+	}
 
 	const help = "The rate to which a follower holds this primary's log; 0 if none does."
 	spare, returning := s.Credit.BytesPerSecond, int64(0)

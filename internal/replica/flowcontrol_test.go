@@ -26,7 +26,7 @@ func TestABacklogIsSizedAtThePaceOfTheFollowerThatIsBehind(t *testing.T) {
 		f.meter.Observe(f.now-ago, peer, flow.Report{Bytes: int64(peerPace * (3 - ago.Seconds()))}, 0)
 	}
 	// The link carries a backlog only towards the follower that is behind.
-	for behind, span := range map[vsr.Slot]time.Duration{own: firstEntriesSpan, peer: backlog} {
+	for behind, span := range map[vsr.Slot]time.Duration{own: flow.FirstWindowSpan, peer: backlog} {
 		lags := &f.health.Peer(f.state.Primary).Replication.Lags
 		*lags = [vsr.MaxSlots]status.Lag{}
 		lags[behind].CatchUp = backlog

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/flow"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -47,7 +48,12 @@ func (r *Replica) quorumAwaitsThisFollower() bool {
 	return !s.Membership.HasQuorum(level)
 }
 
-// standInIsFull reports whether this follower has lately held up the quorum, and should take no more writes now.
-func (r *Replica) standInIsFull() bool {
-	return r.now < r.standIn.waryUntil && !r.state.Leading && r.gateway.UnansweredBytes() >= standInBytes
+// standInIsFull reports whether this follower should take no more of a tenant's writes now. It takes few if it has lately
+// held up the quorum. It also takes few of a flood while it lags: the other gateways keep the
+// cluster busy, and forwarding would use the processor time that this follower needs to catch up.
+func (r *Replica) standInIsFull(t flow.Tenant) bool {
+	if r.state.Leading || r.gateway.UnansweredBytes() < standInBytes {
+		return false
+	}
+	return r.now < r.standIn.waryUntil || r.flowControl.lagging() && r.gateway.Floods(t, r.state.Membership.Members.Len())
 }

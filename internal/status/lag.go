@@ -45,16 +45,34 @@ func (l Lag) String() string {
 	return fmt.Sprintf("it needs %v to catch up: %s", l.CatchUp.Round(time.Second), reason)
 }
 
-// A Credit is the state of a replica's replication credit, which limits what it proposes as primary.
+// A WriteLimit names one of the limits between a write and its answer.
+type WriteLimit string
+
+// All but AdmissionLimit hold writes back at the primary.
+const (
+	NoWriteLimit   WriteLimit = ""
+	AdmissionLimit WriteLimit = "admission" // this replica's gateway refuses writes as overloaded
+	WindowLimit    WriteLimit = "window"    // earlier entries wait for a quorum, or for execution on two replicas
+	DiskLimit      WriteLimit = "disk"      // too much of the log waits for the primary's own disk
+	SpareLimit     WriteLimit = "spare"     // a slow spare sets the pace
+	ReturningLimit WriteLimit = "returning" // a replica that has been away is given time to catch up
+)
+
+// WriteLimits lists every limit.
+var WriteLimits = [...]WriteLimit{AdmissionLimit, WindowLimit, DiskLimit, SpareLimit, ReturningLimit}
+
+// A Credit is the state of the limits on what a replica proposes as primary.
 type Credit struct {
-	WindowBytes int64 `json:"window_bytes"` // how much may be proposed and not yet executed
+	Binding          WriteLimit `json:"binding,omitempty"` // the limit that has held writes back here within the last second
+	WindowBytes      int64      `json:"window_bytes"`      // how much may be proposed and not yet confirmed
+	UnconfirmedBytes int64      `json:"unconfirmed_bytes"` // how much of that window is in use
 	// BytesPerSecond is the rate to which a follower is holding the log's growth, or zero if none is.
 	BytesPerSecond int64 `json:"bytes_per_second,omitempty"`
 	Slot           int   `json:"slot,omitempty"`      // that follower
 	Returning      bool  `json:"returning,omitempty"` // it is catching up after an absence; otherwise it is just slow
 }
 
-// adviseOnLag names the voters that lag, and any follower that is slowing writes.
+// adviseOnLag names the voters that lag, and the limit that is slowing writes.
 func (o *Overview) adviseOnLag(witness *Replica) {
 	var lagging []int
 	for _, m := range o.Members {
@@ -66,6 +84,12 @@ func (o *Overview) adviseOnLag(witness *Replica) {
 		o.advise("Writes would stop for long if a quorum needed %s: find what is slow there, or lower the load.", Name(lagging))
 	}
 	switch credit := witness.Credit; {
+	case credit.Binding == WindowLimit:
+		o.advise("Writes wait for the primary's window: more is offered than a quorum stores and two replicas execute.")
+	case credit.Binding == DiskLimit:
+		o.advise("Writes wait for the primary's disk.")
+	case credit.BytesPerSecond == 0 && credit.Binding == AdmissionLimit:
+		o.advise("Admission control is refusing writes: more is offered than the cluster answers within clients.queue_delay_target.")
 	case credit.BytesPerSecond == 0:
 	case credit.Returning:
 		o.advise("Writes are slowed until replica %d has caught up.", credit.Slot)

@@ -41,3 +41,7 @@ At a follower that lags, the gateway's wait now runs at most from the sending of
 
 **One point of the credit sweep failed at 39bb95da, and passed again at 2cc0ed1c with no fix of its own:** five replicas, processors at 50%, and a bound of 1.5 s. One slow follower lags, and a backlog between followers is unproven for the other.
 So status allows no failure in 16 answers of 50, which errs on the safe side. That commit changed only when the primary's links get canaries. Why that costs the proof of a backlog has not been traced.
+
+**That kind of failure was traced later,** at processors of 35%. The slower follower went on forwarding its share of the flood, which lengthened its loop's turns, and so it fell ever further behind.
+A follower that lags now takes only 64 KiB of the largest certificate's writes while most other gateways are busy (`standInIsFull`). Six timings of six then keep their spare, against five.
+Seven replicas with processors at 25% pass too. The other three points with slow processors still fail.

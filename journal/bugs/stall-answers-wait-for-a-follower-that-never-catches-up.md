@@ -49,3 +49,5 @@ At round trips of 400 ms, the slow start still takes about 8 s.
 **The count of spares.** What was proposed before the window began must still be executed, and meanwhile every write ends as unknown or is refused. A follower that executes 15 writes a second keeps up with a trickle,
 so status counted it as a spare. If the other follower then failed under a sudden load of 500, no write was answered for 10.6 s, where status promises 5 s. At 60 writes a second the gap is 2.2 s.
 Each job is now timed, and [such a follower is unproven](../spares-need-evidence.md) (`TestStatusKeepsItsWordBesideASpareThatBarelyExecutes`). A cluster with no writes at all gives nothing to time. A window that was always in force might close the gap itself, but would put every burst of a healthy cluster through a slow start.
+
+**Later.** [One window](../one-window.md), which is always in force, replaced the wait and both windows. The tests on this page are unchanged.

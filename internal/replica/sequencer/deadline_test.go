@@ -11,8 +11,11 @@ import (
 // just after its deadline, and no client had an answer.
 func TestABatchIsRefusedIfEntriesTakeLongerThanItHasLeft(t *testing.T) {
 	const now, took = 10 * time.Second, 900 * time.Millisecond
-	s := Sequencer{host: stoppedHost{now: now}, config: Config{Limits: flow.Tuning{}.WithDefaults()}, lastTook: took}
-	s.pipeline.push(proposedEntry{proposedAt: now - took})
+	s := Sequencer{host: stoppedHost{now: now}, config: Config{Limits: flow.Tuning{}.WithDefaults()}}
+	s.window = flow.NewWindow(s.config.Limits, 0)
+	s.window.Propose(now-2*took, 1, 1)
+	s.window.Confirm(now-took, 1)
+	s.window.Propose(now-took, 2, 1)
 	for timeLeft, want := range map[time.Duration]bool{took - time.Millisecond: true, took + time.Millisecond: false} {
 		batch := forwardedBatch{arrivedAt: now}
 		batch.TimeLeft = timeLeft

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/flow"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // The faults are those of the lab's promises/calm-after-overload, with five replicas whose processors are the bottleneck.
@@ -17,10 +16,24 @@ func TestWritesGoOnIfThePrimaryRestartsAndAFollowerPausesUnderOverload(t *testin
 
 // On these processors, sending a whole window to four followers takes longer than an election timeout.
 func TestWritesGoOnUnderOverloadIfEveryProcessorIsVerySlow(t *testing.T) {
-	knownbug.Open(t, "stall-overload-deposes-every-slow-primary")
 	t.Parallel()
 	restartAndPauseUnderOverload(t, 50, linkCapacity)
 	restartAndPauseUnderOverload(t, 25, linkCapacity)
+}
+
+func TestAnOverloadOfEveryProcessorChangesNoPrimary(t *testing.T) {
+	t.Parallel()
+	for percent, rate := range map[int]int{50: linkCapacity, 100: 6 * linkCapacity} {
+		c := newCreditCluster(t, 5, flow.DefaultMaxFollowerLag)
+		for _, m := range c.machines {
+			clear(c.net.links[m.slot][:])
+			c.slowDown(m, "processor", percent)
+		}
+		view := c.oracle.committed.View
+		if g := c.offer(rate, 10*time.Second); c.oracle.committed.View != view {
+			t.Errorf("with processors at %d%%, the view went from %d to %d: %+v", percent, view, c.oracle.committed.View, g)
+		}
+	}
 }
 
 func restartAndPauseUnderOverload(t *testing.T, percent, rate int) {

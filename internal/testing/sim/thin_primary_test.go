@@ -300,16 +300,17 @@ func TestAFormerPrimaryWithAThinLinkFailsNoWritesOnceItHasCaughtUp(t *testing.T)
 
 // The three sound replicas are a quorum, and the other two are the only possible spares.
 func TestANewPrimaryDoesNotWaitForSparesThatReceiveNothing(t *testing.T) {
-	knownbug.Open(t, "stall-blocked-spares-slow-a-new-primary")
 	t.Parallel()
-	c := newGreyCluster(t, 5, 0)
-	c.serve(greyLoad, time.Second)
-	for _, slot := range []vsr.Slot{c.primary().slot, c.follower(1).slot} {
-		c.gateways &^= only(slot)
-		c.blockLargeFrames(c.into(slot), 1400)
-	}
-	if took := c.serve(greyLoad, 2*progressBound); took > progressBound {
-		t.Errorf("three replicas are sound, and a write that was sent %v after the fault began failed", took)
+	for i := range 5 {
+		c := newGreyCluster(t, 5, 0)
+		c.serve(greyLoad, time.Second+time.Duration(i)*370*ms)
+		for _, slot := range []vsr.Slot{c.primary().slot, c.follower(1 + i%4).slot} {
+			c.gateways &^= only(slot)
+			c.blockLargeFrames(c.into(slot), 1400)
+		}
+		if took := c.serve(greyLoad, 2*progressBound); took > progressBound {
+			t.Errorf("timing %d: three replicas are sound, and a write that was sent %v after the fault began failed", i, took)
+		}
 	}
 }
 
