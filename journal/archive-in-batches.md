@@ -37,8 +37,45 @@ Any failure drops the batch, and the primary draws two replicas again.
 so a replica soon verifies what it had itself uploaded in an earlier attempt, and the archive is scattered over the disks. So the first uploader writes a random mark,
 the log records it, and every later task must find the same mark. That also catches a share that is no longer mounted.
 
+## The archive as a donor
+
+Its chunks take the same path as a peer's, so verification, disk credit and resumption are shared. Three ways to divide the work were weighed, and only the last was built.
+
+| Rule | Fault |
+|---|---|
+| Archived segments come only from the archive | A bucket of 10 MB/s would make a rebuild of 2 TB take two days. |
+| The archive is one more equal donor | The followers are hardly spared. |
+| **The archive alone, while it keeps up with rate control** | Where the receiver could take more than the bucket gives, the followers serve as fast as before, only for less long. |
+
+The peers' window could not be reused, because it assumes replies that the donor paces and that come in order. The archive has a token bucket, steered by the round trips to the primary.
+
+## Measurements
+
+`scenarios/archive.toml` at 32287002, with 4 GB retained and phases of 27 s. The machine had 32 cores, but its host took 411, 231 and 25 processor-seconds from the three runs.
+
+| p99 of all clients, ms | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Before archiving | 42.2 | 26.9 | 24.4 |
+| During the first upload, which took 61, 45 and 42 s | 28.2 | 23.3 | 21.9 |
+| While archiving | 23.8 | 21.1 | 19.5 |
+| During a rebuild from the archive | 27.6 | 27.8 | 23.6 |
+
+Archiving does not make anything faster. The first phase was still compacting the preloaded index, so these runs cannot resolve a cost of 5%.
+One run on 16 cores, with 1 GB and phases of 54 s, gave 28.9 ms before and 28.5 ms while archiving. The lab does not limit the link to the archive.
+
+In every run the first upload had one gap of 200 to 310 ms in commits. The likely cause was `backup` straight after `set archive`: execution stalls while two checkpoints are unwritten.
+A backup now waits for the earlier checkpoint. The one run since, on a starved machine, had a longest gap of 62 ms.
+
+## What the checks got wrong
+
+- The outside checker's restore failed three times through its own fault. It split a request when it forgot the undone calls, it took the new log's epoch of 0 for a step back, and it waited for a look-up to lose a body that the archive now supplies.
+- A test that damaged every first write let a mutant survive that never read a snapshot back: the damaged manifest had everything else repaired too. Each write is now damaged alone.
+- A new SeaweedFS stores one object, and then none for 15 s.
+
 ## What is left open
 
 - A blob that was uploaded for a snapshot which was never verified stays in the bucket. Pruning does not find it.
 - Pruning may delete a part of an old snapshot just as a new snapshot comes to have the same bytes. `archive verify` then names the part, and a restore starts from the snapshot before.
 - A replica that was paused after it found an object damaged may replace that object after another has. The bytes are the same, unless the bucket damages that write too.
+- A batch is uploaded and then verified, each on one stream. That is ten times the reference load, but less than the cluster's peak.
+- No cloud bucket was tried, and so no real latency, Object Lock or encryption.

@@ -18,7 +18,17 @@ Only the last is cut and written again. Then begin a new log, [as a salvage does
 | A cut after the snapshot | Made again from the accounts, with its digest | A snapshot at every cut, which a client may ask for every second. |
 | Before the first snapshot | Redo from the empty log, if the archive begins at position 1 | Refusing would leave out all that was written before `set archive`. |
 | Counting undone payments | A count in each descriptor | A scan would read 600 GB for each day that is undone, only to print a plan. |
-| The id index | Built during the download, under the new log's id | Leaving it to the first start, as a salvage does, reads all history a second time. |
+| The id index | Begun during the download, under the new log's id | Leaving it to the first start, as a salvage does, reads all history a second time. |
+
+## Speed
+
+The aim was half the disk's speed, and it is missed. At 21143159, on 32 cores, three restores of 4.6 GiB with ten million accounts and six million redone records took 13.4, 12.7 and 12.1 s.
+The disk wrote 2.3 to 2.8 GB/s, so that is 16%. The download was over after about 4 s. The other 8 s went on compacting the id index, and on the new log's checkpoints.
+
+A restore now ends without that compaction, which the founder does while the others copy. That was timed only on a starved machine, with 1.4 GiB: 7.5 and 6.4 s before, and 6.6 s after, which shows no gain at that size.
+`init` then took 27 and 40 s, since four replicas copy from one. So `init` is most of the time to recover.
+
+A profile gave 5 processor-seconds a gigabyte: 39% indexing, 24% download and hashing, and 17% redo. The redo is sequential, at 190 ns a record, so a full hour at the reference load adds 80 s.
 
 ## What went wrong on the way
 

@@ -25,7 +25,7 @@ type restoreVerb struct {
 	archiveSource
 	To       archive.Target `required:"" placeholder:"POSITION|TIME" help:"The last position to keep, a time such as 2027-01-31T17:00:00Z, or latest."`
 	Slot     *uint8         `placeholder:"N" help:"The replica that will start on the directory. By default the first member."`
-	Export   string         `type:"path" placeholder:"FILE" help:"Write the operations that the restore undoes to a file, as JSON lines."`
+	Export   string         `type:"path" placeholder:"FILE" help:"Write the operations that the restore undoes to a new file, as JSON lines."`
 	Snapshot *uint64        `placeholder:"POSITION" help:"Start from no snapshot after this position, as when a later one is damaged."`
 	// AcceptDataLoss carries out the plan.
 	// Gain: a cluster can run again from its archive alone. Off because later payments are undone, and the log gets a new id.
@@ -82,10 +82,12 @@ func printRestorePlan(p *restore.Plan) {
 	fmt.Println("Refused from then on: the old disks, and every client or reader that names the old log.")
 }
 
-// export leaves a whole file or an empty one.
+// export leaves a whole file or none.
 func (v *restoreVerb) export(ctx context.Context, plan *restore.Plan) error {
-	file, err := os.OpenFile(v.Export, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
+	file, err := os.OpenFile(v.Export, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if errors.Is(err, os.ErrExist) {
+		return fmt.Errorf("%s exists: name a new file, or leave --export out if that is this restore's export", v.Export)
+	} else if err != nil {
 		return err
 	}
 	out := bufio.NewWriter(file)
@@ -98,8 +100,8 @@ func (v *restoreVerb) export(ctx context.Context, plan *restore.Plan) error {
 		})
 	})
 	stop()
-	if err := errors.Join(err, out.Flush(), file.Close()); err != nil {
-		return errors.Join(err, os.Truncate(v.Export, 0))
+	if err := errors.Join(err, out.Flush(), file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(v.Export))
 	}
 	fmt.Printf("\nExported %d records to %s.\n", count.Load(), v.Export)
 	return nil
@@ -117,7 +119,7 @@ func (v *restoreVerb) restore(ctx context.Context, plan *restore.Plan, slot vsr.
 	began, total := time.Now(), plan.Bytes()
 	stop := reportProgress(func() string {
 		if done.Load() >= total {
-			return "All is downloaded. Indexing ids, and writing a checkpoint."
+			return "All is downloaded. Writing a checkpoint."
 		}
 		return fmt.Sprintf("Restored %s of %s, at %s/s.", showBytes(done.Load()), showBytes(total), showBytes(int64(float64(done.Load())/time.Since(began).Seconds())))
 	})
