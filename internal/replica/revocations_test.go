@@ -151,6 +151,29 @@ func TestAChangeOfMembersDoesNotRelyOnRevokedReplicas(t *testing.T) {
 	}
 }
 
+// A revoked replica soon loses its seat. Until then it still seems to answer.
+func TestAChangeOfMembersDoesNotRelyOnRevokedReplicasThatStillHaveSeats(t *testing.T) {
+	c := newClusterWithCertificates(t)
+	primary := c.primary()
+	var answer error
+	primary.after(0, func() {
+		next := primary.replica.machineState.Settings.Successor(1)
+		cutoffs := next.Revoked.Cutoffs()
+		cutoffs["3"], cutoffs["4"] = time.Unix(1, 0), time.Unix(1, 0)
+		next.Revoked, _ = statemachine.NewRevocations(cutoffs)
+		primary.replica.Configure(next, func(error) {
+			primary.after(0, func() {
+				change := vsr.Change{Epoch: primary.replica.state.Roster.Epoch, Demote: vsr.SetOf(1) | vsr.SetOf(2)}
+				primary.replica.ChangeMembership(change, func(err error) { answer = err })
+			})
+		})
+	})
+	c.runFor(time.Second)
+	if refusal, _ := errors.AsType[vsr.Refusal](answer); refusal.Reason != vsr.NoQuorum {
+		t.Errorf("got %v", answer)
+	}
+}
+
 // After a power cut, the best log may end in a revocation that it does not show to have committed.
 func TestTheLoggedRevocationsIncludeOneThatIsNotKnownToHaveCommitted(t *testing.T) {
 	c := newCluster(t, evenDistances)

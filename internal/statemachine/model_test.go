@@ -232,7 +232,7 @@ func (r *trial) state() State {
 	want.IndexBacklog = got.IndexBacklog
 	want.FlushDue, want.CompactDue, want.Checkpointing = got.FlushDue, got.CompactDue, got.Checkpointing
 	want.HistoryDue, want.StateDue = got.HistoryDue, got.StateDue
-	want.CollectDue = got.CollectDue
+	want.CollectDue, want.Receiving = got.CollectDue, got.Receiving
 	want.Checkpoint = r.truth.states[got.Checkpoint.Base.Index].Checkpoint
 	want.Written = want.Checkpoint
 	if r.mayBeDamaged() {

@@ -108,7 +108,7 @@ func (p *process) replacesHistory() bool {
 }
 
 func (p *process) copiesExpiredHistory() bool {
-	return p.w.oracle.reference.oldest() > 1 && p.replica.Status().Rebuild.Phase != status.Idle
+	return p.w.oracle.reference.oldest() > 1 && (p.replica.Status().Rebuild.Phase != status.Idle || p.replica.Store().State().Receiving)
 }
 
 func (p *process) mayInterleave(which work.Lane) bool {
