@@ -57,14 +57,17 @@ func (s *statementCSV) write(row statementRow) {
 var (
 	plainWords = regexp.MustCompile(`^\pL[^\pN=+@;\t\r\n]*$`)
 	truthValue = regexp.MustCompile(`^(?i:true|false)\s*$`)
+	// Depending on its locale, a spreadsheet also begins a cell after one of these separators, even within quotes.
+	laterFormula = regexp.MustCompile(`([;\t\r\n])([\pZ"]*[-=+@'])`)
 )
 
-// textCell returns a cell that a spreadsheet keeps as text. A program gets the text back by removing one leading apostrophe, if there is one.
+// textCell returns a cell that a spreadsheet keeps as text. A program gets the text back by removing one apostrophe,
+// if there is one, at the start and after each semicolon, tab or line break.
 func textCell(text string) string {
 	if text == "" || plainWords.MatchString(text) && !truthValue.MatchString(text) {
 		return text
 	}
-	return "'" + text
+	return "'" + laterFormula.ReplaceAllString(text, "$1'$2")
 }
 
 func idCell(id client.ID) string {

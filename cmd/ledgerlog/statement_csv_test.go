@@ -1,0 +1,18 @@
+package main
+
+import "testing"
+
+func TestNoPartOfACellBeginsAFormula(t *testing.T) {
+	for text, want := range map[string]string{
+		"a;=1+1;":     "'a;'=1+1;",
+		"a\t\t@SUM()": "'a\t\t'@SUM()",
+		"a\r\n -1":    "'a\r\n' -1",
+		`a;"+1`:       `'a;'"+1`,
+		"a;'b":        "'a;''b",
+		"a; b":        "'a; b",
+	} {
+		if got := textCell(text); got != want {
+			t.Errorf("%q gives the cell %q, want %q", text, got, want)
+		}
+	}
+}
