@@ -1,4 +1,11 @@
 package streamcodec
 
-// ExpiredAdvice tells a person what an expired id means. Replicas and the client say it in the same words.
-const ExpiredAdvice = "the operation will never run, but it may have run; do not retry it, and pay with a new id only if a look-up in the archive or your own records show that it did not"
+// These tell a person what an expired id means. Replicas and the client say it in the same words.
+const (
+	// ExpiredAdvice is for an id that is dated in expired history.
+	ExpiredAdvice = mayHaveRun + "a look-up in the archive or your own records show that it did not"
+	// ForgottenAdvice is for a write whose `after` is too old.
+	ForgottenAdvice = mayHaveRun + "your own records show that it did not: a look-up misses a forgotten id even if it ran"
+
+	mayHaveRun = "the operation will never run, but it may have run; do not retry it, and pay with a new id only if "
+)
