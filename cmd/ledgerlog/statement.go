@@ -74,7 +74,7 @@ func (v *statementVerb) Run(ctx context.Context) error {
 // pastError completes the errors of a read of the past that are final answers.
 func pastError(err error) error {
 	if expired, ok := errors.AsType[*client.ExpiredError](err); ok {
-		return exitError{fmt.Errorf("history before position %d has expired and is in no archive: ask about that position or a later one", expired.Oldest), exitDeclined}
+		return exitError{fmt.Errorf("this needs all history up to the present, but that just before position %d has expired and is not in the archive: begin there or later", expired.Oldest), exitDeclined}
 	}
 	if errors.Is(err, client.ErrNoAccount) {
 		return exitError{err, exitDeclined}

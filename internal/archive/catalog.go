@@ -124,6 +124,16 @@ func (a Archive) inheritedFrom(ctx context.Context, p order.Position) (Segment, 
 	return Segment{}, fmt.Errorf("position %d is %w", p, ErrNotArchived)
 }
 
+// CheckGivenUp returns nil if the archive lacks some positions on purpose, and otherwise names the descriptor that is lost.
+// The caller must have listed the segment that follows them. A gap is recorded before that segment is, and before a pruning deletes anything.
+func (a Archive) CheckGivenUp(ctx context.Context, absent Range) error {
+	gaps, err := a.listRanges(ctx, gapsDir, absent.First, math.MaxInt)
+	if err != nil {
+		return err
+	}
+	return errors.Join(Inventory{Archive: a, Gaps: gaps}.Losses(absent)...)
+}
+
 // SegmentAt returns the segment that holds a position, or [ErrNotArchived].
 func (a Archive) SegmentAt(ctx context.Context, p order.Position) (Segment, error) {
 	s, err := a.SegmentFrom(ctx, p)

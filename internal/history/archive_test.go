@@ -86,6 +86,12 @@ func (f *archivedFixture) objects(part string) []string {
 	return slices.DeleteFunc(f.bucket.Names(), func(name string) bool { return !strings.Contains(name, part) })
 }
 
+// giveUp turns some adjacent segments into a recorded gap, as a pruning or `archive skip` leaves.
+func (f *archivedFixture) giveUp(segments ...checkpoint.Segment) {
+	f.lose(segments...)
+	f.must(f.reader.Archive.PublishGap(f.Context(), segments[0].First-1, f.first))
+}
+
 // lose deletes some segments from the archive.
 func (f *archivedFixture) lose(segments ...checkpoint.Segment) {
 	for _, s := range segments {
@@ -154,7 +160,7 @@ func TestOldReadsAgreeWithAPlainScan(t *testing.T) {
 				case f.IntN(4) == 0 && len(parts) > 0:
 					f.bucket.Object(pick(f.fixture, parts...))[9] ^= 1
 				case seed%2 == 0 && round > 25 && f.first == 1:
-					f.lose(f.uploaded[:len(f.uploaded)/4]...)
+					f.giveUp(f.uploaded[:len(f.uploaded)/4]...)
 					f.must(archived.Prune(t.Context(), f.reader.Archive, f.first))
 					f.reader.Cache = archived.NewCache()
 				}
@@ -173,7 +179,7 @@ func TestAGapInTheArchiveSettlesNothingBeforeIt(t *testing.T) {
 	f := newArchivedFixture(t, 1)
 	f.grow(150)
 	lost := f.uploaded[len(f.uploaded)/4 : len(f.uploaded)/3]
-	f.lose(lost...)
+	f.giveUp(lost...)
 	f.listArchive(1<<30, 0)
 	unsettled := 0
 	for _, r := range f.records[lost[0].First-1 : f.first-1] {
@@ -192,6 +198,29 @@ func TestAGapInTheArchiveSettlesNothingBeforeIt(t *testing.T) {
 	}
 	statement := NewStatement(f.anchor(f.accounts[0]), AtPosition(1), AtPosition(5), PageLimits{10, 1000})
 	f.refusedAsGone(finish(statement.Step, f.view), AtPosition(1), 1, f.first)
+}
+
+func TestALostDescriptorIsNamedAndNeverTakenForAGap(t *testing.T) {
+	f := newArchivedFixture(t, 1)
+	f.grow(150)
+	lost := f.uploaded[len(f.uploaded)/4 : len(f.uploaded)/3]
+	f.lose(lost...)
+	for _, r := range f.records[lost[0].First-1 : f.first-1] {
+		if _, after, err := f.lookUp(r.Op.ID); err == nil && after[0] == nil {
+			t.Fatalf("the id at position %d is said to have never run", r.Position)
+		}
+	}
+	name, anchor := f.reader.Archive.SegmentName(archive.Range{First: lost[0].First, Last: f.first - 1}), f.anchor(f.accounts[0])
+	_, _, recordsErr := f.view().Records(ledger.ID{}, lost[0].First, 0)
+	for i, err := range []error{
+		recordsErr,
+		finish(NewStatement(anchor, Point{}, AtPosition(f.first+5), PageLimits{10, 1000}).Step, f.view),
+		finish(NewPastBalance(anchor, AtPosition(1)).Step, f.view),
+	} {
+		if !archive.IsLost(err) || !strings.Contains(err.Error(), name) {
+			t.Errorf("read %d gave %v, which does not name %s", i, err, name)
+		}
+	}
 }
 
 func TestAnOutageIsNeverTakenForAnAbsence(t *testing.T) {

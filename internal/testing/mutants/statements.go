@@ -11,6 +11,7 @@ func init() {
 		tested("statement-need-not-add-up", "history", "AListThatContradicts", "history/statement.go", `s.Running != s.Closing`, `false`),
 		tested("expired-time-gives-a-short-statement", "history", "StatementsAgree", "history/point.go", `_, err = v.archivedSpan(found - 1)`, ``),
 		tested("gap-proves-that-an-id-never-ran", "history", "AGapInTheArchive", "history/lookup.go", `!l.coveredAfter.After(statemachine.ClosedAfter(id))`, `id != (ledger.ID{})`),
+		tested("lost-descriptor-is-a-gap", "history", "ALostDescriptor", "archive/catalog.go", `Gaps: gaps}`, `Gaps: append(gaps, absent)}`),
 		tested("empty-bucket-is-believed", "history", "AnOutage", "history/archived/reader.go", `if r.Mark == 0 {`, `if true {`),
 		tested("corrupt-leg-reaches-a-reader", "history", "ACorruptID", "statemachine/read.go", `snap.accounts.Corruption(); err != nil {`, `snap.accounts.Corruption(); false {`),
 	)
