@@ -223,6 +223,24 @@ func TestALostDescriptorIsNamedAndNeverTakenForAGap(t *testing.T) {
 	}
 }
 
+func TestAPrunedTimeIsNeverTakenForALaterOne(t *testing.T) {
+	f := newArchivedFixture(t, 1)
+	f.grow(150)
+	at := AtTime(f.records[f.uploaded[len(f.uploaded)/8].First].Time)
+	read := func() (Cursor, error) {
+		past := NewPastBalance(f.anchor(f.accounts[0]), at)
+		err := finish(past.Step, f.view)
+		return past.Cursor, err
+	}
+	want, err := read() // which fills the cache, as a pruning finds it
+	f.must(err)
+	f.giveUp(f.uploaded[:len(f.uploaded)/4]...)
+	got, err := read()
+	if _, expired := errors.AsType[*storage.ExpiredError](err); !expired && got != want {
+		t.Errorf("after a pruning the balance is %+v (%v), and it was %+v", got, err, want)
+	}
+}
+
 func TestAnOutageIsNeverTakenForAnAbsence(t *testing.T) {
 	f := newArchivedFixture(t, 1)
 	f.grow(150)

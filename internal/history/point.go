@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
 )
 
 // A Point is a position or a time. The zero Point is neither, and stands for a default.
@@ -82,9 +83,20 @@ func (v *View) searchTime(time int64, end ledger.Position) (ledger.Position, err
 			return found, err
 		}
 	}
-	// No earlier record is known to have so late a time. That settles the search only if the record before still exists.
-	_, err = v.archivedSpan(found - 1)
-	return found, err
+	return found, v.checkEarlier(found-1, time)
+}
+
+// checkEarlier returns nil only if it has read a record that is no longer retained, and that record is earlier than a time.
+// It is not enough that the record seems to exist: a cache may still have a segment that the search did not see, because it was pruned.
+func (v *View) checkEarlier(p ledger.Position, time int64) error {
+	if v.Archive == nil {
+		return &storage.ExpiredError{Oldest: v.Retained.Oldest()}
+	}
+	records, err := v.recordsAt(p)
+	if err == nil && records[0].Time >= time {
+		return &storage.ExpiredError{Oldest: p + 1}
+	}
+	return err
 }
 
 // searchBetween is searchTime among the positions from the start of a segment, and before high.
