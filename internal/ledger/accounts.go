@@ -63,6 +63,7 @@ type Accounts struct {
 	shared    []bool         // for each page of balances, whether a snapshot may be reading it
 	snapshots []*Snapshot    // not yet seen to be released, oldest first
 	spare     []*balancePage // free pages, for copies
+	spareList []*balancePage // all nil, for the next snapshot; allocating megabytes could make execution assist the garbage collector
 	tree      hashTree
 
 	changes     changeLog      // since the last checkpoint

@@ -35,32 +35,35 @@ func (a *Accounts) Snapshot() *Snapshot { return a.snapshot(a.newVerification(0,
 func (a *Accounts) Checkpoint(rewritten iter.Seq2[int, int]) *Snapshot {
 	s := a.NextShare()
 	for skip, count := range rewritten {
-		a.share(skip, skip+count)
+		a.share(s, skip, skip+count)
 	}
 	s.changes, a.changes = a.changes.buckets, changeLog{}
 	return s
 }
 
-// share makes execution copy the balances of the accounts in (after, through] before it changes them.
-func (a *Accounts) share(after, through int) {
+// share gives a snapshot the balances of the accounts in (after, through]. Execution will copy their pages before it changes them.
+func (a *Accounts) share(s *Snapshot, after, through int) {
 	for page := after / pageAccounts; page*pageAccounts < through; page++ {
-		a.shared[page] = true
+		s.balances[page], a.shared[page] = a.balances[page], true
 	}
 }
 
 func (a *Accounts) snapshot(v verification) *Snapshot {
 	a.reclaim()
-	a.share(v.first, v.end)
-	s := &Snapshot{Directory: a.directory, balances: slices.Clone(a.balances), amendments: a.amendments.snapshot()}
+	list := slices.Grow(a.spareList[:0], len(a.balances))[:len(a.balances)]
+	a.spareList = nil
+	s := &Snapshot{Directory: a.directory, balances: list, amendments: a.amendments.snapshot()}
 	s.holds = holdRows{a.holds.cells, a.holds.heap.snapshot()}
 	s.verification = v
+	a.share(s, v.first, v.end)
 	a.snapshots = append(a.snapshots, s)
 	return s
 }
 
 // Release ends the snapshot, which must not be read again.
 func (s *Snapshot) Release() {
-	s.balances, s.amendments, s.holds = nil, vector[amendment]{}, holdRows{}
+	clear(s.balances)
+	s.amendments, s.holds = vector[amendment]{}, holdRows{}
 	s.delta = deltaEncoder{}
 	s.released.Store(true)
 }
@@ -87,6 +90,7 @@ func (a *Accounts) reclaim() {
 	for len(a.snapshots) > 0 && a.snapshots[0].released.Load() {
 		a.spare = append(a.spare, a.snapshots[0].replaced...)
 		a.holds.cells.free = append(a.holds.cells.free, a.snapshots[0].freedCells...)
+		a.spareList, a.snapshots[0].balances = a.snapshots[0].balances, nil
 		for _, bucket := range a.snapshots[0].changes {
 			a.spareChunks = append(a.spareChunks, bucket.chunks...)
 		}
