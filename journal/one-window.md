@@ -76,6 +76,9 @@ Each row is one change, made to the design as it then stood.
 | The base latency is learnt only from flights under 16 KiB | Beside jobs of 0.75 s, answers fell to a tenth. Hence the drain. |
 | A drain after any late confirmation | Saturated execution confirms in lumps, and one second then committed 22% of the capacity. So only a small window drains. |
 
+The smaller window also uncovered a thin margin in the progress monitor. In an overloaded bare quorum, a follower that was no better replaced the primary at 2 of 12 timings.
+The rate to beat could be one entry short, which a longer pipeline had probably hidden. That entry is now added, and none of 40 timings changes the primary.
+
 ## Overload on real processes stopped at a thinning
 
 Offered over 1.5 million transfers a second, a cluster had gaps of 1 to 2.6 s. We expected a fault in admission control, and were wrong.

@@ -66,7 +66,7 @@ func TestAWindowThatIsConfirmedAllAtOnceShrinks(t *testing.T) {
 }
 
 func TestLatencyWithoutAQueueDoesNotShrinkTheWindow(t *testing.T) {
-	for _, latency := range []time.Duration{100 * ms, 700 * ms} {
+	for _, latency := range []time.Duration{100 * ms, 700 * ms, 1400 * ms} {
 		p := path{Window: NewWindow(tuning, 0)}
 		if bytes, _ := p.runJobs(50, func(int) time.Duration { return latency }); bytes < 1<<20 {
 			t.Errorf("at a latency of %v the window is %d bytes", latency, bytes)

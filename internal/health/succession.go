@@ -187,8 +187,9 @@ func (p *Progress) throughput() int64 {
 	}
 	committed := p.committed.perSecond(unseen)
 	// Under overload the traffic comes in waves, and a replica that is no better could beat a trough.
-	if p.sustained.span() >= p.tuning.Patience {
-		committed = max(committed, p.sustained.perSecond(0))
+	// Entries commit whole, so even the longer average may be one entry short, and repeated trials would find that moment.
+	if span := p.sustained.span(); span >= p.tuning.Patience {
+		committed = max(committed, p.sustained.perSecond(0)+int64(float64(p.sustained.lastStep)/span.Seconds()))
 	}
 	return max(committed, p.links.bestDelivery(), p.received.perSecond(0))
 }

@@ -62,6 +62,21 @@ func TestTheLogStopsGrowingWhileTheOnlyFollowerHangs(t *testing.T) {
 	}
 }
 
+// The window has earned room under a load, and takes seconds to lose it.
+func TestTheLogStopsGrowingWhileTheOnlyFollowerHangsThoughTheWindowHasRoom(t *testing.T) {
+	t.Parallel()
+	c, primary, follower := newForgetfulPair(t, lastForgetfulVersion, 32<<10, 0)
+	c.offer(linkCapacity/2, 3*time.Second)
+	c.offer(0, time.Second)
+	follower.hang(work.Apply)
+	c.offer(5, 2500*ms)
+	before := primary.replica.Protocol().State().Head.Index
+	c.offer(5, 5*time.Second)
+	if added := primary.replica.Protocol().State().Head.Index - before; added > 0 {
+		t.Errorf("the log grew by %d entries", added)
+	}
+}
+
 // No write is answered after the outage, so only the follower's confirmation can end it.
 func TestAnIdleLogAgesAgainOnceItsWritesAreConfirmed(t *testing.T) {
 	t.Parallel()
