@@ -74,6 +74,7 @@ Each row is one change, made to the design as it then stood.
 | A span that adds the measured round trip and sync time | Slow processors inflate the round trip: 2 to 4 primaries at 9 Mbit/s. |
 | Every prompt confirmation earns two or three times its size | A steady load earned a window of 1.6 s or more. When the primary's link then fell to 40 KB/s, writes failed for 27 s, where 20 are allowed. |
 | The base latency is learnt only from flights under 16 KiB | Beside jobs of 0.75 s, answers fell to a tenth. Hence the drain. |
+| After a drain, one entry goes alone | That entry may be a large batch, whose time passes for the base latency. Beside followers that execute 60 writes a second, unknown outcomes doubled. So a delay of over 0.8 s is learnt only slowly if every window is confirmed in one piece. |
 | A drain after any late confirmation | Saturated execution confirms in lumps, and one second then committed 22% of the capacity. So only a small window drains. |
 
 The smaller window also uncovered a thin margin in the progress monitor. In an overloaded bare quorum, a follower that was no better replaced the primary at 2 of 12 timings.

@@ -66,7 +66,7 @@ func TestAWindowThatIsConfirmedAllAtOnceShrinks(t *testing.T) {
 }
 
 func TestLatencyWithoutAQueueDoesNotShrinkTheWindow(t *testing.T) {
-	for _, latency := range []time.Duration{100 * ms, 700 * ms, 1400 * ms} {
+	for _, latency := range []time.Duration{100 * ms, 700 * ms} {
 		p := path{Window: NewWindow(tuning, 0)}
 		if bytes, _ := p.runJobs(50, func(int) time.Duration { return latency }); bytes < 1<<20 {
 			t.Errorf("at a latency of %v the window is %d bytes", latency, bytes)
@@ -101,5 +101,20 @@ func TestAWindowIsProposedInBursts(t *testing.T) {
 	}
 	if w.UnconfirmedBytes() > w.Bytes()/10 || w.Room(tick+1) <= 0 {
 		t.Errorf("%d bytes of %d were proposed at once, and then there was room for %d", w.UnconfirmedBytes(), w.Bytes(), w.Room(tick+1))
+	}
+}
+
+// Here each entry is confirmed by itself, and waits for no earlier job. Two jobs of this length would outlast a batch's lifetime.
+func TestADelayBeyondTheUsualSpanDoesNotShrinkTheWindow(t *testing.T) {
+	const delay = 1400 * ms
+	p := path{Window: NewWindow(tuning, 0)}
+	for p.now < 10*delay {
+		p.tick()
+		for len(p.unconfirmed) > 0 && p.now-p.unconfirmed[0].at >= delay {
+			p.Confirm(p.now, p.unconfirmed[0].index)
+		}
+	}
+	if p.Bytes() < 1<<20 {
+		t.Errorf("the window is %d bytes", p.Bytes())
 	}
 }
