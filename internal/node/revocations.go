@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/x509"
 	"log/slog"
 	"slices"
 
@@ -74,4 +75,13 @@ func (certificates) Named(before, after statemachine.Revocations) vsr.SlotSet {
 		hasNewToken := is[name].Token != "" && is[name].Token != was[name].Token
 		return hasNewToken || is[name].Cutoff.After(was[name].Cutoff)
 	})
+}
+
+func (c certificates) PresentedBy(slot vsr.Slot) []byte {
+	return c.credentials.CertificateOf(int(slot))
+}
+
+func (certificates) Revokes(list statemachine.Revocations, certificate []byte) bool {
+	cert, err := x509.ParseCertificate(certificate)
+	return err != nil || pki.DecodeRevocations(list).Check(cert) != nil
 }

@@ -97,6 +97,10 @@ type Certificates interface {
 	Spared(list statemachine.Revocations) vsr.SlotSet
 	// Named returns the replicas for which one list has a later cutoff than another.
 	Named(before, after statemachine.Revocations) vsr.SlotSet
+	// PresentedBy returns the certificate with which a replica is connected, or nil unless there is exactly one.
+	PresentedBy(slot vsr.Slot) []byte
+	// Revokes reports whether a list revokes a certificate that PresentedBy has returned. It is true for nil.
+	Revokes(list statemachine.Revocations, certificate []byte) bool
 }
 
 // revokedSlots returns the replicas that are not known to be spared by the newest list in the log.

@@ -63,6 +63,12 @@ func (c oldCertificates) Spared(list statemachine.Revocations) vsr.SlotSet {
 	return vsr.FirstSlots(vsr.MaxSlots) &^ c.Named(statemachine.Revocations{}, list)
 }
 
+func (oldCertificates) PresentedBy(slot vsr.Slot) []byte { return []byte{byte(slot)} }
+
+func (c oldCertificates) Revokes(list statemachine.Revocations, certificate []byte) bool {
+	return len(certificate) == 0 || !c.Spared(list).Has(vsr.Slot(certificate[0]))
+}
+
 func (oldCertificates) Named(before, after statemachine.Revocations) vsr.SlotSet {
 	return vsr.FirstSlots(vsr.MaxSlots).Where(func(slot vsr.Slot) bool {
 		name := strconv.Itoa(int(slot))

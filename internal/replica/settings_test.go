@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -95,5 +96,23 @@ func TestAPowerCutDuringAnUnrevocationDoesNotStallTheRestart(t *testing.T) {
 	})
 	if !restarted {
 		t.Error("every replica is back, and the cluster takes no writes")
+	}
+}
+
+func TestAPowerCutJustAfterARevocationDoesNotStallTheRestart(t *testing.T) {
+	knownbug.Open(t, "stall-power-cut-just-after-a-revocation")
+	c := newRestartable(t)
+	primary := c.primary()
+	next := primary.replica.machineState.Settings.Successor(1)
+	next.Revoked, _ = statemachine.NewRevocations(map[string]time.Time{"3": time.Unix(1, 0)})
+	succeeded := false
+	primary.after(0, func() { primary.replica.Configure(next, func(err error) { succeeded = err == nil }) })
+	if !c.within(time.Second, func() bool { return succeeded }) {
+		t.Fatal("the revocation failed")
+	}
+	c.cutOff = vsr.SetOf(3)
+	c.restart(c.images(), 0)
+	if !c.within(30*time.Second, c.takesWrites) {
+		t.Error("four replicas are back, and await the one that they refuse")
 	}
 }

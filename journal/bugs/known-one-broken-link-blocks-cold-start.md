@@ -18,7 +18,7 @@ If it is far behind, it first pulls what is committed. The specification has the
 and the answer returns the same way (`internal/replica/relay.go`). One hop is enough for any links that connect five replicas. The specification is unchanged, since it does not say how a message travels.
 
 - Entries are not relayed, so a replica calls only if it reaches a quorum itself (`reachesQuorums`). A primary needs that in any case.
-- The recipient cannot see the sender's certificate, and the peer in between may be blank and know no revocations. So a slot that the recipient's list names is heard only on its own connection.
+- The peer in between may be blank and know no revocations. So it [passes on the sender's certificate](stall-renewed-replica-is-not-relayed.md).
 
 The first attempt had two faults, which the script `cold-start-with-a-broken-link` showed. It relayed after one election timeout, and so made a primary of the replica with the broken link, although others reached everyone. It now waits twelve.
 And it sent each answer both ways. Over a link that was broken in one direction, the direct answer made the caller stop relaying, and two calls failed before one closed.

@@ -23,7 +23,7 @@ A retry that found the change made got no empty write either.
 Two other designs were not built. To admit a certificate by an `unrevoke` that has not committed would undo a revocation that is still in force. To take an entry for committed because four disks hold it would lose a write
 if two of them are old images, as the specification's run `any-reporter` shows.
 
-A replica that is revoked, or a machine that is dead, is still awaited like any machine that is down if the power fails before the vacancy or the mark is in the log. The first takes about 0.1 s.
+A replica that is revoked, or a machine that is dead, is still awaited like any machine that is down if the power fails before the vacancy's commit or the mark is in the log. The first is [an open bug](stall-power-cut-just-after-a-revocation.md).
 
 **The tests** are `TestAChangeOfPeersIsAnsweredOnlyOnceAQuorumOfDisksShowsItsCommit` and `TestAPowerCutDuringAnUnrevocationDoesNotStallTheRestart` in `internal/replica`, and `TestARestartAwaitsNoMachineThatTheLogsLastEntryRetires` in the simulator.
 
