@@ -12,7 +12,7 @@ func TestAnOvertakenBatchIsSentAgain(t *testing.T) {
 		resends   int
 	}{
 		"lost":             {gap: 200 * ms, took: 10 * ms, resends: 1},
-		"barely overtaken": {gap: 100 * ms, took: 10 * ms},
+		"barely overtaken": {gap: 20 * ms, took: 10 * ms},
 		"on a full link":   {gap: 200 * ms, took: 300 * ms},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -1,6 +1,8 @@
 package health
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/status"
@@ -57,17 +59,21 @@ func (m *Monitor) ReachedStandbys(now time.Duration) vsr.SlotSet {
 // BestSuccessor returns the sound follower that is nearest to a quorum, or this replica's
 // own slot if there is none.
 func (m *Monitor) BestSuccessor(now time.Duration) vsr.Slot {
-	best, bestRTT := m.config.Slot, Unreachable
-	for slot := range m.slots() {
-		p := &m.peers[slot]
-		if !m.sound(now, slot) || p.Role != status.Follower {
-			continue
-		}
-		if bestRTT == Unreachable || clearlyNearer(p.QuorumRTT, bestRTT) {
-			best, bestRTT = slot, p.QuorumRTT
-		}
+	sound := m.otherMembers().Where(func(slot vsr.Slot) bool { return m.sound(now, slot) && m.peers[slot].Role == status.Follower })
+	if sound == 0 {
+		return m.config.Slot
 	}
-	return best
+	return slices.MinFunc(slices.Collect(sound.All), m.compareCandidates)
+}
+
+// compareCandidates puts first the peer without a fault, and then the one that is clearly nearer to a quorum.
+func (m *Monitor) compareCandidates(a, b vsr.Slot) int {
+	x, y := &m.peers[a], &m.peers[b]
+	order := cmp.Compare(x.Progress.Fault, y.Progress.Fault)
+	if order == 0 && clearlyNearer(min(x.QuorumRTT, y.QuorumRTT), max(x.QuorumRTT, y.QuorumRTT)) {
+		return cmp.Compare(x.QuorumRTT, y.QuorumRTT)
+	}
+	return order
 }
 
 // ElectionRank returns how many peers should stand for election before this replica. Those that

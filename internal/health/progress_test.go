@@ -16,6 +16,7 @@ type bench struct {
 	state  vsr.State
 	sample Sample
 	peers  [3]Beacon
+	dead   vsr.SlotSet
 
 	passes    func(vsr.Slot, TrialRequest) bool // whether a peer passes a trial; nil if it always does
 	requests  []TrialRequest
@@ -41,7 +42,7 @@ func newBench(leading bool) *bench {
 func (b *bench) run(span time.Duration, each func()) {
 	for end := b.now + span; b.now < end && b.reason == ""; b.now += tick {
 		each()
-		for _, slot := range []vsr.Slot{1, 2} {
+		for slot := range (vsr.SetOf(1, 2) &^ b.dead).All {
 			peer := &b.peers[slot]
 			if request := b.Report(slot).Request; request.Number != 0 && request.Number != peer.Progress.Result.Number {
 				b.requests = append(b.requests, request)
@@ -224,11 +225,11 @@ func (b *bench) answerTrain() {
 	}
 }
 
-// passPilot answers a trial's first probe, which awaitTrain has found, and then its pilot.
-func (b *bench) passPilot(each func()) {
-	b.answerTrain()
-	b.awaitTrain(each)
-	b.answerTrain()
+// passEarlyRounds answers a trial's first round, which awaitTrain has found, and then all others but the last.
+func (b *bench) passEarlyRounds(each func()) {
+	for b.answerTrain(); len(b.trial.rounds) > 2; b.answerTrain() {
+		b.awaitTrain(each)
+	}
 }
 
 func TestALateGatewayServesAgainOnlyAfterATimelyTrial(t *testing.T) {
@@ -244,7 +245,7 @@ func TestALateGatewayServesAgainOnlyAfterATimelyTrial(t *testing.T) {
 		refuses      bool
 	}{{2 * b.tuning.TrialSpan, true}, {b.tuning.TrialSpan / 2, false}} {
 		b.awaitTrain(load)
-		b.passPilot(load)
+		b.passEarlyRounds(load)
 		bytes := b.awaitTrain(load)
 		b.run(test.repliesAfter, load)
 		b.answerTrain()
@@ -262,24 +263,26 @@ func TestAGatewayThatForwardedNothingMustStillProveItsShare(t *testing.T) {
 	b.run(2*time.Second, load)
 	b.peers[1].Progress.GatewayLate = true
 	b.awaitTrain(load)
-	if rate := b.trial.request.BytesPerSecond; rate < share {
+	if rate := b.gatewayBreaker.proof.BytesPerSecond; rate < share {
 		t.Errorf("its trial is at %d bytes a second", rate)
 	}
 }
 
-func TestATrialOnAFullLinkEndsWithItsPilot(t *testing.T) {
+func TestATrialOnAFullLinkEndsEarly(t *testing.T) {
 	const capacity = 1e6
 	b := newBench(false)
 	b.peers[1].Progress.Request = TrialRequest{Number: 1, BytesPerSecond: clearlyMore(capacity), LinksAreFull: true}
 	b.awaitTrain(func() {})
-	b.answerTrain()                      // the first probe
+	b.answerTrain()
+	b.awaitTrain(func() {})
+	b.answerTrain()
 	bytes := b.awaitTrain(func() {}) / 2 // to each peer
-	pilot := len(b.probes)
+	sent := len(b.probes)
 	b.run(time.Duration(float64(bytes)/capacity*float64(time.Second)), func() {})
 	b.answerTrain()
 	b.run(time.Second, func() {})
-	if result := b.Report(1).Result; result != (TrialResult{Number: 1}) || len(b.probes) > pilot || bytes > capacity/25 {
-		t.Errorf("the result is %+v, after a pilot of %d bytes and %d more probes", result, bytes, len(b.probes)-pilot)
+	if result := b.Report(1).Result; result != (TrialResult{Number: 1}) || len(b.probes) > sent || bytes > capacity/25 {
+		t.Errorf("the result is %+v, after a round of %d bytes and %d more probes", result, bytes, len(b.probes)-sent)
 	}
 }
 
@@ -310,7 +313,7 @@ func TestAGatewayThatRelapsesWaitsLongerForItsNextTrial(t *testing.T) {
 		if waited := b.now - blamedAt; waited != pauses*b.tuning.TrialPause {
 			t.Errorf("it waited for %v, and not for %d pauses", waited, pauses)
 		}
-		b.passPilot(func() {})
+		b.passEarlyRounds(func() {})
 		b.awaitTrain(func() {})
 		b.answerTrain()
 		b.run(time.Second, func() {})
@@ -372,27 +375,37 @@ func TestTrialsOnFullLinksAreSpaced(t *testing.T) {
 	}
 }
 
-// Round trips vary by more than a pilot lasts, and writes are refused. Only the pilots' replies come in time.
-func TestWholeTrainsThatAllowForJitterBackOff(t *testing.T) {
+// Round trips vary by more than an early round lasts, as on a full link. Commits halve after a minute, for good.
+func TestTrialsAllowForJitterOnlyJustAfterCommitsHaveSlowed(t *testing.T) {
 	b := newBench(false)
-	trains := 0
-	for ; b.now < start+2*time.Minute; b.now += tick {
-		request := TrialRequest{Number: uint64(b.now / b.tuning.TrialPause), BytesPerSecond: 1e6, LinksAreFull: true}
-		b.peers[1].Progress.Request = request
+	var lenient [3]int // by minute
+	for ; b.now < start+3*time.Minute; b.now += tick {
+		minute := (b.now - start) / time.Minute
+		b.committing(1e6 >> min(minute, 1))()
+		b.peers[1].Progress.Request = TrialRequest{Number: uint64((b.now - start) / b.tuning.TrialPause), BytesPerSecond: 1e6, LinksAreFull: true}
 		for _, slot := range []vsr.Slot{1, 2} {
 			b.peers[slot].Echo = b.now - ms - b.now/tick%8*10*ms
 			b.Progress.peers.Receive(b.now, slot, b.peers[slot])
 		}
-		probes := b.Tick(b.now, b.sample).Probes
-		switch {
-		case len(probes) == 0:
-		case b.trial.stage == wholeTrain:
-			trains++
-		case b.trial.slack > 0:
-			b.trial.replied = b.trial.needed
+		if len(b.Tick(b.now, b.sample).Probes) > 0 && b.trial.rounds[0].allowed > b.tuning.TrialSpan/4 {
+			lenient[minute]++
 		}
 	}
-	if trains < 3 || trains > 6 {
-		t.Errorf("%d whole trains were sent in two minutes", trains)
+	if lenient[0] > 0 || lenient[1] < 3 || lenient[1] > 6 || lenient[2] > 0 {
+		t.Errorf("trials that allowed for jitter, by minute: %v", lenient)
+	}
+}
+
+func TestATrialFailsIfAnyOfItsFramesIsLost(t *testing.T) {
+	for _, lost := range []int{0, 2} { // the last frame to each peer
+		b := newBench(false)
+		b.peers[1].Progress.Request = TrialRequest{Number: 1, BytesPerSecond: 1e6}
+		b.awaitTrain(func() {})
+		b.probes = b.probes[:len(b.probes)-lost]
+		b.answerTrain()
+		b.run(time.Second, func() {})
+		if result := b.Report(1).Result; result != (TrialResult{1, lost == 0}) {
+			t.Errorf("with %d frames lost, the result is %+v", lost, result)
+		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/status"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -17,21 +16,23 @@ func TestAPrimaryThatStarvesOneFollowerAndWaitsForASlowOneHandsOver(t *testing.T
 		silence   time.Duration // of follower 1
 		trickle   int64         // the bytes that reach follower 1 in a tick
 		fails     bool          // its trial
+		dead      vsr.SlotSet
 		wantTrial bool
 		want      Reason
 	}{
-		"slow execution":         {fault: status.SlowExecution, heldFor: 700 * ms, wantTrial: true, want: LinksAreSlow},
-		"slow disk":              {fault: status.SlowDisk, heldFor: 700 * ms, wantTrial: true, want: LinksAreSlow},
-		"no better successor":    {fault: status.SlowDisk, heldFor: 700 * ms, fails: true, wantTrial: true},
-		"the quorum is sound":    {heldFor: 700 * ms},
-		"the quorum copes":       {fault: status.SlowDisk, heldFor: 500 * ms},
-		"the follower is silent": {fault: status.SlowDisk, heldFor: 700 * ms, silence: time.Minute},
-		"entries trickle in":     {fault: status.SlowDisk, heldFor: 700 * ms, trickle: 100},
+		"slow execution":        {fault: status.SlowExecution, heldFor: 700 * ms, wantTrial: true, want: LinksAreSlow},
+		"slow disk":             {fault: status.SlowDisk, heldFor: 700 * ms, wantTrial: true, want: LinksAreSlow},
+		"no better successor":   {fault: status.SlowDisk, heldFor: 700 * ms, fails: true, wantTrial: true},
+		"the quorum is sound":   {heldFor: 700 * ms},
+		"the quorum copes":      {fault: status.SlowDisk, heldFor: 200 * ms},
+		"only its beacons pass": {fault: status.SlowDisk, heldFor: 700 * ms, silence: time.Minute, wantTrial: true, want: LinksAreSlow},
+		"the follower is dead":  {fault: status.SlowDisk, heldFor: 700 * ms, silence: time.Minute, dead: vsr.SetOf(1)},
+		"entries trickle in":    {fault: status.SlowDisk, heldFor: 700 * ms, trickle: 100, wantTrial: true, want: LinksAreSlow},
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newBench(true)
 			b.passes = func(vsr.Slot, TrialRequest) bool { return !c.fails }
-			b.peers[2].Progress.Fault = c.fault
+			b.peers[2].Progress.Fault, b.dead = c.fault, c.dead
 			starved := &b.sample.Streams[1]
 			b.run(3*b.tuning.Patience, func() {
 				b.sample.HeldFor = c.heldFor
@@ -48,7 +49,6 @@ func TestAPrimaryThatStarvesOneFollowerAndWaitsForASlowOneHandsOver(t *testing.T
 
 // On TCP, heartbeats wait behind the first large segment that is lost. So follower 1's stream is silent, and only its beacons arrive.
 func TestAPrimaryHandsOverIfTheStarvedFollowersHeartbeatsAreHeldUpToo(t *testing.T) {
-	knownbug.Open(t, "stall-primary-starves-sound-followers")
 	b := newBench(true)
 	b.passes = func(vsr.Slot, TrialRequest) bool { return true }
 	b.peers[2].Progress.Fault = status.SlowDisk

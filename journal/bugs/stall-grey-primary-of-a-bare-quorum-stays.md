@@ -65,6 +65,7 @@ It also follows if the handover [counts on an unheard member](stall-handover-wai
 The review tried a fix: a primary whose view has committed nothing counts on no unheard member, and waits even if its stream delivers nothing. All twelve runs then recovered within 32 s.
 It was not kept. By a reading of the code, a new primary that loses its large frames and hears few followers would wait for ever, beside a sound quorum.
 
-**A follower with a thin link** also fails writes in a bare quorum, with or without the changes above. The primary tells a follower to send its clients away only while a quorum's links are on time (`linkCheck` in `internal/health/checks.go`), and here that follower is part of every quorum.
-So it stays ready, and some of its clients' writes fail for as long as its link cannot carry them. With a link of a fifth of the load they still failed after 30 s. None failed if clients avoided that replica, and none after 1.5 s if every member ran.
-`TestAThinFollowerOfABareQuorumSendsItsClientsAway` is expected to fail. No fix was tried.
+**A follower with a thin link** also failed writes in a bare quorum, with or without the changes above. The primary told a follower to send its clients away only while a quorum's links were on time, and here that follower is part of every quorum.
+So it stayed ready, and some of its clients' writes failed for as long as its link could not carry them. With a link of a fifth of the load they still failed after 30 s. None failed if clients avoided that replica, and none after 1.5 s if every member ran.
+That is fixed, since [one rule](../judge-the-primary-by-its-service.md) now counts only live followers: `TestAThinFollowerOfABareQuorumSendsItsClientsAway`.
+A former primary also no longer tests whether it could lead while only a quorum runs, so it stays degraded until another member returns.

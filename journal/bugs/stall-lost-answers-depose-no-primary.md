@@ -13,10 +13,11 @@ A control shows it. With 5% of the results lost and nothing else, writes still f
 
 **When it can happen.** TCP mends lost packets, so a lossy link does not cause it. A frame is lost only if its connection ends, or its send queue is full. This has been seen only in the simulator.
 
-**Fix.** Fast retransmit, in `Gateway.resendOvertaken`. A gateway sends a batch again if one that was sent over 150 ms later has been answered, and the first has waited three times as long as that one took.
+**Fix.** Fast retransmit, in `Gateway.resendOvertaken`. A gateway sends a batch again if one that was sent over 30 ms later has been answered, and the first has waited three times as long as that one took.
 Followers now answer from their own execution, but the rule still applies: the forwarded batch may be lost, and so may the result that says where in the log it is.
 
 **What failed.** Resending every overtaken batch. Answers also overtake each other on a full link, and a flood's worst second fell to 36% of capacity. Hence "three times as long".
+A gap of 150 ms left too few attempts within a deadline of a second: six of the 150 [random runs](../grey-score.md) still failed a few writes.
 
 **Tests.** `TestNoLateWriteFailsBesideAPrimaryThatLosesSomeFrames` in the simulator, and `TestAnOvertakenBatchIsSentAgain`.
 

@@ -1,6 +1,6 @@
 # A primary that got no entries to half of its followers stayed, and committed at the pace of a slow one
 
-**Status: partly fixed.** The fix works in the simulator, but not for lost packets on real TCP.
+**Status: fixed.**
 
 **How it showed.** The simulator's seed 9708 broke "a sound quorum carries the load within 5 s". Of seven members, 1, 2, 3 and 6 were sound.
 The primary lost every frame of over 400 bytes, and 30% of its frames to 3 and 6. Once those two had missed a few entries, each message that would have mended the gap was too large, so they got only heartbeats.
@@ -12,7 +12,7 @@ Replica 5 had a thin link, so commits needed replica 4, whose processor was slow
 Replica 4's link counted in the primary's favour, although that replica had itself reported that it was slow. So no trial was ever asked for.
 It takes a fault of the primary that spares exactly a bare quorum, and a second fault within that quorum, which is why seeds seldom meet it.
 
-**Fix.** The primary also suspects its links while all of these hold:
+**The first fix.** The primary also suspected its links while all of these held:
 
 - The links that are not late make only a bare quorum, and a follower in it reports a slow disk or slow execution.
 - Another follower answers heartbeats, but none of the entries sent to it has arrived for the monitor's patience, 0.9 s by default.
@@ -27,7 +27,8 @@ A first attempt counted writes that had waited for a third of the target. In one
 **Cost.** Trials in that situation, and a handover if one passes. No format or message changes. One of the 400 seeds from 1001 changed its schedule.
 The rule is narrow on purpose: it does not act if entries still trickle to the sound followers, or if the slow follower does not report a fault.
 
-**What remains.** An independent tester ran the case on real processes. The kernel dropped large packets from the primary to two followers, and a third follower's flushes took 1.5 s. The primary stayed, and 8 of 423 writes succeeded, with the fix as without it.
+**It failed on TCP.** An independent tester ran the case on real processes. The kernel dropped large packets from the primary to two followers, and a third follower's flushes took 1.5 s. The primary stayed, and 8 of 423 writes succeeded, with the fix as without it.
 On TCP the heartbeats wait behind the first lost segment, so the rule takes those followers for silent. A trial build that ignored their silence handed over in 3.7 s, but it would count dead followers too, and was not kept.
-The rule should perhaps go by beacons. `TestAPrimaryHandsOverIfTheStarvedFollowersHeartbeatsAreHeldUpToo` shows the gap, and is expected to fail.
-Its fix must also change the case "the follower is silent" of the test above, in which beacons still arrive. Until then, restart the primary.
+
+**Fix.** That special case has given way to [one rule](../judge-the-primary-by-its-service.md): the primary is failing if writes are late, and too few followers are both served in time and keep pace. A follower is live if its beacons arrive.
+The tests are `TestAPrimaryHandsOverIfTheStarvedFollowersHeartbeatsAreHeldUpToo`, and `TestAPrimaryThatStarvesTwoFollowersBesideASlowDiskIsReplaced` in the simulator.

@@ -50,7 +50,7 @@ func TestALinkThatNearlyCarriesTheLoadFailsNoLateWrite(t *testing.T) {
 	}
 }
 
-// Each frame is delayed by up to 50 ms on average, which is longer than a whole pilot may take.
+// Each frame is delayed by up to 50 ms on average, which is longer than a trial's early round may take.
 func TestJitterDoesNotKeepAPrimaryWithHalfTheLinkItNeeds(t *testing.T) {
 	t.Parallel()
 	const rate = 300

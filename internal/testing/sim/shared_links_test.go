@@ -70,7 +70,7 @@ func TestAFloodOnSharedLinksCostsModestCertificatesNothing(t *testing.T) {
 	}
 }
 
-// Jitter makes every pilot fail, and the flood makes the gateways refuse writes. That is no reason to send whole trains.
+// Jitter makes early rounds fail, and the flood makes the gateways refuse writes. That is no reason to send the last round.
 func TestTrialsSpareAFloodedLinkThatJitters(t *testing.T) {
 	t.Parallel()
 	c := newSharedLinkCluster(t, 1)

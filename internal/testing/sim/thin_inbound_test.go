@@ -34,7 +34,7 @@ func TestAReplicaThatHearsOnlyOldNewsTakesNoClients(t *testing.T) {
 	}
 }
 
-// A pilot is allowed only a few tens of milliseconds, which jitter alone can exceed.
+// A trial's early round is allowed only a few tens of milliseconds, which jitter alone can exceed.
 func TestAMendedGatewayServesAgainDespiteJitter(t *testing.T) {
 	t.Parallel()
 	const rate, ms = 300, time.Millisecond

@@ -147,7 +147,6 @@ func TestTrialsEndAfterAHandoverOnAVeryThinLink(t *testing.T) {
 
 // The link could carry the follower's acknowledgements, if its clients went to the other replicas.
 func TestAThinFollowerOfABareQuorumSendsItsClientsAway(t *testing.T) {
-	knownbug.Open(t, "stall-grey-primary-of-a-bare-quorum-stays")
 	t.Parallel()
 	c := newBareQuorum(t, 5)
 	c.thinLink(c.outOf(c.follower(1).slot), greyLoadBytes/5)
@@ -268,7 +267,6 @@ func TestAHandoverAwaitsNoTrickleIfTheFollowersAreAQuorum(t *testing.T) {
 
 // The one follower that the primary hears has fallen behind, on a link that is thin only from the primary.
 func TestAPrimaryThatHearsOnlyALaggingFollowerIsReplaced(t *testing.T) {
-	knownbug.Open(t, "stall-primary-that-hears-only-a-lagging-follower-stays")
 	t.Parallel()
 	const deafAfter = 1400 * time.Millisecond
 	c := newGreyCluster(t, 3, 0)
@@ -288,7 +286,6 @@ func requireProgressBesideADeafPrimary(t *testing.T, c *greyCluster, delay time.
 }
 
 func TestAFormerPrimaryWithAThinLinkFailsNoWritesOnceItHasCaughtUp(t *testing.T) {
-	knownbug.Open(t, "stall-thin-former-primary-takes-clients-again")
 	t.Parallel()
 	c := newGreyCluster(t, 5, 0)
 	c.serve(greyLoad, time.Second)
