@@ -148,6 +148,9 @@ func (b *Builder) continueMerge() (err error) {
 		b.merge = nil
 		b.remake(input.List.Descriptor, m.level, d.Range)
 		return nil
+	} else if errors.Is(err, postings.ErrCorrupted) {
+		*b = Builder{Geometry: b.Geometry} // nothing in memory is trusted, so the next step starts from the bucket
+		return err
 	} else if err != nil {
 		return err
 	}

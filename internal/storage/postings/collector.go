@@ -15,6 +15,7 @@ type Collector struct {
 	spare    []posting  // for sorting
 	rare     [][2]int64 // the second and third sums of the postings that have any
 	keyBits  Key        // the union of the keys' bits
+	digest   Digest     // of the postings as they came
 	out      []byte
 }
 
@@ -29,10 +30,12 @@ type posting struct {
 // begin starts a list at a position.
 func (c *Collector) begin(first order.Position) {
 	c.first, c.postings, c.rare, c.keyBits = first, c.postings[:0], append(c.rare[:0], [2]int64{}), 0
+	c.digest = 0
 }
 
 // Add takes a posting. A key may have only one at each position.
 func (c *Collector) Add(key Key, at order.Position, sums Sums) {
+	c.digest.add(key, &sums, at)
 	rare := 0
 	if sums[1]|sums[2] != 0 {
 		rare, c.rare = len(c.rare), append(c.rare, [2]int64{sums[1], sums[2]})
@@ -42,20 +45,22 @@ func (c *Collector) Add(key Key, at order.Position, sums Sums) {
 }
 
 // finish returns the list. See [Descriptor] for the stamp.
-func (c *Collector) finish(last order.Position, stamp uint64) *List {
+func (c *Collector) finish(r Range, stamp uint64) (*List, error) {
 	c.sort()
-	w := writer{Descriptor: Descriptor{Range: Range{c.first, last}, Stamp: stamp}, out: c.out[:0]}
+	w := writer{Descriptor: Descriptor{Range: r, Stamp: stamp, Digest: c.digest + r.digest()}, out: c.out[:0]}
 	for i := range c.postings {
 		p := &c.postings[i]
 		w.add(p.key, &Sums{p.sum, c.rare[p.rare][0], c.rare[p.rare][1]}, c.first+order.Position(p.offset))
 	}
-	w.finish()
+	if err := w.finish(); err != nil {
+		return nil, err
+	}
 	data := bytes.Clone(w.out)
 	c.out = w.out
 	if usual := 4 * int(w.Width()); len(c.postings) > usual {
 		*c = Collector{} // transactions of many legs must not leave their memory behind
 	}
-	return &List{Descriptor: w.Descriptor, Fetch: func(offset int64, length int) ([]byte, error) { return data[offset:][:length], nil }}
+	return &List{Descriptor: w.Descriptor, Fetch: func(offset int64, length int) ([]byte, error) { return data[offset:][:length], nil }}, nil
 }
 
 // sort is a radix sort by key. It is stable, so each key's positions stay in order.

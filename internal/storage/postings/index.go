@@ -30,7 +30,7 @@ func (c *Collector) Make(source Source, r Range) (*List, error) {
 	if err := source.Collect(c, r); err != nil {
 		return nil, err
 	}
-	return c.finish(r.Last, stamp), nil
+	return c.finish(r, stamp)
 }
 
 // An Index keeps the lists of a replica's retained history, as a log-structured merge tree. Level 0 is only
@@ -194,6 +194,9 @@ func (x *Index) Step(source Source, limits Limits) (worked bool, err error) {
 		} else {
 			worked, err = x.merge(level, limits)
 		}
+		if errors.Is(err, ErrCorrupted) {
+			x.repairs.Record(directory, "a new posting list was corrupted in memory; it is made again from the segments")
+		}
 		if worked {
 			return true, err
 		}
@@ -256,6 +259,9 @@ func (x *Index) merge(level int, limits Limits) (worked bool, err error) {
 		x.Reject(input.List)
 		x.endMerge(level)
 		return true, nil
+	}
+	if errors.Is(err, ErrCorrupted) { // the flipped bit may be in an input's digest
+		x.replace(func(l *List) bool { return slices.Contains(m.inputs, l) }, nil)
 	}
 	if done && err == nil {
 		x.add(x.listInFile(m.Descriptor(), vfs.Cached))

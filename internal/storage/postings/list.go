@@ -14,18 +14,19 @@ type Descriptor struct {
 	Range
 	// Stamp identifies the range's last record, and so the history that the list was made from.
 	Stamp    uint64
+	Digest   Digest
 	RowPages int
 }
 
-const descriptorLayout = "%020d-%020d-%016x-%d"
+const descriptorLayout = "%020d-%020d-%016x-%016x-%d"
 
 func (d Descriptor) String() string {
-	return fmt.Sprintf(descriptorLayout, d.Last, d.First, d.Stamp, d.RowPages)
+	return fmt.Sprintf(descriptorLayout, d.Last, d.First, d.Stamp, d.Digest, d.RowPages)
 }
 
 // ParseDescriptor reads what [Descriptor.String] wrote.
 func ParseDescriptor(text string) (d Descriptor, ok bool) {
-	_, err := fmt.Sscanf(text, descriptorLayout, &d.Last, &d.First, &d.Stamp, &d.RowPages)
+	_, err := fmt.Sscanf(text, descriptorLayout, &d.Last, &d.First, &d.Stamp, &d.Digest, &d.RowPages)
 	return d, err == nil && d.String() == text && 0 < d.First && d.First <= d.Last && d.RowPages >= 0
 }
 

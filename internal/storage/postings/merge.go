@@ -41,6 +41,7 @@ func NewMerge(lists []*List) *Merge {
 	m.w.Descriptor = Descriptor{Range: Range{lists[0].First, last.Last}, Stamp: last.Stamp}
 	for i, l := range lists {
 		m.inputs[i].list = l
+		m.w.Digest += l.Digest
 	}
 	return m
 }
@@ -49,14 +50,17 @@ func NewMerge(lists []*List) *Merge {
 func (m *Merge) Descriptor() Descriptor { return m.w.Descriptor }
 
 // Next returns the result's next pages, which are valid until the next call. Unless they are the last, they have
-// exactly the given size, which must be that of whole pages. After an error, which is an [*InputError], the call may be repeated.
+// exactly the given size, which must be that of whole pages. After an [*InputError], the call may be repeated.
+// The last call may return [ErrCorrupted] instead, so no page may be used before then.
 func (m *Merge) Next(bytes int) (pages []byte, done bool, _ error) {
 	for len(m.w.out) < bytes && !done {
 		i := m.started
 		if i == len(m.inputs) {
 			done = m.tree[1] == exhausted
 			if done {
-				m.w.finish()
+				if err := m.w.finish(); err != nil {
+					return nil, false, err
+				}
 				break
 			}
 			i = int(m.tree[1] % (1 << inputBits))

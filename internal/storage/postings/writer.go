@@ -2,6 +2,7 @@ package postings
 
 import (
 	"encoding/binary"
+	"hash/crc32"
 	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/order"
@@ -10,9 +11,10 @@ import (
 // A writer encodes sorted postings as the pages that page.go describes. It joins the postings of a key into rows, as far as they fit.
 type writer struct {
 	Descriptor
-	out       []byte // whole pages that the caller has not taken yet
-	sealed    int    // pages so far
-	directory []byte // an entry for each page of rows
+	out       []byte         // whole pages that the caller has not taken yet
+	sealed    int            // pages so far
+	directory directoryLevel // an entry for each page of rows
+	audit     audit
 
 	row Row // not encoded yet
 
@@ -20,6 +22,17 @@ type writer struct {
 	rows     int    // in that page
 	key      Key    // of that page's last row
 	position order.Position
+}
+
+// A directoryLevel is the entries of one level of the directory, which may wait in memory for minutes.
+type directoryLevel struct {
+	entries  []byte
+	checksum uint32
+}
+
+func (l *directoryLevel) add(entry []byte) {
+	l.checksum = crc32.Update(l.checksum, castagnoli, entry)
+	l.entries = append(l.entries, entry...)
 }
 
 // add takes postings of one key that must stay in one row.
@@ -53,7 +66,8 @@ func (w *writer) endRow() {
 	}
 	b := w.page
 	if w.rows == 0 {
-		w.directory, w.key = appendEntry(w.directory, r.Key, r.positions[0]-w.First), 0
+		w.directory.add(appendEntry(nil, r.Key, r.positions[0]-w.First))
+		w.key = 0
 		b = append(b, 0, 0)
 		for _, sum := range r.Before {
 			b = binary.AppendVarint(b, sum)
@@ -81,29 +95,35 @@ func (w *writer) endRow() {
 func (w *writer) endPage() {
 	if w.rows > 0 {
 		binary.LittleEndian.PutUint16(w.page, uint16(w.rows))
-		w.seal(w.page)
+		w.audit.checkRows(w.seal(w.page), w.First)
 		w.page, w.rows = w.page[:0], 0
 	}
 }
 
-func (w *writer) seal(body []byte) {
+func (w *writer) seal(body []byte) (page []byte) {
 	start := len(w.out)
 	w.out = append(append(w.out, body...), make([]byte, bodyBytes-len(body))...)
 	w.out = binary.LittleEndian.AppendUint32(w.out, w.checksum(w.sealed, w.out[start:]))
 	w.sealed++
+	return w.out[start:]
 }
 
-// finish writes the last rows and the directory.
-func (w *writer) finish() {
+// finish writes the last rows and the directory, and returns the audit's verdict.
+func (w *writer) finish() error {
 	w.endRow()
 	w.endPage()
 	w.RowPages = w.sealed
-	for level := w.directory; len(level) > entryBytes; {
-		var above []byte
-		for entries := range slices.Chunk(level, entriesPerPage*entryBytes) {
-			w.seal(entries)
-			above = append(above, entries[:entryBytes]...)
+	for level := w.directory; len(level.entries) > entryBytes; {
+		var above directoryLevel
+		var sealedChecksum uint32
+		for entries := range slices.Chunk(level.entries, entriesPerPage*entryBytes) {
+			page := w.seal(entries)
+			above.add(page[:entryBytes])
+			sealedChecksum = crc32.Update(sealedChecksum, castagnoli, page[:len(entries)])
 		}
+		w.audit.require(sealedChecksum == level.checksum)
 		level = above
 	}
+	w.audit.require(w.RowPages*entryBytes == len(w.directory.entries))
+	return w.audit.verdict(&w.Descriptor)
 }

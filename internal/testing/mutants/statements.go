@@ -8,6 +8,8 @@ func init() {
 	mutants = append(mutants,
 		tested("list-of-another-history-is-adopted", "storage/postings", "ARestartAdopts", "storage/postings/files.go", `useful = stamp == d.Stamp`, `useful = stamp != 0`),
 		tested("list-is-not-verified", "storage/postings", "ADamagedList", "storage/postings/list.go", `; l.checksum(first+i, page) !=`, `; false && l.checksum(first+i, page) !=`),
+		tested("new-list-is-not-audited", "storage/postings", "Flips", "storage/postings/audit.go", `a.failed || a.digest+d.digest() != d.Digest`, `a.failed`),
+		tested("audit-checks-only-the-digest", "storage/postings", "Flips", "storage/postings/audit.go", `a.failed = true`, `a.failed = false`),
 		tested("statement-need-not-add-up", "history", "AListThatContradicts", "history/statement.go", `s.Running != s.Closing`, `false`),
 		tested("expired-time-gives-a-short-statement", "history", "StatementsAgree", "history/point.go", `v.checkEarlier(found-1, time)`, `nil`),
 		tested("pruned-time-is-a-later-one", "history", "APrunedTime", "history/point.go", `records[0].Time >= time`, `records[0].Time < 0`),

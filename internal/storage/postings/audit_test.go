@@ -1,0 +1,72 @@
+package postings
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
+)
+
+// A flippingSource corrupts the collector after it has added its postings.
+type flippingSource struct {
+	drawnSource
+	flip func(*Collector)
+}
+
+func (s flippingSource) Collect(c *Collector, r Range) error {
+	defer s.flip(c)
+	return s.drawnSource.Collect(c, r)
+}
+
+func TestABitThatFlipsInACollectorGivesNoList(t *testing.T) {
+	for field, flip := range map[string]func(c *Collector, bit int){
+		"key":      func(c *Collector, bit int) { c.postings[bit].key ^= 1 << bit },
+		"sum":      func(c *Collector, bit int) { c.postings[bit].sum ^= 1 << bit },
+		"offset":   func(c *Collector, bit int) { c.postings[bit].offset ^= 1 << (bit % 32) },
+		"rare sum": func(c *Collector, bit int) { c.rare[1][bit%2] ^= 1 << bit },
+		"first":    func(c *Collector, bit int) { c.first ^= 1 << bit },
+	} {
+		for bit := range 64 {
+			source := flippingSource{drawnSource{6, 50}, func(c *Collector) { flip(c, bit) }}
+			if _, err := new(Collector).Make(source, Range{1, 256}); !errors.Is(err, ErrCorrupted) {
+				t.Errorf("a flip of bit %d of a %s gave %v", bit, field, err)
+			}
+		}
+	}
+}
+
+func TestAMergeInWhichABitFlipsIsDoneAgain(t *testing.T) {
+	source, limits := drawnSource{7, 50}, ample(1, 4096)
+	for field, flip := range map[string]func(m *Merge, bit int){
+		"unread page":   func(m *Merge, bit int) { m.inputs[1].pages[100] ^= 1 << bit },
+		"unread rows":   func(m *Merge, _ int) { m.inputs[1].left &= m.inputs[1].left - 1 },
+		"decoded sum":   func(m *Merge, bit int) { m.inputs[2].Sums[bit%3] ^= 1 << bit },
+		"tournament":    func(m *Merge, bit int) { m.tree[1] ^= 1 << (bit % 2) },
+		"row's key":     func(m *Merge, bit int) { m.w.row.Key ^= 1 << bit },
+		"row's offset":  func(m *Merge, bit int) { m.w.row.positions[0] ^= 1 << bit },
+		"running sum":   func(m *Merge, bit int) { m.w.page[2] ^= 1 << bit },
+		"unsealed page": func(m *Merge, bit int) { m.w.page[len(m.w.page)-1] ^= 1 << bit },
+		"directory":     func(m *Merge, bit int) { m.w.directory.entries[bit] ^= 1 << bit },
+	} {
+		for bit := range 8 {
+			x := NewIndex(memfs.New(), Geometry{LeafWidth: 1024, FanOut: 4}, nil)
+			var err error
+			for x.merges[1] == nil && err == nil {
+				_, err = x.Step(source, limits)
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			m := x.merges[1].Merge
+			if m.w.out, _, err = m.Next(PageBytes); err != nil {
+				t.Fatal(err)
+			}
+			flip(m, bit)
+			if _, err = x.Step(source, limits); !errors.Is(err, ErrCorrupted) && x.Unlisted(limits.Wanted) == 0 {
+				t.Fatalf("a flip of bit %d of the %s gave %v", bit, field, err)
+			}
+			settle(t, x, source, limits)
+			checkAll(t, x, source, limits.Wanted)
+		}
+	}
+}
