@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/pki"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // setArchiveVerb turns on archiving, which is off by default.
@@ -102,6 +103,8 @@ type clusterArchive struct {
 	From string `env:"LEDGERLOG_ARCHIVE" placeholder:"URL" help:"The archive. By default the cluster is asked for its own."`
 	Log  string `placeholder:"ID" help:"Which log, if the archive holds several."`
 	target
+
+	endConfirmed bool // the cluster has said how far the archive must reach
 }
 
 func (s *clusterArchive) open(ctx context.Context) (archive.Inventory, error) {
@@ -117,7 +120,13 @@ func (s *clusterArchive) open(ctx context.Context) (archive.Inventory, error) {
 	if o.Archive == nil {
 		return archive.Inventory{}, errors.New("no replica that answered knows of an archive: name one with --from")
 	}
-	return archiveSource{o.Archive.URL, cmp.Or(s.Log, o.LogID)}.open(ctx)
+	found, err := archiveSource{o.Archive.URL, cmp.Or(s.Log, o.LogID)}.open(ctx)
+	if err == nil && found.Log.String() == o.LogID {
+		found.Expect(archive.Moment{Position: order.Position(o.Archive.Through)})
+		found.Expect(archive.Moment{Position: order.Position(o.Archive.SnapshotPosition), Entry: vsr.Index(o.Archive.SnapshotEntry)})
+		s.endConfirmed = true
+	}
+	return found, err
 }
 
 func (s archiveSource) open(ctx context.Context) (archive.Inventory, error) {
@@ -205,6 +214,9 @@ func (v *archiveVerifyVerb) Run(ctx context.Context) error {
 		fmt.Printf("cut         %v at position %d has the digest %x\n", cut.ID, cut.Position, cut.Digest)
 	}
 	fmt.Printf("verified    %d records, of which %d were executed again\n", report.Records, report.Replayed)
+	if !v.endConfirmed {
+		fmt.Printf("unchecked   whether the archive once went beyond position %d: only this log's cluster knows, and it is asked if --from and --log are left out\n", found.End())
+	}
 	for _, problem := range report.Problems {
 		fmt.Printf("PROBLEM     %v\n", problem)
 	}

@@ -72,6 +72,9 @@ func printRestorePlan(p *restore.Plan) {
 	fmt.Printf("Kept: the books at position %d, and the %d records after it: %s to download.\n", p.From, p.Target-p.From, showBytes(p.Bytes()))
 	fmt.Printf("Kept: the latest archived revocations and members %v, and the archive %s.\n", p.Roster.Members.Ints(), p.Settings.Archive.URL)
 	fmt.Print(describeKeptAddresses(new(p.Settings.Directory.Locations())))
+	for _, err := range p.PassedOver {
+		fmt.Printf("Lost: any change of revocations, members or addresses that only this snapshot had: %v.\n", err)
+	}
 	if p.End() > p.Target {
 		fmt.Printf("Undone: %d payments, among positions %d to %d. Their ids can run again. --export FILE lists them.\n", p.UndonePayments, p.Target+1, p.End())
 	}

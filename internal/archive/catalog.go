@@ -81,7 +81,11 @@ func (a Archive) Segment(ctx context.Context, r Range) (Segment, error) {
 
 // Moments lists this log's snapshots, in order.
 func (a Archive) Moments(ctx context.Context) ([]Moment, error) {
-	pairs, err := a.listPairs(ctx, snapshotsDir, 0, math.MaxInt)
+	return a.listMoments(ctx, snapshotsDir)
+}
+
+func (a Archive) listMoments(ctx context.Context, dir string) ([]Moment, error) {
+	pairs, err := a.listPairs(ctx, dir, 0, math.MaxInt)
 	moments := make([]Moment, len(pairs))
 	for i, p := range pairs {
 		moments[i] = Moment{order.Position(p[0]), vsr.Index(p[1])}

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -24,6 +25,9 @@ const (
 	segmentsDir  = "segments"
 	snapshotsDir = "snapshots"
 	gapsDir      = "gaps"
+	batchesDir   = "batches"
+	claimsDir    = "claims"
+	cutoffsDir   = "cutoffs"
 )
 
 // An Origin is the first object of an archive.
@@ -87,6 +91,16 @@ type Moment struct {
 	Entry    vsr.Index      `json:"entry"`
 }
 
+func (m Moment) compare(other Moment) int {
+	return cmp.Or(cmp.Compare(m.Position, other.Position), cmp.Compare(m.Entry, other.Entry))
+}
+
+// before returns those of some sorted moments that precede a limit.
+func before(moments []Moment, limit Moment) []Moment {
+	count, _ := slices.BinarySearchFunc(moments, limit, Moment.compare)
+	return moments[:count]
+}
+
 // A Snapshot describes an archived checkpoint. The archive holds every blob that its manifest lists.
 type Snapshot struct {
 	Moment
@@ -94,9 +108,15 @@ type Snapshot struct {
 	Manifest blob.Ref `json:"manifest"`
 }
 
+func snapshotOf(ref blob.Ref, m *checkpoint.Manifest) Snapshot {
+	return Snapshot{Moment: Moment{m.End() - 1, m.Base.Index}, Time: m.Base.Time, Manifest: ref}
+}
+
 // SnapshotName returns the name of a snapshot's descriptor.
-func (a Archive) SnapshotName(m Moment) string {
-	return a.Dir(snapshotsDir) + "/" + fmt.Sprintf(pairLayout, m.Position, m.Entry)
+func (a Archive) SnapshotName(m Moment) string { return a.momentName(snapshotsDir, m) }
+
+func (a Archive) momentName(dir string, m Moment) string {
+	return a.Dir(dir) + "/" + fmt.Sprintf(pairLayout, m.Position, m.Entry)
 }
 
 // A descriptor is three lines of text: its format, its fields as JSON, and a SHA-256. The hash

@@ -23,29 +23,47 @@ var ErrNoSnapshot = errors.New("the archive has no snapshot yet: `ledgerlog back
 // An Inventory lists all of one log's descriptors by their names, in order.
 type Inventory struct {
 	Archive
-	Snapshots []Moment
+	Snapshots []Moment // with those whose descriptors are known to be missing
 	Segments  []Range
 	Gaps      []Range // pruned, or expired unarchived
+
+	batches []Moment       // the ends of batches
+	reached order.Position // the last that is known to have been archived
 }
 
 // TakeInventory lists the archive. It may run beside an upload: it lists the kinds of descriptor
 // in the opposite order to that in which they are written, so it sees all that any listed one rests on.
 func (a Archive) TakeInventory(ctx context.Context) (v Inventory, err error) {
 	v.Archive = a
+	if v.batches, err = a.listMoments(ctx, batchesDir); err != nil {
+		return v, err
+	}
 	if v.Snapshots, err = a.Moments(ctx); err != nil {
 		return v, err
 	}
 	if v.Segments, err = a.Ranges(ctx, 1, math.MaxInt); err != nil {
 		return v, err
 	}
+	for _, end := range v.batches {
+		v.Expect(end)
+	}
 	v.Gaps, err = a.listRanges(ctx, gapsDir, 1, math.MaxInt)
 	return v, err
 }
 
-// End returns the last position that is archived.
-func (v Inventory) End() (last order.Position) {
+// Expect adds the knowledge that a batch has ended, as [Archive.EndBatch] records it. Whatever of it is absent then counts as lost.
+func (v *Inventory) Expect(end Moment) {
+	v.reached = max(v.reached, end.Position)
+	if i, listed := slices.BinarySearchFunc(v.Snapshots, end, Moment.compare); !listed && end.Entry != 0 {
+		v.Snapshots = slices.Insert(v.Snapshots, i, end)
+	}
+}
+
+// End returns the last position that was archived.
+func (v Inventory) End() order.Position {
+	last := v.reached
 	if n := len(v.Snapshots); n > 0 {
-		last = v.Snapshots[n-1].Position
+		last = max(last, v.Snapshots[n-1].Position)
 	}
 	if n := len(v.Segments); n > 0 {
 		last = max(last, v.Segments[n-1].Last)

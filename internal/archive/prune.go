@@ -19,9 +19,10 @@ type Pruning struct {
 	Bytes      int64
 
 	archive Archive
+	cutoff  Moment // the oldest snapshot that is kept
 	// stages are the names to delete. A descriptor goes after the blobs that it leads to,
 	// so that a pruning that is run again finds whatever an interrupted one has left.
-	stages [3][]string
+	stages [4][]string
 }
 
 // PlanPruning plans to delete all that a restore to a position, or to any later one, does not need. So it keeps
@@ -31,6 +32,7 @@ func (v Inventory) PlanPruning(ctx context.Context, keep order.Position) (Prunin
 	if p.Snapshots < 0 {
 		return Pruning{}, nil
 	}
+	p.cutoff = v.Snapshots[p.Snapshots]
 	spared := map[blob.Ref]bool{}
 	for _, at := range slices.Backward(v.Snapshots[p.Snapshots:]) {
 		_, m, err := v.ManifestAt(ctx, at)
@@ -57,7 +59,10 @@ func (v Inventory) PlanPruning(ctx context.Context, keep order.Position) (Prunin
 		} else if !IsLost(err) {
 			return p, err
 		}
-		p.stages[2] = append(p.stages[2], v.SnapshotName(at))
+		p.stages[3] = append(p.stages[3], v.SnapshotName(at))
+	}
+	for _, end := range before(v.batches, p.cutoff) {
+		p.stages[2] = append(p.stages[2], v.momentName(batchesDir, end))
 	}
 	old := v.Overlapping(Range{1, p.Through})
 	segments, errs := v.Describe(ctx, old)
@@ -86,9 +91,20 @@ func (a Archive) checkSnapshotState(ctx context.Context, at Moment) error {
 	return inParallel(ctx, refs, a.CheckBlob)
 }
 
-// Run carries out the plan.
+// Run carries out the plan. It may run beside the cluster's uploads, but not beside another pruning.
 func (p Pruning) Run(ctx context.Context) error {
+	if p.cutoff == (Moment{}) {
+		return nil
+	}
 	a := p.archive
+	claimed, outdated, err := a.announceCutoff(ctx, p.cutoff)
+	if err != nil {
+		return err
+	}
+	p.stages[0] = slices.DeleteFunc(slices.Clone(p.stages[0]), func(name string) bool { return claimed[name] })
+	for _, at := range outdated {
+		p.stages[2] = append(p.stages[2], a.momentName(claimsDir, at))
+	}
 	if gap := (Range{1, p.Through}); p.Segments > 0 {
 		if err := publish(ctx, a, a.gapName(gap), gap); err != nil {
 			return err

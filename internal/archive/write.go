@@ -138,10 +138,16 @@ func (a Archive) PublishSegments(ctx context.Context, segments []checkpoint.Segm
 	return nil
 }
 
-// PublishSnapshot writes a snapshot's descriptor. The caller must have verified all that the manifest lists.
+// PublishSnapshot writes a snapshot's descriptor. The caller must have claimed and then verified all that the manifest lists.
 func (a Archive) PublishSnapshot(ctx context.Context, ref blob.Ref, m *checkpoint.Manifest) error {
-	s := Snapshot{Moment: Moment{m.End() - 1, m.Base.Index}, Time: m.Base.Time, Manifest: ref}
+	s := snapshotOf(ref, m)
 	return publish(ctx, a, a.SnapshotName(s.Moment), s)
+}
+
+// EndBatch records that the descriptors through a position are written, and that of a snapshot unless the entry is zero.
+// Nothing else refers to a snapshot or to the newest segment, so only this object shows their loss.
+func (a Archive) EndBatch(ctx context.Context, end Moment) error {
+	return publish(ctx, a, a.momentName(batchesDir, end), end)
 }
 
 // PublishGap records that the positions between two others have expired, apart from any at the start that are archived.

@@ -33,6 +33,8 @@ type Plan struct {
 	// and the Roster are the newest snapshot's, so that a restore lets no revoked certificate back in.
 	Settings statemachine.Settings
 	Roster   vsr.Roster
+	// PassedOver says why any newer snapshots could not give those.
+	PassedOver []error
 
 	// UndonePayments counts the archived operations after Target that moved money.
 	UndonePayments int64
@@ -44,6 +46,7 @@ type Plan struct {
 }
 
 // NewPlan reads an archive, and changes nothing. It uses no snapshot after maxFrom.
+// Only if maxFrom is within the archive does it pass over the newest snapshots that are lost.
 func NewPlan(ctx context.Context, v archive.Inventory, to archive.Target, maxFrom ledger.Position) (p *Plan, err error) {
 	p = &Plan{Inventory: v}
 	if p.Target, err = v.Resolve(ctx, to); err != nil {
@@ -57,7 +60,7 @@ func NewPlan(ctx context.Context, v archive.Inventory, to archive.Target, maxFro
 		return nil, err
 	}
 	p.Cluster = origin.Cluster
-	if err := p.chooseSnapshot(ctx, min(p.Target, maxFrom)); err != nil {
+	if err := p.chooseSnapshot(ctx, maxFrom); err != nil {
 		return nil, err
 	}
 	if err := p.findSegments(ctx, origin); err != nil {
@@ -69,11 +72,17 @@ func NewPlan(ctx context.Context, v archive.Inventory, to archive.Target, maxFro
 	return p, p.countUndone(ctx)
 }
 
-func (p *Plan) chooseSnapshot(ctx context.Context, through ledger.Position) (err error) {
-	if _, p.newest, err = p.ManifestAt(ctx, p.Snapshots[len(p.Snapshots)-1]); err != nil {
+func (p *Plan) chooseSnapshot(ctx context.Context, maxFrom ledger.Position) (err error) {
+	for _, at := range slices.Backward(p.Snapshots) {
+		if _, p.newest, err = p.ManifestAt(ctx, at); !archive.IsLost(err) || maxFrom > p.End() {
+			break
+		}
+		p.PassedOver = append(p.PassedOver, err)
+	}
+	if err != nil {
 		return err
 	}
-	usable := len(p.SnapshotsThrough(through))
+	usable := min(len(p.SnapshotsThrough(min(p.Target, maxFrom))), len(p.Snapshots)-len(p.PassedOver))
 	if _, p.base, err = p.ManifestAt(ctx, p.Snapshots[max(usable-1, 0)]); err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ type Archive struct {
 	// Restorable says that the archive has a snapshot, which every restore needs.
 	Restorable       bool   `json:"restorable"`
 	SnapshotPosition uint64 `json:"snapshot_position"` // of the latest snapshot
+	SnapshotEntry    uint64 `json:"snapshot_entry"`    // which tells apart the snapshots at one position
 
 	LagBytes int64         `json:"lag_bytes"` // of retained history that is not archived
 	Lag      time.Duration `json:"lag_ns"`    // how long the oldest of that history has waited, at most

@@ -138,7 +138,7 @@ func (a *Archiver) Describe() *status.Archive {
 	out := &status.Archive{
 		URL: settings.URL, Through: uint64(progress.Through), SkipThrough: uint64(settings.SkipThrough), LagBytes: a.store.UnarchivedBytes(),
 		Restorable: progress.Snapshot.Entry != 0, SnapshotPosition: uint64(progress.Snapshot.Position), Problem: a.heard.Problem,
-		Checkpointing: a.host.Stored().Checkpointing,
+		SnapshotEntry: uint64(progress.Snapshot.Entry), Checkpointing: a.host.Stored().Checkpointing,
 	}
 	if out.LagBytes > 0 {
 		out.Lag = max(a.host.LogAge()-max(a.caughtUpAge, progress.ThroughAge), 0)

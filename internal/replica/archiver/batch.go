@@ -178,6 +178,9 @@ func (j *job) verify(ctx context.Context, own *checkpoint.Manifest) (after state
 		if snapshot, err = j.archive.Manifest(ctx, archive.Snapshot{Manifest: batch.Manifest}); err != nil {
 			return after, err
 		}
+		if err := j.archive.Claim(ctx, batch.Manifest, snapshot); err != nil {
+			return after, err
+		}
 		refs = j.snapshotBlobs(ctx, snapshot, &after)
 	}
 	bytes := sizeOf(refs)
@@ -191,11 +194,17 @@ func (j *job) verify(ctx context.Context, own *checkpoint.Manifest) (after state
 			return after, err
 		}
 	}
-	if err := j.archive.PublishSegments(ctx, segments); err != nil || snapshot == nil {
+	if err := j.archive.PublishSegments(ctx, segments); err != nil {
 		return after, err
 	}
-	after.Snapshot, err = j.verifySnapshot(ctx, snapshot, refs)
-	return after, err
+	end := archive.Moment{Position: after.Through}
+	if snapshot != nil {
+		if after.Snapshot, err = j.verifySnapshot(ctx, snapshot, refs); err != nil {
+			return after, err
+		}
+		end = archive.Moment{Position: after.Snapshot.Position, Entry: after.Snapshot.Entry}
+	}
+	return after, j.archive.EndBatch(ctx, end)
 }
 
 func (j *job) verifySnapshot(ctx context.Context, m *checkpoint.Manifest, refs []blob.Ref) (s statemachine.ArchivedSnapshot, err error) {

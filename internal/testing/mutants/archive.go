@@ -18,6 +18,12 @@ func init() {
 			patch{"archive/write.go", `other != s.Range &&`, `false &&`}),
 		archiver("pruning-takes-retained-segments", "Pruning",
 			patch{"archive/prune.go", `range BlobsOf(m) {`, `range m.State() {`}),
+		archiver("pruning-ignores-claims", "RacesASnapshot",
+			patch{"archive/claim.go", `claimed[a.BlobName(ref)] = true`, `claimed[a.BlobName(ref)] = false`}),
+		archiver("snapshot-ignores-a-pruning", "RacesASnapshot",
+			patch{"archive/claim.go", `exposed[ref] = true`, `exposed[ref] = false`}),
+		archiver("lost-end-goes-unnoticed", "ALostEnd",
+			patch{"archive/inventory.go", `range v.batches {`, `range v.batches[:0] {`}),
 		mutant{name: "rebuild-waits-for-the-archive", tests: []string{"./internal/rebuild", "-run=BadArchive"}, patches: []patch{
 			{"rebuild/archive.go", `r.now-min(a.keptUpAt, a.repliedAt) > r.config.Timeout`, `false`},
 		}},
