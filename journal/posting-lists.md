@@ -49,10 +49,13 @@ A cached page takes 8 ms in the server before it is encoded, mostly in five syst
 
 - A statement with no start and an archived end time was refused as reversed. The property test missed that, because it gave every step the archive, while a server first tries without. The outside checker and the simulator both found it.
 - The simulator found an older bug: a flipped bit in an account's id reached readers of the log through a transaction's legs.
+- A bit that flipped before a page had its checksum gave a list that looked intact. Now each list has an additive digest of its postings, and each sealed page is decoded and checked against it. Making every list twice would have doubled the reads too.
 - The mutant in which a gap proves that an id never ran survived, until its test looked up the ids inside the gap.
 
 ## Left open
 
 - A damaged list in the archive is made again only if a merge meets it. Readers fall back on narrower lists, or scan.
 - The archive keeps every level, so its lists take about three times the space of a replica's.
-- Lists are not scrubbed. A bit that flips in memory while a list is made can give a wrong past balance, which only a statement over those records would notice.
+- Lists are not scrubbed.
+- The audit begins when a posting is collected, so it misses a bit that flips in a record just after that record was decoded.
+- The archive gets a list's parts before the audit ends. If another replica has already published that list, a corrupt part can stand in for a sound one until the merge is repeated.

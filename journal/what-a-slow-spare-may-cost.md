@@ -2,7 +2,7 @@
 
 **Status: current.**
 
-While one member is away, as in every rebuild, a slow follower can set the cluster's pace. We compared today's rule with two that cost clients less.
+While one member is away, as in every rebuild, a slow follower can set the cluster's pace. We compared the current rule with two that cost clients less.
 
 - **Wait:** the log grows at the spare's pace, down to an eighth of its rate or 1.3 Mbit/s.
 - **[A quarter](what-a-slow-spare-may-cost-quarter.patch):** clients give up at most a quarter of their rate. A slower spare is left to lag, and `LedgerlogFollowerLagging` fires.
