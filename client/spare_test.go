@@ -96,20 +96,25 @@ func TestLittleIsSentTwiceWhenMovingWouldNotHelp(t *testing.T) {
 	for name, fault := range map[string]struct {
 		inject, heal func(*machine)
 		until        time.Duration
+		hedges       int
 	}{
-		"the cluster pauses":            {hang, func(m *machine) { m.Set(apitest.Healthy) }, 3 * time.Second},
-		"the client's own network does": {(*machine).freeze, (*machine).thaw, 250 * time.Millisecond},
+		"the cluster pauses":            {hang, func(m *machine) { m.Set(apitest.Healthy) }, 3 * time.Second, 32},
+		"the client's own network does": {(*machine).freeze, (*machine).thaw, 250 * time.Millisecond, 7},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, threeSites, func(w *world) {
 				c := w.busyClient()
 				before := w.writesSeen()
+				_, ownBefore := w.machines[0].Seen()
 				for _, m := range w.machines {
 					time.AfterFunc(100*time.Millisecond, func() { fault.inject(m) })
 					time.AfterFunc(fault.until, func() { fault.heal(m) })
 				}
 				w.stream(c, time.Second)
-				if sent := w.writesSeen() - before; sent > 1050 || c.Address() != w.machines[0].address {
+				if _, own := w.machines[0].Seen(); own-ownBefore != 1000 {
+					w.Errorf("the client's own replica got %d of 1,000 writes", own-ownBefore)
+				}
+				if sent := w.writesSeen() - before; sent > 1000+fault.hedges || c.Address() != w.machines[0].address {
 					w.Errorf("1,000 writes were sent %d times, and the client is at %s", sent, c.Address())
 				}
 			})
