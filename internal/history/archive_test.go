@@ -205,11 +205,6 @@ func TestALostDescriptorIsNamedAndNeverTakenForAGap(t *testing.T) {
 	f.grow(150)
 	lost := f.uploaded[len(f.uploaded)/4 : len(f.uploaded)/3]
 	f.lose(lost...)
-	for _, r := range f.records[lost[0].First-1 : f.first-1] {
-		if _, after, err := f.lookUp(r.Op.ID); err == nil && after[0] == nil {
-			t.Fatalf("the id at position %d is said to have never run", r.Position)
-		}
-	}
 	name, anchor := f.reader.Archive.SegmentName(archive.Range{First: lost[0].First, Last: f.first - 1}), f.anchor(f.accounts[0])
 	_, _, recordsErr := f.view().Records(ledger.ID{}, lost[0].First, 0)
 	for i, err := range []error{
@@ -218,7 +213,12 @@ func TestALostDescriptorIsNamedAndNeverTakenForAGap(t *testing.T) {
 		finish(NewPastBalance(anchor, AtPosition(1)).Step, f.view),
 	} {
 		if !archive.IsLost(err) || !strings.Contains(err.Error(), name) {
-			t.Errorf("read %d gave %v, which does not name %s", i, err, name)
+			t.Fatalf("read %d gave %v, which does not name %s", i, err, name)
+		}
+	}
+	for _, r := range f.records[lost[0].First-1 : f.first-1] {
+		if _, after, err := f.lookUp(r.Op.ID); err == nil && after[0] == nil {
+			t.Fatalf("the id at position %d is said to have never run", r.Position)
 		}
 	}
 }
