@@ -241,6 +241,18 @@ func TestAPrunedTimeIsNeverTakenForALaterOne(t *testing.T) {
 	}
 }
 
+func TestReadsResumeOnceADescriptorIsMended(t *testing.T) {
+	f := newArchivedFixture(t, 1)
+	f.grow(150)
+	for _, damaged := range []bool{true, false} {
+		f.bucket.Object(f.objects("/segments/")[0])[30] ^= 1
+		err := finish(NewPastBalance(f.anchor(f.accounts[0]), AtTime(f.records[500].Time)).Step, f.view)
+		if damaged && !archive.IsLost(err) || !damaged && err != nil {
+			t.Fatalf("the read gave %v; the descriptor is damaged: %t", err, damaged)
+		}
+	}
+}
+
 func TestAnOutageIsNeverTakenForAnAbsence(t *testing.T) {
 	f := newArchivedFixture(t, 1)
 	f.grow(150)
