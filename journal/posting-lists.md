@@ -49,7 +49,7 @@ A cached page takes 8 ms in the server before it is encoded, mostly in five syst
 
 - A statement with no start and an archived end time was refused as reversed. The property test missed that, because it gave every step the archive, while a server first tries without. The outside checker and the simulator both found it.
 - The simulator found an older bug: a flipped bit in an account's id reached readers of the log through a transaction's legs.
-- A bit that flipped before a page had its checksum gave a list that looked intact. Now each list has an additive digest of its postings, and each sealed page is decoded and checked against it. Making every list twice would have doubled the reads too.
+- A bit that flipped before a page had its checksum gave a list that looked intact. Now each list has an additive digest of its postings, and each sealed page is decoded and checked against it. Making every list twice would have doubled the reads too. The audit adds about a third: in three alternate runs on a busy machine, a uniform transfer took 485, 531 and 565 ns with it, and 379, 389 and 414 ns without.
 - The mutant in which a gap proves that an id never ran survived, until its test looked up the ids inside the gap.
 
 ## Left open

@@ -11,9 +11,10 @@ func TestAnOvertakenBatchIsSentAgain(t *testing.T) {
 		gap, took time.Duration // between the two batches, and until the second is answered
 		resends   int
 	}{
-		"lost":             {gap: 200 * ms, took: 10 * ms, resends: 1},
-		"barely overtaken": {gap: 20 * ms, took: 10 * ms},
-		"on a full link":   {gap: 200 * ms, took: 300 * ms},
+		"lost":                     {gap: 200 * ms, took: 10 * ms, resends: 1},
+		"lost, and soon overtaken": {gap: 100 * ms, took: 10 * ms, resends: 1},
+		"barely overtaken":         {gap: 20 * ms, took: 10 * ms},
+		"on a full link":           {gap: 200 * ms, took: 300 * ms},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)

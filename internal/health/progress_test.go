@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
@@ -266,6 +267,10 @@ func TestAGatewayThatForwardedNothingMustStillProveItsShare(t *testing.T) {
 	if rate := b.gatewayBreaker.proof.BytesPerSecond; rate < share {
 		t.Errorf("its trial is at %d bytes a second", rate)
 	}
+	b.passEarlyRounds(load)
+	if bytes := b.awaitTrain(load); float64(bytes) < share*b.tuning.TrialSpan.Seconds() {
+		t.Errorf("its trial's last round has %d bytes", bytes)
+	}
 }
 
 func TestATrialOnAFullLinkEndsEarly(t *testing.T) {
@@ -377,11 +382,24 @@ func TestTrialsOnFullLinksAreSpaced(t *testing.T) {
 
 // Round trips vary by more than an early round lasts, as on a full link. Commits halve after a minute, for good.
 func TestTrialsAllowForJitterOnlyJustAfterCommitsHaveSlowed(t *testing.T) {
+	if lenient := lenientTrials(5e5); lenient[0] > 0 || lenient[1] < 3 || lenient[1] > 6 || lenient[2] > 0 {
+		t.Errorf("trials that allowed for jitter, by minute: %v", lenient)
+	}
+}
+
+func TestTrialsThatAllowForJitterBackOffWhileNothingCommits(t *testing.T) {
+	knownbug.Open(t, "known-trials-do-not-back-off-in-a-stall")
+	if lenient := lenientTrials(0); lenient[1]+lenient[2] < 3 || lenient[1]+lenient[2] > 6 {
+		t.Errorf("trials that allowed for jitter, by minute: %v", lenient)
+	}
+}
+
+// lenientTrials counts the trials that allow for jitter, by minute.
+func lenientTrials(laterRate int64) (lenient [3]int) {
 	b := newBench(false)
-	var lenient [3]int // by minute
 	for ; b.now < start+3*time.Minute; b.now += tick {
 		minute := (b.now - start) / time.Minute
-		b.committing(1e6 >> min(minute, 1))()
+		b.committing([3]int64{1e6, laterRate, laterRate}[minute])()
 		b.peers[1].Progress.Request = TrialRequest{Number: uint64((b.now - start) / b.tuning.TrialPause), BytesPerSecond: 1e6, LinksAreFull: true}
 		for _, slot := range []vsr.Slot{1, 2} {
 			b.peers[slot].Echo = b.now - ms - b.now/tick%8*10*ms
@@ -391,9 +409,7 @@ func TestTrialsAllowForJitterOnlyJustAfterCommitsHaveSlowed(t *testing.T) {
 			lenient[minute]++
 		}
 	}
-	if lenient[0] > 0 || lenient[1] < 3 || lenient[1] > 6 || lenient[2] > 0 {
-		t.Errorf("trials that allowed for jitter, by minute: %v", lenient)
-	}
+	return lenient
 }
 
 func TestATrialFailsIfAnyOfItsFramesIsLost(t *testing.T) {

@@ -20,14 +20,15 @@ func TestAPrimaryThatStarvesOneFollowerAndWaitsForASlowOneHandsOver(t *testing.T
 		wantTrial bool
 		want      Reason
 	}{
-		"slow execution":        {fault: status.SlowExecution, heldFor: 700 * ms, wantTrial: true, want: LinksAreSlow},
-		"slow disk":             {fault: status.SlowDisk, heldFor: 700 * ms, wantTrial: true, want: LinksAreSlow},
-		"no better successor":   {fault: status.SlowDisk, heldFor: 700 * ms, fails: true, wantTrial: true},
-		"the quorum is sound":   {heldFor: 700 * ms},
-		"the quorum copes":      {fault: status.SlowDisk, heldFor: 200 * ms},
-		"only its beacons pass": {fault: status.SlowDisk, heldFor: 700 * ms, silence: time.Minute, wantTrial: true, want: LinksAreSlow},
-		"the follower is dead":  {fault: status.SlowDisk, heldFor: 700 * ms, silence: time.Minute, dead: vsr.SetOf(1)},
-		"entries trickle in":    {fault: status.SlowDisk, heldFor: 700 * ms, trickle: 100, wantTrial: true, want: LinksAreSlow},
+		"slow execution":          {fault: status.SlowExecution, heldFor: 700 * ms, wantTrial: true, want: LinksAreSlow},
+		"slow disk":               {fault: status.SlowDisk, heldFor: 700 * ms, wantTrial: true, want: LinksAreSlow},
+		"no better successor":     {fault: status.SlowDisk, heldFor: 700 * ms, fails: true, wantTrial: true},
+		"the quorum is sound":     {heldFor: 700 * ms},
+		"the quorum barely copes": {fault: status.SlowDisk, heldFor: 500 * ms, wantTrial: true, want: LinksAreSlow},
+		"the quorum copes":        {fault: status.SlowDisk, heldFor: 200 * ms},
+		"only its beacons pass":   {fault: status.SlowDisk, heldFor: 700 * ms, silence: time.Minute, wantTrial: true, want: LinksAreSlow},
+		"the follower is dead":    {fault: status.SlowDisk, heldFor: 700 * ms, silence: time.Minute, dead: vsr.SetOf(1)},
+		"entries trickle in":      {fault: status.SlowDisk, heldFor: 700 * ms, trickle: 100, wantTrial: true, want: LinksAreSlow},
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newBench(true)

@@ -17,7 +17,7 @@ func init() {
 		archiver("overlapping-branch-is-archived", "AnotherBranch",
 			patch{"archive/write.go", `other != s.Range &&`, `false &&`}),
 		archiver("pruning-takes-retained-segments", "Pruning",
-			patch{"archive/prune.go", `range BlobsOf(m) {`, `range m.State() {`}),
+			patch{"archive/prune.go", `range BlobsOf(m) {`, `range m.State() {`}, patch{"archive/prune.go", `return claimed[name]`, `return claimed == nil`}),
 		archiver("pruning-ignores-claims", "RacesASnapshot",
 			patch{"archive/claim.go", `claimed[a.BlobName(ref)] = true`, `claimed[a.BlobName(ref)] = false`}),
 		archiver("snapshot-ignores-a-pruning", "RacesASnapshot",
