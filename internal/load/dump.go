@@ -19,6 +19,7 @@ import (
 // DumpOptions limit what [Dump] reads. The zero value reads everything.
 type DumpOptions struct {
 	From     uint64        // the first position
+	Stride   uint64        // if not zero, one record in every so many before From is read too
 	Accounts uint64        // how many balances
 	Timeout  time.Duration // how long to wait for a replica that answers nothing; the default is 30 s
 }
@@ -86,7 +87,7 @@ func (d *dump) run(ctx context.Context, options DumpOptions) (err error) {
 		return err
 	}
 	if options.From > 1 {
-		if err := d.recordExpiry(ctx); err != nil {
+		if err := d.recordEarlier(ctx, options); err != nil {
 			return err
 		}
 	}
@@ -107,14 +108,18 @@ func (d *dump) cut(ctx context.Context) error {
 	return errors.New("reading the latest cut")
 }
 
-// recordExpiry records how much history has expired, which a dump from a later position would not
-// learn. The checker accepts that an id has expired only if a replica said so.
-func (d *dump) recordExpiry(ctx context.Context) error {
+// recordEarlier records how much history has expired, which a dump from a later position would not
+// learn. The checker accepts that an id has expired only if a replica said so. It also records the samples that options ask for.
+func (d *dump) recordEarlier(ctx context.Context, options DumpOptions) error {
 	w, err := d.plan.recorder(recording.Witness{Name: fmt.Sprintf("horizon-%d", d.slot)})
 	if err != nil {
 		return err
 	}
-	return w.close(follow(ctx, d.client, d.script, 1, 1, w.page))
+	for position := uint64(1); position < options.From && err == nil; position += cmp.Or(options.Stride, options.From) {
+		d.watchdog.Reset(d.timeout)
+		err = follow(ctx, d.client, d.script, position, position, w.page)
+	}
+	return w.close(err)
 }
 
 func (d *dump) record(write func()) {

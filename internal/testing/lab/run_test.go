@@ -42,7 +42,7 @@ func TestRuns(t *testing.T) {
 	names := []string{
 		"moving-target", "amnesia", "site-fire", "rebuild-20g", "chaos", "zombie",
 		"second-failure", "payments", "rolling-wipe", "power-cut", "rebuild", "failover", "steady", "hostile/strangers",
-		"wrong-clocks",
+		"wrong-clocks", "rebuild-2tb",
 	}
 	if testing.Short() {
 		names = []string{"chaos", "zombie", "rebuild"}
@@ -52,6 +52,7 @@ func TestRuns(t *testing.T) {
 	}
 	run("a step that never fires", testAStepThatNeverFires)
 	run("every disk forgets", testBeyondThePromises)
+	run("a machine that fills", testAFullMachineCutsTheLoad)
 	run("interrupted", testAnInterruptedRunLeavesNothing)
 	runs.Wait()
 }
@@ -94,6 +95,16 @@ func testAStepThatNeverFires(t *testing.T, options Options) {
 	report := runSmall(t, options, "steady", "preload.size=0", `step=[{when="voters == 6", timeout="100ms"}]`)
 	if report.Passed || len(report.Violations) > 0 || !strings.Contains(strings.Join(report.Failures, ""), "did not fire") {
 		t.Error(report.verdict())
+	}
+}
+
+func testAFullMachineCutsTheLoad(t *testing.T, options Options) {
+	report := runSmall(t, options, "rebuild-2tb", "preload.generated.keep_free=1000TB", "preload.generated.skipped_writes=2", "load.rate=3000000")
+	if len(report.Failures) != 1 || !strings.Contains(report.Failures[0], "the load was cut") || len(report.Violations) > 0 {
+		t.Error(report.verdict())
+	}
+	if rate := report.Phases["after"].Rate; rate > 500 || !report.Rebuilds[0].Finished {
+		t.Errorf("the rebuild must end, under a hundredth of the load; the rate was %.0f", rate)
 	}
 }
 

@@ -43,6 +43,7 @@ func TestEveryScenarioReadsAndItsTargetsHaveFigures(t *testing.T) {
 			t.Fatal(err)
 		}
 		r := &Report{Phases: map[string]*Phase{}, Rebuilds: []*Rebuild{{Seconds: 1}, {}, {}}, Restarts: []Restart{{}}, Replicas: []Replica{{}}, Capacity: 1}
+		r.Rebuilds[0].Milestones = []Milestone{{Copied: 1}}
 		r.Applied = map[string]int64{"holds": 1, "posts": 1, "cuts": 1}
 		for _, step := range s.Steps {
 			r.Phases[step.Phase] = &Phase{PrimarySite: "east", Sites: map[string]load.Summary{"east": {}, "west": {}, "south": {}}}

@@ -57,7 +57,7 @@ func formatBytes(bytes int64) string {
 
 // tables returns the parts of the report that have any rows.
 func (r *Report) tables() []*table {
-	tables := []*table{r.phaseTable(), r.diskWorkTable(), r.climbTable(), r.rebuildTable(), r.replicaTable(), r.promiseTable(), r.targetTable()}
+	tables := []*table{r.phaseTable(), r.diskWorkTable(), r.climbTable(), r.rebuildTable(), r.milestoneTable(), r.replicaTable(), r.promiseTable(), r.targetTable()}
 	return slices.DeleteFunc(tables, func(t *table) bool { return len(t.Rows) == 0 })
 }
 
@@ -162,6 +162,9 @@ func (r *Report) caveats() []string {
 		caveats = append(caveats, fmt.Sprintf(
 			"Preloaded with %s operations: %s in %s segments and %s of state, shared by hard link. A rebuilder's copy is its own.",
 			formatNumber(float64(p.Operations)), formatBytes(p.SegmentBytes), formatNumber(float64(p.Segments)), formatBytes(p.StateBytes)))
+	}
+	if g := r.Preload.Generated; g != nil {
+		caveats = append(caveats, g.String())
 	}
 	if e := r.Emulator; e != nil {
 		caveats = append(caveats, fmt.Sprintf(
