@@ -46,4 +46,4 @@ Sorting and hashing the holds takes that long. Meanwhile no history was written,
 Three changes mended that, and were measured only together. Hashing takes its turn in the one queue of the disk's work, which also deleted two locks. Writes of history overtake it once they pile up. A cut's checkpoint does not count against the regular ones.
 The slowest commit during such a cut then took 60 and 45 ms, against 45 and 56 ms under the same load without one. `TestExecutionDoesNotWaitForACut` holds the last two rules.
 
-A cut still stalls execution if two regular checkpoints fall due before it is written. By extrapolation, 550,000 transfers a second would reach that at about 50 million accounts.
+A cut then still stalled execution if two regular checkpoints fell due before it was written. Hashing has since got [a lane of its own, and more checkpoints may wait](delta-checkpoints.md).
