@@ -9,6 +9,8 @@ const (
 	// FirstWindowSpan is how much of the recent load a view's first window holds besides. Without
 	// that, a failover between sites 80 ms apart lost over twice as many writes.
 	FirstWindowSpan = 150 * time.Millisecond
+	// The first window falls to laggingQuorumBytes if the quorum has to catch up, since a faster quorum carried that load.
+	laggingQuorumBytes = 16 << 10
 	// maxWindowBytes bounds the memory that unexecuted entries hold.
 	maxWindowBytes = 16 << 20
 	// slowStartGain quadruples the window in each round trip.
@@ -140,8 +142,15 @@ func (w *Window) earned(p proposal, latency time.Duration) float64 {
 
 // Tick lets the window decay. So the window shrinks when the cluster slows down, but not when clients pause.
 func (w *Window) Tick(now, elapsed time.Duration) {
-	if len(w.unconfirmed) > 0 && !w.rests(now-w.unconfirmed[0].at) {
+	if len(w.unconfirmed) == 0 {
+		return
+	}
+	wait := now - w.unconfirmed[0].at
+	if !w.rests(wait) {
 		w.bytes *= max(1-float64(elapsed)/float64(w.span()), 0)
+	}
+	if noneConfirmed := w.latestLatency == 0; noneConfirmed && wait > levelDelay {
+		w.bytes = min(w.bytes, laggingQuorumBytes)
 	}
 }
 

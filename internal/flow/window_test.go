@@ -50,8 +50,11 @@ func TestTheWindowSettlesAtWhatIsConfirmedInItsSpan(t *testing.T) {
 			confirmed += batchesPerTick
 			p.Confirm(p.now, confirmed)
 		}
+		// The window rises at each confirmation and decays at each tick, so take the mean of the two.
+		peak := p.Bytes()
+		p.tick()
 		want := int(time.Duration(batchesPerTick*pathBatchBytes) * p.span() / tick)
-		if got := p.Bytes(); got < want || got > want+2*int(batchesPerTick)*pathBatchBytes || p.span() > tuning.WindowSpan*3/2 {
+		if got := (peak + p.Bytes()) / 2; got < want*99/100 || got > want*101/100 || p.span() > tuning.WindowSpan*3/2 {
 			t.Errorf("at %d batches a tick the window is %d bytes and spans %v, want about %d bytes", batchesPerTick, got, p.span(), want)
 		}
 	}
@@ -85,12 +88,14 @@ func TestTheWindowIsCapped(t *testing.T) {
 
 func TestANewPrimaryWhoseQuorumLagsBeginsWithASmallWindow(t *testing.T) {
 	const bytesPerSecond = 10 << 20
-	p := path{Window: NewWindow(tuning, bytesPerSecond)}
-	for range 5 * time.Second / tick {
-		p.tick()
-	}
-	if p.UnconfirmedBytes() > bytesPerSecond/6 || p.Bytes() > 16<<10 {
-		t.Errorf("nothing was confirmed, %d bytes were proposed, and the window is %d bytes", p.UnconfirmedBytes(), p.Bytes())
+	for opening, small := range map[time.Duration]bool{levelDelay / 2: false, 2 * levelDelay: true} {
+		p := path{Window: NewWindow(tuning, bytesPerSecond)}
+		for range opening / tick {
+			p.tick()
+		}
+		if p.UnconfirmedBytes() > bytesPerSecond/6 || (p.Bytes() <= 16<<10) != small {
+			t.Errorf("nothing was confirmed in %v, %d bytes were proposed, and the window is %d bytes", opening, p.UnconfirmedBytes(), p.Bytes())
+		}
 	}
 }
 
