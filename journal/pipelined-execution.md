@@ -1,4 +1,4 @@
-# Execution stays on one goroutine: a pipeline gained a tenth in a benchmark, and nothing in a cluster
+# Execution stays on one goroutine: two pipelines gained in a benchmark, and nothing in a cluster
 
 **Status: current.**
 
@@ -52,3 +52,32 @@ Sharing the decoding gained nothing at all. A share is about 130 µs of work, wh
 
 Not merged. It adds concurrency to the code that must never pay twice, and makes a reader of balances wait for five times as many operations, for no gain that a client saw.
 A next attempt should have machines of their own for the replicas, and lasting threads that stay on their cores and do not sleep between pieces.
+
+## A second attempt, across whole groups
+
+[This patch](pipelined-execution-across-groups.patch) applies to 3fb53708. It came after [execution was made cheaper](cheaper-execution.md), and changes no stored byte and no hash.
+
+- Three goroutines last for a whole backlog. One decodes and deduplicates a group of 32 KiB, one decides the group before, and one records and indexes the group before that.
+- Only 32 bytes of a transfer go to the deciding core, and 16 come back. Both are prefetched.
+- One table of ids covers the backlog, so no search waits for the index.
+- It runs only for six or more groups of nothing but transfers, and only while no hold is open. Entries of 10 cost what they did.
+- The simulator runs the same stages in a random order. 85 of 300 seeds reached them, and all passed. A test compares receipts and hashes with serial execution, and kills three mutants.
+
+| 32 virtual cores, on a busy host | Serial | Pipelined |
+|---|---|---|
+| `BenchmarkBacklog`, ns a transfer | 799, 573, 611 | 482, 425, 439 |
+| `capacity` in memory, unchecked, million a second | 1.28, 1.34, 1.37 | 1.37, 1.38, 1.36 |
+
+Timers in an earlier draft gave these ns a transfer, in calls of 8,000 on a very busy machine. Deciding stayed at 45% of the serial time, far from the prototype's tenth.
+
+| | In all | Planning | Deciding | Recording |
+|---|---|---|---|---|
+| One goroutine | 449, 440 | | | |
+| Deciding apart | 405, 399 | 201, 185 | 203, 211 | 150, 145 |
+| All three apart | 316, 293 | 181, 178 | 210, 199 | 179, 173 |
+
+**The cluster's figures say nothing of the pipeline, because a counter showed that it executed almost nothing at the top of the climb.** It ran only while the queue was short.
+The likely cause is that entries grow with the queue, so that a job of 512 KiB has fewer than six of them. We did not confirm that.
+
+Not merged: it takes a quarter more processor time, makes readers of balances wait longer, and no client has seen a gain.
+The next step is to let a group end inside an entry, as the first patch does, or to give a backlog larger jobs. Count how much goes through the pipeline before timing a cluster.
