@@ -66,7 +66,7 @@ No change alters a stored byte, a hash or a check of memory. These are ns a tran
 
 ## Gaps under overload
 
-We traced one gap of 2.5 s with a view change. Every process was in the kernel's direct reclaim, because the machine was out of memory. The climbs above had no gap over 43 ms, but they ended about when retention begins.
+We traced one gap of 2.5 s with a view change. Every process was in the kernel's direct reclaim, because the machine was out of memory. The climbs above had no gap over 43 ms, but they ended about when retention begins. Separate work found that later gaps came from every replica waiting at one checkpoint for a thinning.
 
 ## Not done
 
