@@ -90,5 +90,6 @@ d4d7313b made thinning parallel. Execution now also keeps step with a thinning t
 `TestAFastLogWaitsForAThinningALittleAtATime` shows the effect. Keeping step from an eighth of the interval was worse than not at all: on a very busy machine, where the parallel thinning was in time, it caused gaps of 235 and 349 ms, against 55 and 60.
 
 **Not shown:** that goodput stays at capacity on real processes. Every later run was on a machine so busy that the load generator fell seconds behind. Offered 1.6 to 2.5 million transfers a second there, no view changed, and the longest gap was 0.48 s.
-`retry-storm`, `noisy-neighbour`, `calm-after-overload` and `overload-then-failure` passed once each with late drafts of the window. At d036919d, while the link emulator ran 27 to 42 ms late at p99, two of the three that were run failed.
-`retry-storm` had a p99 of 1,032 ms, where 1,000 are allowed, and `calm-after-overload` acknowledged no write for 15 s. Neither failure was traced.
+`retry-storm`, `noisy-neighbour`, `calm-after-overload` and `overload-then-failure` passed once each with late drafts of the window. At d036919d, while the link emulator ran 27 to 42 ms late at p99, three of the four failed, and `noisy-neighbour` missed its target for p99.
+`retry-storm` had a p99 of 1,032 ms, where 1,000 are allowed. `calm-after-overload` acknowledged no write for 15 s.
+In `overload-then-failure`, a replica called the cluster available for 5 s while it failed writes. None of these failures was traced.

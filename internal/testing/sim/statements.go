@@ -108,7 +108,7 @@ func (w *world) readStatementPage(p *process, s *statementRead) {
 			}
 			w.checkStatementPage(p, s, page, anchor.At)
 			s.cursor, s.ended = page.Cursor, page.Finished()
-			if next := pick(w.rand, p, pick(w.rand, w.machines...).process); next != nil && !next.dead && !s.ended {
+			if next := pick(w.rand, p, pick(w.rand, w.machines...).process); next != nil && !s.ended {
 				w.readStatementPage(next, s)
 			}
 		})
