@@ -37,7 +37,7 @@ The chosen design takes the patch's structure, but sends only what 21020fdc unde
 |---|---|---|
 | A live follower is served or not. The primary is failing if most are not, or if writes are late and the served that keep pace are too few. | The four reasons | A primary that starves followers on TCP; a thin follower of a bare quorum |
 | A trial is rounds of canaries, in slow start. | Trains, pilots, and replies that overtook entries | |
-| Jitter earns slack only while commits are a third below their usual rate. | The back-off and its three exceptions | |
+| Jitter earns slack only while commits are a third below their usual rate. | A second reason, for a replica's own trial | |
 | One kind of breaker guards both leading and taking clients. A former primary is tested once. | | A thin former primary |
 | A follower that reaches more members may succeed although it lags. | | A primary that hears only a lagging follower |
 
@@ -52,6 +52,9 @@ So `internal/health` shrank only from 2,993 lines to 2,837, where the aim was a 
 - **Dropping the rule that a crawling loop needs no comparison.** A replica at 5% of its processor hears no peer in time, and kept its clients for 5.1 s.
 - **Counting a long turn of the loop as busy execution.** That replaced [a primary with many short pauses](bugs/stall-stuttering-primary-is-replaced-late.md). But with every processor overloaded, each primary in turn was called slow, whether the limit was 100 or 300 ms. The length of a turn does not tell a pause from work. The processor time of the process might.
 - **Testing a bare quorum's primary over the connection for bulk data.** Where only the connection for entries was full, the two replicas took turns to lead, and a third never regained its vote.
+- **Dropping the back-off of trials with slack.** While nothing commits, [they never ended](bugs/known-trials-do-not-back-off-in-a-stall.md).
+- **Relying on late links to show a slow processor.** Once proposals were paced, a primary at 90% of its processor served its followers in time, and refused writes for good. A late loop now counts against execution that is slower than a quorum's, however idle.
+- **Forgetting a passed trial if the symptom was absent at that tick.** A crawling primary then needed a second trial, and 5.2 s.
 - **A wrong guess: that the detector caused the misses.** With nothing else changed, the new rules missed 19 runs, as the old ones did. [The misses had other owners](grey-score.md#the-misses).
 
 ## On real TCP

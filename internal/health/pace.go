@@ -65,6 +65,7 @@ type executionCheck struct {
 	watch         stopwatch
 	delay         time.Duration // from an entry's commit to its execution, or a write's wait for the loop if that is longer
 	late          bool
+	loopLate      bool          // the wait for the loop alone is late
 	turn          time.Duration // the time since the last tick, which is how long the loop takes to come round
 	busyTotal     time.Duration // the last [Sample.ExecutionBusy]
 	busyShare     float64       // a moving average of the share of the time that execution is busy
@@ -76,8 +77,9 @@ type executionCheck struct {
 }
 
 func (c *executionCheck) measure(now, elapsed, tick time.Duration, tuning Tuning, s *Sample) {
-	c.turn = elapsed
-	c.delay = max(c.watch.read(now, uint64(s.State.Commit.Index), uint64(s.Applied)), turnsPerWrite*(c.turn-tick))
+	loopDelay := turnsPerWrite * (elapsed - tick)
+	c.turn, c.loopLate = elapsed, loopDelay > tuning.Late
+	c.delay = max(c.watch.read(now, uint64(s.State.Commit.Index), uint64(s.Applied)), loopDelay)
 	if elapsed > 0 {
 		share := min(max(s.ExecutionBusy-c.busyTotal, 0).Seconds()/elapsed.Seconds(), 1)
 		c.busyShare = movingAverage(c.busyShare, share, elapsed, tuning.Patience/2)
@@ -92,7 +94,8 @@ func (c *executionCheck) judge(elapsed time.Duration, tuning Tuning, voter bool,
 	// A loop that is this slow cannot keep track of its peers, so it needs no comparison.
 	// By default the limit is the election timeout, the stall after which a primary proposes nothing until a quorum answers.
 	crawling := c.turn > tuning.Patience*4/9
-	symptom := crawling || slower && c.late && c.busyShare > minBusyShare
+	holdsWritesUp := c.loopLate || c.late && c.busyShare > minBusyShare
+	symptom := crawling || slower && holdsWritesUp
 	// A loop that runs only for moments crawls at one tick of each, and a trial may end at any of the others.
 	c.crawlShowsFor = max(c.crawlShowsFor-c.turn, 0)
 	if crawling {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/status"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
@@ -388,7 +387,6 @@ func TestTrialsAllowForJitterOnlyJustAfterCommitsHaveSlowed(t *testing.T) {
 }
 
 func TestTrialsThatAllowForJitterBackOffWhileNothingCommits(t *testing.T) {
-	knownbug.Open(t, "known-trials-do-not-back-off-in-a-stall")
 	if lenient := lenientTrials(0); lenient[1]+lenient[2] < 3 || lenient[1]+lenient[2] > 6 {
 		t.Errorf("trials that allowed for jitter, by minute: %v", lenient)
 	}

@@ -177,12 +177,15 @@ func (p *Progress) candidatePassed(now time.Duration, reason Reason) bool {
 	s := &p.succession
 	asked, result := &s.attempts[s.candidate], p.peers.Peer(s.candidate).Progress.Result
 	answered := result.Number == asked.Number
-	if !answered && now-asked.at < 2*p.tuning.Patience+3*p.peers.usualRTT(s.candidate) { // each early round takes a round trip
+	passed := answered && result.Passed
+	// A symptom may come and go from tick to tick, so a pass is kept for a while.
+	reasonLapsed := reason == "" || reason == LinksAreSlow && !asked.LinksAreFull
+	pending := !answered || passed && reasonLapsed
+	if pending && now-asked.at < 2*p.tuning.Patience+3*p.peers.usualRTT(s.candidate) { // each early round takes a round trip
 		return false
 	}
 	s.awaiting, asked.at, asked.unanswered = false, now, !answered
 	provedBetter := asked.LinksAreFull && asked.BytesPerSecond >= clearlyMore(p.throughput())*8/9
-	passed := answered && result.Passed
 	if passed && (reason == "" || reason == LinksAreSlow && !provedBetter) {
 		*asked = attempt{} // the primary has recovered meanwhile, so this candidate may be asked again at once
 		return false

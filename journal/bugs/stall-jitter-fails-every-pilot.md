@@ -18,7 +18,7 @@ A first version asked only for heavy jitter. At a mean of 60 ms it deposed sound
 **Cost.** A gateway whose link is full and also jitters may send a whole train every 3 s, as it did before there were pilots. If links jitter and commits have clearly slowed, each follower may send
 a train of up to 0.4 s over full links: at most five in the first minute, and then one a minute.
 
-**Since then,** [trials use canaries](../judge-the-primary-by-its-service.md), and their early rounds take the pilot's place. The back-off is gone: the extra time ends as the memory of the higher rate fades, about 20 s after commits have halved.
+**Since then,** [trials use canaries](../judge-the-primary-by-its-service.md), and their early rounds take the pilot's place. The extra time also ends as the memory of the higher rate fades, about 20 s after commits have halved.
 
 **What remains.** A primary whose link falls to half of the need is mostly replaced in about 3 s, at a mean delay of up to 60 ms. If the link keeps 85%, or if the load rises to meet a thin link, commits do not slow clearly.
 From a mean of 25 ms, the handover is then late, or does not come.
