@@ -66,6 +66,8 @@ type Tuning struct {
 	WindowSpan time.Duration
 	// MaxFollowerLag is the time to catch up at which [Credit] holds the spare, or [NoLagBound].
 	MaxFollowerLag time.Duration
+	// LeastSparePace is the bytes a second below which writes wait for no spare. Zero means [MinSparePace].
+	LeastSparePace float64
 
 	// MaxTickGap is the longest gap between two ticks that counts as work, and not as a pause of the process.
 	MaxTickGap time.Duration
