@@ -37,7 +37,9 @@ func (c *stallCheck) update(now time.Duration, tuning Tuning, s *Sample, refusin
 		c.waitingSince = 0
 	}
 	// The primary's entries outlast their callers, so a stall still shows after all callers have given up.
-	if s.GatewayWait > 0 || s.HeldFor > 0 && s.Applied < s.State.Head.Index {
+	unexecuted := s.HeldFor > 0 && s.Applied < s.State.Head.Index
+	// A write that is refused because it would wait too long counts as waiting.
+	if s.GatewayWait > 0 || unexecuted || s.RefusesLate {
 		c.waitingAt = now
 		if c.waitingSince == 0 {
 			c.waitingSince = now
