@@ -18,6 +18,11 @@ But single runs are chaotic: a change of a few bytes in the beacon flipped three
 |---|---|---|---|---|---|
 | 21020fdc | 18 | 3 | 3,517 | 1 | 0 |
 | 0286c766 | 22 | 6 | 3,871 | 1 | 0 |
+| 70fd6a37, with resends after 150 ms | 19 | 6 | 3,804 | not run | not run |
+| c489dd29 | 12 | 4 | 6,028 | 1 | 0 |
+| c489dd29, with clients that hedge | 4 | 3 | 4,705 | 1 | 0 |
+
+The aim was at most four misses, and no stall. No other set of seeds has been run.
 
 ## Its cost
 
@@ -26,9 +31,13 @@ Ending a run once it has long been clean would save two thirds, and was rejected
 
 ## The misses
 
-| Cause | Seeds | What became of them |
+These are the misses at c489dd29. Clients that hedge miss only 1059, 1074, 1113 and 1126.
+
+| Cause | Seeds | Remark |
 |---|---|---|
-| A forwarded batch or its answer was lost. | 1013, 1023, 1031, 1058, 1079, 1092, 1114, 1118, 1119, 1121, 1138 | [Gateways resend.](bugs/stall-lost-answers-depose-no-primary.md) With 30% lost, a single write can still use up its second. |
-| A new primary slows writes for about 3 s, for spares that have lagged since the handover. | 1009, 1035, 1057, 1126, 1133 | This is [the rule for spares](bugs/stall-blocked-spares-slow-a-new-primary.md). |
-| The primary holds writes to the pace of a slow spare. | 1020, 1059, 1110, 1113 | That is what `max_follower_lag` asks for. |
-| The first candidate is grey too, and the primary's thin link and pauses delay each trial by over a second. | 1072 | Writes fail for up to 5.8 s. |
+| The primary holds writes to the pace of a slow spare. | 1020, 1059, 1113, 1126; by their faults, 1074 and 1145 too | That is what `max_follower_lag` asks for. It causes every stall of clients that hedge. |
+| Lost frames, or short pauses, fail a few writes. | 1013, 1023, 1092, 1124, 1138, judged by their faults | [Resends](bugs/stall-lost-answers-depose-no-primary.md) can still use up a deadline of a second, and [a primary with short pauses](bugs/stall-stuttering-primary-is-replaced-late.md) may stay. |
+| A primary with a thin inbound link hands over after 4.4 s. | 1141 | Writes fail for 5.07 s. |
+| Not traced. | 1102 | It passes at c5b66911. |
+
+Five earlier misses came from [a new primary's wait for spares](bugs/stall-blocked-spares-slow-a-new-primary.md).
