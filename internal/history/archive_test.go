@@ -253,6 +253,21 @@ func TestReadsResumeOnceADescriptorIsMended(t *testing.T) {
 	}
 }
 
+func TestAnArchiveThatHasNotBegunProvesNoAbsence(t *testing.T) {
+	f := newArchivedFixture(t, 1)
+	f.grow(150)
+	f.reader.Archive.Log[0]++ // as after a restore
+	f.reader.Mark = 0
+	read := func() error { return finish(NewPastBalance(f.anchor(f.accounts[0]), AtPosition(500)).Step, f.view) }
+	if err := read(); err == nil || errors.As(err, new(*storage.ExpiredError)) {
+		t.Errorf("before the restored log's first upload, the read gave %v", err)
+	}
+	_, err := f.reader.Archive.Begin(t.Context(), archive.Origin{Mark: 2, Predecessor: testLog.String(), Shared: f.through()})
+	f.must(err)
+	f.reader.Mark = 2
+	f.must(read())
+}
+
 func TestAnOutageIsNeverTakenForAnAbsence(t *testing.T) {
 	f := newArchivedFixture(t, 1)
 	f.grow(150)
