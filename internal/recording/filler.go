@@ -3,9 +3,10 @@ package recording
 // A Filler is a range of a script's transfers that can be stored without being executed, in any order. Each is applied, and
 // each second one pays back the one before it, so the range leaves every balance as it was. The zero value is empty.
 type Filler struct {
-	First     uint64 `json:"first"` // the number of the first transfer
-	Count     uint64 `json:"count"` // of transfers, which is even
-	MemoBytes int    `json:"memo_bytes"`
+	First       uint64 `json:"first"` // the number of the first transfer
+	Count       uint64 `json:"count"` // of transfers, which is even
+	MemoBytes   int    `json:"memo_bytes"`
+	TimeOrdered bool   `json:"time_ordered"` // all its ids are, whatever the shape's shares
 }
 
 func (f Filler) has(n uint64) bool { return n-f.First < f.Count }

@@ -20,6 +20,9 @@ import (
 type Generated struct {
 	// MemoBytes is the size of their memos. Larger memos mean fewer ids, and so a smaller id index, which is real.
 	MemoBytes int `toml:"memo_bytes"`
+	// TimeOrdered makes all their ids UUIDv7. Otherwise they have the load's mix of ids, and each donor rewrites
+	// the index that it shares with the others, and needs room for its own copy.
+	TimeOrdered bool `toml:"time_ordered"`
 	// Stored writes the same segments as ordinary files, and runs the ordinary binary on them.
 	//
 	// Gain: a baseline that shows what generating changes.
@@ -68,6 +71,9 @@ func (c *cluster) catalogPath() string { return c.workspace.path("catalog") }
 // the replicas that begin with it. A replica that is wiped builds its own on the disk.
 func (l *lab) generate(ctx context.Context, dirs []string) (p Preloaded, err error) {
 	s, g, began := l.scenario, l.scenario.Preload.Generated, time.Now()
+	if l.options.Keep {
+		return p, errors.New("the directories of a generated history last only as long as the run: leave out --keep")
+	}
 	l.progress("opening %d accounts, and generating %s of history", s.Load.Accounts, formatBytes(int64(s.Preload.Size)))
 	data, openings := l.workspace.path("generated"), s.preloadSpec()
 	openings.Bytes = 0
@@ -83,7 +89,7 @@ func (l *lab) generate(ctx context.Context, dirs []string) (p Preloaded, err err
 		return p, err
 	}
 	history, err := generated.Build(ctx, data, generated.Options{
-		Shape: s.Load.Shape, MemoBytes: g.MemoBytes, Bytes: int64(s.Preload.Size),
+		Shape: s.Load.Shape, MemoBytes: g.MemoBytes, TimeOrdered: g.TimeOrdered, Bytes: int64(s.Preload.Size),
 		IndexMemory: openings.IndexMemory, Stored: g.Stored,
 	})
 	if err != nil {
@@ -95,13 +101,13 @@ func (l *lab) generate(ctx context.Context, dirs []string) (p Preloaded, err err
 	p.SegmentBytes += history.Bytes()
 	p.Generated = &GeneratedHistory{g.Stored, g.SkippedWrites, history.SegmentRecords(), diskBytes(indexed), time.Since(began).Seconds()}
 
-	pool := generated.Pool{Dirs: []string{l.workspace.path("pool"), l.memory.path("pool")}, MinBytes: openings.Settings.SegmentBytes / 4}
+	pool := generated.Pool{Dirs: []string{l.workspace.path("pool"), l.memory.path("data/pool")}, MinBytes: openings.Settings.SegmentBytes / 4}
 	err = errors.Join(os.Remove(indexDir(data)), generated.Catalog{History: history, Pool: pool, SkippedWrites: g.SkippedWrites}.Save(l.catalogPath()))
 	for _, dir := range pool.Dirs {
-		err = errors.Join(err, os.Mkdir(dir, 0o700))
+		err = errors.Join(err, os.MkdirAll(dir, 0o700))
 	}
 	for slot, dir := range dirs {
-		own := indexes.path("%s-index", slotWord(slot))
+		own := indexes.path("data/%s", slotWord(slot))
 		err = errors.Join(err, cloneDir(data, dir), cloneDir(indexed, own), linkIndex(own, dir))
 	}
 	if g.Stored {
@@ -109,6 +115,9 @@ func (l *lab) generate(ctx context.Context, dirs []string) (p Preloaded, err err
 	}
 	return p, errors.Join(err, os.RemoveAll(data), os.RemoveAll(indexed))
 }
+
+// freeGenerated deletes the stopped replicas' files in memory, which the checker needs for 2 TB.
+func (l *lab) freeGenerated() error { return os.RemoveAll(l.memory.path("data")) }
 
 func indexDir(dir string) string { return filepath.Join(dir, "index") }
 

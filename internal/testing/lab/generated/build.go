@@ -27,6 +27,7 @@ import (
 type Options struct {
 	Shape       recording.Shape // of the operations that the directory holds already
 	MemoBytes   int
+	TimeOrdered bool  // see [recording.Filler]
 	Bytes       int64 // of all history, including those operations
 	IndexMemory int64 // bytes
 	Stored      bool  // write ordinary files, which need no [FS]
@@ -60,7 +61,7 @@ func Build(ctx context.Context, dir string, o Options) (*History, error) {
 	for _, s := range manifest.Segments {
 		o.Bytes -= s.Size
 	}
-	o.Shape.Filler = recording.Filler{First: uint64(manifest.End()) - 1, MemoBytes: o.MemoBytes}
+	o.Shape.Filler = recording.Filler{First: uint64(manifest.End()) - 1, MemoBytes: o.MemoBytes, TimeOrdered: o.TimeOrdered}
 	h, chunkBytes := newHistory(o.Shape, manifest.Base.Time, settings.SegmentBytes, o.Bytes), int(settings.ChunkBytes)
 
 	group, ctx := errgroup.WithContext(ctx)
