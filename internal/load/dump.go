@@ -115,9 +115,11 @@ func (d *dump) recordEarlier(ctx context.Context, options DumpOptions) error {
 	if err != nil {
 		return err
 	}
-	for position := uint64(1); position < options.From && err == nil; position += cmp.Or(options.Stride, options.From) {
+	err = follow(ctx, d.client, d.script, 1, 1, w.page)
+	for position := options.Stride; position > 0 && position < options.From && err == nil; position += options.Stride {
 		d.watchdog.Reset(d.timeout)
-		err = follow(ctx, d.client, d.script, position, position, w.page)
+		sample := client.LogQuery{From: position, Through: position, Follow: true} // without Through, the replica would send megabytes
+		err = followQuery(ctx, d.client, d.script, sample, position, w.page)
 	}
 	return w.close(err)
 }

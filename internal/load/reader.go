@@ -75,9 +75,14 @@ var errEnough = errors.New("the reader has all that it wants")
 // retries after any other error. It delivers each page as received, so that the checker can find
 // gaps and repeats.
 func follow(ctx context.Context, c *client.Client, script *recording.Script, first, last uint64, deliver func(*recording.Page)) error {
-	page, next := recording.Page{}, first
+	return followQuery(ctx, c, script, client.LogQuery{From: first, Follow: true}, last, deliver)
+}
+
+func followQuery(ctx context.Context, c *client.Client, script *recording.Script, query client.LogQuery, last uint64, deliver func(*recording.Page)) error {
+	page, next := recording.Page{}, query.From
 	for next <= last {
-		err := c.ReadLog(ctx, client.LogQuery{From: next, Follow: true}, func(read client.LogPage) error {
+		query.From = next
+		err := c.ReadLog(ctx, query, func(read client.LogPage) error {
 			records := read.Records
 			page = recording.Page{From: next, Done: recording.Now(), Records: page.Records[:0]}
 			for i := 0; i < len(records) && next <= last; i++ {

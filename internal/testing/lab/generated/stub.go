@@ -114,7 +114,11 @@ func newRing(path string, skippedWrites uint16) (*ring, error) {
 		return nil, err
 	}
 	file, err := disk.Create(filepath.Base(path), vfs.Direct)
-	return &ring{file: file, stride: 1 + int64(skippedWrites)}, err
+	if err != nil {
+		return nil, err
+	}
+	// As in a real download, no write extends the file.
+	return &ring{file: file, stride: 1 + int64(skippedWrites)}, file.Truncate(ringBytes)
 }
 
 func (r *ring) write(p []byte) error {
