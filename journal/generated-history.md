@@ -42,7 +42,7 @@ All of this is in `internal/testing/lab/generated`, which only `ledgerlab` links
 
 ## Measurements
 
-All are from a busy machine with one shared disk. All passed the checker, but for the trials of many segments and of the donors' index, which were not checked.
+All are from a busy machine with one shared disk. All passed the checker, but for the two trials of the donors' index, which were not checked.
 
 **50 GB at the full load,** on 16 cores, with half the old ids random. The preload took 22 s. The rebuilder voted after 126 s, while 5.3 million operations expired, and no write was refused.
 The copy backed off often. Its p99 was 126 ms, and 141 ms before the wipe.
@@ -64,6 +64,8 @@ The copy backed off often. Its p99 was 126 ms, and 141 ms before the wipe.
 So generating changes the median time by 4%, which is less than the noise, and may worsen p99. The large memos do flatter the rebuilder's processor time and memory.
 
 **30,000 segments of 64 KiB,** on four cores at 2,000 transfers a second, were copied at an even pace: 23% after 20 s, 53% after 43 s and 95% after 76 s.
+
+**With kills.** In a copy of 2 GB the rebuilder was killed at 30%, and a donor at 40%. The copy resumed from its stubs, and fetched 1% more than was retained.
 
 ## What 2 TB should need
 
