@@ -331,3 +331,19 @@ func TestSparesThatAreAsGoodAsFailedSetNoPace(t *testing.T) {
 		}
 	}
 }
+
+func TestASpareThatWasTooSlowMustClearlyRecover(t *testing.T) {
+	level := Follower{Lag: Lag{WorkingFor: time.Minute}, Votes: true}
+	c := NewCredit(tuning, 4)
+	for i, step := range []struct {
+		pace           float64
+		lagging, slows bool
+	}{{1.1, true, true}, {0.9, true, false}, {1.1, true, false}, {2, true, true}, {0.9, true, false}, {1.1, false, true}} {
+		spare := level
+		spare.Delay, spare.BytesPerSecond, spare.Lagging = 2*time.Second, step.pace*MinSparePace, step.lagging
+		c.Tick(time.Minute, Activity{Elapsed: tick}, 3, []Follower{level, level, spare, spare})
+		if room := c.Room(time.Minute); room < math.MaxInt != step.slows {
+			t.Errorf("step %d: there is room for %d bytes", i, room)
+		}
+	}
+}
