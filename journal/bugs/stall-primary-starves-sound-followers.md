@@ -27,7 +27,7 @@ A first attempt counted writes that had waited for a third of the target. In one
 **Cost.** Trials in that situation, and a handover if one passes. No format or message changes. One of the 400 seeds from 1001 changed its schedule.
 The rule is narrow on purpose: it does not act if entries still trickle to the sound followers, or if the slow follower does not report a fault.
 
-**It failed on TCP.** An independent tester ran the case on real processes. The kernel dropped large packets from the primary to two followers, and a third follower's flushes took 1.5 s. The primary stayed, and 8 of 423 writes succeeded, with the fix as without it.
+**It failed on TCP.** An independent check ran the case on real processes. The kernel dropped large packets from the primary to two followers, and a third follower's flushes took 1.5 s. The primary stayed, and 8 of 423 writes succeeded, with the fix as without it.
 On TCP the heartbeats wait behind the first lost segment, so the rule takes those followers for silent. A trial build that ignored their silence handed over in 3.7 s, but it would count dead followers too, and was not kept.
 
 **Fix.** That special case has given way to [one rule](../judge-the-primary-by-its-service.md): the primary is failing if writes are late, and too few followers are both served in time and keep pace. A follower is live if its beacons arrive.

@@ -1,14 +1,14 @@
 # A review of the tests that changed with the work on stalls and the archive
 
-**Status: current.** An independent review read every change to an existing test, script, oracle, checker rule and mutant from 0286c766 to d036919d.
+**Status: current.** An independent review read every change to an existing test, script, oracle, checker rule and mutant from 0286c766 to b783b4bb.
 
-## Weaker, and the system fails the earlier limit
+## Weaker, and the system failed the earlier limit
 
 | Test | What was eased | Now |
 |---|---|---|
-| `TestANewPrimaryWhoseQuorumLagsBeginsWithASmallWindow` | 5 s to reach 16 KiB, in place of 1 s | The window was 470 KB after 1 s. |
-| `TestWholeTrainsThatAllowForJitterBackOff` | Its successor halves commits, where there were none | A marked test has the earlier load. [There are 39 trials in two minutes, where 6 are allowed](../bugs/known-trials-do-not-back-off-in-a-stall.md). |
-| The score of hedging clients | 8c9ca2c1 allowed 7 misses and 1 stall, in place of 4 and 0 | Before the new failure detector, 3 of those 7 runs still missed, and seed 1113 still stalled. |
+| `TestANewPrimaryWhoseQuorumLagsBeginsWithASmallWindow` | 5 s to reach 16 KiB, in place of 1 s | The window was 470 KB after 1 s. 3ab0f15a fixed that, and restored the limit. |
+| `TestWholeTrainsThatAllowForJitterBackOff` | Its successor halves commits, where there were none | With the earlier load there were [39 trials in two minutes](../bugs/known-trials-do-not-back-off-in-a-stall.md), where 6 are allowed. c5b66911 fixed that. |
+| The score of hedging clients | 8c9ca2c1 allowed 7 misses and 1 stall, in place of 4 and 0 | The earlier limits are back, **and the last whole run fails them:** 4 runs missed, and 3 stalled. |
 
 ## Weaker, and passing once tightened
 
@@ -26,7 +26,7 @@
 | Test or mutant | Replaced by |
 |---|---|
 | `TestNothingIsSentTwiceWhenMovingWouldNotHelp` | `TestLittleIsSentTwiceWhenMovingWouldNotHelp`. A hedge is a second copy. |
-| `TestTheWindowSettlesAtWhatExecutesInItsSpan` | `TestTheWindowSettlesAtWhatIsConfirmedInItsSpan`, with a band of 2.5% in place of 2%. |
+| `TestTheWindowSettlesAtWhatExecutesInItsSpan` | `TestTheWindowSettlesAtWhatIsConfirmedInItsSpan`, with the same band. |
 | `TestATrialOnAFullLinkEndsWithItsPilot` | `TestATrialOnAFullLinkEndsEarly`, with the same limits. |
 | `TestWholeTrainsThatAllowForJitterBackOff` | `TestTrialsAllowForJitterOnlyJustAfterCommitsHaveSlowed`, and the test above. |
 | The balancer's `TestWhenABusyClientLeavesAFaultyReplica` | The same cases and times with a real client. |
@@ -41,6 +41,10 @@
 - The window's cap is 16 MiB, and the disk forecast counts posting lists. Their tests follow the product.
 - The lab dates its ids within the past year. That lightens thinning, but a stale date had made the load other than its scenarios say. Scenarios with random ids keep the heavy case.
 - Tests of old reads record their gaps, and a new test has the unrecorded gap.
+- A simulated request to a dead process ends at once, as one does whose process dies later.
+- An old read may be refused before the archive's first upload. The simulator accepts that refusal only then.
+- Random seeds wait for a spare however slow it is, as at 0286c766. So only directed tests and the score meet the server's least pace.
+- The lab's checker allows for larger memos, and samples the log, only in a generated history.
 - Tests that lost their marks as known bugs kept their limits.
 - A new lane and a deleted threshold change what every simulator seed draws. So a seed that failed before and passes now shows no fix.
 
