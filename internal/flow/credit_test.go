@@ -338,7 +338,7 @@ func TestASpareThatWasTooSlowMustClearlyRecover(t *testing.T) {
 	for i, step := range []struct {
 		pace           float64
 		lagging, slows bool
-	}{{1.1, true, true}, {0.9, true, false}, {1.1, true, false}, {2, true, true}, {0.9, true, false}, {1.1, false, true}} {
+	}{{0.9, true, false}, {1.1, true, true}, {0.4, true, false}, {1.1, true, false}, {2, true, true}, {0.4, true, false}, {1.1, false, true}} {
 		spare := level
 		spare.Delay, spare.BytesPerSecond, spare.Lagging = 2*time.Second, step.pace*MinSparePace, step.lagging
 		c.Tick(time.Minute, Activity{Elapsed: tick}, 3, []Follower{level, level, spare, spare})
