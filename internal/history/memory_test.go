@@ -9,7 +9,11 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfault"
 )
 
-func TestACorruptIDInMemoryReachesNoReaderOfLegs(t *testing.T) {
+func TestACorruptIDInMemoryReachesNoReaderOfLegs(t *testing.T) { readWithACorruptID(t, false) }
+
+func TestACorruptIDInMemoryReachesNoReaderOfTransfers(t *testing.T) { readWithACorruptID(t, true) }
+
+func readWithACorruptID(t *testing.T, transfers bool) {
 	refused := 0
 	for seed := range uint64(20) {
 		f := newFixture(t, seed, 0)
@@ -18,8 +22,8 @@ func TestACorruptIDInMemoryReachesNoReaderOfLegs(t *testing.T) {
 		}
 		f.must(new(memfault.Injector).Corrupt(f.machine, memfault.Terms, f.Rand))
 		for _, want := range f.records {
-			if want.Op.Kind == ledger.Transfer {
-				continue // the read of a transfer would find the corruption first
+			if isTransfer := want.Op.Kind == ledger.Transfer; isTransfer != transfers {
+				continue // the read of another kind would find the corruption first
 			}
 			got, err := f.machine.RecordsThrough(want.Position, want.Position, 0)
 			if errors.Is(err, storage.ErrDamaged) {
