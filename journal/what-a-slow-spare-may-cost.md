@@ -30,3 +30,17 @@ Waiting then helps only if every fast follower fails. Not waiting in that case w
 ## Where waiting gained nothing
 
 Waiting now ends sooner for a spare that is as good as failed: [one that does under 1.3 Mbit/s, or whose link is blocked](bugs/stall-blocked-spares-slow-a-new-primary.md).
+
+That least pace at first applied only to the spare. Three runs of [the score](grey-score.md) then stalled with clients that hedge, and we took those for the intended price of waiting. A trace showed two faults instead:
+
+- The slow voter also counted as one that had been away, for which no least pace applied. Once that limit began, writes queued, which kept up the overload that justified the limit.
+- A voter near the least pace was first left to fall ten seconds behind, and was then waited for as soon as it crossed that pace.
+
+| Rule | Of the four missing runs, still miss | The credit sweep |
+|---|---|---|
+| Hysteresis for the spare alone | 3 | not run |
+| For every limit, once 3 s have shown the pace | 1 | not finished |
+| And at once if its link is full | 0 | A spare with links at 10% was dropped. |
+| **The same, but only below half of the least pace** | 0 | That point passes. |
+
+Such a voter counts again once it stops lagging, or does twice the least pace. The rule was chosen on those four runs, so they are no fair test of it.
