@@ -21,8 +21,13 @@ But single runs are chaotic: a change of a few bytes in the beacon flipped three
 | 70fd6a37, with resends after 150 ms | 19 | 6 | 3,804 | not run | not run |
 | c489dd29 | 12 | 4 | 6,028 | 1 | 0 |
 | c489dd29, with clients that hedge | 4 | 3 | 4,705 | 1 | 0 |
+| eacbf6fb, which [gives up on very slow voters](what-a-slow-spare-may-cost.md#where-waiting-gained-nothing) | 8 | 1 | 224 | 1 | 0 |
+| eacbf6fb, with clients that hedge | 0 | 0 | 0 | 1 | 0 |
+| eacbf6fb, new seeds | 9 | 3 | 2,788 | not run | not run |
+| eacbf6fb, new seeds, with clients that hedge; stopped after 148 runs | 5 | 1 | 884 | not run | not run |
 
-The aim was at most four misses, and no stall. No other set of seeds has been run.
+The aim was at most four misses, and no stall. Clients that hedge meet it on the seeds that guided the fixes, and **miss it on new seeds** (`-grey-seed-offset 1000`).
+There 2040 and 2111 have a follower with a fifth of its processor, 2037 loses frames, and 2030 and 2127 are late by 0.2 s or less. None was traced.
 
 ## Its cost
 
@@ -35,7 +40,7 @@ These are the misses at c489dd29. Clients that hedge miss only 1059, 1074, 1113 
 
 | Cause | Seeds | Remark |
 |---|---|---|
-| The primary holds writes to the pace of a slow spare. | 1020, 1059, 1113, 1126; by their faults, 1074 and 1145 too | That is what `max_follower_lag` asks for. It causes every stall of clients that hedge. |
+| The primary holds writes to the pace of a slow spare. | 1020, 1059, 1113, 1126; by their faults, 1074 and 1145 too | It caused every stall of clients that hedge, until eacbf6fb. |
 | Lost frames, or short pauses, fail a few writes. | 1013, 1023, 1092, 1124, 1138, judged by their faults | [Resends](bugs/stall-lost-answers-depose-no-primary.md) can still use up a deadline of a second, and [a primary with short pauses](bugs/stall-stuttering-primary-is-replaced-late.md) may stay. |
 | A primary with a thin inbound link hands over after 4.4 s. | 1141 | Writes fail for 5.07 s. |
 | Not traced. | 1102 | It passes at c5b66911. |
