@@ -232,3 +232,13 @@ func TestAFollowerThatHasYetToLearnOfItsLostSeatIsNotCounted(t *testing.T) {
 		t.Errorf("%d vote, and %d more may fail", o.Voters, o.Spare)
 	}
 }
+
+func TestAFollowerWhoseExecutionIsUnprovenIsNoSpare(t *testing.T) {
+	reports := cluster("PFFFF")
+	for _, report := range reports {
+		report.Peers[4].Unproven.Execution = true
+	}
+	if o := Assess(reports...); o.Spare != 1 || o.UnprovenSpare != 1 {
+		t.Errorf("%d more may fail, and %d are unproven", o.Spare, o.UnprovenSpare)
+	}
+}

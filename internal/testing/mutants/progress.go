@@ -22,7 +22,7 @@ func init() {
 		{name: "grey-gateway-keeps-its-clients", tests: sim("GreyFollower"), patches: []patch{
 			{"health/breaker.go", `case blamed && !b.open:`, `case blamed && false:`},
 		}},
-		{name: "spare-behind-a-thin-link-is-no-reason", tests: sim("ThinLinksToTwoFollowers"), patches: []patch{
+		{name: "spare-behind-a-thin-link-is-no-reason", tests: []string{"./internal/health"}, patches: []patch{
 			{"health/service.go", `&& s.WaitsForSpare`, `&& false`},
 		}},
 		{name: "trial-has-no-slow-start", tests: []string{"./internal/health", "-run=EndsEarly"}, patches: []patch{
