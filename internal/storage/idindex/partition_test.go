@@ -2,6 +2,7 @@ package idindex
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -270,6 +271,7 @@ type observedFS struct {
 	vfs.FS
 	reads        atomic.Int64
 	beforeRename func()
+	renaming     sync.Mutex // compactions may finish at once
 }
 
 type observedFile struct {
@@ -283,6 +285,8 @@ func (fs *observedFS) Create(name string, mode vfs.Mode) (vfs.File, error) {
 }
 
 func (fs *observedFS) Rename(from, to string) error {
+	fs.renaming.Lock()
+	defer fs.renaming.Unlock()
 	if do := fs.beforeRename; do != nil {
 		fs.beforeRename = nil
 		do()
