@@ -10,7 +10,7 @@ go run ./cmd/ledgerlab run scenarios/rebuild-2tb.toml
 
 ## The problem
 
-No replica has held 2 TB, and our largest test machine has 32 cores, 100 GB of memory and 50 GB of disk. [The scale model](../docs/lab.md#the-scale-model)
+No replica has held 2 TB, and our largest test machine has 32 cores, 100 GB of memory and 50 GB of disk. [The scale model](../scenarios/README.md#the-scale-model)
 has the right number of segments, but its copy lasts seconds. It cannot show what grows in an hour, while checkpoints and expiry move the target.
 
 ## The options

@@ -30,7 +30,7 @@ Now only a table of up to 65,536 accounts is checked in one step.
 
 ## Copying small segments
 
-The lab's [scale model](../docs/lab.md#the-scale-model) has 32,000 segments in 2 GB. Each cost two requests, two syncs in turn, a run of the index, and a walk over all the others.
+The lab's [scale model](../scenarios/README.md#the-scale-model) has 32,000 segments in 2 GB. Each cost two requests, two syncs in turn, a run of the index, and a walk over all the others.
 Now a blob of one chunk takes one request, and is stored by group commit. Adjacent small segments are indexed as one.
 
 These are single runs, with 1 GB of history and 2,000 transfers a second. The machine had two to three times as much work as cores, so only the ratios mean anything.

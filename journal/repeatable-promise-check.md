@@ -17,7 +17,7 @@ Nobody could repeat the check after a change, because it took a person many hour
 
 ## The decision
 
-[`scripts/promise-check`](../docs/promise-check.md) (00afbee) reads a list of promises and a list of cases, runs every case as a process
+[`scripts/promise-check`](../docs/testing.md#the-promise-check) (00afbee) reads a list of promises and a list of cases, runs every case as a process
 of its own, and adds their reports up into one table.
 
 - **A row is a promise, not a scenario.** Both checkers already count what each of their rules covered, so `promises.toml` only has to say

@@ -25,7 +25,7 @@ The mutants are now run with `go run ./internal/testing/mutants`.
 
 ---
 
-`docs/simulator.md` says what it does. This is why, and what came of it.
+`docs/testing.md` says what it does. This is why, and what came of it.
 
 ## Choices
 

@@ -43,7 +43,7 @@ type runVerb struct {
 	// Gain: a run takes seconds on two cores. At full size, `rebuild` takes minutes and wants 16 cores.
 	// Off because a small run says nothing of speed at full load, and has 10 s instead of 5 for "k more may fail".
 	// Turn it on to try a scenario, or on a small machine.
-	// Journal: journal/checks/review-of-changed-tests.md for that limit. The sizes are in docs/lab.md.
+	// Journal: journal/checks/review-of-changed-tests.md for that limit. The sizes are in docs/testing.md.
 	Small bool `help:"Shrink it to a few seconds on two cores."`
 	JSON  bool `help:"Print the report as one JSON object, on the last line."`
 	Quiet bool `help:"Show no progress."`
@@ -55,20 +55,19 @@ type runVerb struct {
 	// Gain: the recording and the replicas' directories can be examined afterwards. The gain was not measured.
 	// Off because they can take many gigabytes. The recording of a run that broke a promise is kept anyway.
 	// Turn it on to trace a failure.
-	// No journal entry covers it; see docs/lab.md.
+	// No journal entry covers it.
 	Keep bool `help:"Keep the history and the replicas' directories, beside the reports."`
 	// Profile names the phases to profile.
 	// Gain: each replica's CPU and heap profiles. Neither the gain nor the cost was measured.
 	// Off because profiling is extra work in the replicas that are being timed.
 	// Turn it on to find the cause of a missed target.
-	// No journal entry covers it; see docs/lab.md.
+	// No journal entry covers it.
 	Profile []string `placeholder:"PHASE" help:"Take each replica's CPU and heap profiles in this phase."`
 	// Unchecked skips the recording and the check.
 	// Gain: the figures come sooner. The saving was not measured.
 	// Off because the run could lose a write and still pass.
 	// Turn it on only to compare speeds, and say that the figures are unchecked.
-	// No journal entry records the choice of default; see docs/lab.md. journal/cost-of-the-fixes.md shows it in
-	// use.
+	// No journal entry records the choice of default. journal/cost-of-the-fixes.md shows it in use.
 	Unchecked bool `help:"Record and check nothing, for a quick look at the figures."`
 }
 

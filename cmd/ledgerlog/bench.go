@@ -27,13 +27,13 @@ type benchVerb struct {
 	// Gain: `ledgerlab check` can then hold the run against the promises. The gain was not measured.
 	// Off because it needs a directory for the recording, which a run for figures alone does not use.
 	// Turn it on whenever you inject faults.
-	// Journal: journal/check-histories-by-position.md explains the check; docs/checker.md covers the flag.
+	// Journal: journal/check-histories-by-position.md explains the check; docs/testing.md covers the flag.
 	History string `placeholder:"DIR" help:"Record every call, and each replica's final log, for 'ledgerlab check'."`
 	// Shared overrides the refusal of a ledger that already holds operations.
 	// Gain: several runs can use one cluster. The gain was not measured.
 	// Off because the benchmark's writes stay in the ledger.
 	// Turn it on on a test cluster, for a second run or for one run in each site.
-	// No journal entry covers it; see docs/checker.md.
+	// No journal entry covers it; see docs/testing.md.
 	Shared bool `help:"Go ahead though others have used the ledger. What the benchmark writes stays in it."`
 	Child  bool `hidden:"" help:"Be one of the processes that share a large load."`
 	format

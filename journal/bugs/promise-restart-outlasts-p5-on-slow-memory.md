@@ -2,7 +2,7 @@
 
 **Status: partly fixed.**
 
-**How it showed.** [The promise check](../../docs/promise-check.md) broke P5 in `promises/long-darkness` with three and with seven replicas, in `power-cut` with and without watermarks, and in `second-failure`, `worst-restart` and `promises/three-in-a-crowd`.
+**How it showed.** [The promise check](../../docs/testing.md#the-promise-check) broke P5 in `promises/long-darkness` with three and with seven replicas, in `power-cut` with and without watermarks, and in `second-failure`, `worst-restart` and `promises/three-in-a-crowd`.
 The slowest restarts took 10.1 to 20.3 s, most of it to open the directory. Writes then resumed by themselves. The machine was busy, and `long-darkness` with five replicas passed, at 6.0 s.
 [Earlier failures of this kind](../checks/checks-during-the-later-fixes.md#the-promise-check) had been put down to the machine alone.
 

@@ -2,7 +2,7 @@
 
 **Status: current.**
 
-An independent check ran [the outside checker](../../blackbox/README.md) with new seeds as the later fixes landed, and traced the failures of [the promise check](../../docs/promise-check.md).
+An independent check ran [the outside checker](../../blackbox/README.md) with new seeds as the later fixes landed, and traced the failures of [the promise check](../../docs/testing.md#the-promise-check).
 Its author wrote none of the fixes. The machine was starved: its load average had a median of 124 and reached 231, on 32 processors. Its time of day did not step.
 
 **The result.** Only `images-before-shrink`, which aims at [an open fork](../bugs/protocol-a-quorum-of-old-disks-forks.md), lost a write that was promised, or gave a wrong answer.

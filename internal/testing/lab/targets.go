@@ -29,7 +29,7 @@ type Target struct {
 	// Gain: a scenario cannot pass without testing what it is for. The gain was not measured.
 	// Off because most figures depend on the machine.
 	// Turn it on for a target that must be met on any machine.
-	// No journal entry covers it; see docs/lab.md.
+	// No journal entry covers it; see scenarios/README.md.
 	Required bool `toml:"required"`
 }
 

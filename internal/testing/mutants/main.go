@@ -30,7 +30,7 @@ var (
 	// Gain: it shows whether random seeds find a bug that a script catches. The gain was not measured.
 	// Off because one catch is enough, and the seeds take longer.
 	// Turn it on to judge a change to the simulator's generators of faults.
-	// No journal entry or document covers it. docs/simulator.md describes the mutants.
+	// No journal entry or document covers it. docs/testing.md describes the mutants.
 	both   = flag.Bool("both", false, "try the seeds even if a script catches the mutant")
 	write  = flag.String("write", "", "only write one mutant to this directory, for go build -overlay DIR/overlay.json")
 	record = flag.Bool("record", false, "store what caught each mutant in "+killersFile)

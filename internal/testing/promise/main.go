@@ -1,7 +1,7 @@
 //go:build linux
 
 // Command promise checks the ledger's promises on real processes, and prints one
-// table. Run it as scripts/promise-check. docs/promise-check.md describes it.
+// table. Run it as scripts/promise-check. docs/testing.md describes it.
 //
 // promises.toml lists the promises, and the checkers' rules that test each one.
 // cases.toml lists what to run: scenarios of the fault lab, and drills of the
@@ -33,7 +33,7 @@ const (
 
 type commandLine struct {
 	// Quick takes only some of the runs.
-	// Gain: about 8 minutes on 32 cores, against about 80 (docs/promise-check.md).
+	// Gain: about 8 minutes on 32 cores, against about 80 (docs/testing.md).
 	// Off because it leaves cases out.
 	// Turn it on between full checks, but not in place of the check before a release.
 	// Journal: journal/repeatable-promise-check.md, which has no timings.
