@@ -85,7 +85,7 @@ type MembershipChange struct {
 	// Off because an old image still goes by the smaller membership. So the larger cluster tolerates no more old
 	// images than it did before.
 	// Turn it on only if some member cannot keep a watermark, and no disk is ever restored from an image.
-	// No journal entry covers the override; see "Why it is safe" in docs/membership.md.
+	// No journal entry covers the override; see "Changing the members" in docs/protocol.md.
 	AllowUnvouched bool // grow even if some member keeps no watermark
 	// AllowOldDisks is the operator's consent to an addition or a shrinking.
 	// Gain: those changes are always refused without it. There is no gain to measure.

@@ -38,7 +38,7 @@ no longer excuses a process that exits on a full disk. The checker fails a refus
 
 ## The decisions
 
-[docs/disk-space.md](../docs/disk-space.md) describes the result, which landed in 1375dd7. Only the chosen options were built;
+[The manual](../docs/sizing.md#when-disks-fill) describes the result, which landed in 1375dd7. Only the chosen options were built;
 the others were rejected by reasoning.
 
 **Whose disk decides?**

@@ -17,7 +17,7 @@ frames arrive.
 
 ---
 
-[The limits themselves](../docs/ports.md) are in the docs. All figures are single runs, on a 32-core machine that was busy with other work.
+[The limits themselves](../docs/deploying.md#hostile-connections) are in the docs. All figures are single runs, on a 32-core machine that was busy with other work.
 
 ## The problem
 

@@ -19,7 +19,7 @@ import (
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
-// The bounds on one connection that docs/ports.md states.
+// The bounds on one connection that docs/deploying.md states.
 const (
 	anonymousBytes  = 128 << 10
 	connectionBytes = 256 << 10

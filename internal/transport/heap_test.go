@@ -18,7 +18,7 @@ func liveBytes() int64 {
 	return int64(stats.HeapAlloc + stats.StackInuse)
 }
 
-// This measures the process's own memory against docs/ports.md, so it may not run in parallel with another test.
+// This measures the process's own memory against docs/deploying.md, so it may not run in parallel with another test.
 func TestWhatStrangersMakeThePeerPortHoldIsBoundedAndEndsWithTheirConnections(t *testing.T) {
 	const connections, openBytesEach, closedBytes = 32, 128 << 10, 1 << 20
 	target, _ := echoPair(t)

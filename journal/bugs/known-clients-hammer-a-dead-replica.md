@@ -16,5 +16,5 @@ through to an address that is down. They also share each address's queueing dela
 
 **Review.** An independent review found that clients with a broken `Options.Dial` could keep another client from a healthy replica for 10 s, while its calls failed. That is now a second.
 The review also restored the old check that every client is connected again 5 s after the death. One old check remains lost: 500 clients that start together, with no limit in `Options.Dial`,
-make 1,000 needless dials of other replicas if handshakes are slow, where it allowed 100. With such a limit they meet it, and [the API's page](../../docs/api.md#when-responses-are-late) asks a process with many clients to set one.
+make 1,000 needless dials of other replicas if handshakes are slow, where it allowed 100. With such a limit they meet it, and [the API's page](../../docs/api.md#how-the-go-client-fails-over) asks a process with many clients to set one.
 No promise bounds those dials, which are one for each client and replica.

@@ -3,7 +3,7 @@
 **Status: fixed.**
 
 **How it showed.** An independent tester of the promises found it, on real processes: once in a random power cut, and then in 4 of 4 kills that were aimed between the two writes.
-`verify` reported "1 of the two copies of the hard state are intact", and exited with 1. That breaks [D2](../../docs/promises.md). The replica restarted well, and nothing was lost.
+`verify` reported "1 of the two copies of the hard state are intact", and exited with 1. That breaks [D2](../checks/list-of-promises.md). The replica restarted well, and nothing was lost.
 
 **Cause.** Each version of the control file is written to two blocks, one after the other. `verify` took any single copy for damage. Our tests ran `verify` only after kills at random moments, which rarely fall between two writes.
 

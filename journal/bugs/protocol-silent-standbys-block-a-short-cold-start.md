@@ -6,7 +6,7 @@
 The three used to go on after the wait. Now they wait until one more machine answers, or until an operator runs `ledgerlog resume`. No write is lost.
 Three dead standbys block a restart in the same way, with or without `cold_start_wait`, although every member answers.
 
-That breaks [promises](../../docs/promises.md) M3, that a standby never counts toward a restart, and C4, that three vouched disks resume after the wait.
+That breaks [promises](../checks/list-of-promises.md) M3, that a standby never counts toward a restart, and C4, that three vouched disks resume after the wait.
 [The outside checker](../../blackbox/README.md) reports it as `standby-awaited`: `blackbox/run -seed 9146 -only cold-start` drew it once in 17 cold starts.
 
 **Cause.** A roll call that no operator has ordered goes on only if at most two known slots are silent (`fewAreSilent` in `internal/vsr/trust.go`).

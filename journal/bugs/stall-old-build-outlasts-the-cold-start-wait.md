@@ -4,7 +4,7 @@
 
 **How it showed.** It was [an admitted limit](../checks/limits-that-were-never-run.md), which an independent check ran in the simulator. The power fails during `upgrade finalize`,
 and one machine returns on the earlier build. Its process exits when it meets the new version, and a supervisor starts it again, as the systemd unit does after two seconds.
-The other four have vouched disks, and had not resumed after more than six times the wait. That broke [promise](../../docs/promises.md) C4. No write was lost.
+The other four have vouched disks, and had not resumed after more than six times the wait. That broke [promise](../checks/list-of-promises.md) C4. No write was lost.
 
 **Cause.** Each new process answers a poll before it exits, and any answer started the wait for its slot again. Yet a roll call cannot seat that build, and so counts it as silent.
 

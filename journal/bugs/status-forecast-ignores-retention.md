@@ -2,10 +2,10 @@
 
 **Status: fixed.**
 
-**How it showed.** [The page on disk space](../../docs/disk-space.md#the-forecast) admits it, and an independent check ran it in the simulator. With disks of 200 MiB and 20 MiB of retention,
+**How it showed.** [The page on disk space](../../docs/sizing.md#when-disks-fill) admits it, and an independent check ran it in the simulator. With disks of 200 MiB and 20 MiB of retention,
 status said that every disk would be full, and advised keeping less history. `LedgerlogDiskFullWithinHours`, which pages, reads the same number. An operator who follows that advice shortens the duplicate window for no reason.
 
-**The cause.** `diskSpace.updateReport` in `internal/replica/space.go` extended the last hour's growth in a straight line. [The outlook](../../docs/sizing.md#the-outlook) knows where retention ends the growth, but the forecast did not use it.
+**The cause.** `diskSpace.updateReport` in `internal/replica/space.go` extended the last hour's growth in a straight line. [The outlook](../../docs/sizing.md#when-disks-fill) knows where retention ends the growth, but the forecast did not use it.
 
 **The fix.** `headroom.Trends` follows the growth of history beside that of the disk. The straight line holds until history reaches the outlook's final size. After that, only growth that history cannot explain goes on.
 

@@ -3,7 +3,7 @@
 **Status: current.**
 
 A weaker promise is not a fix. So an independent check read every change to the README, `docs/` and `deploy/` between bb8dd17 and e077a52, and compared it with
-[the list of promises](../../docs/promises.md), whose ids this page uses. The check only read: it ran none of the cases below.
+[the list of promises](list-of-promises.md), whose ids this page uses. The check only read: it ran none of the cases below.
 
 No promise about lost writes or wrong answers was weakened. P1, P2, the duplicate window and the answers of a replica with corrupt memory all promise more than they did.
 Some promises about availability had become narrower.

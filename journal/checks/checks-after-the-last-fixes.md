@@ -20,7 +20,7 @@ Each row is one run of [the checker](../../blackbox/README.md). The first four u
 | 9709, by the checker as it was before any fix, with `LEDGERLOG_ALLOW_OLD_DISKS=1` | 2 | no | 28 | 126 | 44,794 | 28,570 | `served`, once, in `stutter` |
 | 9110, only `images-before-shrink` | 0 | yes | 1 | 6 | 3,269 | 1,609 | `lost-write`, 255 times, `liveness`, and eight more rules |
 
-The fork breaks B1, B2, B3, W1, W2, W3, R5 and R7 of [the promises](../../docs/promises.md), as before. Seed 9707 did not show [the bug of the silent standbys](../bugs/protocol-silent-standbys-block-a-short-cold-start.md), which is still open.
+The fork breaks B1, B2, B3, W1, W2, W3, R5 and R7 of [the promises](list-of-promises.md), as before. Seed 9707 did not show [the bug of the silent standbys](../bugs/protocol-silent-standbys-block-a-short-cold-start.md), which is still open.
 
 ### A stall after the fork
 

@@ -33,7 +33,7 @@ Each seed ran once with `-every`, and with no episode skipped. All but the first
 | cb12b02 | 9413, the same | 0 | 1 | 8 | 11,920 | 7,310 | `lost-write`, 547 times, `phantom`, and six more rules |
 | cb12b02 | 9413, by the checker as it was before any fix | 0 | 20 | 128 | 71,362 | 42,355 | None. It needs `LEDGERLOG_ALLOW_OLD_DISKS=1`. |
 
-Each failure but `crash` and `phantom` was a bug that was already open at that commit. By [the list of promises](../../docs/promises.md):
+Each failure but `crash` and `phantom` was a bug that was already open at that commit. By [the list of promises](list-of-promises.md):
 
 - **Broken by the fork:** B1, B2, B3, W1, W2 and M1.
 - **Broken by [silent standbys](../bugs/protocol-silent-standbys-block-a-short-cold-start.md):** M3 and C4. **By a lost branch,** after a cold start that had lost writes: C6.

@@ -29,7 +29,7 @@ Each seed ran once, and no episode was skipped unless the row says "only". "Upgr
 | 875b913e | 9516, only `thin-failover` | 0 | no | 11 | 22 | 11,064 | 5,967 | `spares`, 6 times |
 | 0b8ac3d9 | 9527, upgraded, then only `cold-start`, `salvage` and `lost-branch` | 1 | yes | 6 | 76 | 27,870 | 19,443 | None |
 
-Each failure was traced. The ids are those of [the list of promises](../../docs/promises.md).
+Each failure was traced. The ids are those of [the list of promises](list-of-promises.md).
 
 - **`spares` (S2, A4) was a new bug:** [two members depose each other](../bugs/stall-primaries-take-turns-beside-thin-followers.md). The new episode `thin-failover` aims at it.
 - **`standby-awaited` (M3, C4)** is [the bug of the silent standbys](../bugs/protocol-silent-standbys-block-a-short-cold-start.md): two members and one standby were down.

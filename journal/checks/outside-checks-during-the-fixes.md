@@ -2,7 +2,7 @@
 
 **Status: current.**
 
-An independent check ran [the outside checker](../../blackbox/README.md) against [the list of promises](../../docs/promises.md), first on the unfixed tree and then as fixes landed.
+An independent check ran [the outside checker](../../blackbox/README.md) against [the list of promises](list-of-promises.md), first on the unfixed tree and then as fixes landed.
 Its author wrote none of those fixes. The machine was busy: its load average was mostly 50 to 140, on 32 processors. The clusters were small, at some hundreds of writes a second.
 
 **The result.** After the fixes, no run lost a write, paid twice or gave a wrong answer, except the run that aims at [a quorum of old disks](../bugs/protocol-a-quorum-of-old-disks-forks.md).

@@ -59,4 +59,4 @@ A further review attacked the fixes that the reviewers had made.
 - **Four remainders got a marked test:** [a lost removal](../bugs/operator-lost-removal-stops-a-sound-replica.md), [a storm of old retries](../bugs/client-old-retries-crowd-out-some-new-transfers.md),
   [`salvage` behind a firewall](../bugs/operator-salvage-takes-a-firewall-for-a-stopped-replica.md), and [`init` beside unknown survivors](../bugs/operator-init-founds-over-history.md).
 - **A flood from a client's own address** can break that client's new connections. It breaks no promise: connections that have authenticated are served, and
-  [the page on ports](../../docs/ports.md#what-is-not-promised) excluded it before these fixes began.
+  [the page on ports](../../docs/deploying.md#hostile-connections) excluded it before these fixes began.

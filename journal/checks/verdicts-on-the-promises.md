@@ -2,7 +2,7 @@
 
 **Status: current.**
 
-An independent check ran these at e077a522, and [another repeated them after the last fixes](#the-repeat-after-the-last-fixes). The sections before that repeat describe the first check. [The list of promises](../../docs/promises.md) has the latest verdicts.
+An independent check ran these at e077a522, and [another repeated them after the last fixes](#the-repeat-after-the-last-fixes). The sections before that repeat describe the first check. [The list of promises](list-of-promises.md) has the latest verdicts.
 The first check's author wrote none of the code. The machine was starved: its load average was between 160 and 330 for most of the time, on 32 processors.
 
 **The result.** Only `images-before-shrink`, which aims at [an open fork](../bugs/protocol-a-quorum-of-old-disks-forks.md), lost a promised write or gave a wrong answer.
@@ -52,7 +52,7 @@ Two tests failed, each through an assumption of its own that a starved machine b
 
 ## The verdicts
 
-[The list of promises](../../docs/promises.md) got each verdict beside the one of bb8dd17. A promise counts as broken if any bug that is open or partly fixed breaks it, even if no run here showed that.
+[The list of promises](list-of-promises.md) got each verdict beside the one of bb8dd17. A promise counts as broken if any bug that is open or partly fixed breaks it, even if no run here showed that.
 That includes six bugs that got their marked tests just after e077a522, and the shortfalls that [an audit of the documents](audit-of-the-promises.md) found. Which bug breaks which promise was judged from the bugs' pages.
 
 | | At bb8dd17 | At e077a522 |
@@ -102,7 +102,7 @@ The test now tries all eight moments, and shows [its bug](../bugs/stall-jitter-f
 
 ### The latest verdicts
 
-[The list of promises](../../docs/promises.md) then took these verdicts in place of those of e077a522. They also take in [the whole promise check](whole-promise-check.md), which ran at e077a522.
+[The list of promises](list-of-promises.md) then took these verdicts in place of those of e077a522. They also take in [the whole promise check](whole-promise-check.md), which ran at e077a522.
 Each bug that is open or partly fixed is linked from some verdict.
 
 | | At bb8dd17 | At e077a522 | At e16a48e6 |

@@ -10,7 +10,7 @@
 //	go run ./internal/testing/indextrial -dir /var/tmp -ids mixed -history 220e6
 //
 // With -model it runs a scale model of billions of ids instead, and prints the table that is in
-// docs/sizing.md. The model gives the same figures on every run.
+// journal/a-short-manual.md. The model gives the same figures on every run.
 //
 //	go run ./internal/testing/indextrial -model
 //	go run ./internal/testing/indextrial -model -cases random/34/16,half/10/4

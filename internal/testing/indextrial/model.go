@@ -33,7 +33,7 @@ var mixes = map[string]mix{
 	"random": {randomEvery: 1}, "half": {randomEvery: 2}, "tenth": {randomEvery: 10}, "ordered": {}, "late": {lateEvery: 10},
 }
 
-// defaultCases are the rows of the table in docs/sizing.md.
+// defaultCases are the rows of the table in journal/a-short-manual.md.
 const defaultCases = "random/34/1.5,random/34/4,random/34/16,random/34/32,random/34/64,random/15/1.5,random/15/16,random/2/1.5," +
 	"half/34/1.5,half/34/16,tenth/34/1.5,late/34/1.5,ordered/34/1.5"
 

@@ -15,13 +15,13 @@ var (
 	status     = regexp.MustCompile(`\A# .*\n\n\*\*Status: (fixed|partly fixed|open)\.\*\*`)
 )
 
-// An open bug has a marked test and is among the README's known issues. A fixed bug has no mark.
+// An open bug has a marked test and is among the known issues. A fixed bug has no mark.
 func TestMarksPagesAndKnownIssuesAgree(t *testing.T) {
 	marks, err := Find(repository)
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, knownIssues, _ := strings.Cut(read(t, "README.md"), "## Known issues")
+	knownIssues := read(t, "docs/known-issues.md")
 	index := read(t, "journal/bugs/README.md")
 	pages, _ := fs.Glob(repository, "journal/bugs/*-*.md")
 	for _, mark := range marks {
@@ -43,7 +43,7 @@ func TestMarksPagesAndKnownIssuesAgree(t *testing.T) {
 		case match[1] == "open" && !marked:
 			t.Errorf("%s is open, but no test is marked with it", bug)
 		case match[1] != "fixed" && !strings.Contains(knownIssues, page):
-			t.Errorf("the README's known issues do not link to %s", page)
+			t.Errorf("docs/known-issues.md does not link to %s", page)
 		}
 	}
 }
