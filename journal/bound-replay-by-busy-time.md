@@ -1,6 +1,6 @@
 # Execution's busy time bounds both replay and the work in flight
 
-**Status: partly superseded.** The window of proposals is now part of [replication credit](replication-credit.md).
+**Status: partly superseded.** [A window that confirmations earn](one-window.md) replaced the window of proposals.
 
 The same bytes of log can take very different times to execute. So a replica measures how long execution is busy. That one measure
 now decides when to write a bookmark or a checkpoint, and how much the primary may propose ahead of execution.

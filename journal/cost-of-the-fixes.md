@@ -1,6 +1,6 @@
 # The correctness fixes cost about 0.7 ms and 9% more processor time, and more while the primary's neighbour is rebuilt
 
-**Status: current.**
+**Status: superseded.** [The page on performance](../docs/performance.md) has later figures.
 
 We keep a fix even if it costs speed. This page records what [the fixes](bugs/README.md) between bb8dd17 ("old") and 7e0537f ("new") cost together.
 [The fixes up to 465236d](#the-last-fixes) were measured separately. Few costs were traced to a single fix.

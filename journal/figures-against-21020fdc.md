@@ -1,6 +1,6 @@
 # Against 21020fdc, reads are faster, and most aims are still missed
 
-**Status: current.**
+**Status: superseded.** [The page on performance](../docs/performance.md) has later figures.
 
 The builds ran alternately on a virtual machine of 32 cores and one disk that ran nothing else. Each used its own lab, client and generator. No run was checked.
 

@@ -1,6 +1,6 @@
 # Six mechanisms of flow control replace the controllers that were added one failure at a time
 
-**Status: current.**
+**Status: partly superseded.** [One window](one-window.md) and [hedging](hedge-and-follow-the-winner.md) have since replaced some of the mechanisms that were kept.
 
 An independent review of cf594d3 counted 58 controllers, heuristics and limits. Most had been added for one failing run, and several existed to correct
 another. We wrote [the design](../docs/flow-control.md) first, as six known techniques with one owner for each decision, and then went through the list.

@@ -1,6 +1,6 @@
 # The client has one failover path: the spare connection becomes the active one
 
-**Status: current.**
+**Status: partly superseded.** [Hedging](hedge-and-follow-the-winner.md) now decides when the spare takes over.
 
 The client had several overlapping ways to change replicas, and with two faulty replicas it could stall for ten seconds. Now there
 is one way: an idle connection, the *spare*, becomes the active connection, the *link*.

@@ -9,7 +9,7 @@ and its own way to start a cluster, so each new promise or kind of operation had
 
 | Option | Why, or why not |
 |---|---|
-| Keep both | Every rule of this round would be written twice. |
+| Keep both | Every new rule would be written twice. |
 | Keep the inner one | It imported the Go client and the generated code, so it could share their mistakes. It had no partitions, standbys or cold starts. |
 | **Keep `blackbox/`** | It is a module of its own, so the compiler keeps it independent. It lacked gRPC-Web, roles, revocation, the limit on accounts, most outcomes, and clusters of 3 and 7. |
 

@@ -1,6 +1,6 @@
 # A trial may not lower the rate that the next must beat, and two overload scenarios still fail
 
-**Status: current.**
+**Status: partly superseded.** The failures of [`noisy-neighbour`](bugs/stall-trials-starve-modest-certificates.md) and [`retry-storm`](bugs/stall-go-clients-turn-overload-into-a-dial-storm.md) were fixed later.
 
 At 522fc07 the lab's `noisy-neighbour` and `retry-storm` failed their required targets, although the simulator's sweeps passed. No write was lost, and no rule of the checker was broken.
 **Both scenarios still failed after this entry's changes.** `noisy-neighbour` [passes now](bugs/stall-trials-starve-modest-certificates.md). This entry says what we found, what we mended, and where to go on.

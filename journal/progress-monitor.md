@@ -1,6 +1,6 @@
 # A primary is replaced only when another replica has been seen to do better
 
-**Status: current.**
+**Status: partly superseded.** [One rule and one kind of trial](judge-the-primary-by-its-service.md) replaced the four reasons to suspect a primary's links.
 
 A primary whose link was thin, or dropped large packets, went on answering heartbeats and was never replaced. One progress monitor
 now compares each replica's disk and execution with its peers', and tests a follower's links with a short train of full packets

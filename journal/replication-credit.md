@@ -1,6 +1,6 @@
 # One replication credit bounds the spare's lag by default, and lag is a time to catch up
 
-**Status: current.**
+**Status: partly superseded.** [One window](one-window.md) replaced the rules for how far the log may run ahead. The limits on its rate remain.
 
 The primary had three throttles: a window on its own execution, a duty cycle for a returning replica, and a rate cap for slow followers.
 One type, `flow.Credit`, replaces them (2e14c85, 1cc8334). By default it holds the *spare*, the fastest voter that a quorum does not need, within 1.5 s of work.

@@ -1,6 +1,6 @@
 # The outside checker and the original reproductions, after the last fixes
 
-**Status: current.**
+**Status: superseded.** The code has changed since, and [later checks](../README.md#checks-of-the-promises) followed.
 
 An independent check ran these at 465236df. Its author wrote none of the code. The machine was starved: its load average was about 170 to 290 for most of the time, on 32 processors.
 

@@ -1,6 +1,6 @@
 # The outside checker and the promise check, during the later fixes
 
-**Status: current.**
+**Status: superseded.** The code has changed since, and [later checks](../README.md#checks-of-the-promises) followed.
 
 An independent check ran [the outside checker](../../blackbox/README.md) with new seeds as the later fixes landed, and traced the failures of [the promise check](../../docs/testing.md#the-promise-check).
 Its author wrote none of the fixes. The machine was starved: its load average had a median of 124 and reached 231, on 32 processors. Its time of day did not step.

@@ -1,6 +1,6 @@
 # The outside checker with real upgrades, and a walk through the runbooks
 
-**Status: current.**
+**Status: superseded.** The code has changed since, and [later checks](../README.md#checks-of-the-promises) followed.
 
 An independent check ran [the outside checker](../../blackbox/README.md) with new seeds, and followed the runbooks on real processes. Its author wrote none of the replicas' code.
 The machine was starved: its load average was about 130 to 250 where a run noted it, on 32 processors.

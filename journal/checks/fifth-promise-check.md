@@ -1,6 +1,6 @@
 # The fifth check of the promises
 
-**Status: current.** [Replication credit](../replication-credit.md) has since closed the open failure.
+**Status: superseded.** The code has changed since, and [later checks](../README.md#checks-of-the-promises) followed. [Replication credit](../replication-credit.md) has since closed the open failure.
 
 This was the last check that was made by hand. [A program](../repeatable-promise-check.md) now repeats most of it.
 

@@ -1,6 +1,6 @@
 # Three runs of the outside checker at version 5, and all three failed
 
-**Status: current.**
+**Status: superseded.** The code has changed since, and [later checks](../README.md#checks-of-the-promises) followed.
 
 They ran at 9f719560, with `blackbox/run -every`, on a machine with a load of 50 to 107 on 32 processors. Nothing has been mended since.
 

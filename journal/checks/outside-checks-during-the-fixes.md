@@ -1,6 +1,6 @@
 # The outside checker, before and during the first fixes
 
-**Status: current.**
+**Status: superseded.** The code has changed since, and [later checks](../README.md#checks-of-the-promises) followed.
 
 An independent check ran [the outside checker](../../blackbox/README.md) against [the list of promises](list-of-promises.md), first on the unfixed tree and then as fixes landed.
 Its author wrote none of those fixes. The machine was busy: its load average was mostly 50 to 140, on 32 processors. The clusters were small, at some hundreds of writes a second.
@@ -26,7 +26,7 @@ The first row used the checker as it then was, for five minutes a seed. The othe
 | Rule and episode | How often | Cause |
 |---|---|---|
 | `lost-write` and seven more, in `images-before-shrink` | With seed 9110 at 1c3ec2b, where 417 receipts were not in the final log. Seed 9122, which has a standby, passed. | [A quorum of old disks](../bugs/protocol-a-quorum-of-old-disks-forks.md). Only one of the three members was faulty, and `member demote` had needed no override. |
-| `standby-awaited`, in `cold-start` | Once, in 17 cold starts with seed 9146 at 5866516. | With `cold_start_wait`, dead members and dead standbys now block a restart if they are three in all. That is [the price of stopping a fork](../bugs/protocol-silent-standbys-block-a-short-cold-start.md). It breaks M3 and C4 as they are listed, but the brief asks for a stall rather than a guess. The rule has its own name, and the same limit as before. |
+| `standby-awaited`, in `cold-start` | Once, in 17 cold starts with seed 9146 at 5866516. | With `cold_start_wait`, dead members and dead standbys now block a restart if they are three in all. That is [the price of stopping a fork](../bugs/protocol-silent-standbys-block-a-short-cold-start.md). It breaks M3 and C4 as they are listed, but the project's requirements ask for a stall rather than a guess. The rule has its own name, and the same limit as before. |
 | `served`, in `thin-to-two` | Every run. Also once in `thin-tangle` (9132, load 92), which had drawn the same two thin links. | [A thin primary is never replaced](../bugs/promise-thin-primary-is-never-replaced.md). |
 | `removal`, in `removed-returns` | Every run. | [A removed replica never exits](../bugs/operator-removed-replica-never-exits.md). |
 

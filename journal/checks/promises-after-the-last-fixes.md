@@ -1,6 +1,6 @@
 # The promises at 672e5852, after nearly the last fixes
 
-**Status: current.**
+**Status: superseded.** The code has changed since, and [later checks](../README.md#checks-of-the-promises) followed.
 
 An independent tester ran these at 672e5852, with no episode skipped, at load averages near 200 on 32 processors. No failed run was repeated. Nothing new was found in ledgerlog, and only the known fork lost writes.
 

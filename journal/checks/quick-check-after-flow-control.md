@@ -1,6 +1,6 @@
 # The quick promise check was inconclusive after the new flow control, index and membership
 
-**Status: current.**
+**Status: superseded.** The code has changed since, and [later checks](../README.md#checks-of-the-promises) followed.
 
 We ran `scripts/promise-check --quick` twice at 01fdf2e, on one machine with 32 cores.
 

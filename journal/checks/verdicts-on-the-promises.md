@@ -1,6 +1,6 @@
 # The outside checker with new seeds, and a verdict on each promise
 
-**Status: current.**
+**Status: superseded.** The code has changed since, and [later checks](../README.md#checks-of-the-promises) followed.
 
 An independent check ran these at e077a522, and [another repeated them after the last fixes](#the-repeat-after-the-last-fixes). The sections before that repeat describe the first check. [The list of promises](list-of-promises.md) has the latest verdicts.
 The first check's author wrote none of the code. The machine was starved: its load average was between 160 and 330 for most of the time, on 32 processors.

@@ -1,6 +1,6 @@
 # The whole promise check, on one commit: no write was lost, and 11 of 193 runs broke a promise
 
-**Status: current.**
+**Status: superseded.** The code has changed since, and [later checks](../README.md#checks-of-the-promises) followed.
 
 `scripts/promise-check` ran from start to end at e077a522. It had never finished on one commit before. Its 201 runs took 76 minutes on 32 cores.
 The machine was not idle: builds, tests and simulations ran beside the check at idle priority, and [the outside checker](verdicts-on-the-promises.md) at normal priority.
