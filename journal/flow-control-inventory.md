@@ -64,7 +64,7 @@ trials of a link, the pacing of refusals, fair shares across gateways, and strip
 | 51 | Socket pacer | kept | It now paces a striped connection as a whole. BBR can send only what the pacer has released, and BBR's pauses cost 3 points of the link in the model. |
 | 52 | Write stall, with extra room during a checkpoint | kept | It is the backpressure that bounds memory when flushes fall behind, and the reason why the budget never has to delay a flush. |
 | 53 | Bookmarks | kept | They shorten a restart (5.4 s to 2.8, journal/bookmarks-shorten-replay.md), limit no rate, and cost nothing that grows with the number of segments. |
-| 54 | Prefetch of a search before execution; the sampled guess for a resent batch | kept, unchanged | At 34 billion random ids a new id still costs 0.25 to 1.1 disk reads (docs/sizing.md), which must stay off the serial path of execution. The guess saves two reads for each id of a resent batch, whatever the index's design. Not measured again. |
+| 54 | Prefetch of a search before execution; the sampled guess for a resent batch | kept, unchanged | At 34 billion random ids a new id still costs 0.25 to 1.1 disk reads ([by a model](a-short-manual.md#a-scale-model-of-the-id-index)), which must stay off the serial path of execution. The guess saves two reads for each id of a resent batch, whatever the index's design. Not measured again. |
 | 55 | Pacing and policy of the index's compactions | policy replaced; pacer kept and simplified | The sliding urgency and the credit for false positives are deleted. The pacer is one budget of 232 bytes for each id, which now fixes the write amplification. When a step may run is left to the background I/O budget. The policy gained splits and full compactions: 4.1 reads became 0.25, and 11.7 became 1.1 (journal/partitioned-id-index.md). |
 | 56 | The allotment of memory to Bloom filters | kept, with fewer constants | Filters are ranked by bytes for each read saved (Monkey), from the measured share of lookups. Two penalties, the optional filters and five fractions for shared filters are deleted. |
 | 57 | Shared Bloom filters, their files, jobs and interleaving | mostly deleted (570 lines to 100) | One unsaved filter remains, over the runs since the last split. With none, a random id took 800 ns against 440. With it, 510 against 500 at 17 million ids, and 960 against 900 at 230 million. |

@@ -40,7 +40,7 @@ All with 34 billion random ids, in the model.
 | **Tiers over one level (9d6616e)** | 1.09 | 1.15 | 216 | 0.25 | 0.30 | 216 |
 
 Sorted levels rewrite the young ids so often that little is left for the full compactions. With 16 GiB it hardly matters. We kept the tiers, which the index needs anyway when memory is ample.
-[Sizing](../docs/sizing.md#the-id-index) has the other mixes of ids.
+[Another page](a-short-manual.md#a-scale-model-of-the-id-index) has the other mixes of ids.
 
 Two ideas were not built.
 

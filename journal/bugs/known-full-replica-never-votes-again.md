@@ -8,7 +8,7 @@ headroom. `TestAFullReplicaCatchesUpWhenRetentionFitsItsDiskAgain` passed becaus
 **Cause.** A full replica freed only expired segments. Its old write-ahead log and its own checkpoints went only when a newer checkpoint was installed,
 and that copy could not end while the disk was full.
 
-**Fix.** A copy that keeps waiting for space makes the replica [discard its checkpoints, its index and its committed entries](../../docs/sizing.md#when-disks-fill) (`internal/replica/discard.go`).
+**Fix.** A copy that keeps waiting for space makes the replica discard its checkpoints, its index and its committed entries (`internal/replica/discard.go`).
 It does so only after it has deleted expired history for a quorum's later checkpoint, so those files could no longer be executed or salvaged anyway.
 
 The obvious fix was to let the replica wipe itself. That would spend one of the two forgetful disks without any operator knowing, and two real wipes would then leave too few disks for a cold start.

@@ -2,7 +2,7 @@
 
 **Status: fixed.**
 
-**How it showed.** [The page on disk space](../../docs/sizing.md#when-disks-fill) admits it, and an independent check ran it in the simulator. With disks of 200 MiB and 20 MiB of retention,
+**How it showed.** The manual admitted it, and an independent check ran it in the simulator. With disks of 200 MiB and 20 MiB of retention,
 status said that every disk would be full, and advised keeping less history. `LedgerlogDiskFullWithinHours`, which pages, reads the same number. An operator who follows that advice shortens the duplicate window for no reason.
 
 **The cause.** `diskSpace.updateReport` in `internal/replica/space.go` extended the last hour's growth in a straight line. [The outlook](../../docs/sizing.md#when-disks-fill) knows where retention ends the growth, but the forecast did not use it.
