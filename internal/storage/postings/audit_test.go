@@ -70,3 +70,36 @@ func TestAMergeInWhichABitFlipsIsDoneAgain(t *testing.T) {
 		}
 	}
 }
+
+// A misreadingSource decodes one record wrongly in one of its calls.
+type misreadingSource struct {
+	drawnSource
+	callsLeft int // before that call
+	flip      func(*Key, *Sums)
+}
+
+func (s *misreadingSource) Collect(c *Collector, r Range) error {
+	for p := r.First; p <= r.Last; p++ {
+		keys, sums := s.at(p)
+		if s.callsLeft == 0 && p == r.Last/2 {
+			s.flip(&keys[1], &sums)
+		}
+		c.Add(keys[1], p, sums)
+	}
+	s.callsLeft--
+	return nil
+}
+
+func TestABitThatFlipsInADecodedRecordGivesNoList(t *testing.T) {
+	for field, flip := range map[string]func(*Key, *Sums){
+		"account": func(key *Key, _ *Sums) { *key ^= 1 },
+		"amount":  func(_ *Key, sums *Sums) { sums[0] ^= 1 << 20 },
+	} {
+		for call := range 2 {
+			source := &misreadingSource{drawnSource{6, 50}, call, flip}
+			if _, err := new(Collector).Make(source, Range{1, 256}); !errors.Is(err, ErrCorrupted) {
+				t.Errorf("a wrong %s in reading %d gave %v", field, call, err)
+			}
+		}
+	}
+}

@@ -20,15 +20,23 @@ type Source interface {
 	Stamp(order.Position) (uint64, error)
 }
 
-// Make returns the list of a range, in memory.
+// Make returns the list of a range, in memory. No checksum covers a record between its block and its postings,
+// so Make reads and decodes the range twice, and the two must agree. From there on, the [audit] takes over.
 func (c *Collector) Make(source Source, r Range) (*List, error) {
 	stamp, err := source.Stamp(r.Last)
 	if err != nil {
 		return nil, err
 	}
-	c.begin(r.First)
-	if err := source.Collect(c, r); err != nil {
-		return nil, err
+	var digests [2]Digest
+	for i := range digests {
+		c.begin(r.First)
+		if err := source.Collect(c, r); err != nil {
+			return nil, err
+		}
+		digests[i] = c.digest
+	}
+	if digests[0] != digests[1] {
+		return nil, ErrCorrupted
 	}
 	return c.finish(r, stamp)
 }
