@@ -1,14 +1,11 @@
 package archived
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"io"
 	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
-	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
 	"github.com/ledgerlog/ledgerlog/internal/order"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/postings"
@@ -36,15 +33,6 @@ type Builder struct {
 	// These are the current step's. A merge outlasts a step, and its inputs read through them.
 	ctx     context.Context
 	archive archive.Archive
-}
-
-// An upload is a merge into the bucket.
-type upload struct {
-	*postings.Merge
-	level    int
-	merged   bool   // the merge has given its last pages
-	unstored []byte // pages that the bucket does not have yet
-	parts    int64  // that have been stored
 }
 
 // Step does some work on the lists through an archived position, and reports whether there was any. After an error it may be called again.
@@ -95,7 +83,7 @@ func (b *Builder) addLeaf(source postings.Source, r postings.Range) error {
 	}
 	segments, err := b.archive.Ranges(b.ctx, r.First, sparseLeafSegments)
 	if len(segments) == sparseLeafSegments && segments[len(segments)-1].First <= r.Last {
-		b.merge = &upload{Merge: postings.NewMerge([]*postings.List{leaf})}
+		b.merge = newUpload([]*postings.List{leaf}, 0)
 	}
 	if err == nil {
 		b.leaves, b.next[0] = append(b.leaves, leaf), r.Last+1
@@ -123,7 +111,7 @@ func (b *Builder) beginMerge(level int) error {
 		next = inputs[count].Last + 1
 	}
 	if next == r.Last+1 {
-		b.merge = &upload{Merge: postings.NewMerge(inputs[:count]), level: level}
+		b.merge = newUpload(inputs[:count], level)
 	} else {
 		b.passOver(level, r)
 	}
@@ -137,12 +125,9 @@ func (b *Builder) passOver(level int, r postings.Range) {
 	}
 }
 
-// continueMerge stores the next part, and after the last part the descriptor.
-func (b *Builder) continueMerge() (err error) {
+func (b *Builder) continueMerge() error {
 	m := b.merge
-	if len(m.unstored) == 0 && !m.merged {
-		m.unstored, m.merged, err = m.Next(partBytes)
-	}
+	done, err := m.step(b.ctx, b.archive)
 	d := m.Descriptor()
 	if input, ok := errors.AsType[*postings.InputError](err); ok && errors.Is(err, postings.ErrDamaged) {
 		b.merge = nil
@@ -151,17 +136,7 @@ func (b *Builder) continueMerge() (err error) {
 	} else if errors.Is(err, postings.ErrCorrupted) {
 		*b = Builder{Geometry: b.Geometry} // nothing in memory is trusted, so the next step starts from the bucket
 		return err
-	} else if err != nil {
-		return err
-	}
-	if size := min(len(m.unstored), partBytes); size > 0 {
-		if err := b.store(partName(b.archive, d, m.parts), m.unstored[:size]); err != nil {
-			return err
-		}
-		m.unstored, m.parts = m.unstored[size:], m.parts+1
-		return nil
-	}
-	if err := b.store(b.archive.Dir(levelDir(m.level))+"/"+d.String(), []byte("\n")); err != nil {
+	} else if err != nil || !done {
 		return err
 	}
 	b.merge = nil
@@ -179,17 +154,4 @@ func (b *Builder) remake(damaged postings.Descriptor, level int, merged postings
 	for narrower := range level {
 		b.next[narrower] = b.Geometry.Around(damaged.First, 1).First
 	}
-}
-
-// store makes an object have some bytes, whether it is new or damaged, and reads the object back.
-func (b *Builder) store(name string, data []byte) error {
-	for _, write := range [...]func(context.Context, string, io.Reader, int64) error{b.archive.Bucket.Create, b.archive.Bucket.Replace} {
-		if err := write(b.ctx, name, bytes.NewReader(data), int64(len(data))); err != nil && !errors.Is(err, bucket.ErrExists) {
-			return err
-		}
-		if stored, err := readRange(b.ctx, b.archive.Bucket, name, 0, int64(len(data))); err != nil || bytes.Equal(stored, data) {
-			return err
-		}
-	}
-	return &archive.ObjectError{Name: name, Err: archive.ErrDamaged}
 }
