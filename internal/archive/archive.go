@@ -2,12 +2,11 @@
 //
 //	logs/LOG                       an [Origin]: the bucket holds this log
 //	LOG/blobs/HASH-SIZE-CHUNK      a blob's table of chunk hashes, and then its data
+//	LOG/blobs/state-DAY-HASH-…     the same for a part of a snapshot's state; see state.go
 //	LOG/segments/LAST-FIRST        a [Segment]: which blob holds these positions
 //	LOG/snapshots/POSITION-ENTRY   a [Snapshot]: which blob is the manifest of this checkpoint
 //	LOG/gaps/LAST-FIRST            a [Range] that was pruned, or expired unarchived; any other hole is a loss
 //	LOG/batches/POSITION-ENTRY     a batch ended here, with a snapshot unless ENTRY is zero; so its descriptors must exist
-//	LOG/claims/POSITION-ENTRY      a [Snapshot] that was about to be verified; see claim.go
-//	LOG/cutoffs/POSITION-ENTRY     the oldest snapshot that a pruning keeps
 //
 // Everything under LOG is a function of the log alone, so any replica may write any object, and none needs a lease.
 // A descriptor is written after all that it refers to. The bucket is not trusted: a blob is checked against
@@ -28,6 +27,8 @@ import (
 type Archive struct {
 	Bucket bucket.Bucket
 	Log    vsr.LogID
+
+	blobPrefix string // of the base names of blobs; see [Archive.StateAt]
 }
 
 var (

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"io"
+	"path"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
@@ -11,14 +12,16 @@ import (
 )
 
 // BlobName returns the name of a blob's object.
-func (a Archive) BlobName(ref blob.Ref) string { return a.Dir(ref.Path()) }
+func (a Archive) BlobName(ref blob.Ref) string {
+	return a.Dir(blobsDir) + "/" + a.blobPrefix + path.Base(ref.Path())
+}
 
 // objectBytes returns the size of a blob's object. The table comes first, so that one request yields verified chunks.
 func objectBytes(ref blob.Ref) int64 { return int64(ref.TableBytes()) + ref.Size }
 
 // File returns a reader of an archived segment. Each read makes two ranged requests, and verifies the blocks that it uses.
 func (a Archive) File(ctx context.Context, s Segment) segment.File {
-	return s.Listing().File(Archive{a.Bucket, s.Log}.Source(ctx))
+	return s.Listing().File(Archive{Bucket: a.Bucket, Log: s.Log}.Source(ctx))
 }
 
 // Source returns the archive's blobs as a source of ranges, which it does not verify.

@@ -121,7 +121,7 @@ func (a Archive) inheritedFrom(ctx context.Context, p order.Position) (Segment, 
 		return Segment{}, err
 	}
 	if predecessor, ok := parseLog(origin.Predecessor); ok && p <= origin.Shared {
-		if s, err := (Archive{a.Bucket, predecessor}).SegmentFrom(ctx, p); err != nil || s.Last <= origin.Shared {
+		if s, err := (Archive{Bucket: a.Bucket, Log: predecessor}).SegmentFrom(ctx, p); err != nil || s.Last <= origin.Shared {
 			return s, err
 		}
 	}

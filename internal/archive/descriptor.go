@@ -26,8 +26,6 @@ const (
 	snapshotsDir = "snapshots"
 	gapsDir      = "gaps"
 	batchesDir   = "batches"
-	claimsDir    = "claims"
-	cutoffsDir   = "cutoffs"
 )
 
 // An Origin is the first object of an archive.

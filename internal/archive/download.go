@@ -52,7 +52,7 @@ func (a Archive) Load(ctx context.Context, scratch *blob.Store, m *checkpoint.Ma
 	for _, ref := range m.Loaded() {
 		if !needed[ref.Hash] {
 			needed[ref.Hash] = true
-			group.Go(func() error { return a.Download(ctx, scratch, ref) })
+			group.Go(func() error { return a.StateAt(m.Base.Age).Download(ctx, scratch, ref) })
 		}
 	}
 	if err := group.Wait(); err != nil {

@@ -13,7 +13,6 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
 	"github.com/ledgerlog/ledgerlog/internal/order"
-	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 )
 
@@ -125,13 +124,4 @@ func (a Archive) ManifestAt(ctx context.Context, at Moment) (Snapshot, *checkpoi
 	}
 	m, err := a.Manifest(ctx, s)
 	return s, m, err
-}
-
-// BlobsOf lists every blob that a manifest lists, the state first.
-func BlobsOf(m *checkpoint.Manifest) []blob.Ref {
-	refs := m.State()
-	for _, s := range m.Held() {
-		refs = append(refs, s.Ref)
-	}
-	return refs
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/order"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 )
 
 // A Pruning is a plan to delete the oldest part of an archive.
@@ -19,7 +20,6 @@ type Pruning struct {
 	Bytes      int64
 
 	archive Archive
-	cutoff  Moment // the oldest snapshot that is kept
 	// stages are the names to delete. A descriptor goes after the blobs that it leads to,
 	// so that a pruning that is run again finds whatever an interrupted one has left.
 	stages [4][]string
@@ -32,36 +32,43 @@ func (v Inventory) PlanPruning(ctx context.Context, keep order.Position) (Prunin
 	if p.Snapshots < 0 {
 		return Pruning{}, nil
 	}
-	p.cutoff = v.Snapshots[p.Snapshots]
+	var oldest *checkpoint.Manifest // that is kept
 	spared := map[blob.Ref]bool{}
 	for _, at := range slices.Backward(v.Snapshots[p.Snapshots:]) {
 		_, m, err := v.ManifestAt(ctx, at)
 		if err != nil {
 			return p, err
 		}
-		for _, ref := range BlobsOf(m) {
-			spared[ref] = true
+		for _, s := range m.Held() {
+			spared[s.Ref] = true
 		}
-		p.Through, p.Restorable = m.FirstRecord()-1, at.Position
+		oldest, p.Through, p.Restorable = m, m.FirstRecord()-1, at.Position
 	}
-	remove := func(stage int, refs ...blob.Ref) {
-		for _, ref := range refs {
-			if !spared[ref] {
-				spared[ref] = true
-				p.stages[stage], p.Bytes = append(p.stages[stage], v.BlobName(ref)), p.Bytes+ref.Size
-			}
+	remove := func(stage int, ref blob.Ref) {
+		if !spared[ref] {
+			spared[ref] = true
+			p.remove(stage, Blob{v.Archive, ref})
 		}
+	}
+	parts, err := v.stateBefore(ctx, oldest.Base.Age)
+	if err != nil {
+		return p, err
+	}
+	for _, part := range parts {
+		p.remove(0, part)
 	}
 	for _, at := range v.Snapshots[:p.Snapshots] {
 		if s, m, err := v.ManifestAt(ctx, at); err == nil {
-			remove(0, BlobsOf(m)...)
+			for _, held := range m.Held() {
+				remove(0, held.Ref)
+			}
 			remove(1, s.Manifest)
 		} else if !IsLost(err) {
 			return p, err
 		}
 		p.stages[3] = append(p.stages[3], v.SnapshotName(at))
 	}
-	for _, end := range before(v.batches, p.cutoff) {
+	for _, end := range before(v.batches, v.Snapshots[p.Snapshots]) {
 		p.stages[2] = append(p.stages[2], v.momentName(batchesDir, end))
 	}
 	old := v.Overlapping(Range{1, p.Through})
@@ -75,36 +82,19 @@ func (v Inventory) PlanPruning(ctx context.Context, keep order.Position) (Prunin
 		p.stages[2] = append(p.stages[2], v.SegmentName(r))
 	}
 	p.Segments = len(old)
-	return p, v.checkSnapshotState(ctx, v.Snapshots[p.Snapshots])
+	// Once older history is gone, nothing could stand in for what only the oldest snapshot holds.
+	irreplaceable := append(v.State(oldest), v.Blobs(oldest.Thinned())...)
+	return p, inParallel(ctx, irreplaceable, func(ctx context.Context, b Blob) error { return b.In.CheckBlob(ctx, b.Ref) })
 }
 
-// checkSnapshotState reads what only a snapshot holds. Once older history is gone, nothing could stand in for that.
-func (a Archive) checkSnapshotState(ctx context.Context, at Moment) error {
-	_, m, err := a.ManifestAt(ctx, at)
-	if err != nil {
-		return err
-	}
-	refs := m.State()
-	for _, s := range m.Thinned() {
-		refs = append(refs, s.Ref)
-	}
-	return inParallel(ctx, refs, a.CheckBlob)
+func (p *Pruning) remove(stage int, b Blob) {
+	p.stages[stage] = append(p.stages[stage], b.In.BlobName(b.Ref))
+	p.Bytes += b.Size
 }
 
-// Run carries out the plan. It may run beside the cluster's uploads, but not beside another pruning.
+// Run carries out the plan. It may run beside uploads and other prunings; see state.go.
 func (p Pruning) Run(ctx context.Context) error {
-	if p.cutoff == (Moment{}) {
-		return nil
-	}
 	a := p.archive
-	claimed, outdated, err := a.announceCutoff(ctx, p.cutoff)
-	if err != nil {
-		return err
-	}
-	p.stages[0] = slices.DeleteFunc(slices.Clone(p.stages[0]), func(name string) bool { return claimed[name] })
-	for _, at := range outdated {
-		p.stages[2] = append(p.stages[2], a.momentName(claimsDir, at))
-	}
 	if gap := (Range{1, p.Through}); p.Segments > 0 {
 		if err := publish(ctx, a, a.gapName(gap), gap); err != nil {
 			return err

@@ -60,7 +60,7 @@ func (v Inventory) Resolve(ctx context.Context, t Target) (order.Position, error
 	}
 	last := s.First - 1
 	if s.FirstTime <= at {
-		err = Archive{v.Bucket, s.Log}.Scan(ctx, s.Listing(), func(block []ledger.StoredRecord) error {
+		err = Archive{Bucket: v.Bucket, Log: s.Log}.Scan(ctx, s.Listing(), func(block []ledger.StoredRecord) error {
 			for i := 0; i < len(block) && block[i].Time <= at; i++ {
 				last = block[i].Position
 			}

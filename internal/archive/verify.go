@@ -39,7 +39,7 @@ type verifier struct {
 
 	replay     *statemachine.Replay // nil from a gap or a problem until the next snapshot
 	replayedTo order.Position
-	read       map[blob.Ref]bool           // whether intact or not
+	read       map[string]bool             // the names of blobs, whether intact or not
 	blobAt     map[order.Position]blob.Ref // of each segment so far, by its first position
 }
 
@@ -47,7 +47,7 @@ type verifier struct {
 // each snapshot to the next, and compares every outcome, balance, hold and cut's digest. Damage is a problem
 // in the report, and an outage is an error. The scratch store needs room for one snapshot's accounts.
 func (v Inventory) Verify(ctx context.Context, scratch *blob.Store, reached func(order.Position)) (Report, error) {
-	w := verifier{Inventory: v, scratch: scratch, read: map[blob.Ref]bool{}, blobAt: map[order.Position]blob.Ref{}}
+	w := verifier{Inventory: v, scratch: scratch, read: map[string]bool{}, blobAt: map[order.Position]blob.Ref{}}
 	w.Problems = v.Losses(Range{1, v.End()})
 	if len(v.Snapshots) == 0 {
 		w.Problems = append(w.Problems, ErrNoSnapshot)
@@ -86,7 +86,7 @@ func (w *verifier) checkSegment(ctx context.Context, r Range) error {
 	if err != nil {
 		return err
 	}
-	w.read[s.Blob], w.blobAt[s.First] = true, s.Blob
+	w.read[w.BlobName(s.Blob)], w.blobAt[s.First] = true, s.Blob
 	err = w.Scan(ctx, s.Listing(), func(block []ledger.StoredRecord) error {
 		if replay != nil {
 			if err := replay.Apply(block); err != nil {
@@ -118,10 +118,10 @@ func (w *verifier) checkSnapshot(ctx context.Context, at Moment) error {
 	if err != nil {
 		return err
 	}
-	for _, ref := range BlobsOf(m) {
-		if !w.read[ref] {
-			w.read[ref] = true
-			if err := w.note(w.CheckBlob(ctx, ref)); err != nil {
+	for _, b := range append(w.State(m), w.Blobs(m.Held())...) {
+		if name := b.In.BlobName(b.Ref); !w.read[name] {
+			w.read[name] = true
+			if err := w.note(b.In.CheckBlob(ctx, b.Ref)); err != nil {
 				return err
 			}
 		}

@@ -138,7 +138,7 @@ func (a Archive) PublishSegments(ctx context.Context, segments []checkpoint.Segm
 	return nil
 }
 
-// PublishSnapshot writes a snapshot's descriptor. The caller must have claimed and then verified all that the manifest lists.
+// PublishSnapshot writes a snapshot's descriptor. The caller must have verified all that the manifest lists.
 func (a Archive) PublishSnapshot(ctx context.Context, ref blob.Ref, m *checkpoint.Manifest) error {
 	s := snapshotOf(ref, m)
 	return publish(ctx, a, a.SnapshotName(s.Moment), s)

@@ -78,7 +78,7 @@ func (p *Plan) placeSnapshot(ctx context.Context, disk vfs.FS, o Options) error 
 	}
 	defer blobs.Close()
 	state := p.base.State()
-	if err := p.download(ctx, blobs, state, func(i int) { o.Advanced(state[i].Size) }); err != nil {
+	if err := download(ctx, p.StateAt(p.base.Base.Age), blobs, state, func(i int) { o.Advanced(state[i].Size) }); err != nil {
 		return err
 	}
 	m := *p.base
@@ -92,12 +92,12 @@ func (p *Plan) placeSnapshot(ctx context.Context, disk vfs.FS, o Options) error 
 }
 
 // download fetches blobs side by side, beginning them in order, and reports the index of each that has arrived.
-func (p *Plan) download(ctx context.Context, to *blob.Store, refs []blob.Ref, arrived func(i int)) error {
+func download(ctx context.Context, from archive.Archive, to *blob.Store, refs []blob.Ref, arrived func(i int)) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(archive.Parallelism)
 	for i, ref := range refs {
 		group.Go(func() error {
-			err := p.Download(ctx, to, ref)
+			err := from.Download(ctx, to, ref)
 			if err == nil {
 				arrived(i)
 			}
@@ -119,7 +119,7 @@ func (p *Plan) rollForward(ctx context.Context, machine *statemachine.Machine, o
 	suppliers.Store(2)
 	group.Go(func() error {
 		defer suppliers.Add(-1)
-		return p.download(ctx, machine.Blobs(), refs, func(i int) {
+		return download(ctx, p.Archive, machine.Blobs(), refs, func(i int) {
 			close(arrived[i])
 			if i >= len(p.redone) {
 				o.Advanced(refs[i].Size)

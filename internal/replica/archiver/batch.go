@@ -78,10 +78,10 @@ func withSegments(p statemachine.ArchiveProgress, segments []checkpoint.Segment)
 // upload chooses the next batch, and copies its blobs. It returns the zero Batch if there is nothing to do.
 func (j *job) upload(ctx context.Context, own *checkpoint.Manifest) (batch Batch, err error) {
 	backlog := own.SealedFrom(max(j.order.Progress.Through+1, own.Oldest))
-	var refs []blob.Ref
+	var refs []archive.Blob
 	for len(refs) < min(len(backlog), maxBatchSegments) && sizeOf(refs) < maxBatchBytes {
 		batch.First, batch.End = backlog[0].First, backlog[len(refs)].End()
-		refs = append(refs, backlog[len(refs)].Ref)
+		refs = append(refs, archive.Blob{In: j.archive, Ref: backlog[len(refs)].Ref})
 	}
 	batch.Hurried = len(refs) < len(backlog)
 	after := withSegments(j.order.Progress, backlog[:len(refs)])
@@ -99,11 +99,11 @@ func (j *job) upload(ctx context.Context, own *checkpoint.Manifest) (batch Batch
 		return batch, err
 	}
 	if batch.Manifest != (blob.Ref{}) {
-		refs = append(append(refs, j.snapshotBlobs(ctx, own, &after)...), batch.Manifest)
+		refs = append(append(refs, j.snapshotBlobs(ctx, own, &after)...), archive.Blob{In: j.archive, Ref: batch.Manifest})
 	}
 	j.meter.plan(sizeOf(refs), batch.Hurried)
 	for _, ref := range refs {
-		if err := j.archive.Upload(ctx, j.blobs, ref); err != nil {
+		if err := ref.In.Upload(ctx, j.blobs, ref.Ref); err != nil {
 			return batch, err
 		}
 	}
@@ -134,15 +134,15 @@ func (j *job) checkMark(ctx context.Context, mark uint64) error {
 
 // snapshotBlobs lists what a snapshot needs besides its manifest and the archived segments. It leaves out
 // the kept receipts that the previous snapshot had, which may be far too many to read again every hour.
-func (j *job) snapshotBlobs(ctx context.Context, m *checkpoint.Manifest, p *statemachine.ArchiveProgress) []blob.Ref {
+func (j *job) snapshotBlobs(ctx context.Context, m *checkpoint.Manifest, p *statemachine.ArchiveProgress) []archive.Blob {
 	verified := map[blob.Ref]bool{}
 	for _, s := range j.previousSnapshot(ctx).Thinned() {
 		verified[s.Ref] = true
 	}
-	refs := m.State()
+	refs := j.archive.State(m)
 	for _, s := range m.Held() {
 		if archived := !s.Thinned() && p.From <= s.First && s.First <= p.Through; !archived && !verified[s.Ref] {
-			refs = append(refs, s.Ref)
+			refs = append(refs, archive.Blob{In: j.archive, Ref: s.Ref})
 		}
 	}
 	return refs
@@ -173,12 +173,9 @@ func (j *job) verify(ctx context.Context, own *checkpoint.Manifest) (after state
 	after.Serial, after.Mark = before.Serial+1, batch.Mark
 
 	var snapshot *checkpoint.Manifest
-	var refs []blob.Ref
+	var refs []archive.Blob
 	if batch.Manifest != (blob.Ref{}) {
 		if snapshot, err = j.archive.Manifest(ctx, archive.Snapshot{Manifest: batch.Manifest}); err != nil {
-			return after, err
-		}
-		if err := j.archive.Claim(ctx, batch.Manifest, snapshot); err != nil {
 			return after, err
 		}
 		refs = j.snapshotBlobs(ctx, snapshot, &after)
@@ -207,9 +204,9 @@ func (j *job) verify(ctx context.Context, own *checkpoint.Manifest) (after state
 	return after, j.archive.EndBatch(ctx, end)
 }
 
-func (j *job) verifySnapshot(ctx context.Context, m *checkpoint.Manifest, refs []blob.Ref) (s statemachine.ArchivedSnapshot, err error) {
+func (j *job) verifySnapshot(ctx context.Context, m *checkpoint.Manifest, refs []archive.Blob) (s statemachine.ArchivedSnapshot, err error) {
 	for _, ref := range refs {
-		if err := j.archive.CheckBlob(ctx, ref); err != nil {
+		if err := ref.In.CheckBlob(ctx, ref.Ref); err != nil {
 			return s, err
 		}
 	}
@@ -221,7 +218,7 @@ func (j *job) verifySnapshot(ctx context.Context, m *checkpoint.Manifest, refs [
 	return s, j.archive.PublishSnapshot(ctx, j.order.Batch.Manifest, m)
 }
 
-func sizeOf(refs []blob.Ref) (bytes int64) {
+func sizeOf(refs []archive.Blob) (bytes int64) {
 	for _, ref := range refs {
 		bytes += ref.Size
 	}
