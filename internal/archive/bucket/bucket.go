@@ -59,6 +59,8 @@ func parse(address string) (open func() (Bucket, error), err error) {
 	switch {
 	case len(address) > MaxURLBytes:
 		return nil, fmt.Errorf("the archive's URL is longer than %d bytes", MaxURLBytes)
+	case errors.As(err, new(url.EscapeError)):
+		return nil, errors.New("the archive's URL is malformed: write a percent sign as %25")
 	case err != nil || u.Opaque != "" || u.Fragment != "":
 		return nil, errors.New("the archive's URL is malformed: " + urlForms)
 	case u.User != nil:

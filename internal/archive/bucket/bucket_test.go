@@ -27,7 +27,13 @@ func open(t *testing.T, url string) bucket.Bucket {
 
 func TestDirectory(t *testing.T) { checkContract(t, open(t, "file://"+t.TempDir())) }
 func TestMemory(t *testing.T)    { checkContract(t, new(membucket.Bucket)) }
-func TestSeaweedFS(t *testing.T) { checkContract(t, open(t, seaweed.Start(t).URL)) }
+
+func TestSeaweedFS(t *testing.T) {
+	service := seaweed.Start(t)
+	for _, prefix := range []string{"ledger", "a%25b", "100%25", "a%2541", "a%20b", "a b/ü+%25//", "a%2Fb", "b%C3%BCcher/2027", "a%3Fb%23c&d=e"} {
+		t.Run(prefix, func(t *testing.T) { checkContract(t, open(t, strings.Replace(service.URL, "ledger", prefix, 1))) })
+	}
+}
 
 func checkContract(t *testing.T, b bucket.Bucket) {
 	ctx := t.Context()
@@ -54,6 +60,10 @@ func checkContract(t *testing.T, b bucket.Bucket) {
 	reads("log/a/x", 9, 3, "")
 	expect(b.Replace(ctx, "log/a/x", strings.NewReader("mended"), 6), nil)
 	reads("log/a/x", 0, 1000, "mended")
+	for _, size := range []int{1000, 9 << 20} { // a service may store small and large objects in different ways
+		expect(b.Replace(ctx, "log/a/x", strings.NewReader(strings.Repeat("x", size)), int64(size)), nil)
+		reads("log/a/x", int64(size-2), 5, "xx")
+	}
 
 	torn := io.MultiReader(strings.NewReader(strings.Repeat("x", 3<<20)), iotest.ErrReader(errors.New("the disk failed")))
 	if b.Create(ctx, "log/a/torn", torn, 4<<20) == nil {
@@ -92,6 +102,12 @@ func TestNoURLCarriesASecret(t *testing.T) {
 		if err := bucket.CheckURL(url); err == nil || strings.Contains(err.Error(), "hunter2") {
 			t.Errorf("%q gives %v", url, err)
 		}
+	}
+}
+
+func TestABarePercentSignIsExplained(t *testing.T) {
+	if err := bucket.CheckURL("s3://books/100%"); err == nil || !strings.Contains(err.Error(), "%25") {
+		t.Errorf("got %v", err)
 	}
 }
 
