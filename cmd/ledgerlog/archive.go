@@ -207,7 +207,12 @@ func (v *archiveVerifyVerb) Run(ctx context.Context) error {
 	})
 	stop()
 	fmt.Printf("log         %v\nhistory     through position %d, in %d segments and %d snapshots\n", found.Log, found.End(), len(found.Segments), len(found.Snapshots))
-	for _, hole := range archive.Holes(archive.Range{First: 1, Last: found.End()}, found.Segments) {
+	var inherited []archive.Range
+	for _, each := range report.Inherited {
+		fmt.Printf("inherited   positions %d to %d, from log %v\n", each.First, each.Last, each.From.Log)
+		inherited = append(inherited, each.Range)
+	}
+	for _, hole := range archive.Holes(archive.Range{First: 1, Last: found.End()}, found.Segments, inherited) {
 		fmt.Printf("absent      positions %d to %d\n", hole.First, hole.Last)
 	}
 	for _, cut := range report.Cuts {
@@ -250,6 +255,9 @@ func (v *archivePruneVerb) Run(ctx context.Context) error {
 		return err
 	}
 	plan, err := found.PlanPruning(ctx, keep)
+	if err == nil {
+		err = printRelatives(ctx, found, keep, plan)
+	}
 	if err != nil {
 		return fmt.Errorf("nothing was deleted: %w", err)
 	}
@@ -271,4 +279,22 @@ func (v *archivePruneVerb) Run(ctx context.Context) error {
 	}
 	fmt.Println("\nPruned.")
 	return nil
+}
+
+// printRelatives says what a pruning means for the logs on either side of a restore. It prunes only one log's objects.
+func printRelatives(ctx context.Context, found archive.Inventory, keep order.Position, plan archive.Pruning) error {
+	inherited, err := found.Inheritances(ctx)
+	for _, each := range inherited {
+		if each.First < keep {
+			fmt.Printf("Positions %d to %d stay readable, from log %v: prune that log too, with --log.\n", each.First, each.Last, each.From.Log)
+		}
+	}
+	if err != nil || plan.Segments == 0 {
+		return err
+	}
+	successors, err := found.Successors(ctx)
+	for _, s := range successors {
+		fmt.Printf("Log %v continues this one. Its statements and old reads also lose the positions through %d, unless its own archive has them.\n", s.Log, min(s.Shared, plan.Through))
+	}
+	return err
 }

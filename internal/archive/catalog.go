@@ -107,7 +107,8 @@ func (a Archive) SegmentFrom(ctx context.Context, p order.Position) (Segment, er
 	}
 	if len(own) == 0 || own[0].First > max(p, 1) {
 		inherited, err := a.inheritedFrom(ctx, p)
-		if len(own) == 0 || !errors.Is(err, ErrNotArchived) && inherited.First < own[0].First {
+		// Of two equal segments it takes the predecessor's, whose gaps say whether what is absent before that segment is lost.
+		if len(own) == 0 || !errors.Is(err, ErrNotArchived) && inherited.First <= own[0].First {
 			return inherited, err
 		}
 	}

@@ -15,10 +15,11 @@ import (
 
 // A Report is what [Inventory.Verify] has found.
 type Report struct {
-	Records  int64 // that were read and found intact
-	Replayed int64 // those of them that were executed again
-	Cuts     []Cut // among those, with the digests that history gives
-	Problems []error
+	Records   int64         // that were read and found intact
+	Replayed  int64         // those of them that were executed again
+	Cuts      []Cut         // among those, with the digests that history gives
+	Inherited []Inheritance // whose blobs were checked against their hashes, and not executed
+	Problems  []error
 }
 
 // A Cut is a cut's digest, computed from the archive.
@@ -65,7 +66,31 @@ func (v Inventory) Verify(ctx context.Context, scratch *blob.Store, reached func
 			err, segments = w.note(w.checkSegment(ctx, segments[0])), segments[1:]
 		}
 	}
+	if err == nil {
+		err = w.checkInherited(ctx)
+	}
 	return w.Report, err
+}
+
+// checkInherited checks all that old reads take from the archives of earlier logs.
+func (w *verifier) checkInherited(ctx context.Context) (err error) {
+	w.Inherited, err = w.Inheritances(ctx)
+	if err := w.note(err); err != nil {
+		return err
+	}
+	for _, each := range w.Inherited {
+		w.Problems = append(w.Problems, each.From.Losses(each.Range)...)
+		for _, r := range each.From.Overlapping(each.Range) {
+			s, err := each.From.Segment(ctx, r)
+			if err == nil {
+				err = each.From.CheckBlob(ctx, s.Blob)
+			}
+			if err := w.note(err); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // note records an error that is about the archive's contents, and returns any other.

@@ -1,0 +1,76 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
+	"github.com/ledgerlog/ledgerlog/internal/order"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// A Relative is another log that has the same records through a position, because one of the two was restored or salvaged from the other.
+type Relative struct {
+	Log    vsr.LogID
+	Shared order.Position
+}
+
+// predecessors follows the chain of origins, from the nearest log on. With an error, it returns the chain so far.
+func (a Archive) predecessors(ctx context.Context) (chain []Relative, _ error) {
+	for {
+		origin, err := a.Origin(ctx)
+		if err != nil && !errors.Is(err, bucket.ErrMissing) {
+			return chain, err
+		}
+		log, ok := parseLog(origin.Predecessor)
+		if !ok {
+			return chain, nil
+		}
+		if len(chain) > 0 {
+			origin.Shared = min(origin.Shared, chain[len(chain)-1].Shared)
+		}
+		chain, a.Log = append(chain, Relative{log, origin.Shared}), log
+	}
+}
+
+// Successors lists the logs that continue this one, directly or not. Their old reads take from this archive whatever their own lack.
+func (a Archive) Successors(ctx context.Context) (successors []Relative, _ error) {
+	logs, err := Logs(ctx, a.Bucket)
+	if err != nil {
+		return nil, err
+	}
+	for _, log := range logs {
+		chain, err := Archive{Bucket: a.Bucket, Log: log}.predecessors(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if i := slices.IndexFunc(chain, func(r Relative) bool { return r.Log == a.Log }); i >= 0 {
+			successors = append(successors, Relative{log, chain[i].Shared})
+		}
+	}
+	return successors, nil
+}
+
+// An Inheritance is a range that a log's old reads take from a predecessor's archive.
+type Inheritance struct {
+	From Inventory
+	Range
+}
+
+// Inheritances lists the positions that this archive lacks, and that a predecessor has archived and not given up.
+// If an origin is damaged, it returns that error beside what the nearer logs hold.
+func (v Inventory) Inheritances(ctx context.Context) (inherited []Inheritance, _ error) {
+	chain, chainErr := v.predecessors(ctx)
+	covered := slices.Clone(v.Segments)
+	for _, predecessor := range chain {
+		from, err := Archive{Bucket: v.Bucket, Log: predecessor.Log}.TakeInventory(ctx)
+		if err != nil {
+			return nil, err
+		}
+		for _, r := range Holes(Range{1, min(predecessor.Shared, from.End())}, covered, from.Gaps) {
+			inherited, covered = append(inherited, Inheritance{from, r}), append(covered, r)
+		}
+	}
+	return inherited, chainErr
+}
