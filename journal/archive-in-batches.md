@@ -27,7 +27,7 @@ Any failure drops the batch, and the primary draws two replicas again.
 | Trust the bucket's checksum | No, read back | A prototype sent SeaweedFS 4.18 an upload with a wrong SHA-256, and it was accepted. |
 | Where blobs are | Under each log | One pool for all logs would spare a restored cluster its first upload. But pruning would then be garbage collection across logs that other clusters are writing. |
 | A hash chain of descriptors | No | After a gap, the previous segment is thinned on some replicas and not on others, so they would write different bytes. Positions, the snapshots' manifests and the replay check the same. |
-| A new snapshot needs a blob that a pruning deletes | Each writes its intent, and then reads the other's | A lock: an interrupted pruning would stop every snapshot. A grace period: a pause can outlast any. Names that never recur: every reader of blobs would need a second key. |
+| A new snapshot needs a blob that a pruning deletes | A deleted name never returns. Only parts of the state can recur, so their names have the day of the log's age, and a pruning deletes only days before the oldest snapshot that it keeps. That costs one copy of the state a day. | A lock: an interrupted pruning would stop every snapshot. A grace period: a pause can outlast any. A copy for each snapshot: 24 a day, even on a quiet log. Claims and cutoffs, as in Dekker's algorithm, which d036919d built: they took a pruning to be over once its snapshots were gone. So a paused pruning that a second one had overtaken deleted a part that a new snapshot had uploaded again. |
 | How the loss of a snapshot, or of the newest segments, shows | A marker after each batch, and the cluster's own progress | A link from each snapshot to the one before, which says nothing of the newest. One object that names the end, which a paused replica could overwrite with an older end. |
 | Overwriting | Only a damaged object | A bucket that only creates, as first planned, could never mend one bad upload, and the archive would stop there. |
 | What `backup` is | A change of settings that changes only their version | An entry of its own. Every change of settings needs a snapshot anyway, since records do not show such changes. |
@@ -76,8 +76,8 @@ A backup now waits for the earlier checkpoint. The one run since, on a starved m
 
 ## What is left open
 
-- A blob that was uploaded for a snapshot which was never verified stays in the bucket. Pruning does not find it.
-- Two prunings at once are not kept apart. If one is paused until the other has finished, it may delete a part that a new snapshot has uploaded again. `archive verify` then names the part.
+- A manifest or a file of kept receipts that was uploaded for a snapshot which was never verified stays in the bucket. Pruning does not find it.
+- A restore or a verification that reads what a pruning is deleting stops, and names the object. So does a verification after an interrupted pruning, or after a paused replica has published a snapshot that is older than a pruning kept. The next pruning removes those snapshots.
 - A replica that was paused after it found an object damaged may replace that object after another has. The bytes are the same, unless the bucket damages that write too.
 - A batch is uploaded and then verified, each on one stream. That is ten times the reference load, but less than the cluster's peak.
 - No cloud bucket was tried, and so no real latency, Object Lock or encryption.

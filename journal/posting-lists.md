@@ -50,6 +50,8 @@ A cached page takes 8 ms in the server before it is encoded, mostly in five syst
 - A statement with no start and an archived end time was refused as reversed. The property test missed that, because it gave every step the archive, while a server first tries without. The outside checker and the simulator both found it.
 - The simulator found an older bug: a flipped bit in an account's id reached readers of the log through a transaction's legs.
 - A bit that flipped before a page had its checksum gave a list that looked intact. Now each list has an additive digest of its postings, and each sealed page is decoded and checked against it. Making every list twice would have doubled the reads too. The audit adds about a third: in three alternate runs on a busy machine, a uniform transfer took 485, 531 and 565 ns with it, and 379, 389 and 414 ns without.
+- That audit began too late: a bit that flipped in a record just after it was decoded gave a wrong past balance for as long as the list lived. A range is now read and decoded twice, and the two digests must agree. Decoding one buffer twice would miss a flip in that buffer, and checking that each record's changes add up to zero would miss a wrong amount or account.
+- The archive got a list's parts before the audit had ended, so a second builder with a flipped bit overwrote a sound part. Now the merge runs twice, and the second run stores only parts whose hashes the audited first run had. Holding the list until its audit would take up to 20 GB, and a name for each attempt would leave readers to choose among lists.
 - The mutant in which a gap proves that an id never ran survived, until its test looked up the ids inside the gap.
 
 ## Left open
@@ -57,5 +59,3 @@ A cached page takes 8 ms in the server before it is encoded, mostly in five syst
 - A damaged list in the archive is made again only if a merge meets it. Readers fall back on narrower lists, or scan.
 - The archive keeps every level, so its lists take about three times the space of a replica's.
 - Lists are not scrubbed.
-- The audit begins when a posting is collected, so it misses a bit that flips in a record just after that record was decoded.
-- The archive gets a list's parts before the audit ends. If another replica has already published that list, a corrupt part can stand in for a sound one until the merge is repeated.

@@ -26,7 +26,7 @@ All five bugs are fixed. So are these, found by following the manual: a memo suc
   The guess is that old reads on two starved cores were slower than the log grew. So no whole set of six runs has passed on one commit.
 - `archive verify` and `archive prune` do not follow a restored log to its predecessor, although old reads do. The manual now says so.
 - After a restore of 600,000 accounts, `init` may report an unknown outcome although it succeeds.
-- With a `%` in the prefix, `set archive` succeeded, but every upload to SeaweedFS failed. Status said so. The cause is not known.
+- With a `%` in the prefix, `set archive` succeeded, but every upload to SeaweedFS failed. Status said so. The cause is not known. A later attempt could not repeat that, with nine odd prefixes, which `TestSeaweedFS` keeps, or with a whole cluster on one.
 
 Three failures were the recorder's own: it used a new SeaweedFS too soon, started the wrong replica on a restored directory, and took that unknown outcome for a failure.
 
