@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/archive"
 	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
 	"github.com/ledgerlog/ledgerlog/internal/history/archived"
@@ -216,7 +217,7 @@ func (v *archiveVerifyVerb) Run(ctx context.Context) error {
 		fmt.Printf("absent      positions %d to %d\n", hole.First, hole.Last)
 	}
 	for _, cut := range report.Cuts {
-		fmt.Printf("cut         %v at position %d has the digest %x\n", cut.ID, cut.Position, cut.Digest)
+		fmt.Printf("cut         %v at position %d has the digest %x\n", client.ID(cut.ID), cut.Position, cut.Digest)
 	}
 	fmt.Printf("verified    %d records, of which %d were executed again\n", report.Records, report.Replayed)
 	if !v.endConfirmed {
