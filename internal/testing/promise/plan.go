@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/pelletier/go-toml/v2"
 )
@@ -116,8 +117,9 @@ type run struct {
 	quick    bool
 
 	// These are set once the run has been taken.
-	evidence string // a directory
-	outcome  outcome
+	evidence      string // a directory
+	outcome       outcome
+	processorTime time.Duration // of the run's process and its replicas
 }
 
 func (p *plan) runs() (runs []*run) {

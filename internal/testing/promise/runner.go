@@ -60,7 +60,9 @@ func (t *runner) takeAll(ctx context.Context, plan *plan, runs []*run) error {
 				_ = os.RemoveAll(filepath.Join(r.evidence, "history"))
 				_ = os.RemoveAll(filepath.Join(r.evidence, recordFile))
 			}
-			fmt.Fprintf(os.Stderr, "[%d/%d] %s: %s, in %v\n", ended.Add(1), len(runs), r.name, r.summary(), time.Since(began).Round(time.Second))
+			took := time.Since(began)
+			fmt.Fprintf(os.Stderr, "[%d/%d] %s: %s, in %v on %.1f of %d cores\n",
+				ended.Add(1), len(runs), r.name, r.summary(), took.Round(time.Second), r.processorTime.Seconds()/took.Seconds(), cores)
 		})
 	}
 	running.Wait()
@@ -116,6 +118,9 @@ func (t *runner) take(ctx context.Context, r *run) (*report, error) {
 	process.Env = append(process.Environ(), "TMPDIR="+t.buildDir(r.Mutant)) // where the outside checker keeps its replicas
 	process.Cancel, process.WaitDelay = func() error { return process.Process.Signal(os.Interrupt) }, time.Minute
 	failure := errors.Join(process.Run(), ctx.Err())
+	if state := process.ProcessState; state != nil {
+		r.processorTime = state.UserTime() + state.SystemTime()
+	}
 
 	var left report
 	if err := readJSON(filepath.Join(r.evidence, "report.json"), &left); err != nil {
