@@ -264,6 +264,15 @@ func TestAcceptsSoundHistories(t *testing.T) {
 	}
 }
 
+func TestExpiredRetriesAreCountedAmongTheUnknown(t *testing.T) {
+	s := newFixture(fixtureCalls)
+	late(s, toldExpired(s, recording.Write, true))
+	before := newFixture(fixtureCalls).check(t)
+	if after := s.check(t); before.ExpiredRetries != 0 || after.ExpiredRetries != 1 || after.Unknown != before.Unknown+1 {
+		t.Errorf("without the retry:\n%swith it:\n%s", printed(before), printed(after))
+	}
+}
+
 func TestModelAgreesOnEveryOutcome(t *testing.T) {
 	s := newFixture(200_000)
 	if report := s.check(t); len(report.Violations) > 0 {

@@ -145,6 +145,9 @@ func (c *checker) gatherCalls() error {
 		return w.Calls(b, func(call *recording.Call) {
 			if call.Kind == recording.Write {
 				w.writes[call.Status]++
+				if call.Expired && call.Retry {
+					w.expiredRetries++
+				}
 				w.batched = w.batched || call.Follows
 				c.activity.add(call)
 				c.countLoad(w, call)

@@ -122,6 +122,9 @@ type Report struct {
 	Refused      int64 `json:"refused"`
 	Unknown      int64 `json:"unknown"`
 	Lost         int64 `json:"lost"`
+	// ExpiredRetries is the part of Unknown that no fault caused: late retries that were promptly told
+	// "unknown, expired".
+	ExpiredRetries int64 `json:"expired_retries"`
 }
 
 // Print writes the report for a person.
@@ -146,7 +149,8 @@ func (r *Report) Print(out io.Writer) {
 	for _, v := range r.Violations {
 		fmt.Fprintln(out, "VIOLATION", v)
 	}
-	fmt.Fprintf(out, "%d writes acknowledged, %d lost; %d refused, %d of unknown outcome\n", r.Acknowledged, r.Lost, r.Refused, r.Unknown)
+	fmt.Fprintf(out, "%d writes acknowledged, %d lost; %d refused, %d of unknown outcome, of which %d retried an expired id\n",
+		r.Acknowledged, r.Lost, r.Refused, r.Unknown, r.ExpiredRetries)
 }
 
 const examplesPerRule = 5
@@ -179,6 +183,8 @@ type tally struct {
 	checked [ruleCount]int64
 	writes  [recording.Unknown + 1]int64
 	lost    int64
+
+	expiredRetries int64
 }
 
 func (f *findings) report(tallies []*tally) *Report {
@@ -198,6 +204,7 @@ func (f *findings) report(tallies []*tally) *Report {
 		report.Refused += t.writes[recording.Refused]
 		report.Unknown += t.writes[recording.Unknown]
 		report.Lost += t.lost
+		report.ExpiredRetries += t.expiredRetries
 	}
 	return report
 }
