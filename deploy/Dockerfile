@@ -7,11 +7,14 @@ COPY client client
 COPY cmd/ledgerlog cmd/ledgerlog
 COPY internal internal
 COPY proto proto
-RUN CGO_ENABLED=0 go build -trimpath -o /image/ledgerlog ./cmd/ledgerlog && mkdir /image/data
+RUN CGO_ENABLED=0 go build -trimpath -o /image/ledgerlog ./cmd/ledgerlog && mkdir /image/data /image/tmp
 
 FROM scratch
 COPY --from=build /image/ledgerlog /ledgerlog
 COPY --from=build --chown=65532:65532 /image/data /data
+# An archive in S3 needs the public authorities, and `archive verify` needs a temporary directory.
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
+COPY --from=build --chown=65532:65532 /image/tmp /tmp
 USER 65532:65532
 ENV LEDGERLOG_CONFIG=/etc/ledgerlog/cluster.toml LEDGERLOG_DIR=/data
 VOLUME /data

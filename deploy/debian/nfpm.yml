@@ -6,7 +6,10 @@ section: database
 maintainer: ledgerlog maintainers
 description: A replicated ledger whose replicas can be wiped and rebuilt without losing a write
 license: Apache-2.0
-depends: [passwd]
+depends:
+  - passwd # useradd
+  - procps # the unit reloads with /bin/kill
+  - ca-certificates # for an archive in S3
 contents:
   - { src: ledgerlog, dst: /usr/bin/ledgerlog }
   - { src: deploy/ledgerlog@.service, dst: /lib/systemd/system/ledgerlog@.service }
@@ -16,3 +19,4 @@ contents:
   - { src: deploy/*.yml, dst: /usr/share/doc/ledgerlog/examples/ }
 scripts:
   postinstall: deploy/debian/postinst
+  postremove: deploy/debian/postrm
