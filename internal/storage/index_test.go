@@ -7,7 +7,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// Indexing once filled every gap before it evicted a filter or compacted a run.
+// Indexing must evict filters and compact runs as it goes, and not only after it has filled every gap.
 func TestIndexingAllOfHistoryAgainKeepsToTheIndexsLimits(t *testing.T) {
 	const segments, memory = 1500, 256 << 10
 	l := newLongHistory(t, segments)

@@ -25,7 +25,7 @@ func TestARestartedReplicaOutwaitsItsPredecessor(t *testing.T) {
 	}
 }
 
-// The simulator found this: a restarted replica with a racing clock exited after 215 ms.
+// A restarted replica with a racing clock must not conclude too soon that its slot is taken, and exit.
 func TestAFastClockDoesNotShortenTheWaitForAPredecessor(t *testing.T) {
 	tuning := Tuning{}.WithDefaults()
 	for _, speed := range []time.Duration{1, 2, 10, 100} {

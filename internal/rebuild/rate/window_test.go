@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// Found by the simulator: a lost request held up a whole pull for eight seconds.
+// A timeout that went by the old rate would let one lost request hold up a whole pull for seconds.
 func TestARequestMadeAtALowRateIsNotAwaitedAtThatRate(t *testing.T) {
 	w := Window{controller: Controller{rate: MinFlowRate}, timeout: timeout}
 	w.add(0, 512<<10)

@@ -7,8 +7,8 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/flow"
 )
 
-// The estimate was once capped at the target delay. Beside a slow quorum, every batch then committed
-// just after its deadline, and no client had an answer.
+// If the estimate were capped at the target delay, then beside a slow quorum every batch would commit
+// just after its deadline, and no client would get an answer.
 func TestABatchIsRefusedIfEntriesTakeLongerThanItHasLeft(t *testing.T) {
 	const now, took = 10 * time.Second, 900 * time.Millisecond
 	s := Sequencer{host: stoppedHost{now: now}, config: Config{Limits: flow.Tuning{}.WithDefaults()}}

@@ -266,8 +266,8 @@ func TestSparesThatReturnFarBehindCauseNoCliff(t *testing.T) {
 	}
 }
 
-// A non-voter's window was once a quarter of a voter's, and it had to come within a fixed number of
-// bytes of the commit point. So at a distance it could never keep up with a load that a voter carried.
+// A distant non-voter must keep up with any load that it could carry as a voter. So it needs a voter's
+// window, and its distance from the commit point must be measured in time, not in bytes.
 func TestADistantReplicaRegainsItsVote(t *testing.T) {
 	t.Parallel()
 	type point struct {

@@ -280,7 +280,7 @@ func TestStatusReliesOnNoLinkThatDropsFramesWhichItHasNotTested(t *testing.T) {
 	}
 }
 
-// Members once stopped testing their links while only a quorum ran, and then took those links for broken.
+// Members must go on testing their links while only a quorum runs, or they would take those links for broken.
 func TestStatusBlamesNoLinkWhileOnlyAQuorumRuns(t *testing.T) {
 	t.Parallel()
 	c := newGreyCluster(t, 3, 0)

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// Admission control once took its time scale from the election timeout. With 1.5 s, no commit was timely.
+// If admission control took its time scale from the election timeout, a long timeout would make every commit late.
 func TestOverloadDoesNotDependOnTheElectionTimeout(t *testing.T) {
 	t.Parallel()
 	for _, timeout := range []time.Duration{800 * time.Millisecond, 1500 * time.Millisecond, 2 * time.Second, 10 * time.Second} {
