@@ -76,8 +76,5 @@ func (q *FairQuota[Tenant]) Held(t Tenant) int { return q.held[t] }
 // Total returns the units that all tenants hold.
 func (q *FairQuota[Tenant]) Total() int { return q.total }
 
-// Tenants returns how many tenants hold anything.
-func (q *FairQuota[Tenant]) Tenants() int { return len(q.held) }
-
 // All yields each tenant that holds anything, and its units, in no fixed order.
 func (q *FairQuota[Tenant]) All() iter.Seq2[Tenant, int] { return maps.All(q.held) }

@@ -52,14 +52,17 @@ func TestAClientMaySendNothingThatOnlyTheClusterWrites(t *testing.T) {
 	d := populated(3).Directory()
 	signedBatch := d.Shorten(opening(9, euro, 0).Append(nil), d.Sign(Writer{Name: "root", Admin: true}, 0))
 	for name, batch := range map[string][]byte{
-		"an expiry":      (&Op{Kind: Expiry, ID: ID{1}}).Append(nil),
-		"a hold's end":   (&Op{Kind: HoldEnd, ID: ID{1}}).Append(nil),
 		"ordinals":       d.Shorten(transaction(leg(1, 2, 1)).Append(nil), WriterRef{}),
 		"a writer":       signedBatch,
 		"another writer": signedBatch[tagBytes(signedBatch):],
 	} {
-		if _, err := CountOps(batch); err == nil {
+		if _, err := DecodeOp(batch, new(Op)); err == nil {
 			t.Errorf("a batch with %s was accepted", name)
+		}
+	}
+	for _, kind := range []Kind{Expiry, HoldEnd} {
+		if _, err := CountLogged((&Op{Kind: kind, ID: ID{1}}).Append(nil)); err == nil {
+			t.Errorf("a batch with a record of the kind %v was accepted", kind)
 		}
 	}
 }

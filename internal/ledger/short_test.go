@@ -19,7 +19,7 @@ func TestOnlyTheLogTakesShortTransfers(t *testing.T) {
 	if count, _ := CountLogged(append(short, full...)); count != 2 {
 		t.Errorf("the log would hold %d operations", count)
 	}
-	if _, err := CountOps(short); err == nil {
+	if _, err := DecodeOp(short, &op); err == nil {
 		t.Error("a client may name accounts by their ordinals")
 	}
 }
