@@ -1,4 +1,4 @@
-// Package doclinks tests that the repository's documents refer only to things that exist.
+// Package doclinks tests that the repository's documents stay short, and refer only to things that exist.
 package doclinks
 
 import (
