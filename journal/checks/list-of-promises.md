@@ -2,7 +2,7 @@
 
 **Status: partly superseded.** Many of these bugs have been fixed since. The promises and their ids are now kept in [`blackbox/promises.toml`](../../blackbox/promises.toml).
 
-This is the list that independent checks test ledgerlog against. It covers *the brief*, which is the statement of requirements that the project was built to,
+This is the list that independent checks test ledgerlog against. It covers *the requirements* that the project was built to,
 and `README.md`, `docs/`, `deploy/README.md`, the schema's comments, the Go client's package comment and the command line's help, as they were at commit bb8dd17.
 **A promise may be added, but never weakened or removed.** The ids are stable. Numbers are for five members, and a page's name means that page in `docs/`.
 
@@ -23,7 +23,7 @@ In two runs, the episode `older-images` forked the log and lost acknowledged wri
 Apart from them, it found no lost write, no payment made twice, no wrong or stale balance, and no refused write that committed. Its ledgers were small, its load was some hundreds of writes a second, and the machine was busy.
 A "kept" of that check covers only what the column before it says. A second reading of the same sources [added more promises](#added-by-a-second-reading).
 
-## B. The brief
+## B. The requirements
 
 | Id | Promise | Source | In `promises.toml` | How it was checked | Verdict at bb8dd17 | Latest verdict |
 |---|---|---|---|---|---|---|
@@ -189,24 +189,24 @@ A "kept" of that check covers only what the column before it says. A second read
 | D11 | The scrubber rereads all retained data within `scrub_period`, and an alert fires if no round has ended for two periods. | guarantees, "Disk corruption" | | not checked | kept: the scrubber's tests in `internal/storage`, and `deploy/alerts_test.yml`. Also [tested from outside](power-cuts-and-io-errors.md): one script |
 | O2 | Every command that is given `--log-id` refuses a cluster that holds any other log, and changes nothing there. | `--help` | `wrong-log`, in `other-log`. | **BROKEN**: operator-admin-calls-ignore-log-id | kept: `wrong-log` |
 
-## Where the docs promise less than the brief
+## Where the docs promise less than the requirements
 
-This is what the docs said at bb8dd17. The brief's version is the one that counts.
+This is what the docs said at bb8dd17. The requirements' version is the one that counts.
 
 | Id | Weakens | What the docs say instead |
 |---|---|---|
-| L1 | B6 | After three or more replicas were down at once, the default waits for *every* replica that had a seat, for ever. Three healthy replicas with their data, and two dead machines, need an operator (`resume`, or blank stand-ins) or `cold_start_wait`. The brief does not define "enough", and does ask for a stall rather than a guess, so this is a reading of it and not a contradiction. (guarantees, "What enough replicas means") |
+| L1 | B6 | After three or more replicas were down at once, the default waits for *every* replica that had a seat, for ever. Three healthy replicas with their data, and two dead machines, need an operator (`resume`, or blank stand-ins) or `cold_start_wait`. The requirements do not define "enough", and do ask for a stall rather than a guess, so this is a reading of it and not a contradiction. (guarantees, "What enough replicas means") |
 | L2 | B6 | A voter stops counting when the primary *begins* to vacate its seat, so three running voters may elect no primary until the other two return. (the same section) |
 | L3 | B6 | A standby with the best log and one broken link can block a cold start, although every member is healthy, until an operator stops it. This also contradicts M3. (guarantees, "Membership") |
 | L4 | B6, B7 | A replica whose disk is full may stay `full` where a blank one would fit, until an operator empties it. (guarantees, "P5 has one known shortfall") |
 | L5 | B6 | If a link is too thin for heartbeats, no bound on recovery is known. A failure that makes the quorum need a lagging follower stops writes for as long as that follower needs. (guarantees, "Followers that lag") |
 | L6 | B6 | A replica with too old a build blocks a cold start, even under `cold_start_wait`. If the id index is lost everywhere, writes wait for hours. (guarantees, "Upgrades", "Disk corruption") |
-| L7 | B1, B2, B3 | For up to 30 s, one replica with a flipped bit may give wrong balances, look-ups and receipts: "P1, P2 and 'for good' do not hold" there. The brief's faults do not include corrupt memory. (guarantees, "Corrupt memory") |
+| L7 | B1, B2, B3 | For up to 30 s, one replica with a flipped bit may give wrong balances, look-ups and receipts: "P1, P2 and 'for good' do not hold" there. The requirements' faults do not include corrupt memory. (guarantees, "Corrupt memory") |
 | L8 | B1 | Membership adds to the count of faults: a former member's disk, its old image for ever, and any image from before a growth. So five members with no fault of their own may tolerate fewer than two. (guarantees, "Membership") |
-| L9 | B1 | `cold_start_wait` and `resume` can lose writes, but only with three or more faults at once, which is beyond the brief. (guarantees, "The corner") |
-| L10 | B1 | With retention, an acknowledged write's record is deleted and its id may pay again; a call with no horizon may do so even when it was sent inside the window. The brief expects bounded history. (guarantees, "The duplicate window") |
+| L9 | B1 | `cold_start_wait` and `resume` can lose writes, but only with three or more faults at once, which is beyond the requirements. (guarantees, "The corner") |
+| L10 | B1 | With retention, an acknowledged write's record is deleted and its id may pay again; a call with no horizon may do so even when it was sent inside the window. The requirements expect bounded history. (guarantees, "The duplicate window") |
 | L11 | B3 | `ReadLog` and `Tail` may lack an acknowledged write, usually for 0.1 to 0.3 s, and for as long as no second replica executes. Only balances and look-ups keep B3. (api) |
-| L12 | B9 | The roll call seats replicas with no leader's answer. That goes beyond the brief's recovery, and is what lets the cluster survive a power cut. (protocol, "The roll call") |
+| L12 | B9 | The roll call seats replicas with no leader's answer. That goes beyond the requirements' recovery, and is what lets the cluster survive a power cut. (protocol, "The roll call") |
 | L13 | B11, B12 | No replica has held 2 TB. With 40,000 connections a wipe delays calls by seconds, and some may fail. Stock gRPC clients have recovered from it only at half the reference rate. Most latency targets are missed. (sizing; performance) |
 | L14 | A4, A5, A7, S1, S2 | These are the docs' own promises, and the docs admit that they fail: on links under about 1 Mbit/s (A4, S1, S2), and on real processes when a link between sites is the bottleneck (A5, A7). (flow-control, "What must hold") |
 
