@@ -65,11 +65,6 @@ func (s Segment) Listing() checkpoint.Segment {
 	return checkpoint.Segment{Ref: s.Blob, Span: segment.Span{First: s.First, Count: int(s.Last-s.First) + 1, Size: s.Blob.Size, LastAge: s.LastAge}}
 }
 
-// MayHoldSecond reports whether the segment may hold a UUIDv7 that is dated in a Unix second.
-func (s Segment) MayHoldSecond(second int64) bool {
-	return slices.ContainsFunc(s.IDSeconds, func(r [2]int64) bool { return r[0] <= second && second <= r[1] })
-}
-
 // pairLayout is the base name of a descriptor. Such names sort as their numbers do.
 const pairLayout = "%020d-%020d"
 
