@@ -27,19 +27,19 @@ A "kept" of that check covers only what the column before it says. A second read
 
 | Id | Promise | Source | In `promises.toml` | How it was checked | Verdict at bb8dd17 | Latest verdict |
 |---|---|---|---|---|---|---|
-| B1 | A write that a client was told had committed survives any mix of crashes, pauses, partitions and wipes, while at most two of five replicas are faulty at once. **The docs promise less: L7, L8, L9, L10.** | brief, promise 1 | P1 | `lost-write`, on 3,084,306 receipts. It fails in `older-images`, and nowhere else. | **BROKEN**: protocol-blank-stand-in-loses-write, protocol-former-members-restart-old-cluster, protocol-one-snapshot-forks-after-a-swap, protocol-replaced-machines-restart-old-log, protocol-snapshots-from-before-growth-fork | **STILL BROKEN**: [old disks fork the log](../bugs/protocol-a-quorum-of-old-disks-forks.md), [snapshots from before a growth](../bugs/protocol-snapshots-from-before-growth-fork.md), [a second cluster displaces the real one](../bugs/storage-second-cluster-outranks-the-real-one.md) |
-| B2 | All clients see one total order. **The docs promise less: L7.** | brief, promise 2 | P2, P2-linear | `logs-differ`, `real-time` and `porcupine`. They fail in `older-images`, and nowhere else. | **BROKEN**: protocol-blank-stand-in-loses-write, protocol-flipped-bit-gives-wrong-receipt, protocol-former-members-restart-old-cluster, protocol-one-snapshot-forks-after-a-swap, protocol-replaced-machines-restart-old-log, protocol-snapshots-from-before-growth-fork | **STILL BROKEN**: [old disks fork the log](../bugs/protocol-a-quorum-of-old-disks-forks.md), [snapshots from before a growth](../bugs/protocol-snapshots-from-before-growth-fork.md), [failing memory](../bugs/protocol-flipped-bit-gives-wrong-receipt.md) |
-| B3 | A read reflects every write that was acknowledged before the read began. **The docs promise less: L7, L11.** | brief, promise 2 | P2-reads | `stale-read` and `porcupine`, on 1,967,222 balances and look-ups. They fail in `older-images`, and nowhere else. | **BROKEN**: client-busy-replica-says-log-is-empty, client-readlog-lacks-acknowledged-write, protocol-flipped-bit-gives-wrong-receipt, protocol-former-members-restart-old-cluster, protocol-one-snapshot-forks-after-a-swap, protocol-replaced-machines-restart-old-log, protocol-snapshots-from-before-growth-fork, storage-index-flip-hides-payment, storage-returning-replica-pays-twice | **STILL BROKEN**: [old disks fork the log](../bugs/protocol-a-quorum-of-old-disks-forks.md), [snapshots from before a growth](../bugs/protocol-snapshots-from-before-growth-fork.md), [failing memory](../bugs/protocol-flipped-bit-gives-wrong-receipt.md) |
-| B4 | A rebuilt replica never votes or acknowledges a write until its recovery has finished, and no quorum counts it. | brief, promise 3, and "Failures" | P3 | `no-quorum`, in 73 episodes of `amnesia` and `amnesia-in-blackout`. It found nothing. | **BROKEN**: default-wiped-running-replica-keeps-voting, protocol-blank-stand-in-loses-write | kept: `no-quorum`, `emptied` |
-| B5 | When too few sound replicas are reachable, writes are refused or delayed, and never accepted unsafely. | brief, promise 4 | P4 | `no-quorum`, in 287 spells without a quorum. It found nothing. | **BROKEN**: operator-init-founds-over-history | **STILL BROKEN**: [old disks fork the log](../bugs/protocol-a-quorum-of-old-disks-forks.md), [`init` beside survivors that it cannot see](../bugs/operator-init-founds-over-history.md) |
-| B6 | Once enough replicas are healthy again, writes resume without operator action. **The docs promise less: L1, L2, L3, L4, L5, L6.** | brief, promise 5 | P5 | `liveness` after every episode, and `progress`, which fails in `lonely-primary`. | **BROKEN**: client-sticks-behind-a-load-balancer, default-needless-roll-call-stalls-four, default-new-primary-restarts-vacate, known-election-polls-flood-a-thin-link, known-half-vacated-seat-stalls-three-voters, known-hung-watermark-blocks-cold-start, known-one-broken-link-blocks-cold-start, known-standby-blocks-cold-start, operator-demote-leaves-lagging-quorum, operator-interrupt-disables-salvage-checks, ports-small-calls-deadlock-http2-window, ports-stalled-upload-is-called-invalid, protocol-one-faulty-primary-stalls-for-ever, stall-go-clients-turn-overload-into-a-dial-storm, stall-last-spare-falls-behind-without-bound, stall-replica-refuses-clients-for-ever-after-a-surge | **STILL BROKEN**: [a half-vacated seat](../bugs/known-half-vacated-seat-stalls-three-voters.md), [a very thin link](../bugs/known-election-polls-flood-a-thin-link.md), [a bare quorum's thin primary](../bugs/stall-grey-primary-of-a-bare-quorum-stays.md), [three silent machines](../bugs/protocol-silent-standbys-block-a-short-cold-start.md), [upgraded disks look replaced](../bugs/protocol-upgraded-disks-look-replaced.md), [a torn list of older eras](../bugs/storage-torn-write-loses-starts-of-eras.md), [a second cluster halts the real one](../bugs/stall-second-cluster-halts-the-real-one.md), [a failure soon after a long pause](../bugs/stall-follower-of-three-lags-after-a-pause.md), [a follower that barely executes](../bugs/stall-answers-wait-for-a-follower-that-never-catches-up.md), [stock clients that fill a link with resends](../bugs/stall-stock-clients-fill-their-link-with-resends.md), [a restart on slow memory](../bugs/promise-restart-outlasts-p5-on-slow-memory.md), [a machine runs again after its copy has replaced it](../bugs/stall-false-proof-of-a-fork.md), [disks from a restore drill](../bugs/stall-stale-cold-start-condemns-a-sound-replica.md), [large batches after a stall of answers](../bugs/stall-breaker-outlasts-its-cause.md) |
-| B7 | Once enough replicas are healthy again, rebuilds resume and end without operator action. **The docs promise less: L4.** | brief, promise 5 | P5-rebuild | `liveness` after every episode, and `rebuild` 81 times. They found nothing. | **BROKEN**: known-distant-replica-never-regains-its-vote, known-full-replica-never-votes-again, known-restarted-replica-never-votes-under-overload, ports-revoked-admin-stalls-rebuild, protocol-distant-replica-repairs-for-ever, protocol-failed-candidate-blocks-recovery, stall-hung-donor-blocks-a-rebuild, storage-returning-replica-never-recovers | **STILL BROKEN**: [a disk that is enlarged by barely enough](../bugs/known-full-replica-never-votes-again.md), [history expires before it is copied](../bugs/stall-segments-expire-before-they-are-copied.md), [stock clients that fill a link with resends](../bugs/stall-stock-clients-fill-their-link-with-resends.md) |
-| B8 | An operator can format a node and put it back, with the usual command. | brief, paragraph 2; README | P5-rebuild | 348 wipes, each followed by the usual command and by `liveness`. | kept | kept: `forget`, `liveness` |
-| B9 | A restarting or rebuilt replica does not trust its disk: it first hears from a quorum that includes the leader. **The docs promise less: L12.** | brief, paragraph 3 | P3 | From outside only: `no-quorum` in `amnesia`, and `stale-read` after 707 old images. It does not see whom a replica hears. | not checked | **STILL BROKEN**: [old disks fork the log](../bugs/protocol-a-quorum-of-old-disks-forks.md). A roll call still needs no leader (L12) |
-| B10 | A rebuild ends although the log grows and the checkpoints that it began from are compacted away. | brief, "Failures"; rebuild.md | **missing** | `rebuild`, in 42 episodes of `slow-rebuild`, with tens of megabytes. It found nothing. | **BROKEN**: protocol-distant-replica-repairs-for-ever, stall-hung-donor-blocks-a-rebuild | **STILL BROKEN**: [history expires before it is copied](../bugs/stall-segments-expire-before-they-are-copied.md) |
-| B11 | Rebuild traffic is throttled and spread over followers, so that it does not double commit latency. **The docs promise less: L13.** | brief, "Failures"; rebuild.md | speed (elsewhere) |  | not checked | fixed: [the primary's neighbour is rebuilt](../bugs/promise-neighbours-rebuild-adds-a-round-trip.md) |
-| B12 | Five replicas in three sites take 120,000 transfers a second from 40,000 sessions, and hold 2 TB each (20 GB in tests). **The docs promise less: L13.** | brief, paragraph 2 | **missing** |  | not checked | never tested at 2 TB. With less history [the rate was met](../../docs/performance.md), but with [a connection for each session](../../docs/performance.md#forty-thousand-connections) the latency targets were missed |
-| B13 | A node that comes back with an old or empty disk catches up before it votes or answers. **The docs promise less: L8.** | brief | P3 | `stale-read`, `replay` and `no-quorum`, with clients at every replica, after 348 wipes and 707 old images. `stale-read` and `replay` fail in `older-images`. | **BROKEN**: default-wiped-running-replica-keeps-voting, protocol-former-members-restart-old-cluster, protocol-snapshots-from-before-growth-fork | **STILL BROKEN**: [old disks fork the log](../bugs/protocol-a-quorum-of-old-disks-forks.md), [snapshots from before a growth](../bugs/protocol-snapshots-from-before-growth-fork.md) |
+| B1 | A write that a client was told had committed survives any mix of crashes, pauses, partitions and wipes, while at most two of five replicas are faulty at once. **The docs promise less: L7, L8, L9, L10.** | requirements, promise 1 | P1 | `lost-write`, on 3,084,306 receipts. It fails in `older-images`, and nowhere else. | **BROKEN**: protocol-blank-stand-in-loses-write, protocol-former-members-restart-old-cluster, protocol-one-snapshot-forks-after-a-swap, protocol-replaced-machines-restart-old-log, protocol-snapshots-from-before-growth-fork | **STILL BROKEN**: [old disks fork the log](../bugs/protocol-a-quorum-of-old-disks-forks.md), [snapshots from before a growth](../bugs/protocol-snapshots-from-before-growth-fork.md), [a second cluster displaces the real one](../bugs/storage-second-cluster-outranks-the-real-one.md) |
+| B2 | All clients see one total order. **The docs promise less: L7.** | requirements, promise 2 | P2, P2-linear | `logs-differ`, `real-time` and `porcupine`. They fail in `older-images`, and nowhere else. | **BROKEN**: protocol-blank-stand-in-loses-write, protocol-flipped-bit-gives-wrong-receipt, protocol-former-members-restart-old-cluster, protocol-one-snapshot-forks-after-a-swap, protocol-replaced-machines-restart-old-log, protocol-snapshots-from-before-growth-fork | **STILL BROKEN**: [old disks fork the log](../bugs/protocol-a-quorum-of-old-disks-forks.md), [snapshots from before a growth](../bugs/protocol-snapshots-from-before-growth-fork.md), [failing memory](../bugs/protocol-flipped-bit-gives-wrong-receipt.md) |
+| B3 | A read reflects every write that was acknowledged before the read began. **The docs promise less: L7, L11.** | requirements, promise 2 | P2-reads | `stale-read` and `porcupine`, on 1,967,222 balances and look-ups. They fail in `older-images`, and nowhere else. | **BROKEN**: client-busy-replica-says-log-is-empty, client-readlog-lacks-acknowledged-write, protocol-flipped-bit-gives-wrong-receipt, protocol-former-members-restart-old-cluster, protocol-one-snapshot-forks-after-a-swap, protocol-replaced-machines-restart-old-log, protocol-snapshots-from-before-growth-fork, storage-index-flip-hides-payment, storage-returning-replica-pays-twice | **STILL BROKEN**: [old disks fork the log](../bugs/protocol-a-quorum-of-old-disks-forks.md), [snapshots from before a growth](../bugs/protocol-snapshots-from-before-growth-fork.md), [failing memory](../bugs/protocol-flipped-bit-gives-wrong-receipt.md) |
+| B4 | A rebuilt replica never votes or acknowledges a write until its recovery has finished, and no quorum counts it. | requirements, promise 3, and "Failures" | P3 | `no-quorum`, in 73 episodes of `amnesia` and `amnesia-in-blackout`. It found nothing. | **BROKEN**: default-wiped-running-replica-keeps-voting, protocol-blank-stand-in-loses-write | kept: `no-quorum`, `emptied` |
+| B5 | When too few sound replicas are reachable, writes are refused or delayed, and never accepted unsafely. | requirements, promise 4 | P4 | `no-quorum`, in 287 spells without a quorum. It found nothing. | **BROKEN**: operator-init-founds-over-history | **STILL BROKEN**: [old disks fork the log](../bugs/protocol-a-quorum-of-old-disks-forks.md), [`init` beside survivors that it cannot see](../bugs/operator-init-founds-over-history.md) |
+| B6 | Once enough replicas are healthy again, writes resume without operator action. **The docs promise less: L1, L2, L3, L4, L5, L6.** | requirements, promise 5 | P5 | `liveness` after every episode, and `progress`, which fails in `lonely-primary`. | **BROKEN**: client-sticks-behind-a-load-balancer, default-needless-roll-call-stalls-four, default-new-primary-restarts-vacate, known-election-polls-flood-a-thin-link, known-half-vacated-seat-stalls-three-voters, known-hung-watermark-blocks-cold-start, known-one-broken-link-blocks-cold-start, known-standby-blocks-cold-start, operator-demote-leaves-lagging-quorum, operator-interrupt-disables-salvage-checks, ports-small-calls-deadlock-http2-window, ports-stalled-upload-is-called-invalid, protocol-one-faulty-primary-stalls-for-ever, stall-go-clients-turn-overload-into-a-dial-storm, stall-last-spare-falls-behind-without-bound, stall-replica-refuses-clients-for-ever-after-a-surge | **STILL BROKEN**: [a half-vacated seat](../bugs/known-half-vacated-seat-stalls-three-voters.md), [a very thin link](../bugs/known-election-polls-flood-a-thin-link.md), [a bare quorum's thin primary](../bugs/stall-grey-primary-of-a-bare-quorum-stays.md), [three silent machines](../bugs/protocol-silent-standbys-block-a-short-cold-start.md), [upgraded disks look replaced](../bugs/protocol-upgraded-disks-look-replaced.md), [a torn list of older eras](../bugs/storage-torn-write-loses-starts-of-eras.md), [a second cluster halts the real one](../bugs/stall-second-cluster-halts-the-real-one.md), [a failure soon after a long pause](../bugs/stall-follower-of-three-lags-after-a-pause.md), [a follower that barely executes](../bugs/stall-answers-wait-for-a-follower-that-never-catches-up.md), [stock clients that fill a link with resends](../bugs/stall-stock-clients-fill-their-link-with-resends.md), [a restart on slow memory](../bugs/promise-restart-outlasts-p5-on-slow-memory.md), [a machine runs again after its copy has replaced it](../bugs/stall-false-proof-of-a-fork.md), [disks from a restore drill](../bugs/stall-stale-cold-start-condemns-a-sound-replica.md), [large batches after a stall of answers](../bugs/stall-breaker-outlasts-its-cause.md) |
+| B7 | Once enough replicas are healthy again, rebuilds resume and end without operator action. **The docs promise less: L4.** | requirements, promise 5 | P5-rebuild | `liveness` after every episode, and `rebuild` 81 times. They found nothing. | **BROKEN**: known-distant-replica-never-regains-its-vote, known-full-replica-never-votes-again, known-restarted-replica-never-votes-under-overload, ports-revoked-admin-stalls-rebuild, protocol-distant-replica-repairs-for-ever, protocol-failed-candidate-blocks-recovery, stall-hung-donor-blocks-a-rebuild, storage-returning-replica-never-recovers | **STILL BROKEN**: [a disk that is enlarged by barely enough](../bugs/known-full-replica-never-votes-again.md), [history expires before it is copied](../bugs/stall-segments-expire-before-they-are-copied.md), [stock clients that fill a link with resends](../bugs/stall-stock-clients-fill-their-link-with-resends.md) |
+| B8 | An operator can format a node and put it back, with the usual command. | requirements, paragraph 2; README | P5-rebuild | 348 wipes, each followed by the usual command and by `liveness`. | kept | kept: `forget`, `liveness` |
+| B9 | A restarting or rebuilt replica does not trust its disk: it first hears from a quorum that includes the leader. **The docs promise less: L12.** | requirements, paragraph 3 | P3 | From outside only: `no-quorum` in `amnesia`, and `stale-read` after 707 old images. It does not see whom a replica hears. | not checked | **STILL BROKEN**: [old disks fork the log](../bugs/protocol-a-quorum-of-old-disks-forks.md). A roll call still needs no leader (L12) |
+| B10 | A rebuild ends although the log grows and the checkpoints that it began from are compacted away. | requirements, "Failures"; rebuild.md | **missing** | `rebuild`, in 42 episodes of `slow-rebuild`, with tens of megabytes. It found nothing. | **BROKEN**: protocol-distant-replica-repairs-for-ever, stall-hung-donor-blocks-a-rebuild | **STILL BROKEN**: [history expires before it is copied](../bugs/stall-segments-expire-before-they-are-copied.md) |
+| B11 | Rebuild traffic is throttled and spread over followers, so that it does not double commit latency. **The docs promise less: L13.** | requirements, "Failures"; rebuild.md | speed (elsewhere) |  | not checked | fixed: [the primary's neighbour is rebuilt](../bugs/promise-neighbours-rebuild-adds-a-round-trip.md) |
+| B12 | Five replicas in three sites take 120,000 transfers a second from 40,000 sessions, and hold 2 TB each (20 GB in tests). **The docs promise less: L13.** | requirements, paragraph 2 | **missing** |  | not checked | never tested at 2 TB. With less history [the rate was met](../../docs/performance.md), but with [a connection for each session](../../docs/performance.md#forty-thousand-connections) the latency targets were missed |
+| B13 | A node that comes back with an old or empty disk catches up before it votes or answers. **The docs promise less: L8.** | requirements | P3 | `stale-read`, `replay` and `no-quorum`, with clients at every replica, after 348 wipes and 707 old images. `stale-read` and `replay` fail in `older-images`. | **BROKEN**: default-wiped-running-replica-keeps-voting, protocol-former-members-restart-old-cluster, protocol-snapshots-from-before-growth-fork | **STILL BROKEN**: [old disks fork the log](../bugs/protocol-a-quorum-of-old-disks-forks.md), [snapshots from before a growth](../bugs/protocol-snapshots-from-before-growth-fork.md) |
 
 ## W. Writes and their answers
 
@@ -179,10 +179,10 @@ A "kept" of that check covers only what the column before it says. A second read
 
 | Id | Promise | Source | How it is checked | Verdict at bb8dd17 | Latest verdict |
 |---|---|---|---|---|---|
-| B14 | A second replica may crash while one is being rebuilt: nothing is lost, writes go on, and the rebuild ends. | brief | `progress` and `rebuild`, in `crash-in-rebuild`, `two-faulty` and `slow-rebuild`. | **BROKEN**: stall-hung-donor-blocks-a-rebuild, protocol-failed-candidate-blocks-recovery | **STILL BROKEN**: [history expires before it is copied](../bugs/stall-segments-expire-before-they-are-copied.md), [a failure soon after a long pause](../bugs/stall-follower-of-three-lags-after-a-pause.md) |
-| B15 | A transfer runs exactly once however often its client retries, also during a rebuild, and by any form of the API. **The docs promise less: L10.** | brief, "Main job" | `id-twice`, and `late-copy` in `late-copies`. | **BROKEN**: client-late-single-call-pays-twice, client-retry-inside-window-pays-twice | **STILL BROKEN**: [a proxy holds a write past the window](../bugs/client-late-single-call-pays-twice.md), [old disks fork the log](../bugs/protocol-a-quorum-of-old-disks-forks.md), [failing memory](../bugs/protocol-flipped-bit-gives-wrong-receipt.md), [retention is lengthened and then shortened](../bugs/client-lengthened-window-pays-twice.md) |
-| B16 | "Two of five" counts the five members. A standby, a former member or a replaced machine costs none of the two. **The docs promise less: L8.** | brief, as status reports it | The rules of safety, in `replaced-machines`, `snapshot-after-swaps` and `former-members`. | **BROKEN**: protocol-former-members-restart-old-cluster, protocol-one-snapshot-forks-after-a-swap, protocol-replaced-machines-restart-old-log | **STILL BROKEN**: [old disks fork the log](../bugs/protocol-a-quorum-of-old-disks-forks.md), [snapshots from before a growth](../bugs/protocol-snapshots-from-before-growth-fork.md), [a machine runs again after its copy has replaced it](../bugs/stall-false-proof-of-a-fork.md) |
-| R7 | A read that claims to have reached the log's end holds every write that was acknowledged before it began. In particular, an empty page of `ReadLog` means that there is no such write at or after its position. **The docs promise less: L11.** | brief, promise 2; ledger.proto | `empty-page` and `short-page`, throughout each run and in `crowd`. | **BROKEN**: client-busy-replica-says-log-is-empty, client-readlog-lacks-acknowledged-write | **STILL BROKEN**: [old disks fork the log](../bugs/protocol-a-quorum-of-old-disks-forks.md) |
+| B14 | A second replica may crash while one is being rebuilt: nothing is lost, writes go on, and the rebuild ends. | requirements | `progress` and `rebuild`, in `crash-in-rebuild`, `two-faulty` and `slow-rebuild`. | **BROKEN**: stall-hung-donor-blocks-a-rebuild, protocol-failed-candidate-blocks-recovery | **STILL BROKEN**: [history expires before it is copied](../bugs/stall-segments-expire-before-they-are-copied.md), [a failure soon after a long pause](../bugs/stall-follower-of-three-lags-after-a-pause.md) |
+| B15 | A transfer runs exactly once however often its client retries, also during a rebuild, and by any form of the API. **The docs promise less: L10.** | requirements, "Main job" | `id-twice`, and `late-copy` in `late-copies`. | **BROKEN**: client-late-single-call-pays-twice, client-retry-inside-window-pays-twice | **STILL BROKEN**: [a proxy holds a write past the window](../bugs/client-late-single-call-pays-twice.md), [old disks fork the log](../bugs/protocol-a-quorum-of-old-disks-forks.md), [failing memory](../bugs/protocol-flipped-bit-gives-wrong-receipt.md), [retention is lengthened and then shortened](../bugs/client-lengthened-window-pays-twice.md) |
+| B16 | "Two of five" counts the five members. A standby, a former member or a replaced machine costs none of the two. **The docs promise less: L8.** | requirements, as status reports it | The rules of safety, in `replaced-machines`, `snapshot-after-swaps` and `former-members`. | **BROKEN**: protocol-former-members-restart-old-cluster, protocol-one-snapshot-forks-after-a-swap, protocol-replaced-machines-restart-old-log | **STILL BROKEN**: [old disks fork the log](../bugs/protocol-a-quorum-of-old-disks-forks.md), [snapshots from before a growth](../bugs/protocol-snapshots-from-before-growth-fork.md), [a machine runs again after its copy has replaced it](../bugs/stall-false-proof-of-a-fork.md) |
+| R7 | A read that claims to have reached the log's end holds every write that was acknowledged before it began. In particular, an empty page of `ReadLog` means that there is no such write at or after its position. **The docs promise less: L11.** | requirements, promise 2; ledger.proto | `empty-page` and `short-page`, throughout each run and in `crowd`. | **BROKEN**: client-busy-replica-says-log-is-empty, client-readlog-lacks-acknowledged-write | **STILL BROKEN**: [old disks fork the log](../bugs/protocol-a-quorum-of-old-disks-forks.md) |
 | W18 | Openings are declined with `TOO_MANY_ACCOUNTS` at `max_accounts`, and not before. | api, "Receipts" | The promise check's `limit`. | not checked | kept: `limit` in [the promise check](whole-promise-check.md), and the model in `internal/statemachine`. Also [tested from outside](power-cuts-and-io-errors.md): every outcome |
 | C10 | After a salvage, the new log equals the old one through the position that the cluster names as shared. | runbooks, "Three disks are gone"; stream.proto | `salvage`. | **BROKEN**: client-salvage-overstates-shared-position | kept: `salvage` |
 | D10 | A write or a sync that fails stops the replica, unless the disk is merely full. So does a file that it cannot open. | guarantees, "Disk corruption" | | not checked | **STILL BROKEN**, harmlessly: [4 of 9 failed opens](power-cuts-and-io-errors.md) did not stop the replica. By reading, those opens only delete a file, or check that it exists. All 52 failed writes and syncs did stop it |
