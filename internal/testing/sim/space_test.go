@@ -73,6 +73,12 @@ func (c *finiteCluster) diskIs(m *machine, state status.DiskState) func() bool {
 	return func() bool { return m.process != nil && m.process.replica.Status().Disk.State == state }
 }
 
+// keepFull acts as another program that fills a disk, and then takes whatever the replica frees by trimming its log.
+func (c *finiteCluster) keepFull(m *machine) {
+	c.fillToLastByte(m)
+	c.after(tick/10, func() { c.keepFull(m) })
+}
+
 func (c *finiteCluster) retain(bytes int64) {
 	c.require("retention changes", c.configuring(retaining(bytes)))
 }
@@ -350,7 +356,7 @@ func TestAVoterWithAFullDiskDoesNotKeepAPowerlessPrimaryInOffice(t *testing.T) {
 	c.runFor(time.Second) // so that no write is under way, which would fail and restart its replica
 	for _, m := range []*machine{voter, restarted} {
 		must(m.disk.fs.SetBallast(0))
-		c.fillToLastByte(m)
+		c.keepFull(m)
 	}
 	c.runFor(2 * election)
 	for _, m := range []*machine{restarted, sound} {
@@ -358,6 +364,10 @@ func TestAVoterWithAFullDiskDoesNotKeepAPowerlessPrimaryInOffice(t *testing.T) {
 		c.start(m, 0)
 	}
 	c.loadUntil("the three sound replicas take writes", 0, func() bool { return c.overview().Available && c.seated(sound.slot) })
+	if !c.diskIs(voter, status.DiskFull)() || !c.diskIs(restarted, status.DiskFull)() {
+		t.Error("a disk did not stay full, so the primary was not powerless")
+	}
+	c.wantStops(0)
 }
 
 // A restart from a bookmark writes a segment again, if that segment has been sealed since.
