@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // Entries get through in time, since a gap is sent again at once. A lost answer is not, so its gateway must ask again.
@@ -18,5 +21,38 @@ func TestNoLateWriteFailsBesideAPrimaryThatLosesSomeFrames(t *testing.T) {
 			t.Errorf("with %d members, a write that was sent %v after the fault began failed", members, took)
 		}
 		_ = c.abandon()
+	}
+}
+
+// A gateway sends a lost batch again only once a later one is answered, so with few writes it makes few attempts.
+func TestNoLateWriteFailsBesideAPrimaryThatMissesManyForwardedWrites(t *testing.T) {
+	knownbug.Open(t, "stall-lost-forwards-depose-no-primary")
+	t.Parallel()
+	c := newGreyCluster(t, 7, 0)
+	c.serve(greyLoad, time.Second)
+	primary := c.primary().slot
+	c.gateways &^= only(primary)
+	c.loseFrames(route{c.everyone(), only(primary), protocolClass}, 0.3)
+	var late []*request
+	var ledFor time.Duration
+	view := c.view()
+	for began := c.now; c.now-began < 6*progressBound; c.runFor(80 * time.Millisecond) {
+		if c.view() == view {
+			ledFor = c.now - began
+		}
+		gateway := c.preferredGateway(c.gateways)
+		if gateway == nil && c.now-began > progressBound {
+			t.Fatalf("no replica takes writes after %v", c.now-began)
+		} else if gateway == nil {
+			continue
+		}
+		if r := c.write(gateway, c.next()); c.now-began > progressBound {
+			late = append(late, r)
+		}
+	}
+	c.runFor(progressBound)
+	sent := len(late)
+	if failed := slices.DeleteFunc(late, func(r *request) bool { return r.ended && r.err == nil }); len(failed) > 0 {
+		t.Errorf("%d of %d late writes failed, and the faulty primary led for %v: %v", len(failed), sent, ledFor, failed[0].err)
 	}
 }
