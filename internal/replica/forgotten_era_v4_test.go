@@ -41,7 +41,8 @@ func returnFromAnEarlierEra(t *testing.T, rebuilt vsr.SlotSet) {
 	c.mayExit = true
 	c.start(4, image)
 	r := c.machines[4].replica
-	if c.within(10*time.Second, func() bool { return r.state.Voter || r.Err() != nil }); SetsDataAside(r.Err()) {
+	c.within(10*time.Second, func() bool { return r.state.Voter || r.Err() != nil })
+	if SetsDataAside(r.Err()) {
 		t.Errorf("the replica stops: %v", r.Err())
 	}
 	(&forked{restartable: c}).supervise(3 * time.Second)

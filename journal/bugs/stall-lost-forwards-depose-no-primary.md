@@ -7,7 +7,7 @@ But 19 of about 290 writes ended with an unknown outcome, and the last of those 
 
 **Cause.** This is what remains of [an earlier bug](stall-lost-answers-depose-no-primary.md). A gateway sends a lost batch again only once one of its later batches has been answered. With few writes, that allows few attempts.
 The seed's last failed write was forwarded after 0, 218 and 448 ms of a lifetime of 500 ms, and no copy was answered. Three losses in a row befall 2.7% of batches.
-Nor is the primary soon replaced. A gateway reports its wait only since its latest answered batch was sent, so most followers seem to be served most of the time.
+Nor is the primary soon replaced. A primary counts as failing only while most followers' writes are late at once, which few writes seldom bring about.
 
 **When it can happen.** TCP mends lost packets, so a lossy link does not cause it. A frame is lost only if its send queue is full, or if its connection ends, and a new connection sends every batch again.
 
