@@ -23,6 +23,7 @@ const
   -- Journal: journal/a-model-of-forks.md.
   STANDBYS: 0;         -- 1 adds a fourth slot, which may be swapped for a member
   WIPES: false;
+  WATERMARKS: false;   -- one machine may be wiped, and still know its last commit
   HEARSAY: false;      -- a standing may take a primary's or a donor's word for a commit that the log does not hold yet
   FAILED_CALLS: false; -- a roll call may raise its caller's view and go no further
   UPGRADE: false;      -- the log is founded at version 4, where a cold start begins no generation
@@ -35,6 +36,7 @@ const
   M_GENERATION_NOT_STORED: false; -- G1: its generation is that of its last committed entry
   M_VIEW_NOT_STORED: false;    -- G1: so is its commit view
   M_BLANK_STORES_NONE: false;  -- G1: a disk without history stores no generation
+  M_IGNORES_WATERMARK: false;  -- G1: nor does it go by its watermark
   M_FORKED_ANSWERS: false;     -- G1: a replica answers a caller whose list it does not admit
   M_OPEN_ENDED: false;         -- G1: or whose log ends before its standing
   M_FORKED_VETOES: false;      -- G1: a better log stops a call although the caller does not admit its list
@@ -83,7 +85,7 @@ var
     voter, leads: boolean;                                 -- its memory
     seat: Id;                                              -- its memory: the opening that seats it, until that commits
     counted: Id;                                           -- ghost: a commit rested on its copy of this log
-    left: Id;                                              -- ghost: the commit that it has given up by itself
+    left: Id;                                              -- the commit that it has given up; a ghost, unless WATERMARKS
     heard: Id;                                             -- only for M_ABSENT_GIVES_WAY: `last`, when it last heard a primary
   end;
 
@@ -186,6 +188,16 @@ begin
   return Lists(h, rep[m].generation) & (successor = 0 | Reaches(log[successor].parent, m));
 end;
 
+-- G1 for a disk without history. The list must also admit the commit that its watermark names.
+function AdmitsWatermark(m: Slot; h: Id): boolean;
+var mark, successor: Id;
+begin
+  if !WATERMARKS | rep[m].history | M_IGNORES_WATERMARK then return true; end;
+  mark := rep[m].left; successor := Successor(h, log[mark].generation);
+  return Lists(h, log[mark].generation)
+    & (successor = 0 | log[log[successor].parent].index >= log[mark].index & log[log[successor].parent].view >= log[mark].view);
+end;
+
 -- G1 in a roll call. An answer counts if its sender would admit the caller's list, with the new opening at its end.
 -- The caller tests a peer's list only to see whether a better log stops the call.
 function Answers(m: Slot; caller: Slot): boolean;
@@ -193,7 +205,7 @@ var h: Id;
 begin
   h := rep[caller].head;
   if M_FORKED_ANSWERS then return true; end;
-  return Admits(m, h) & (Reaches(h, m) | M_OPEN_ENDED) & (Admits(caller, rep[m].head) | !M_CALLER_TESTS);
+  return Admits(m, h) & AdmitsWatermark(m, h) & (Reaches(h, m) | M_OPEN_ENDED) & (Admits(caller, rep[m].head) | !M_CALLER_TESTS);
 end;
 
 function Vetoes(m: Slot; caller: Slot): boolean;
@@ -204,7 +216,7 @@ function SameColdStart(m: Slot; h: Id): boolean;
 begin return LastColdStart(log[h].generation) = LastColdStart(log[rep[m].head].generation); end;
 
 function Heeds(m: Slot; h: Id): boolean;
-begin return Admits(m, h) & (SameColdStart(m, h) | !InTouch(m) | M_LEAVES_PRIMARY); end;
+begin return Admits(m, h) & AdmitsWatermark(m, h) & (SameColdStart(m, h) | !InTouch(m) | M_LEAVES_PRIMARY); end;
 
 -- G2. But a primary takes a higher view from any peer that admits its list, since that peer could otherwise never follow it.
 function TakesView(p: Slot; m: Slot): boolean;
@@ -394,6 +406,9 @@ ruleset r: Slot do
 
   rule "wipe" WIPES & rep[r].present ==> begin Wipe(r); end;
 
+  rule "wipe all but the watermark" WATERMARKS & rep[r].voter & rep[r].commit > 0 & forall m: Slot do rep[m].left = 0 end ==>
+  begin rep[r].left := rep[r].commit; Wipe(r); end;
+
   rule "call in vain" FAILED_CALLS & rep[r].history & !InTouch(r) & rep[r].view < VIEWS ==>
   begin Restart(r); EnterView(r, rep[r].view + 1); end;
 
@@ -437,6 +452,7 @@ ruleset r: Slot do
 
     rule "seats"
       ANY_TIME & Working(r) & Peers(r, q) & rep[q].view = rep[r].view & rep[q].head = rep[r].head
+      & AdmitsWatermark(q, rep[r].head)
       & rep[q].generation = rep[r].generation & !exists m: Slot do rep[m].slot = rep[q].slot & Together(m, r) end ==>
     begin StepDown(q); rep[q].voter := true; rep[q].history := true; end;
 
@@ -524,6 +540,9 @@ invariant "DEFECTED: a replica serves a copy, while the branch that it has left 
   forall m: Slot do rep[m].left = 0 | !InTouch(m) | Within(rep[m].left, rep[m].head) | forall p: Slot do
     !Working(p) | !Within(rep[m].left, rep[p].commit) | !CopyOf(m, p)
   end end;
+
+invariant "DEFECTED: a replica votes in a log that lacks the commit in its watermark"
+  !WATERMARKS | forall m: Slot do !rep[m].voter | Within(rep[m].left, rep[m].head) end;
 
 invariant "SPLIT: two primaries whose commits contradict each other both go on"
   forall p: Slot do !Working(p) | forall q: Slot do

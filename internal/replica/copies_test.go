@@ -15,6 +15,8 @@ type copiedCluster struct {
 	real, copy *restartable
 	// strays are real machines whose peers' addresses lead to the copy. The copy's machines dial them too.
 	strays vsr.SlotSet
+	// snapshots are the disks from which the copy began.
+	snapshots []*memfs.FS
 }
 
 // A routed machine is one of a copiedCluster. Replies take the connection of their request.
@@ -55,6 +57,7 @@ func newCopiedCluster(t *testing.T, goOn func(*restartable)) *copiedCluster {
 	env := func(m *machine) Env { return routed{m, c} }
 	c.real = &restartable{cluster: cluster{t: t, now: time.Second}, env: env, release: releaseFor(t)}
 	disks := c.real.found().images()
+	c.snapshots = clones(disks)
 	c.real.pay(3)
 	goOn(c.real)
 	c.copy = &restartable{cluster: cluster{t: t, now: c.real.now}, env: env, release: releaseFor(t)}
@@ -153,5 +156,39 @@ func TestACopyStopsOnceTheRealClusterDialsAMemberThatHasJoinedIt(t *testing.T) {
 				t.Errorf("the copies %v serve, and the real primary has the notice %q", c.copy.serving(), notice)
 			}
 		})
+	}
+}
+
+// The limit from both sides. The member reaches only the copy, and no real machine reaches the member.
+// A member that knows of no later commit holds what one of the copy's own machines holds.
+func TestAMemberJoinsACopyOnlyIfItKnowsOfNoCommitSinceTheSnapshots(t *testing.T) {
+	t.Parallel()
+	for _, disk := range []string{"blank", "snapshot", "own"} {
+		for _, watermark := range []string{"kept", "lost"} {
+			t.Run(disk+" disk, watermark "+watermark, func(t *testing.T) {
+				t.Parallel()
+				c := newCopiedCluster(t, func(c *restartable) {
+					c.watermarks[4] = memfs.New()
+					c.start(4, c.disks[4].Clone())
+					c.pay(1)
+				})
+				if watermark == "lost" {
+					c.real.watermarks[4] = memfs.New()
+				}
+				c.strays, c.real.cutOff = vsr.SetOf(4), vsr.SetOf(4)
+				c.real.start(4, map[string]*memfs.FS{"blank": memfs.New(), "snapshot": c.snapshots[4], "own": c.real.disks[4].Clone()}[disk])
+				c.runFor(10 * time.Second)
+				member, knows := c.real.machines[4].replica, disk == "own" || watermark == "kept"
+				if notice := member.Status().Notice; member.Ready() == knows || strings.Contains(notice, "two branches") != knows {
+					t.Fatalf("the member serves the copy: %v, and has the notice %q", member.Ready(), notice)
+				}
+
+				c.strays, c.real.cutOff = 0, 0
+				c.runFor(5 * time.Second)
+				if member.Ready() != knows {
+					t.Errorf("the links are mended, and the member serves: %v", member.Ready())
+				}
+			})
+		}
 	}
 }

@@ -256,14 +256,15 @@ func (m dialsOut) SendUrgent(to vsr.Slot, parts ...[]byte) { m.Send(to, parts...
 
 func (m dialsOut) Send(to vsr.Slot, parts ...[]byte) {
 	m.machine.Send(to, parts...)
+	if m.real.bridges == 0 {
+		return
+	}
 	frame, peer := bytes.Join(parts, nil), m.real.machines[to]
 	back := func(parts ...[]byte) {
 		reply := bytes.Join(parts, nil)
 		m.after(ms, func() { m.replica.Receive(to, reply, nil) })
 	}
-	if m.real.bridges != 0 {
-		peer.after(ms, func() { peer.replica.Receive(m.slot, frame, back) })
-	}
+	peer.after(ms, func() { peer.replica.Receive(m.slot, frame, back) })
 }
 
 // Every real replica hears two machines in every other slot.

@@ -18,6 +18,8 @@ type Watermark struct {
 	Log    LogID // the log that the disk holds
 	View   View  // the view that the disk has stored
 	Stored Point // the log is both durable and committed through this entry
+
+	Generation lineage.Generation // that of Stored; zero before cluster version 5; not sent to peers
 }
 
 // A DiskID tells apart the disks that have held one slot.
@@ -104,6 +106,8 @@ type watermarkKeeper struct {
 
 	pending      bool          // a write has begun, and none has succeeded since
 	pendingSince time.Duration // when the first of those writes began
+
+	barredUntil time.Duration // until when State.BarredByWatermark holds
 }
 
 // compareWithWatermark decides the state of the disk that a process starts on. Any change to the
@@ -132,6 +136,24 @@ func (r *Replica) compareWithWatermark(found *Watermark) {
 // that, because an old image may end in a long run of entries that never committed.
 func (r *Replica) reaches(mark Watermark) bool {
 	return r.hardState.View >= mark.View && !r.lacks(mark.Stored)
+}
+
+// contradictsWatermark reports whether a sender's log lacks the commit that this replica's watermark names. A disk
+// with history has a standing that is as good. Any other disk would join a copy of the cluster, if it reached only that.
+func (r *Replica) contradictsWatermark(from Sender) bool {
+	mark := &r.watermark.stored
+	if r.hardState.EverSeated || mark.Generation == 0 || mark.Log != from.Log {
+		return false
+	}
+	list, known := r.generationsOf(from)
+	return known && !list.Admits(lineage.Standing{Generation: mark.Generation, View: uint64(mark.Stored.View), Index: uint64(mark.Stored.Index)})
+}
+
+// notePrimaryAgainstWatermark takes in a report, for [State.BarredByWatermark].
+func (r *Replica) notePrimaryAgainstWatermark(from Sender, m Report) {
+	if from.Voter && m.InTouch && r.contradictsWatermark(from) {
+		r.watermark.barredUntil = r.now + evidenceTimeouts*r.tuning.Election
+	}
 }
 
 // exposesOlderImages reports whether a watermark is beyond all that the disk held when this
@@ -163,6 +185,7 @@ func (r *Replica) Watermark() (Watermark, bool) {
 	if last := r.watermark.stored; last.Stored.Index > through && r.log.has(last.Stored) {
 		mark.Stored = last.Stored // a new process may know of fewer commits than the last one did
 	}
+	mark.Generation = r.log.standingAt(mark.Stored).Generation
 	return mark, mark != r.watermark.stored
 }
 

@@ -18,6 +18,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/ledgerlog/ledgerlog/internal/lineage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/wire"
@@ -28,6 +29,7 @@ const (
 
 	// A block begins with a checksum of the rest of its first recordBytes, and then a format number.
 	// In this format those are followed by the version, the owner and the watermark.
+	// The generation comes last, where earlier releases wrote zeros.
 	recordBytes = 512
 	format      = 1
 )
@@ -143,7 +145,8 @@ func (r record) encode(block []byte) {
 		b = binary.LittleEndian.AppendUint64(b, field)
 	}
 	b = append(b, r.mark.Stored.Hash[:]...)
-	copy(block[len(b):], r.mark.Log[:])
+	b = append(b, r.mark.Log[:]...)
+	binary.LittleEndian.PutUint64(block[len(b):], uint64(r.mark.Generation))
 	binary.LittleEndian.PutUint64(block, xxh3.Hash(block[8:recordBytes]))
 }
 
@@ -159,5 +162,6 @@ func decode(block []byte) (r record, ok bool) {
 	r.mark.Stored = vsr.Point{Index: vsr.Index(in.Uint64()), View: vsr.View(in.Uint64())}
 	in.Fill(r.mark.Stored.Hash[:])
 	in.Fill(r.mark.Log[:])
+	r.mark.Generation = lineage.Generation(in.Uint64())
 	return r, in.Err() == nil
 }
