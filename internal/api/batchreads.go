@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
@@ -17,7 +18,7 @@ import (
 // This file has the unary RPCs that read many ids at one position.
 
 func (s ledgerService) BatchGetBalance(ctx context.Context, r *connect.Request[pb.BatchGetBalanceRequest]) (*connect.Response[pb.BatchGetBalanceResponse], error) {
-	answer, err := s.readBatch(ctx, r.Msg.GetIds(), func(ids []ledger.ID) replica.Query { return replica.Query{Accounts: ids} })
+	answer, err := s.readBatch(ctx, r.Msg, r.Msg.GetIds(), func(ids []ledger.ID) replica.Query { return replica.Query{Accounts: ids} })
 	if err != nil {
 		return nil, err
 	}
@@ -29,7 +30,7 @@ func (s ledgerService) BatchGetBalance(ctx context.Context, r *connect.Request[p
 }
 
 func (s ledgerService) BatchLookup(ctx context.Context, r *connect.Request[pb.BatchLookupRequest]) (*connect.Response[pb.BatchLookupResponse], error) {
-	answer, err := s.readBatch(ctx, r.Msg.GetIds(), func(ids []ledger.ID) replica.Query { return replica.Query{Operations: ids} })
+	answer, err := s.readBatch(ctx, r.Msg, r.Msg.GetIds(), func(ids []ledger.ID) replica.Query { return replica.Query{Operations: ids} })
 	if err != nil {
 		return nil, err
 	}
@@ -61,21 +62,18 @@ func (s ledgerService) BatchLookup(ctx context.Context, r *connect.Request[pb.Ba
 }
 
 // readBatch parses ids, and waits for the answer to the query for them.
-func (s *Server) readBatch(ctx context.Context, texts []string, queryFor func([]ledger.ID) replica.Query) (*replica.Answer, error) {
-	if len(texts) == 0 || len(texts) > streamcodec.MaxIDs {
-		return nil, invalid(fmt.Errorf("ids: a read takes 1 to %d ids, not %d", streamcodec.MaxIDs, len(texts)))
-	}
-	ids := make([]ledger.ID, len(texts))
-	for i, text := range texts {
-		var err error
-		if ids[i], err = streamcodec.ParseID(text); err != nil {
-			return nil, invalid(fmt.Errorf("ids[%d]: %w", i, err))
-		}
+func (s *Server) readBatch(ctx context.Context, request proto.Message, texts []string, queryFor func([]ledger.ID) replica.Query) (*replica.Answer, error) {
+	ids, err := parseIDs(texts)
+	if err != nil {
+		return nil, invalid(err)
 	}
 	if !callerOf(ctx).memory.Take(len(ids) * operationCost) {
 		return nil, errEvicted
 	}
 	query := queryFor(slices.Clone(ids))
+	if f := checkDecoding(request, checksumOfIDs(ids)); f != nil {
+		return nil, rpcError(f)
+	}
 	response, err := awaitMethod(ctx, s, unaryCall.query, connect.NewRequest(&query))
 	if err != nil {
 		return nil, err
@@ -84,6 +82,20 @@ func (s *Server) readBatch(ctx context.Context, texts []string, queryFor func([]
 		return nil, rpcError(readFailure(errCorruptResult))
 	}
 	return response.Msg, nil
+}
+
+func parseIDs(texts []string) ([]ledger.ID, error) {
+	if len(texts) == 0 || len(texts) > streamcodec.MaxIDs {
+		return nil, fmt.Errorf("ids: a read takes 1 to %d ids, not %d", streamcodec.MaxIDs, len(texts))
+	}
+	ids := make([]ledger.ID, len(texts))
+	for i, text := range texts {
+		var err error
+		if ids[i], err = streamcodec.ParseID(text); err != nil {
+			return nil, fmt.Errorf("ids[%d]: %w", i, err)
+		}
+	}
+	return ids, nil
 }
 
 // checkAnswer returns an RPC error if an answer has changed since it was read.

@@ -7,6 +7,8 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
 )
 
 const (
@@ -49,11 +51,12 @@ func (c *codec) Name() string { return c.name }
 func (c *codec) Marshal(message any) ([]byte, error) { return c.marshal(message.(proto.Message)) }
 
 func (c *codec) Unmarshal(b []byte, message any) error {
+	received := ledger.ChecksumOf(b)
 	if len(b) > largeMessageBytes {
 		c.largeDecodes <- struct{}{}
 		defer func() { <-c.largeDecodes }()
 	}
-	if err := c.unmarshal(b, message.(proto.Message)); err != nil {
+	if err := decodeTwice(c.unmarshal, b, received, message.(proto.Message)); err != nil {
 		// Truncate the error. It quotes the whole bad field, and the response would hold several
 		// copies of it.
 		return fmt.Errorf("%.256s", strings.ToValidUTF8(err.Error(), "?"))

@@ -1,9 +1,34 @@
 package api
 
-import "time"
+import (
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
+)
 
 // ShortenTimeouts sets how long a request's body may take to arrive, and how long a response may
 // stay unread. It must be called before [Server.Serve].
 func (s *Server) ShortenTimeouts(arrival, unread time.Duration) {
 	s.bodyTimeout, s.unreadTimeout = arrival, unread
+}
+
+// CorruptJSON lets a test change the calls to one procedure: before the body is read, and after each decoding.
+// It must be called before [Server.Serve].
+func (s *Server) CorruptJSON(procedure string, arriving func(*http.Request), decoded func([]byte, proto.Message)) {
+	unmarshal := func(b []byte, message proto.Message) error {
+		defer decoded(b, message)
+		return unmarshalJSON(b, message)
+	}
+	_, handler := rpc.NewLedgerServiceHandler(ledgerService{s}, connect.WithCodec(&codec{"json", marshalJSON, unmarshal, nil}), connect.WithInterceptors(interceptor{}))
+	s.handleService(procedure, handler)
+	routes := s.mux
+	s.mux = http.NewServeMux()
+	s.mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		arriving(r)
+		routes.ServeHTTP(w, r)
+	})
 }

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/types/known/anypb"
 
 	"github.com/ledgerlog/ledgerlog/internal/h2"
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
@@ -54,7 +55,7 @@ func (grpcEncoding) timeout(stream *h2.Stream) string { return stream.Header("gr
 
 func (grpcEncoding) decode(body []byte, request proto.Message) bool {
 	message, framed := streamcodec.SoleMessage(body)
-	return framed && proto.Unmarshal(message, request) == nil
+	return framed && decodeTwice(proto.Unmarshal, message, ledger.ChecksumOf(message), request) == nil
 }
 
 func (grpcEncoding) respond(stream *h2.Stream, response proto.Message) {
@@ -82,7 +83,7 @@ type jsonEncoding struct{}
 func (jsonEncoding) timeout(*h2.Stream) string { return "" }
 
 func (jsonEncoding) decode(body []byte, request proto.Message) bool {
-	return unmarshalJSON(body, request) == nil
+	return decodeTwice(unmarshalJSON, body, ledger.ChecksumOf(body), request) == nil
 }
 
 func (e jsonEncoding) respond(stream *h2.Stream, response proto.Message) {

@@ -62,9 +62,5 @@ func (r *reply) intact() bool {
 	if r.answer == nil {
 		return checkReceipts(r.receipts) == nil && digestOfPage(r.records)+digestOfAccounts(r.cut) == r.pageDigest
 	}
-	var sum ledger.Checksum
-	for i := range r.ids {
-		sum = sum.Extend(r.ids[i][:])
-	}
-	return sum == r.checksum && r.answer.Intact()
+	return checksumOfIDs(r.ids) == r.checksum && r.answer.Intact()
 }
