@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"path"
@@ -119,6 +120,24 @@ func TestADiskOfAnotherLogIsUnchangedEvenIfThePeersAnswerLate(t *testing.T) {
 	c := newCluster(t)
 	c.askPeersTimeout = tooShortToAsk
 	c.startOnDiskOfAnotherLog(diskOfAnotherLog(t, 0), nil)
+}
+
+// The other side of that limit. Until its peers answer, the replica is as one that is first back after a power cut.
+func TestADiskOfAnotherLogKeepsItsLogAndItsIdentityIfThePeersAnswerLate(t *testing.T) {
+	disk, c := diskOfAnotherLog(t, 50), newCluster(t)
+	before, err := wal.Inspect(disk.Clone(), vsr.Base{})
+	check(t, err)
+	c.askPeersTimeout = tooShortToAsk
+	n, err := c.replaceLast(disk, nil)
+	check(t, err)
+	c.eventually("the stranger to stop", func() bool { return errors.Is(n.Err(), vsr.ErrWrongLog) })
+
+	after, err := wal.Inspect(disk, vsr.Base{})
+	check(t, err)
+	before.Disk.Vouched = false // as after any start without a watermark
+	if after.Disk.Head() != before.Disk.Head() || after.Disk.Base != before.Disk.Base || after.Disk.HardState != before.Disk.HardState {
+		t.Errorf("the disk held %+v, and holds %+v", before.Disk, after.Disk)
+	}
 }
 
 func TestAStartDoesNotAwaitAPeerWhoseAnswerCannotMatter(t *testing.T) {

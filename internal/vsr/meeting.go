@@ -47,6 +47,7 @@ func (r *Replica) reportFor(asker Sender, nonce uint64) Report {
 		report.LastWrite = r.branch().LastWrite
 		report.HearsPrimary = r.now < r.meeting.primaryUntil
 	}
+	report.Contacts |= r.survivorsFor(asker)
 	return report
 }
 

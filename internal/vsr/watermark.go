@@ -19,7 +19,7 @@ type Watermark struct {
 	View   View  // the view that the disk has stored
 	Stored Point // the log is both durable and committed through this entry
 
-	Generation lineage.Generation // that of Stored; zero before cluster version 5; not sent to peers
+	Generation lineage.Generation // that of Stored; zero before cluster version 5
 }
 
 // A DiskID tells apart the disks that have held one slot.
