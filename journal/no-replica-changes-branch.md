@@ -45,21 +45,31 @@ With the rule deleted, seed 8101 lost no write, but still failed `both-serve`. T
 Now any replica reports that it hears a primary of its generation. The model already takes reports from any machine, when it checks that no copy halts the real cluster.
 If the members hear no real primary either, the copy goes on, as a cluster must after a `resume`.
 
+## A watermark is evidence too
+
+This page used to say that no rule can keep a blank replica from a copy. That was wrong for a replica whose watermark has outlived its data: the watermark names a commit that the copy lacks, and only cold starts looked at it.
+From version 5 the watermark also names that commit's generation, and a disk without history heeds no log whose list does not admit the commit. The model holds in 5.3 million states (`meeting-watermarks-2`), and fails in 7 steps without the rule. A run with three entries did not finish.
+
+The first form also ignored such a peer's polls and reports. It changed 16 of 285 seeds, none of which has a fork, because a peer may merely be behind. Now the rule only stops the replica from following.
+The cost falls on a wiped replica of a branch that has really been lost: it waits until its watermark is moved aside, as `ledgerlog set-aside` already asked. Status says so.
+
 ## What no rule can close
 
 Each row has two histories that give a replica the same disk and the same messages.
 
 | Harm | The history in which the same act is required | By |
 |---|---|---|
-| A blank replica that hears only a copy joins it. | The copy is the only cluster, and this is its wiped member. | P5 |
+| A blank replica that hears only a copy joins it, unless a watermark of version 5 names a later commit. | The copy is the only cluster, and this is its wiped member. | P5 |
 | So does one that holds nothing later than the snapshots. | It lost its seat, and the cluster then had a power cut. | P5 |
 | So does a disk of version 4 that the copy's retention has passed. | It missed the finalising and a retention period. | P5 |
 | A cluster at version 4 stops for an upgraded copy. | It is itself the copy, and the other side has run on and been upgraded. | At most one side serves |
 | Two sides that were upgraded apart both stop. | The same, with either as the copy. | The same |
 
 The last three rest on what version 4 stores. Its log keeps no list of cold starts, and until finalising we may store nothing else.
-The file `cold-starts` could tell some of those cases apart, but it is only a hint, and [has condemned sound replicas](bugs/stall-stale-cold-start-condemns-a-sound-replica.md). A wrong verdict would let both sides serve. A halt loses nothing, and ends when the copy is stopped.
-The model has the fourth and fifth rows (`meeting-v4-g4-ignores-version`, `meeting-v4-needs-proof`). The first three are only argued.
+The file `cold-starts` could tell some of those cases apart, but it is only a hint, and [has condemned sound replicas](bugs/stall-stale-cold-start-condemns-a-sound-replica.md). A rebuild from a checkpoint does not restore that file, so the absence of a cold start from it proves nothing. A wrong verdict would let a copy take payments. A halt loses nothing, and ends when the copy is stopped.
+The side that dials could yield instead, since a copy usually dials the real addresses. Then one old snapshot at a member's address could halt an upgraded cluster, for ever after the upgrade.
+The model has the fourth and fifth rows (`meeting-v4-g4-ignores-version`, `meeting-v4-needs-proof`). The third is only argued.
+`TestAMemberJoinsACopyOnlyIfItKnowsOfNoCommitSinceTheSnapshots` has both sides of the first two rows. `TestAnUpgradedCopyHaltsTheRealClusterOnlyIfItBeganAtVersion4` has the fourth, its mirror, and a copy from just after the upgrade.
 
 In the third row the replica keeps its old state, so on a disk that is over half full its rebuild waits for an operator. That stays: the other choice is to delete what may be the only copy of some writes.
 An incarnation that has a seat in both logs would suggest that no cold start lies between them. We did not build on that, because the rolling upgrade and every later restart end those incarnations.

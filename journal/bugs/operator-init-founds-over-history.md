@@ -9,7 +9,10 @@
 **Fix.** A blank founder awaits every slot that a peer names, and every process with a log that has polled it. It also refuses if any replica's watermark names a commit, so no survivor need be running.
 In both cases `status` says that the cluster has had a log, and does not advise `init`.
 
-**Test.** The script `init-beside-survivors`.
+A test of the exact limit later found two more cases, each with a link that works one way. A frame of version 5 may name a generation in place of its log, and a blank founder dropped such a survivor's polls.
+And a blank replica that a survivor had polled did not tell the founder. Both now count.
+
+**Test.** The script `init-beside-survivors`, and `TestInitFoundsBesideSurvivorsOnlyIfNoBlankReplicaHasHeardOne`, which has both sides of the limit below.
 
 **Cost.** To discard a ledger on purpose, the watermarks must be deleted too. The cluster files of a new cluster must agree on its slots.
 

@@ -235,13 +235,21 @@ This page used to say that only a client which asks two replicas could close thi
 
 **The cost** is about 30 ns for each operation, at its gateway and off the loop, to check the short form (`BenchmarkChecksumOfLongForm`: 33, 31 and 30 ns on a busy machine). The other checks were not timed by themselves. A receipt is no larger, because its check word takes the place of padding.
 
+## A stock call as it is decoded
+
+A gRPC or JSON call got its first checksum only after it had arrived whole, waited for a decoder, and been decoded and parsed. For a large batch on a slow link, that is seconds.
+
+**The fix** (`internal/api/decodetwice.go`) takes a checksum of the body as it is read, and decodes each write and each read of ids twice. The call's checksum comes from one decoding, and its operations from the other.
+`TestACallIsRefusedIfItsIDFlipsAsItIsDecoded` flips an id at four moments, in eight methods.
+
 ## What remains
 
 A checksum protects bytes only from the moment at which it is computed until the moment at which it is verified. What is left lies outside those moments.
 
 - **The client's own memory.** An id that flips there is the client's choice, as far as anybody else can tell.
-- **Stock gRPC and JSON calls, while they are decoded and encoded.** Such a call brings no checksum but that of TLS, which ends inside the TLS library. Any checksum that a replica adds is computed from bytes that
-  may already have flipped, so only the caller can close this gap. An id that flips there can still pay twice, or be called absent. The Go client and the command line send and verify checksums, and any gRPC client can, on the batch stream.
+- **A stock gRPC or JSON call before its first checksum, and its response.** Such a call brings no checksum but that of TLS, which ends inside the TLS library. Its bytes are bare in the buffers of TLS and HTTP, and in the RPC library's copy.
+  Checksums in those buffers would shorten that time, but the first is always computed from bytes that may already have flipped, and those are then just what a client sends that means the other id.
+  So an id that flips there can still pay twice, or be called absent (`TestAnIDThatFlipsBeforeItsFirstChecksumIsAnotherPayment`). Only the caller can close this gap. The Go client and the command line send and verify checksums, and any gRPC client can, on the batch stream.
 - **A few words of bookkeeping for each call,** such as the flag by which a gateway remembers that an attempt is in doubt. They describe one process's own past, so no peer can compute them again, and a check of them would end in one more such flag.
   At worst a write that has committed is reported as refused. A retry with the same id still pays once, and a look-up still finds the payment.
 - **The microseconds between the check of an account or a block and the digest of its copy.** A flip there can give one wrong balance, or one wrong field of a record. It cannot make a look-up call a payment absent or declined.
