@@ -74,6 +74,8 @@ func TestAnErrorComesWithItsKeyAndRemedy(t *testing.T) {
 		edit(`"36h"`, "36"):                                    {"retain_age", `such as "250ms"`},
 		edit("192.0.2.3:7410", "0.0.0.0:7410"):                 {"replica[2].peer", "at which others reach it"},
 		edit("192.0.2.3:7410", "192.0.2.3"):                    {"replica[2].peer", "host and port"},
+		edit("192.0.2.3:7410", " host:7410"):                   {"replica[2].peer", `" host:7410"`},
+		edit("192.0.2.3:7410", "host\u200b:7410"):              {"replica[2].peer", `host\u200b`},
 		edit("3:7410", "3:7400"):                               {"replica[2].client", "also replica[2].peer"},
 		edit("localhost:0", ":6060"):                           {"debug.pprof", "loopback"},
 		edit("max_rate", "min_rate = \"1GB\"\nmax_rate"):       {"rebuild.min_rate", "lower it"},
