@@ -50,6 +50,7 @@ type runVerb struct {
 
 	Out     string `type:"path" placeholder:"DIR" help:"Where the reports and logs go. The default is a new directory in lab-runs/."`
 	WorkDir string `type:"path" placeholder:"DIR" env:"LEDGERLAB_WORK_DIR" help:"Where replicas keep their data, and preloads are cached. The default is in the temporary directory."`
+	CacheGB uint16 `name:"cache-gb" placeholder:"N" help:"How many gigabytes of preloads are cached. The default is 30."`
 	Binary  string `type:"existingfile" placeholder:"FILE" help:"The ledgerlog to run. The default is to build it from this source tree."`
 	// Keep saves the run's data.
 	// Gain: the recording and the replicas' directories can be examined afterwards. The gain was not measured.
@@ -80,7 +81,7 @@ func (v *runVerb) Run(ctx context.Context) error {
 		scenario.Shrink()
 	}
 	options := lab.Options{
-		Binary: v.Binary, Keep: v.Keep, Profile: v.Profile, Unchecked: v.Unchecked,
+		Binary: v.Binary, Keep: v.Keep, Profile: v.Profile, Unchecked: v.Unchecked, CacheBytes: int64(v.CacheGB) * 1e9,
 		WorkDir: cmp.Or(v.WorkDir, filepath.Join(os.TempDir(), fmt.Sprintf("ledgerlab-%d", os.Getuid()))),
 		OutDir:  cmp.Or(v.Out, filepath.Join("lab-runs", scenario.Name+time.Now().Format("-0102-150405"))),
 	}

@@ -153,6 +153,7 @@ func (t *runner) command(r *run) []string {
 	arguments := []string{
 		filepath.Join(dir, "ledgerlab"), "run", filepath.Join("scenarios", r.Scenario+".toml"),
 		"--binary", ledgerlog, "--out", r.evidence, "--work-dir", filepath.Join(dir, "lab"),
+		"--cache-gb", "8", // most preloads serve one run, and the default once filled the disk
 	}
 	for _, override := range r.overrides() {
 		arguments = append(arguments, "--set", override)
