@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/hex"
 	"fmt"
-	"strings"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 )
@@ -17,14 +16,17 @@ func ParseID(text string) (id ledger.ID, err error) {
 		copy(id[:], text)
 		return id, nil
 	}
-	digits := text
-	if len(text) == 36 && text[8] == '-' && text[13] == '-' && text[18] == '-' && text[23] == '-' {
-		digits = strings.ReplaceAll(text, "-", "")
-	}
-	if len(digits) == 2*len(id) {
-		if _, err := hex.Decode(id[:], []byte(digits)); err == nil {
-			return id, nil
+	digits := make([]byte, 0, 2*len(id)) // on the stack
+	switch {
+	case len(text) == 36 && text[8] == '-' && text[13] == '-' && text[18] == '-' && text[23] == '-':
+		for _, group := range [...]string{text[:8], text[9:13], text[14:18], text[19:23], text[24:]} {
+			digits = append(digits, group...)
 		}
+	case len(text) == 2*len(id):
+		digits = append(digits, text...)
+	}
+	if n, err := hex.Decode(id[:], digits); err == nil && n == len(id) {
+		return id, nil
 	}
 	return ledger.ID{}, fmt.Errorf(`%.64q is not an id: give a UUID, or a name of 1 to 16 letters, digits and ".:_-"`, text)
 }

@@ -242,6 +242,15 @@ A gRPC or JSON call got its first checksum only after it had arrived whole, wait
 **The fix** (`internal/api/decodetwice.go`) takes a checksum of the body as it is read, and decodes each write and each read of ids twice. The call's checksum comes from one decoding, and its operations from the other.
 `TestACallIsRefusedIfItsIDFlipsAsItIsDecoded` flips an id at four moments, in eight methods.
 
+**The cost** falls only on those calls. Parsing a UUID no longer allocates, which wins a part of it back. These are medians of three alternating runs on two cores of a very busy machine, for one transfer:
+
+| | Before | Decoded twice | With fewer allocations |
+|---|---|---|---|
+| `BenchmarkDecodeTransfer`, protobuf | 2.3 µs, 13 allocations | 3.5 µs, 26 | 2.4 µs, 14 |
+| The same, JSON | 6.2 µs, 30 allocations | 11.4 µs, 60 | 9.9 µs, 48 |
+
+In gRPC batches of 500, client and replica together used 4.7, 3.7 and 4.3 µs a transfer before, and 5.1, 5.9 and 5.3 µs after both changes.
+
 ## What remains
 
 A checksum protects bytes only from the moment at which it is computed until the moment at which it is verified. What is left lies outside those moments.
