@@ -1,0 +1,51 @@
+# The promise check at cluster version 5
+
+**Status: current.**
+
+[The promise check](../../docs/testing.md#the-promise-check) had not run since [e077a522](whole-promise-check.md), and much had been rebuilt.
+An independent tester first ran a sample of its cases, to find failures while there was time to mend them.
+
+## A sample of the cases
+
+The sample ran from 88c03a82 to 43d0e079, with one size and one seed of each case. It had eight cores, which other work saturated after the first ten minutes.
+
+| Runs | Result |
+|---|---|
+| 41 small cases: 36 of the lab and 5 drills | 39 passed, and 2 were inconclusive. They acknowledged 23.8 million writes, lost none, and broke no promise. |
+| 8 planted faults | 7 were caught. |
+| 40 large cases, with `--small` | 31 passed. None had a stale key, and none lost a write or answered wrongly. |
+
+Five more runs were stopped early to free the machine, and have no verdict. One was `lagging-spare`, which takes over 5 GB of disk.
+
+### The failures
+
+| Run | What happened | Cause and evidence |
+|---|---|---|
+| `planted/log-is-not-synced` | It broke P5 and not P1, so it counted as missed. The stall recurred in both reproductions. | The case was stale. Its power cut came before any checkpoint, so every log lost the entry that had opened its generation. Each control file still recorded that generation, and the cluster stalled instead of losing writes. |
+| `thin-links` | The primary stayed in the far site for a minute, so the step that waits for `settled` never fired. | Starved processors. A primary subtracts twice the jitter from its distance before it looks for a nearer replica. In a reproduction that printed both, the jitter was 4 to 29 ms, on a link of 12 ms. |
+| `stock-clients-wipe` | Two calls were refused later than six seconds after the wipe. | Most likely starved processors. The load generator was 2.5 s late at p99, against 20 ms before the wipe, and so sent its calls in bursts. The reason of the refusals was not recorded. |
+
+The planted case now cuts the power after 10 s instead of 1 s, and must still break P1. With seeds 1 to 3 it lost 134 to 253 writes.
+The first guess at its cause was wrong: the control file also names the newest log file, but only the offline tools look at that.
+
+**One fault of the product showed, beyond what is promised.** In that stall, no replica knew the generation of its peers' frames, and so none took their beacons.
+Each status said that there was no word from the four others, and advised starting them. All five were running and connected.
+It takes disks that all lose synced data.
+
+Nine large cases failed with `--small`, which does not suit them:
+
+| Cases | Why |
+|---|---|
+| `standby`, `standby-site-fire`, `rolling-upgrade` | A step needs a copy that is still running, and the small copy had ended. |
+| `promises/calm-after-overload`, `reconnect-storm` | A required target needs the full load. |
+| `retry-storm` (two cases), `noisy-neighbour` | Their links shrink to 100 to 400 kbit/s. The first two never got a primary, and the third failed writes. This was not traced further. |
+| `hostile/starved-restarts-1g` | A restart took 11 s, which breaks P5. Its 200 flipped bits were more than the parity of tiny index files can mend. Replicas dropped dozens of files in turn, at 0.1 to 0.4 s each. `hostile/starved-restarts` passed at full size, with three replicas. |
+
+### What changed in the check
+
+- **Payments and the archive had no rows.** A drill that broke a rule for holds, cuts, statements, the archive, writers or old readers was only inconclusive. Each now has a row (8f3f62a8).
+- **No case of the lab sent transactions, holds or cuts.** `hostile/payments` does, under random faults.
+- **A run's `unknown` includes retries that were told "unknown, expired",** while its phases leave those out. The report now counts them as `expired_retries` (ae3d5a87).
+  The total is unchanged, since two required targets depend on it.
+- **The cache of preloads** is bounded at 8 GB instead of 30, because the last whole check filled its disk (3faaaee5).
+- **Each run prints the cores that it used** (3ea44fe6). Before the machine was saturated, hostile runs used 3.4 to 4.2 of the 4 that they book, so the bookings stay.
