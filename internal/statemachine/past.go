@@ -63,6 +63,10 @@ func (p Past) Scan(from ledger.Position, limit int, background bool, decode segm
 	return p.read(from, from, func() error { return p.m.store.Scan(&p.snap.history, from, limit, background, decode) })
 }
 
+// pastReadDepth is how many records' reads overlap. From the disk, 1,000 records took 40 ms at 16, 23 ms at 64,
+// and 17 ms at 256. A sync of the log may wait behind these reads, which are about half a megabyte.
+const pastReadDepth = 64
+
 // ReadEach passes decode the blocks of some positions, which must be in order. The reads of the disk overlap.
 // A block's data is valid only until decode returns.
 func (p Past) ReadEach(positions []ledger.Position, decode segment.Decoder) error {
@@ -79,7 +83,7 @@ func (p Past) ReadEach(positions []ledger.Position, decode segment.Decoder) erro
 				err = p.m.store.ReadRecord(history, positions[i], decode)
 			}
 		}
-		p.m.store.ReadEach(history, onDisk, func(i int) ledger.Position { return positions[i] }, read)
+		p.m.store.ReadEach(history, onDisk, pastReadDepth, func(i int) ledger.Position { return positions[i] }, read)
 		for i := onDisk; i < len(positions); i++ {
 			read(i)
 		}

@@ -38,10 +38,10 @@ func (s *Store) readBriefly(h *History, mode vfs.Mode, from Position, limit, max
 
 // ReadEach calls read for each of count records that are only on disk, after the disk has been asked for that record's
 // block. So the reads overlap, on one goroutine. Any failure is left for read to find.
-func (s *Store) ReadEach(h *History, count int, position func(i int) Position, read func(i int)) {
+func (s *Store) ReadEach(h *History, count, depth int, position func(i int) Position, read func(i int)) {
 	tables := 0 // records whose part of the table has been asked for
-	vfs.ReadAhead(count, func(i int) {
-		for ; tables < min(i+vfs.ReadAheadDepth, count); tables++ {
+	vfs.ReadAhead(count, depth, func(i int) {
+		for ; tables < min(i+depth, count); tables++ {
 			holder := h.segmentAt(position(tables))
 			offset, length := holder.TableRange(position(tables))
 			s.blobs.WillRead(*holder.ref.Load(), offset, length)

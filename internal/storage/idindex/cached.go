@@ -36,7 +36,7 @@ func (c *cachedFile) close() {
 
 // readCached does a search's reads through the page cache.
 func (x *Index) readCached(s *search, last uint64) {
-	vfs.ReadAhead(len(s.reads), func(i int) {
+	vfs.ReadAhead(len(s.reads), vfs.ReadAheadDepth, func(i int) {
 		r, k := s.reads[i].run, s.reads[i].key
 		r.cached.once.Do(func() { r.cached.file, _ = x.disk.fs.Open(r.path(), vfs.Cached) })
 		if r.cached.file != nil {

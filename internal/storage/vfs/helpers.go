@@ -78,17 +78,17 @@ func WriteFileAtomic(fs FS, name string, data []byte) error {
 // ReadAheadDepth is how many reads one look-up job has the disk work on. A sync of the log may wait behind all of them.
 const ReadAheadDepth = 16
 
-// ReadAhead overlaps count reads on one goroutine. For each it calls announce, which should call [File.WillRead], and later read.
+// ReadAhead does count reads on one goroutine, depth of them at a time. For each it calls announce, which should call [File.WillRead], and later read.
 //
 // A goroutine for each read would cost two wake-ups a read. And a goroutine keeps its processor during a short read,
 // so a few such reads would leave none for commits.
-func ReadAhead(count int, announce, read func(i int)) {
-	for i := range min(ReadAheadDepth, count) {
+func ReadAhead(count, depth int, announce, read func(i int)) {
+	for i := range min(depth, count) {
 		announce(i)
 	}
 	for i := range count {
 		read(i)
-		if next := i + ReadAheadDepth; next < count {
+		if next := i + depth; next < count {
 			announce(next)
 		}
 	}
