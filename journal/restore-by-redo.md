@@ -30,6 +30,13 @@ A restore now ends without that compaction, which the founder does while the oth
 
 A profile gave 5 processor-seconds a gigabyte: 39% indexing, 24% download and hashing, and 17% redo. The redo is sequential, at 190 ns a record, so a full hour at the reference load adds 80 s.
 
+A step of the index takes up to eight million ids, and a restore waited for the step that it had begun last. Now no step begins once only the last sixteen segments are left.
+That moves work to the founder, and removes none. With 172 MB on two cores of a busy machine, `BenchmarkArchive` went from 111, 74 and 121 MB/s to 217, 206 and 255 MB/s, in alternate runs.
+At that size nothing is indexed any more, so a large restore gains far less: at most one step. Neither a large restore nor `init` has been timed since.
+
+Not indexing at all was rejected: a restore from a slow bucket has idle processors, and the founder would then index while it serves four copies.
+Three stages are still serial: the accounts are downloaded and loaded before any segment, the redo is one stream, and two checkpoints come last.
+
 ## What went wrong on the way
 
 The first restore across a cut never ended. The redo had hashed the cut, and sealing the last segment staged that cut's hashing again, from a position before the segment.

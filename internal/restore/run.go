@@ -107,7 +107,7 @@ func download(ctx context.Context, from archive.Archive, to *blob.Store, refs []
 	return group.Wait()
 }
 
-// rollForward is a pipeline. It downloads segments, reads and redoes those after the snapshot, and indexes all.
+// rollForward is a pipeline. It downloads segments, reads and redoes those after the snapshot, and indexes meanwhile.
 func (p *Plan) rollForward(ctx context.Context, machine *statemachine.Machine, o Options) error {
 	var refs []blob.Ref
 	var arrived []chan struct{}
@@ -115,35 +115,37 @@ func (p *Plan) rollForward(ctx context.Context, machine *statemachine.Machine, o
 		refs, arrived = append(refs, s.Ref), append(arrived, make(chan struct{}))
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	var suppliers atomic.Int32 // the stages that may yet give the index more work
-	suppliers.Store(2)
+	var unfinished atomic.Int64 // segments that are yet to be downloaded or redone
+	unfinished.Store(int64(len(refs)))
+	finish := func(bytes int64) {
+		unfinished.Add(-1)
+		o.Advanced(bytes)
+	}
 	group.Go(func() error {
-		defer suppliers.Add(-1)
 		return download(ctx, p.Archive, machine.Blobs(), refs, func(i int) {
 			close(arrived[i])
 			if i >= len(p.redone) {
-				o.Advanced(refs[i].Size)
+				finish(refs[i].Size)
 			}
 		})
 	})
 	contents := make(chan []byte)
 	group.Go(func() error { return readAhead(ctx, machine.Blobs(), refs[:len(p.redone)], arrived, contents) })
 	group.Go(func() error {
-		defer suppliers.Add(-1)
 		for _, s := range p.redone {
 			select {
 			case data := <-contents:
 				if err := machine.RollForward(s, bytes.NewReader(data), p.Target); err != nil {
 					return fmt.Errorf("redo %s: %w", s.Ref.Path(), err)
 				}
-				o.Advanced(s.Size)
+				finish(s.Size)
 			case <-ctx.Done():
 				return ctx.Err()
 			}
 		}
 		return nil
 	})
-	group.Go(func() error { return index(ctx, machine, &suppliers) })
+	group.Go(func() error { return index(ctx, machine, &unfinished) })
 	return group.Wait()
 }
 
@@ -169,10 +171,12 @@ func readAhead(ctx context.Context, blobs *blob.Store, refs []blob.Ref, arrived 
 	return nil
 }
 
-// index indexes segments for as long as more are arriving.
-func index(ctx context.Context, machine *statemachine.Machine, suppliers *atomic.Int32) error {
-	for ctx.Err() == nil && (suppliers.Load() > 0 || machine.Thinning()) { // the next checkpoint may need the thinning
-		if !machine.State().CompactDue {
+// index indexes segments while others wait for their turn. A step that began later would outlast the last
+// downloads, so the rest is left to the founder, which indexes while the other replicas copy.
+func index(ctx context.Context, machine *statemachine.Machine, unfinished *atomic.Int64) error {
+	for ctx.Err() == nil && (unfinished.Load() > 0 || machine.Thinning()) { // the next checkpoint may need the thinning
+		wanted := unfinished.Load() > archive.Parallelism || machine.Thinning()
+		if !wanted || !machine.State().CompactDue {
 			time.Sleep(5 * time.Millisecond)
 		} else if err := machine.Compact(); storage.IsFatal(err) {
 			return err
