@@ -68,6 +68,9 @@ One run on 16 cores, with 1 GB and phases of 54 s, gave 28.9 ms before and 28.5 
 In every run the first upload had one gap of 200 to 310 ms in commits. The likely cause was `backup` straight after `set archive`: execution stalls while two checkpoints are unwritten.
 A backup now waits for the earlier checkpoint. The one run since, on a starved machine, had a longest gap of 62 ms.
 
+A backlog is now uploaded and verified on four streams. With 172 MB in segments of 2 MiB, on two cores and a busy disk, `BenchmarkArchive` gave 66, 33 and 61 MB/s on one stream,
+and 83, 91 and 70 MB/s on four, in alternate runs. What four streams cost commits during a first upload has not been measured. An archive that keeps up stays on one paced stream.
+
 ## What the checks got wrong
 
 - The outside checker's restore failed three times through its own fault. It split a request when it forgot the undone calls, it took the new log's epoch of 0 for a step back, and it waited for a look-up to lose a body that the archive now supplies.
@@ -79,5 +82,5 @@ A backup now waits for the earlier checkpoint. The one run since, on a starved m
 - A manifest or a file of kept receipts that was uploaded for a snapshot which was never verified stays in the bucket. Pruning does not find it.
 - A restore or a verification that reads what a pruning is deleting stops, and names the object. So does a verification after an interrupted pruning, or after a paused replica has published a snapshot that is older than a pruning kept. The next pruning removes those snapshots.
 - A replica that was paused after it found an object damaged may replace that object after another has. The bytes are the same, unless the bucket damages that write too.
-- A batch is uploaded and then verified, each on one stream. That is ten times the reference load, but less than the cluster's peak.
+- A batch is uploaded and then verified, and the two never overlap. A snapshot's state takes one stream.
 - No cloud bucket was tried, and so no real latency, Object Lock or encryption.

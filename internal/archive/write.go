@@ -2,16 +2,19 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"math"
+	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
 	"github.com/ledgerlog/ledgerlog/internal/order"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
+	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
 // ErrForked reports an intact descriptor that contradicts this log.
@@ -112,8 +115,9 @@ func (a Archive) Begin(ctx context.Context, origin Origin) (Origin, error) {
 	return establish(ctx, a, a.originName(), origin)
 }
 
-// PublishSegments verifies the uploaded blobs of some consecutive segments, and writes their descriptors.
-func (a Archive) PublishSegments(ctx context.Context, segments []checkpoint.Segment) error {
+// PublishSegments verifies the uploaded blobs of some consecutive segments, and writes their descriptors in order.
+// It reads so many blobs side by side.
+func (a Archive) PublishSegments(ctx context.Context, segments []checkpoint.Segment, streams int) error {
 	if len(segments) == 0 {
 		return nil
 	}
@@ -121,21 +125,28 @@ func (a Archive) PublishSegments(ctx context.Context, segments []checkpoint.Segm
 	if err != nil {
 		return err
 	}
-	for _, listed := range segments {
-		s, err := a.describe(ctx, listed)
-		if err != nil {
+	for listed := range slices.Chunk(segments, streams) {
+		described, errs := make([]Segment, len(listed)), make([]error, len(listed))
+		work.Parallel(streams, len(listed), func(_, i int) { described[i], errs[i] = a.describe(ctx, listed[i]) })
+		if err := cmp.Or(errs...); err != nil {
 			return err
 		}
-		for _, other := range published {
-			if other != s.Range && other.First <= s.Last && s.First <= other.Last {
-				return naming(a.SegmentName(other), ErrForked)
+		for _, s := range described {
+			if err := a.publishSegment(ctx, s, published); err != nil {
+				return err
 			}
-		}
-		if err := publish(ctx, a, a.SegmentName(s.Range), s); err != nil {
-			return err
 		}
 	}
 	return nil
+}
+
+func (a Archive) publishSegment(ctx context.Context, s Segment, published []Range) error {
+	for _, other := range published {
+		if other != s.Range && other.First <= s.Last && s.First <= other.Last {
+			return naming(a.SegmentName(other), ErrForked)
+		}
+	}
+	return publish(ctx, a, a.SegmentName(s.Range), s)
 }
 
 // PublishSnapshot writes a snapshot's descriptor. The caller must have verified all that the manifest lists.

@@ -62,7 +62,7 @@ func (f *archivedFixture) grow(entries int) {
 			for _, s := range fresh {
 				f.must(f.reader.Archive.Upload(f.Context(), f.machine.Blobs(), s.Ref))
 			}
-			f.must(f.reader.Archive.PublishSegments(f.Context(), fresh))
+			f.must(f.reader.Archive.PublishSegments(f.Context(), fresh, 3))
 			f.uploaded = append(f.uploaded, fresh...)
 		}
 	}

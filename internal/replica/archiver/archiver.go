@@ -46,6 +46,9 @@ type Store interface {
 	UnarchivedBytes() int64
 }
 
+// BacklogStreams is a server's [Config.Streams]. journal/archive-in-batches.md has the measurements.
+const BacklogStreams = 4
+
 // Config connects an [Archiver] to buckets. Tuning fields that are zero take their defaults.
 type Config struct {
 	Cluster string
@@ -53,6 +56,8 @@ type Config struct {
 	Open    func(url string) (bucket.Bucket, error)
 	// Sleep pauses a job, to pace a transfer. If it is nil, transfers are not paced.
 	Sleep func(time.Duration)
+	// Streams is how many blobs of a backlog move side by side. Zero is one, which keeps a job on one goroutine.
+	Streams int
 
 	// Interval is how often the primary repeats its order, and the unit of its timeouts. Default 200 ms.
 	Interval time.Duration

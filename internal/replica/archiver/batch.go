@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
 // These bound what a failure makes the next attempt read again, and how long history waits for expiry behind a backlog.
@@ -102,12 +103,21 @@ func (j *job) upload(ctx context.Context, own *checkpoint.Manifest) (batch Batch
 		refs = append(append(refs, j.snapshotBlobs(ctx, own, &after)...), archive.Blob{In: j.archive, Ref: batch.Manifest})
 	}
 	j.meter.plan(sizeOf(refs), batch.Hurried)
-	for _, ref := range refs {
-		if err := ref.In.Upload(ctx, j.blobs, ref.Ref); err != nil {
-			return batch, err
+	errs := make([]error, j.streams(batch))
+	work.Parallel(len(errs), len(refs), func(stream, i int) {
+		if errs[stream] == nil {
+			errs[stream] = refs[i].In.Upload(ctx, j.blobs, refs[i].Ref)
 		}
+	})
+	return batch, cmp.Or(errs...)
+}
+
+// streams returns how many blobs of a batch move side by side. Only a backlog takes more than one, since the meter paces each stream alone.
+func (j *job) streams(batch Batch) int {
+	if !batch.Hurried {
+		return 1
 	}
-	return batch, nil
+	return max(j.config.Streams, 1)
 }
 
 // findMark returns the archive's mark. Only the first batch may give the archive one.
@@ -191,7 +201,7 @@ func (j *job) verify(ctx context.Context, own *checkpoint.Manifest) (after state
 			return after, err
 		}
 	}
-	if err := j.archive.PublishSegments(ctx, segments); err != nil {
+	if err := j.archive.PublishSegments(ctx, segments, j.streams(batch)); err != nil {
 		return after, err
 	}
 	end := archive.Moment{Position: after.Through}

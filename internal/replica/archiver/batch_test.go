@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
@@ -113,5 +114,27 @@ func TestSkipGivesUpOnlyWhatHasExpired(t *testing.T) {
 	f.restoresTo(found.End())
 	if _, _, err := f.restore(archive.Target{Position: 100}); err == nil || !strings.Contains(err.Error(), "the next position that can be restored is 452") {
 		t.Errorf("a restore into the gap gives %v", err)
+	}
+}
+
+func TestABacklogOnSeveralStreamsLeavesNoHole(t *testing.T) {
+	f := newFixture(t, 0)
+	f.streams = BacklogStreams
+	f.pay(5 * maxBatchSegments)
+	var writes atomic.Int64
+	f.bucket.Mangle = func(name string, data []byte) []byte {
+		if strings.Contains(name, "/blobs/") && writes.Add(1)%10 == 0 {
+			data[len(data)-2] ^= 1
+		}
+		return data
+	}
+	for attempt := 0; f.catchUp() != nil; attempt++ {
+		found := f.inventory()
+		if lost := found.Losses(archive.Range{First: 1, Last: found.End()}); len(lost) > 0 || attempt > 100 {
+			t.Fatalf("after %d failures, the archive has %v", attempt, lost)
+		}
+	}
+	if segments := len(f.inventory().Segments); segments <= maxBatchSegments || len(f.problems()) > 0 {
+		t.Errorf("the archive has %d segments, and %v", segments, f.problems())
 	}
 }

@@ -17,12 +17,15 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-var benchAccounts = flag.Int("accounts", 200_000, "the size of BenchmarkArchive: ten million accounts make an archive of about 5 GB")
+var (
+	benchStreams  = flag.Int("streams", BacklogStreams, "how many blobs of a backlog BenchmarkArchive uploads side by side")
+	benchAccounts = flag.Int("accounts", 200_000, "the size of BenchmarkArchive: ten million accounts make an archive of about 5 GB")
+)
 
 // BenchmarkArchive uploads a log to a directory, unpaced and with verification, and restores that log.
 // For each account the snapshot has six transfers, and the restore redoes 0.6 more.
 func BenchmarkArchive(b *testing.B) {
-	f := &fixture{TB: b}
+	f := &fixture{TB: b, streams: *benchStreams}
 	newDisk := func(dir string) vfs.FS {
 		f.must(os.RemoveAll(dir))
 		disk, err := vfs.OS(dir)
