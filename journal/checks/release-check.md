@@ -3,7 +3,7 @@
 **Status: current.**
 
 An independent check installed the release, deployed it, and upgraded to it, on real processes that shared two cores.
-It began at 88c03a82. No record was lost, changed or paid twice. It found five small faults, which are mended. **The image has been built, but never run.**
+It began at 88c03a82, and repeated the reproductions, the old programs and the rolling upgrade at 3915bf5d. No record was lost, changed or paid twice. It found five small faults, which are mended. **The image has been built, but never run.**
 
 ## Faults
 
@@ -50,6 +50,7 @@ The old command said when each replica was safe to stop. One replica was rolled 
 |---|---|---|---|---|---|
 | 88c03a82 | 15 s | 196,700 | 0 | 0 | 249 ms |
 | 824f54e7 | 3 MB | 222,940 | 0 | 0 | 74 ms |
+| 3915bf5d | 15 s | 213,550 | 0 | 0 | 487 ms |
 
 Every balance matched a replay of the log. Retries of ids that expired after the finalising moved no money. Ids that had expired before it were not retried, since that is [a known issue](../../docs/known-issues.md).
 
