@@ -64,6 +64,9 @@ func (c *cluster) lostBranch(r *Record, way string) (played bool) {
 		c.observe("set-aside", false, c.endpoints[slot].ready(), "replica %d has left its branch by itself", slot)
 		c.setAside(slot)
 	}
+	if way == besideABlank {
+		c.releaseFromWatermark(s[0])
+	}
 	c.heal()
 	c.observe("branch-kept", had, c.holdersOf(lost, had...), "the replicas whose files still have a write of the lost branch")
 	for _, slot := range holders {
@@ -118,6 +121,17 @@ func (c *cluster) setAside(slot int) {
 	c.kill(slot)
 	code, text := c.command(context.Background(), "set-aside", "--dir", c.data(slot))
 	c.observe("set-aside", 0, code, "the exit code of set-aside on replica %d: %s", slot, text)
+	must(os.RemoveAll(c.file("watermark", slot)))
+}
+
+// releaseFromWatermark follows the runbook for a blank replica whose watermark names a lost commit. Until then the
+// replica must not serve, since the cluster could be a copy. One without a watermark must rejoin by itself.
+func (c *cluster) releaseFromWatermark(slot int) {
+	if _, err := os.Stat(c.file("watermark", slot)); err != nil {
+		return
+	}
+	c.observe("watermark", false, c.endpoints[slot].ready(), "replica %d serves a log that lacks the commit in its watermark", slot)
+	c.kill(slot)
 	must(os.RemoveAll(c.file("watermark", slot)))
 }
 

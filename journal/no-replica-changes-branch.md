@@ -52,6 +52,7 @@ From version 5 the watermark also names that commit's generation, and a disk wit
 
 The first form also ignored such a peer's polls and reports. It changed 16 of 285 seeds, none of which has a fork, because a peer may merely be behind. Now the rule only stops the replica from following.
 The cost falls on a wiped replica of a branch that has really been lost: it waits until its watermark is moved aside, as `ledgerlog set-aside` already asked. Status says so.
+The outside checker's `lost-branch` expected that replica to rejoin by itself, and failed with seed 8107. The replica sees just what one sees that reaches only a copy, so the episode now demands the wait.
 
 ## What no rule can close
 
