@@ -43,4 +43,4 @@ That least pace at first applied only to the spare. Three runs of [the score](gr
 | And at once if its link is full | 0 | A spare with links at 10% was dropped. |
 | **The same, but only below half of the least pace** | 0 | That point passes. |
 
-Such a voter counts again once it stops lagging, or does twice the least pace. The rule was chosen on those four runs, so they are no fair test of it.
+Such a voter counts again once it stops lagging, or does twice the least pace. The rule was chosen on those four runs, so they are no fair test of it. [General rules](overload-needs-a-queue.md) have since replaced it.

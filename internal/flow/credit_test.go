@@ -332,18 +332,61 @@ func TestSparesThatAreAsGoodAsFailedSetNoPace(t *testing.T) {
 	}
 }
 
-func TestASpareThatWasTooSlowMustClearlyRecover(t *testing.T) {
+func TestOneGoodReportBeginsNoWaitForASpareThatIsFarBehind(t *testing.T) {
 	level := Follower{Lag: Lag{WorkingFor: time.Minute}, Votes: true}
-	c := NewCredit(tuning, 4)
-	for i, step := range []struct {
-		pace           float64
-		lagging, slows bool
-	}{{0.9, true, false}, {1.1, true, true}, {0.4, true, false}, {1.1, true, false}, {2, true, true}, {0.4, true, false}, {1.1, false, true}} {
-		spare := level
-		spare.Delay, spare.BytesPerSecond, spare.Lagging = 2*time.Second, step.pace*MinSparePace, step.lagging
-		c.Tick(time.Minute, Activity{Elapsed: tick}, 3, []Follower{level, level, spare, spare})
-		if room := c.Room(time.Minute); room < math.MaxInt != step.slows {
-			t.Errorf("step %d: there is room for %d bytes", i, room)
+	for _, leastPace := range []float64{MinSparePace, 100 * MinSparePace} {
+		c, now := NewCredit(Tuning{LeastSparePace: leastPace}.WithDefaults(), 4), time.Duration(0)
+		for i, step := range []struct {
+			pace           float64 // as a part of leastPace
+			catchUp, lasts time.Duration
+			slows          bool
+		}{
+			{0.9, time.Minute, time.Minute, false},
+			{1.1, time.Minute, paceSpan - tick, false},
+			{0.9, time.Minute, tick, false},
+			{1.1, time.Minute, paceSpan - tick, false},
+			{1.1, time.Minute, tick, true},
+			{0.4, time.Minute, tick, false},
+			{1.1, longestStop, paceSpan, true},
+			{1.1, time.Minute, tick, true},
+		} {
+			spare := level
+			spare.Delay, spare.BytesPerSecond, spare.CatchUp = 2*time.Second, step.pace*leastPace, step.catchUp
+			now += step.lasts
+			c.Tick(now, Activity{Elapsed: step.lasts}, 3, []Follower{level, level, spare, spare})
+			if room := c.Room(now); room < math.MaxInt != step.slows {
+				t.Errorf("least pace %.0f, step %d: there is room for %d bytes", leastPace, i, room)
+			}
+		}
+	}
+}
+
+// The follower is just fast enough to be helped, and never catches up. Writes queue whenever more is offered than is let in.
+func TestSlowingWritesForAReturningReplicaSustainsNoOverload(t *testing.T) {
+	for name, test := range map[string]struct {
+		offered                 float64
+		leastSlowed, mostSlowed int // seconds of 64
+	}{"the overload ends": {0.8, 0, 0}, "the overload lasts": {1, 58, 62}} {
+		m := newModel(NoLagBound, 2, 0)
+		m.executeRate, m.overloaded, m.followers[1].unseated = 4, true, true
+		m.run(10)
+		m.followers[1].rate = 0.52
+		if got := m.run(10); got[9] > 55 {
+			t.Fatalf("in the overload, writes go at %v", got)
+		}
+		m.offered = test.offered
+		var slowed time.Duration
+		for from := m.now + retestAfter; m.now < from+64*time.Second; {
+			before := m.proposed
+			m.tick()
+			queues := m.proposed-before < bytesInTick(m.offered)
+			m.overloaded = queues || m.offered >= 1
+			if queues && m.now > from {
+				slowed += tick
+			}
+		}
+		if seconds := int(slowed.Seconds()); seconds < test.leastSlowed || seconds > test.mostSlowed {
+			t.Errorf("%s: writes were slowed for %v of 64 s", name, slowed)
 		}
 	}
 }

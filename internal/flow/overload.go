@@ -8,6 +8,9 @@ import (
 const (
 	// overloadPause is the longest pause within one overload. Refused clients back off, and then return.
 	overloadPause = 500 * time.Millisecond
+	// retestAfter is for how long writes are slowed before an overload must be shown again. That takes
+	// capacitySpan, so in a true overload a returning follower loses a sixteenth of its help.
+	retestAfter = 15 * capacitySpan
 	// leastShare is the part of the capacity that clients keep, whatever a returning follower needs.
 	leastShare = 0.54
 	// bestPaceSpan is the time over which a follower's best pace is forgotten.
@@ -25,16 +28,23 @@ const (
 
 // An overloadMeter measures the rate at which the log grows during a lasting overload. That is the
 // cluster's capacity, whether its links, its disks or its processors are the bottleneck.
+//
+// Slowing writes for a returning follower keeps their queue long, which looks like overload. So after
+// retestAfter the meter forgets how long the overload has lasted. That lifts the limit, and only a true overload brings the limit back.
 type overloadMeter struct {
 	since, until   time.Duration // the present overload, with pauses of up to overloadPause
+	limitedFor     time.Duration // for how long writes have been slowed in that time
 	bytesPerSecond float64       // a moving average over capacitySpan
 }
 
 // tick takes in the bytes proposed since the last tick. The average stands still while it is what limits writes.
 func (o *overloadMeter) tick(now time.Duration, a Activity, bytes int, limiting bool) {
+	if limiting {
+		o.limitedFor += a.Elapsed
+	}
 	if a.Overloaded {
-		if now >= o.until {
-			o.since = now
+		if now >= o.until || o.limitedFor >= retestAfter {
+			o.since, o.limitedFor = now, 0
 		}
 		o.until = now + overloadPause
 	}

@@ -77,6 +77,9 @@ func (w *Window) Bytes() int { return max(int(w.bytes), 1) }
 // UnconfirmedBytes returns how much of the window is in use.
 func (w *Window) UnconfirmedBytes() int { return w.unconfirmedBytes }
 
+// BaseLatency returns how long an entry that meets no queue takes to be confirmed.
+func (w *Window) BaseLatency() time.Duration { return w.baseLatency }
+
 // Full reports whether nothing more may be proposed until some entry is confirmed. An empty window is never full.
 func (w *Window) Full() bool { return w.draining || w.unconfirmedBytes >= w.Bytes() }
 

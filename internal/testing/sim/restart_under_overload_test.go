@@ -52,3 +52,21 @@ func restartUnderLoad(t *testing.T, percent int, changes ...func(*vsr.Tuning)) {
 		t.Log(report)
 	}
 }
+
+// Between distant sites, every write waits for longer than a queue may stand. That wait is no overload.
+func TestADistantClusterWithTimeToSpareIsNotSlowedForAReturningReplica(t *testing.T) {
+	t.Parallel()
+	c := newGreyCluster(t, 5, 0)
+	c.net.jitter = 10 * time.Millisecond
+	c.separateSites(15 * time.Millisecond)
+	c.serve(greyLoad, 2*time.Second)
+	away := c.follower(4)
+	c.gateways &^= only(away.slot)
+	resume := away.process.pause()
+	c.serve(greyLoad, 4*time.Second)
+	away.executeRate = greyLoadBytes * 7 / 10
+	resume()
+	if s := c.measure(greyLoad, 3*progressBound); s.lateFailures > 0 {
+		t.Errorf("%d late writes failed, the last after %v", s.lateFailures, s.lastFailure)
+	}
+}
