@@ -182,6 +182,9 @@ func TestAMemberJoinsACopyOnlyIfItKnowsOfNoCommitSinceTheSnapshots(t *testing.T)
 				if notice := member.Status().Notice; member.Ready() == knows || strings.Contains(notice, "two branches") != knows {
 					t.Fatalf("the member serves the copy: %v, and has the notice %q", member.Ready(), notice)
 				}
+				if logs := c.real.logs.String(); knows && disk != "own" && strings.Count(logs, "move the watermark aside") != 1 {
+					t.Errorf("the member must log once what to do, and has logged %q", logs)
+				}
 
 				c.strays, c.real.cutOff = 0, 0
 				c.runFor(5 * time.Second)
