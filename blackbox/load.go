@@ -40,6 +40,7 @@ type load struct {
 	fresh     atomic.Int64  // when the latest write that has been acknowledged was first sent
 	noSpace   atomic.Int64  // when a write was last refused for lack of space
 	keepsIDs  atomic.Int64  // as Record.KeepsIDs
+	rolled    atomic.Bool   // an upgrade has replaced the earlier build everywhere
 	highest   atomic.Uint64 // a position that an answer gave a moment ago
 	lull      atomic.Bool   // only the command line sends writes
 	ownIDs    sync.Map      // of the operations that may name none of this run's accounts
@@ -233,7 +234,7 @@ func (l *load) attemptAt(e endpoint, r request, via string, at int) []Call {
 
 // understands returns what a reader says in that field. The earlier build refuses the field in JSON.
 func (l *load) understands(via string) uint32 {
-	if strings.HasPrefix(via, viaJSON) && time.Duration(l.keepsIDs.Load()) == never {
+	if strings.HasPrefix(via, viaJSON) && time.Duration(l.keepsIDs.Load()) == never && !l.rolled.Load() {
 		return 0
 	}
 	return understood

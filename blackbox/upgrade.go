@@ -33,6 +33,7 @@ func (c *cluster) upgrade() {
 	c.roll(false)
 	c.roll(true)
 	c.roll(false)
+	c.rolled.Store(true) // before the finalising, since a page rightly ends at a kind that its reader does not know
 	if c.retainAge > 0 {
 		c.outlive(early)
 		// An undated id that expires before the upgrade leaves no trace. A UUIDv7 of that time must still never run again.
