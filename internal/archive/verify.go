@@ -90,7 +90,7 @@ func (w *verifier) checkInherited(ctx context.Context) (err error) {
 			}
 		}
 	}
-	return nil
+	return w.note(w.checkPredecessorsExist(ctx, w.Inherited))
 }
 
 // note records an error that is about the archive's contents, and returns any other.
