@@ -13,7 +13,7 @@ import (
 const maxUnlisted = 64 << 20
 
 var (
-	// ErrUnlisted says that a replica lacks too many posting lists, as it does for a while after a rebuild or an upgrade.
+	// ErrUnlisted says that a replica lacks too many posting lists, as it does for a while after a rebuild, an upgrade or a long overload.
 	ErrUnlisted = errors.New("this replica has not yet made the posting lists for that range, or has no disk space for them: ask another replica, or try again later")
 
 	errUnbalanced = errors.New("the statement's lines do not add up to its closing balance: begin the statement again at another replica")
