@@ -21,6 +21,20 @@ func printed(report *Report) string {
 	return text.String()
 }
 
+// pauseInTurn leaves at most two replicas running: replica 2, and first replica 0 and then replica 1.
+// They change places in the middle of one call.
+func pauseInTurn(s *fixture) (from, to int64) {
+	i := slices.IndexFunc(s.calls, func(c recording.Call) bool {
+		return c.Sent > at(100) && c.Status == recording.Answered && !c.Retry
+	})
+	call := s.calls[i]
+	from, middle, to := call.Sent-1, (call.Sent+call.Done)/2, call.Done+1
+	s.during(from, to, recording.Down, recording.Up, 3, 4)
+	s.during(from, middle, recording.Down, recording.Up, 1)
+	s.during(middle, to, recording.Down, recording.Up, 0)
+	return from, to
+}
+
 // stall adds three seconds in which every write goes unanswered.
 func stall(s *fixture) (from, to int64) {
 	from, to = s.postpone(3 * time.Second)
@@ -199,6 +213,7 @@ func announceMembers(s *fixture, from, to int64, members, outgoing recording.Slo
 func TestAcceptsSoundHistories(t *testing.T) {
 	for name, change := range map[string]func(*fixture){
 		"plain":                        func(*fixture) {},
+		"a quorum runs in turn":        func(s *fixture) { pauseInTurn(s) },
 		"two replicas die":             func(s *fixture) { s.during(at(100), at(300), recording.Down, recording.Up, 0, 1) },
 		"more fail than status allows": func(s *fixture) { stallAfterStatus(s, 1) },
 		"two of the three members that are left commit": func(s *fixture) {
@@ -495,6 +510,10 @@ var mutations = map[string]struct {
 	}},
 
 	"P4: two replicas commit": {[]rule{noQuorumNoAnswer}, func(s *fixture) { s.during(at(100), at(110), recording.Down, recording.Up, 0, 1, 2) }},
+	"P4: a recovering replica takes a turn": {[]rule{noQuorumNoAnswer}, func(s *fixture) {
+		from, to := pauseInTurn(s)
+		sample(s, 1, "second", false, from-callGap, to+callGap)
+	}},
 	"P4: a member commits with two standbys": {[]rule{noQuorumNoAnswer}, func(s *fixture) {
 		s.meta.Members = 0b00111
 		s.during(at(100), at(110), recording.Down, recording.Up, 0, 1)

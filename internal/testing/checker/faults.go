@@ -40,7 +40,7 @@ func (c *checker) checkDuringOutage(w *worker, call *recording.Call, skew int64)
 		rule, outage = noQuorumNoAnswer, cutOff
 	}
 	w.checked[rule]++
-	if answered && call.Done+skew < outage.to {
+	if answered && call.Done+skew < outage.to && !c.quorumRanInTurn(call.Sent-skew, call.Done+skew) {
 		c.fail(rule, "a call about %s was sent at %s and answered at %s, with no quorum since %s", c.name(call.Subject), c.formatTime(call.Sent), c.formatTime(call.Done), c.formatTime(outage.from))
 	}
 }

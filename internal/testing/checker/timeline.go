@@ -140,6 +140,26 @@ func (c *checker) mayCommit(e *epoch, counted slotSet) bool {
 	return false
 }
 
+// quorumRanInTurn reports whether each voter of some quorum ran at some time in a period. They need
+// never have run together, since a message waits for a paused replica.
+func (c *checker) quorumRanInTurn(from, to int64) bool {
+	eras := c.outages.epochs
+	indexAt := func(time int64) int {
+		i, _ := slices.BinarySearchFunc(eras, time, func(e epoch, t int64) int { return cmp.Compare(e.to, t) })
+		return i
+	}
+	eras = eras[indexAt(from) : indexAt(to)+1]
+	var ran, counted slotSet
+	for _, e := range eras {
+		ran |= ^e.down
+		counted |= (^e.recovering | e.twinned) &^ e.down
+	}
+	return slices.ContainsFunc(eras, func(e epoch) bool {
+		e.down = ^ran
+		return c.mayCommit(&e, counted)
+	})
+}
+
 // mustCommit reports whether the cluster was obliged to commit: either no fault was in force, or a
 // quorum of healthy voters had all their links to each other.
 func (c *checker) mustCommit(e *epoch) bool {
