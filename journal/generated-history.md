@@ -2,7 +2,7 @@
 
 **Status: current.**
 
-**The run of 2 TB has not been made yet.** The largest so far had 50 GB. The command is:
+**A wiped replica copied 2 TB under the reference load, and voted after 38 minutes.** No write was lost, but [latency missed its aim](#the-run-of-2-tb). The command is:
 
 ```sh
 go run ./cmd/ledgerlab run scenarios/rebuild-2tb.toml
@@ -10,7 +10,7 @@ go run ./cmd/ledgerlab run scenarios/rebuild-2tb.toml
 
 ## The problem
 
-No replica has held 2 TB, and our largest test machine has 32 cores, 100 GB of memory and 50 GB of disk. [The scale model](../scenarios/README.md#the-scale-model)
+No replica had held 2 TB, and our largest test machine has 32 cores, 100 GB of memory and 50 GB of disk. [The scale model](../scenarios/README.md#the-scale-model)
 has the right number of segments, but its copy lasts seconds. It cannot show what grows in an hour, while checkpoints and expiry move the target.
 
 ## The options
@@ -20,7 +20,7 @@ has the right number of segments, but its copy lasts seconds. It cannot show wha
 | Execute the ordinary script, and store nothing | The usual skew and outcomes | An outcome depends on all earlier transfers, so no segment can be computed alone. | Not built |
 | 34 billion ids, of whose index one partition in 32 is kept | The index does its real amount of work. | The file system must fake the pages that compactions read back. The load's ids must all fall in one partition, under a fixed secret. | Not built |
 | Memos of 1,024 bytes: 1.9 billion ids, half of them random | The whole index is real, at about 25 GB. | The donors cannot share it: see below. | Built: `time_ordered = false` |
-| The same, and all old ids are UUIDv7 | The donors leave the shared index alone. | The rebuilder's index has little to do. | **Chosen** |
+| The same, and all old ids are UUIDv7 | The donors rewrite less of the shared index. | The rebuilder's index has little to do. | **Chosen** |
 
 ## The design
 
@@ -40,7 +40,7 @@ All of this is in `internal/testing/lab/generated`, which only `ledgerlab` links
 | Logs, checkpoints, expiry, thinning and scrubbing. Each replica writes and syncs its own new segments. | Equal new segments then become links to one copy, and half of those copies are in `/dev/shm`. Creating a posting list fails for lack of space, since those would take some 30 GB. |
 | The checker checks every answer, every final balance, and every new record on every replica. | Of the old records it reads one in each of the rebuilder's segments, and those that the load asks for. |
 
-## Measurements
+## Smaller runs
 
 All are from a busy machine with one shared disk. All passed the checker, but for the two trials of the donors' index, which were not checked.
 
@@ -67,27 +67,47 @@ So generating changes the median time by 4%, which is less than the noise, and m
 
 **With kills.** In a copy of 2 GB the rebuilder was killed at 30%, and a donor at 40%. The copy resumed from its stubs, and fetched 1% more than was retained.
 
-## What 2 TB should need
+## The run of 2 TB
 
-These are extrapolations. The preload should take 3 to 6 minutes, and the final reads and the check about 10. The copy takes 56 minutes at 600 MB/s.
+There was one run, at 88c03a82, on 22 cores of a machine with 32 cores, 125 GB of memory and one disk. **The machine was not idle:** builds and other tests used the other cores, the same disk, and up to 30 GB of the memory.
+No second replica was killed in this run. The history had 1.91 billion operations in 29,792 segments, and took 248 s to generate. The final reads and the check took under a quarter of an hour.
 
-| GB | However short the copy | For each hour of load | After an hour |
-|---|---|---|---|
-| Memory | 49: the shared index 23, what donors rewrite of it 12, the processes 14 | 43: the donors' indexes 24, new segments 13, the recording 6 | 92 |
-| Disk | 29: the rebuilder's index 24; logs, checkpoints and the ring 5 | 19: that index 6, new segments 13 | 48 |
+| | Result | Aim |
+|---|---|---|
+| Writes acknowledged; lost; violations | 285,597,071; 0; 0 | none lost |
+| Votes after | 2,275 s, which is 880 MB/s | 600 MB/s |
+| Bytes copied, for each byte retained | 1.0005 | at most 1.1 |
+| Operations that expired meanwhile | 15.3 million | some |
+| p50 before, during and after the rebuild | 4.8, 15 and 3.8 ms | |
+| p99 | 21, **98** and 12 ms | 15 ms: **missed** |
+| Writes refused during the rebuild | **1.4 million,** or 0.5% | |
+| The longest gap | 1.5 s | |
 
-So that machine has room for about 50 minutes of load, and the copy must reach about 650 MB/s. **No copy under load has averaged that on our disks:** the one above made 400 MB/s, which would take 83 minutes.
-The lab then cuts the load when 5 GB are left, lets the copy end, and fails the run. `skipped_writes` takes a slow disk out of the way, and the report says so.
+| Copied | 10% | 20% | 30% | 40% | 50% | 60% | 70% | 80% | 90% | Votes |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Seconds | 235 | 425 | 649 | 850 | 1,076 | 1,309 | 1,566 | 1,796 | 2,018 | 2,275 |
+| Processor seconds for each GB | 3.8 | 3.5 | 3.9 | 5.0 | 5.7 | 6.0 | 6.2 | 6.0 | 5.7 | 5.9 |
+| Peak memory, GB | 2.0 | 2.5 | 2.8 | 2.8 | 2.8 | 2.8 | 2.8 | 2.8 | 2.9 | 2.9 |
+
+So memory is level, and the second half took 11% longer than the first. Processor time for each GB rose by half near the middle, and then stayed level. We did not profile that step. The index begins to merge runs once it has several hundred, which is the likely cause.
+
+**What bound it.** The latency guard held the copy back in a third of the samples. At 4% of the copy, the rebuilder's four cores spent 17% on SHA-256, 7% on decryption, 7% on copying and clearing memory, and 14% on switching threads. The generated file system took about a tenth.
+The replicas logged 91 slow steps, all but one of them writes of the log or searches for retries. They fell in three bursts, and so did every sample below 100,000 writes a second.
+In the second burst another program wrote several GB, and in the third memory had nearly run out. We do not know what caused the first. **The run cannot say how much of the p99 is the product's own.**
+
+**The machine nearly ran out of memory, and we intervened twice.** We had expected 92 GB after an hour, but `/dev/shm` alone held 70 GB after 16 minutes, and over 90 at the end, counting swap.
+At 44% of the copy we deleted the wiped replica's old index, which the lab had left there. The lab now does that itself. From 90% on, we paged 12 GB of the donors' old index files out to swap. The load was never cut.
 
 ## What failed
 
 - **Sharing an index of random ids.** We guessed that with three bytes of memory for each id the donors would leave it alone. In a trial at 1/400 of the size, each rewrote three quarters of it in the equal of an hour.
-  At full size that is 80 GB more. With UUIDv7, at 1/100, they rewrote a fifth, nearly all at the start. We expect less at full size, where one compaction's 64 runs are a smaller share. If it is a fifth there too, add 6 GB of memory.
+  At full size that is 80 GB more.
+- **Expecting donors to leave an index of UUIDv7 ids alone.** At 1/100 they rewrote a fifth, nearly all at the start. At full size each wrote 0.65 GB of index a minute, without pause, mostly by merging old runs. We did not trace which rule of compaction asked for that.
 - **A ring that grew as it was written.** The copy of 2 GB took 11.7 to 12.8 s, against 8.3 to 9.9 s with files, and 38% of the rebuilder's profile was the ring's writes. The ring now gets its size first, as a download's file does.
 
 ## What may not scale in the product
 
-These come from reading the code, and none was timed. Nothing that we read is quadratic in one checkpoint's segments.
+These come from reading the code. None was timed, and none showed in the one profile that we took. Nothing that we read is quadratic in one checkpoint's segments.
 
 - Each checkpoint writes a manifest of all segments, about 1.5 MB. A rebuilder fetches and plans each anew, in `BeginInstall`, under the lock that writers of history need.
 - `blob.Store.Collect` lists the directory and parses every name, after each checkpoint and each new target.

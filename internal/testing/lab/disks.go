@@ -19,7 +19,7 @@ import (
 // wipe destroys a member's disk, and starts it on a blank one.
 func (d *stepRun) wipe(m *member) error {
 	d.halt(m)
-	if err := d.discard(m.dir); err != nil {
+	if err := errors.Join(freeLinkedIndex(m.dir), d.discard(m.dir)); err != nil {
 		return err
 	}
 	d.note(recording.Wiped, m)

@@ -121,6 +121,14 @@ func (l *lab) freeGenerated() error { return os.RemoveAll(l.memory.path("data"))
 
 func indexDir(dir string) string { return filepath.Join(dir, "index") }
 
+// freeLinkedIndex deletes the id index that [linkIndex] gave a data directory, if it has one. That index may fill much memory.
+func freeLinkedIndex(dir string) error {
+	if target, err := os.Readlink(indexDir(dir)); err == nil {
+		return os.RemoveAll(target)
+	}
+	return nil
+}
+
 // linkIndex makes a data directory use the id index in another directory.
 func linkIndex(holder, dir string) error {
 	return errors.Join(os.RemoveAll(indexDir(dir)), os.Symlink(indexDir(holder), indexDir(dir)))
