@@ -51,7 +51,6 @@ func TestTheClientsOfAProcessShareTheirMeasurements(t *testing.T) {
 // The figure includes the clients' own sockets, which are in this process too.
 func TestASocketThatWaitsForItsHandshakeHoldsLittleMemory(t *testing.T) {
 	const places, waiting, allowedBytes = 1024, 2000, 4 << 10
-	const patience = 2 * time.Second // for this long, a stalled handshake keeps its place
 	d := open(t, api.Options{})
 	stall := func(count int) int64 {
 		for range count {
@@ -64,13 +63,8 @@ func TestASocketThatWaitsForItsHandshakeHoldsLittleMemory(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		return heldBytes() // once the server has taken them all in
 	}
-	began := time.Now()
 	before := stall(places)
-	each := (stall(waiting) - before) / waiting
-	if took := time.Since(began); took > patience {
-		t.Skipf("the measurement took %v, so the port was already replacing stalled handshakes, and their memory would count too", took)
-	}
-	if each > allowedBytes {
+	if each := (stall(waiting) - before) / waiting; each > allowedBytes {
 		t.Errorf("each waiting socket holds %d bytes", each)
 	}
 }
