@@ -19,7 +19,7 @@ None of them depends on a rate.
 
 1. The primary subtracts its window's base latency from the wait.
 2. After 30 s of slowing, the overload must last for 2 s again with the limit lifted.
-3. A spare that is over 10 s behind must have been fit to wait for during 3 s, which is the time over which its pace is measured.
+3. A spare that is over 10 s behind must have been fit to wait for as long as it had been unfit, up to the 3 s over which its pace is measured. Time before it was last level does not count.
 
 Each cell gives the writes that failed after 5 s, with clients that hedge.
 
@@ -34,6 +34,9 @@ Each cell gives the writes that failed after 5 s, with clients that hedge.
 | **All three rules** | 0 | 0 | 0 | 0 |
 
 [The variants](overload-needs-a-queue-variants.patch) apply to 88c03a82. Rule 3 at first counted the 3 s from when the voter became the spare. That left a last spare at 20% so much further behind that a unit test failed.
+
+Its next form, 07c9139a, demanded the whole 3 s after any unfit moment, even the follower's own start. Three points of the credit sweep failed: in a sudden overload, spares at 10% were left so far behind that they were still lagging after 90 s.
+Applying the rule only to a spare whose oldest entry is 3 s old mended two of them, and the leaky bucket alone mended none. All three pass once being level empties that bucket.
 
 ## What each rule gains
 

@@ -343,8 +343,8 @@ func TestOneGoodReportBeginsNoWaitForASpareThatIsFarBehind(t *testing.T) {
 		}{
 			{0.9, time.Minute, time.Minute, false},
 			{1.1, time.Minute, paceSpan - tick, false},
-			{0.9, time.Minute, tick, false},
-			{1.1, time.Minute, paceSpan - tick, false},
+			{0.9, time.Minute, time.Second, false},
+			{1.1, time.Minute, time.Second, false},
 			{1.1, time.Minute, tick, true},
 			{0.4, time.Minute, tick, false},
 			{1.1, longestStop, paceSpan, true},
