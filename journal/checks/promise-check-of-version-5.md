@@ -49,3 +49,37 @@ Nine large cases failed with `--small`, which does not suit them:
   The total is unchanged, since two required targets depend on it.
 - **The cache of preloads** is bounded at 8 GB instead of 30, because the last whole check filled its disk (3faaaee5).
 - **Each run prints the cores that it used** (3ea44fe6). Before the machine was saturated, hostile runs used 3.4 to 4.2 of the 4 that they book, so the bookings stay.
+
+## The whole check
+
+It ran once, in three parts, on 32 cores. The first two parts shared them with the whole CI, at load averages of 140 to 400.
+
+| Part | Commit | Runs | Result |
+|---|---|---|---|
+| Drills, the Go client and planted faults | 1b51d440 | 50 | 38 passed, and all 8 planted faults were caught. One broke P4, and 3 were inconclusive. |
+| Small scenarios | 9281f22e, whose product is the same | 111 | 108 passed, 2 broke a promise of progress, and 1 was inconclusive. |
+
+| Run | What happened | Cause and evidence |
+|---|---|---|
+| `hostile/chaos`, three replicas, seed 2 | It broke P5 and `P5-rebuild`: the cluster never restarted. | [The product waits on purpose](#a-snapshot-from-before-a-wipe). |
+| `promises/go-client`, five replicas, seed 2 | It broke P4: two calls were answered while at most two replicas ran. | [The checker was wrong](#a-quorum-that-ran-in-turn). |
+| `promises/go-client` with seeds 1 and 3, and `go-client-short-history`, all with seven replicas | A step found no untouched replica to pause. | The scenario was wrong. The step now pauses any running replica (9281f22e). An independent review accepted that, and the three runs then passed. |
+| `hostile/flood`, three replicas | It broke `available` and `spares`: no write got a receipt for 8.8 s, although the log grew. | Most likely starved processors. The generator was 1.4 s late at p99, and its calls give up 300 ms after they are due. For nine seconds, no call waited even 200 ms. With five and seven replicas it was under 0.5 s late, and the case passed. |
+| `hostile/barely-enough-disk` | The replica with the small disk did not serve while another program had filled every disk. It returned once there was space. | Its execution was 8 s behind, and the scenario gives it 3 s to shed history and make a ballast. Its disk was still `full` a second before the fault. The lag is most likely from starved processors, but was not profiled. |
+
+### A snapshot from before a wipe
+
+Replica 0 was wiped, and regained its vote with a new disk id. Replica 1 was then killed. While it restarted, replica 0 was put back on a snapshot from before the wipe.
+One voter was left, so the cluster needed a cold start, and [a cold start waits while a member runs on a disk that was replaced](../../docs/guarantees.md#what-enough-replicas-means).
+It waited for the five minutes that the lab allows. Every status named the replica and the remedy.
+
+That wait keeps a replaced machine from forking the log, and this stall is its cost. It takes only one old snapshot and one restart among three replicas, and the same case passed at e077a522.
+No answer was wrong. No replica gave a final log, so the writes of the last moments were not verified.
+The lab's random faults and its checker were left as they are, since excusing the wait would make them less strict.
+
+### A quorum that ran in turn
+
+The lab pauses each replica while it takes a snapshot, and five pauses overlapped. The two calls were sent at 29 and 34 ms past a second. The primary and one voter ran until 41 and 49 ms.
+A second voter ran from 63 ms, the primary again from 96 ms, and the answers came at 110 ms. So three of five voters ran during each call, though never together.
+
+The rule now asks whether the voters that ran at any time during a call make a quorum (0486c453). An independent review accepted that. The run was not repeated: its recording passes the new rule.
