@@ -79,7 +79,7 @@ After you change `index_memory` by a large amount, a replica may rewrite its ind
   a replica reached 0.72 GiB, so allow a little more.
 - **Many connections** take about 20 KiB each, and as much again in garbage. A replica must have room for its neighbour's clients too, so 40,000 clients of five replicas need 16,000 connections at one.
   The default [`max_connections`](../docs/configuration.md#clients) allows that, given a limit of 20,000 open files. A call that is not batched costs 40 to 125 µs of a processor, or about 250 µs as JSON on HTTP/1.
-  A handshake costs 0.4 ms, and handshakes may use half of a machine's cores, up to eight. See [what a failure costs such a crowd](../docs/performance.md#forty-thousand-connections).
+  A handshake costs 0.4 ms, and handshakes may use half of a machine's cores, up to eight. See [what a failure costs such a crowd](earlier-measurements.md#forty-thousand-connections).
 - **Hostile connections** can take more than that. [The bounds](../docs/deploying.md#hostile-connections) are 400 MiB for all connections without a certificate together,
   and 256 KiB for each connection with a certificate, plus garbage that is not yet collected.
 - **The id index** takes up to [`index_memory`](../docs/configuration.md#storage), which by default follows the machine or its control group. The more memory it has, the fewer disk reads it needs.

@@ -52,7 +52,7 @@ We considered, and did not build, two simpler forms. Sending whole frames on the
 
 ## Results
 
-[The figures](../docs/performance.md#links-that-lose-packets) are rough, because the machine was busy. With BBR and without, the whole load committed at 1% loss, and no voter stayed behind.
+[The figures](earlier-measurements.md#links-that-lose-packets) are rough, because the machine was busy. With BBR and without, the whole load committed at 1% loss, and no voter stayed behind.
 
 The emulator at first dropped packets of its own when it ran late: a delayed packet was judged by the queue that later packets had built. That slowed the
 copies without loss, most of all under Reno. It was mended in ae0f8e9, after those runs.

@@ -1,6 +1,6 @@
 # Against 0286c766, overload hurts less, but a rebuild's p99 is higher and most aims are still missed
 
-**Status: current.**
+**Status: superseded.** [The page on performance](../docs/performance.md) has later figures.
 
 0286c766 ("old") and b4503218 ("new") ran alternately, old first, on a virtual machine of 32 cores and one disk that ran nothing else. Each used its own lab, client and generator. These runs were not checked.
 There were two series of three pairs, A and B, each on a fresh machine and with no warm-up. Later commits changed how the primary treats a slow voter, and were not timed here.

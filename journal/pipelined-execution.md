@@ -1,4 +1,4 @@
-# Execution stays on one goroutine: two pipelines gained in a benchmark, and nothing in a cluster
+# Execution stays on one goroutine: two pipelines gained in a benchmark, and little in a cluster
 
 **Status: current.**
 
@@ -80,4 +80,4 @@ Timers in an earlier draft gave these ns a transfer, in calls of 8,000 on a very
 The likely cause is that entries grow with the queue, so that a job of 512 KiB has fewer than six of them. We did not confirm that.
 
 Not merged: it takes a quarter more processor time, makes readers of balances wait longer, and no client has seen a gain.
-The next step is to let a group end inside an entry, as the first patch does, or to give a backlog larger jobs. Count how much goes through the pipeline before timing a cluster.
+[A later trial with larger jobs](lists-yield-to-execution.md) confirmed that cause, and gained about 5%. Letting a group end inside an entry, as the first patch does, has not been tried with this one.

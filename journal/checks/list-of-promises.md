@@ -38,7 +38,7 @@ A "kept" of that check covers only what the column before it says. A second read
 | B9 | A restarting or rebuilt replica does not trust its disk: it first hears from a quorum that includes the leader. **The docs promise less: L12.** | requirements, paragraph 3 | P3 | From outside only: `no-quorum` in `amnesia`, and `stale-read` after 707 old images. It does not see whom a replica hears. | not checked | **STILL BROKEN**: [old disks fork the log](../bugs/protocol-a-quorum-of-old-disks-forks.md). A roll call still needs no leader (L12) |
 | B10 | A rebuild ends although the log grows and the checkpoints that it began from are compacted away. | requirements, "Failures"; rebuild.md | **missing** | `rebuild`, in 42 episodes of `slow-rebuild`, with tens of megabytes. It found nothing. | **BROKEN**: protocol-distant-replica-repairs-for-ever, stall-hung-donor-blocks-a-rebuild | **STILL BROKEN**: [history expires before it is copied](../bugs/stall-segments-expire-before-they-are-copied.md) |
 | B11 | Rebuild traffic is throttled and spread over followers, so that it does not double commit latency. **The docs promise less: L13.** | requirements, "Failures"; rebuild.md | speed (elsewhere) |  | not checked | fixed: [the primary's neighbour is rebuilt](../bugs/promise-neighbours-rebuild-adds-a-round-trip.md) |
-| B12 | Five replicas in three sites take 120,000 transfers a second from 40,000 sessions, and hold 2 TB each (20 GB in tests). **The docs promise less: L13.** | requirements, paragraph 2 | **missing** |  | not checked | never tested at 2 TB. With less history [the rate was met](../../docs/performance.md), but with [a connection for each session](../../docs/performance.md#forty-thousand-connections) the latency targets were missed |
+| B12 | Five replicas in three sites take 120,000 transfers a second from 40,000 sessions, and hold 2 TB each (20 GB in tests). **The docs promise less: L13.** | requirements, paragraph 2 | **missing** |  | not checked | never tested at 2 TB. With less history [the rate was met](../../docs/performance.md), but with [a connection for each session](../earlier-measurements.md#forty-thousand-connections) the latency targets were missed |
 | B13 | A node that comes back with an old or empty disk catches up before it votes or answers. **The docs promise less: L8.** | requirements | P3 | `stale-read`, `replay` and `no-quorum`, with clients at every replica, after 348 wipes and 707 old images. `stale-read` and `replay` fail in `older-images`. | **BROKEN**: default-wiped-running-replica-keeps-voting, protocol-former-members-restart-old-cluster, protocol-snapshots-from-before-growth-fork | **STILL BROKEN**: [old disks fork the log](../bugs/protocol-a-quorum-of-old-disks-forks.md), [snapshots from before a growth](../bugs/protocol-snapshots-from-before-growth-fork.md) |
 
 ## W. Writes and their answers

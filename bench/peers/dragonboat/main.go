@@ -37,7 +37,7 @@ func main() {
 	// Gain: a peak of 1,261,000 transfers a second against 476,000, in one run.
 	// Off because it stands for an application that does its own batching.
 	// Turn it on for the row `dragonboat-packed`, as the driver does.
-	// No journal entry covers it; see docs/performance.md and bench/peers/README.md.
+	// Journal: journal/earlier-measurements.md.
 	packed := flag.Bool("packed", false, "propose a batch at a time, not a transfer")
 	flag.Parse()
 
