@@ -52,12 +52,13 @@ Nine large cases failed with `--small`, which does not suit them:
 
 ## The whole check
 
-It ran once, in three parts, on 32 cores. The first two parts shared them with the whole CI, at load averages of 140 to 400.
+It ran once, in parts, on 32 cores. The first two parts shared them with the whole CI, at load averages of 140 to 400.
 
 | Part | Commit | Runs | Result |
 |---|---|---|---|
 | Drills, the Go client and planted faults | 1b51d440 | 50 | 38 passed, and all 8 planted faults were caught. One broke P4, and 3 were inconclusive. |
 | Small scenarios | 9281f22e, whose product is the same | 111 | 108 passed, 2 broke a promise of progress, and 1 was inconclusive. |
+| Large scenarios, first 28 of 64 | bf46cfb3 | 28 | 27 passed, and 1 broke `space`. Three more were stopped to free the machine for CI. |
 
 | Run | What happened | Cause and evidence |
 |---|---|---|
@@ -66,6 +67,7 @@ It ran once, in three parts, on 32 cores. The first two parts shared them with t
 | `promises/go-client` with seeds 1 and 3, and `go-client-short-history`, all with seven replicas | A step found no untouched replica to pause. | The scenario was wrong. The step now pauses any running replica (9281f22e). An independent review accepted that, and the three runs then passed. |
 | `hostile/flood`, three replicas | It broke `available` and `spares`: no write got a receipt for 8.8 s, although the log grew. | Most likely starved processors. The generator was 1.4 s late at p99, and its calls give up 300 ms after they are due. For nine seconds, no call waited even 200 ms. With five and seven replicas it was under 0.5 s late, and the case passed. |
 | `hostile/barely-enough-disk` | The replica with the small disk did not serve while another program had filled every disk. It returned once there was space. | Its execution was 8 s behind, and the scenario gives it 3 s to shed history and make a ballast. Its disk was still `full` a second before the fault. The lag is most likely from starved processors, but was not profiled. |
+| `site-fire` | It broke `space`: for about 15 s, writes whose ids were not UUIDv7 were refused for want of space. | The machine's disk really was short. Three cases with gigabytes of history shared about 60 GB, and the replicas logged as little as 1.1 GB free. The check's page asks for 80 GB. |
 
 ### A snapshot from before a wipe
 
