@@ -23,6 +23,7 @@ type stallCheck struct {
 	answeredAt   time.Duration // when a write was last answered; zero if none has been
 	waitingSince time.Duration // when the first write after that answer came; zero if none has
 	waitingAt    time.Duration // when a write was last seen waiting
+	operations   bool          // some write since waitingSince has had operations, or was refused
 
 	answering  bool // a write has been answered within Tuning.Stall
 	unanswered bool // writes have waited for that long, and none has been answered
@@ -42,8 +43,11 @@ func (c *stallCheck) update(now time.Duration, tuning Tuning, s *Sample, refusin
 	if s.GatewayWait > 0 || unexecuted || s.RefusesLate {
 		c.waitingAt = now
 		if c.waitingSince == 0 {
-			c.waitingSince = now
+			c.waitingSince, c.operations = now, false
 		}
+		c.operations = c.operations || !s.OnlySettingsWait || s.RefusesLate
+	} else if brief := c.waitingAt-c.waitingSince < tuning.Stall/2; brief && !c.operations {
+		c.waitingSince = 0 // the answer to a change of settings does not count as Answered, so its wait must not add to the next
 	}
 	c.answering = c.answeredAt != 0 && now-c.answeredAt < tuning.Stall
 	// A replica that turns clients away doubts its own link, so its wait is no evidence about the cluster.

@@ -22,3 +22,28 @@ func TestAMomentOfRefusingClientsDoesNotHideAStall(t *testing.T) {
 		}
 	}
 }
+
+func TestWaitsAddUpToAStallUnlessEachIsABriefChangeOfSettings(t *testing.T) {
+	for name, test := range map[string]struct {
+		onlySettings bool
+		each         time.Duration
+		stalled      bool
+	}{
+		"prompt changes of settings": {true, 50 * ms, false},
+		"stuck changes of settings":  {true, 1500 * ms, true},
+		"operations that soon fail":  {false, 50 * ms, true},
+	} {
+		var check stallCheck
+		tuning, period := newBench(false).tuning, test.each+time.Second
+		for now := tick; now < 5*period; now += tick {
+			sample := Sample{OnlySettingsWait: true}
+			if now%period < test.each {
+				sample = Sample{GatewayWait: tick + now%period, OnlySettingsWait: test.onlySettings}
+			}
+			check.update(now, tuning, &sample, false)
+		}
+		if check.unanswered != test.stalled {
+			t.Errorf("%s: stalled is %t", name, check.unanswered)
+		}
+	}
+}
