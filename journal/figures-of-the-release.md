@@ -57,3 +57,77 @@ The first two pairs lost about equal time to the host, and **in both the new bui
 | The longer gap of two kills | 47, 38, 37 | 44, 42, 49 | 1,527; 1,614; 1,574 |
 
 In one earlier trial on a quiet host, with peaks of 3 s, Dragonboat reached 2.04 million, 21020fdc 2.00, and a build shortly before 1b51d440 reached 1.84. So our lead at the peak is not certain.
+
+## Second series: bf46cfb3
+
+| Scenario | Settings |
+|---|---|
+| `targets/sale` | `preload.size=1GB`, `replica.log.retain_size=1GB`; steps 1, 2 and 5 after 1, 8 and 3 s |
+| `failover` | `load.accounts=1000000`, 200 MB preloaded and retained; steps 1, 2, 3 and 5 after 1, 3, 4 and 1 s |
+| `overload` | The same accounts and history, `load.rate=500000`; steps after 1, 1, 1, 10 and 3 s |
+| `targets/floor`, not checked | Steps 3 and 5 after 8 and 1 s |
+
+**The host starved the old build's first round.** Its `sale` lost 2,447 processor-seconds and left no report, and its `floor` was skipped for lack of time.
+The new build passed all nine checks. The old build's last two runs of `overload` could not be checked to their end, since no reader saw some positions, which had probably expired. Its other six checks passed.
+
+| `floor` | Old | New |
+|---|---|---|
+| Withheld | 2, 8 | 6, 42, 0 |
+| Steady p50: the primary's site | 5.98, 6.27 | 6.88, 7.49, 6.88 |
+| the near site | 8.32, 8.64 | 7.55, 8.45, 7.68 |
+| the far site | 18.4, 18.7 | 18.4, 19.3, 18.6 |
+| Steady p99: the primary's site | 8.70, 9.98 | 11.5, 12.9, 11.2 |
+| p50 of reads: the primary's site | 8.51, 8.77 | 5.54, 5.82, 5.38 |
+| the far site | 39.7, 40.2 | 16.1, 16.6, 16.1 |
+| p99 in the rebuild: the primary's site | 10.3, 11.9 | 16.5, 19.1, 15.2 |
+| the near site | 12.7, 14.1 | 20.6, 23.2, 18.9 |
+| the far site | 22.8, 24.2 | 25.5, 26.8, 25.7 |
+| Votes after, s | 20.0, 20.2 | 20.9, 20.9, 20.8 |
+| Longest gap: in the rebuild | 4, 4 | 23, 3, 5 |
+| in the whole run | 20, 20 | 23, 13, 10 |
+
+The rebuild's p99 is also about 2.5 ms above [that of b4503218](figures-against-0286c766.md), and above a run without posting lists. Lists now decode each range twice, which may be the cause. Those runs had other hosts.
+
+| `sale` | Old | New |
+|---|---|---|
+| Withheld | 1, 10 | 2, 0, 3 |
+| Steady p50 | 19.6, 23.0 | 23.2, 21.2, 25.0 |
+| Steady p99 | 40.7, 51.2 | 55.0, 55.6, 59.1 |
+| p99 in the rebuild: writes | 61.4, 63.7 | 55.6, 56.1, 80.4 |
+| reads | 1,044; 1,155 | 122, 106, 211 |
+| Writes refused | 0, 0 | 0, 0, 0 |
+| Writes left unknown: in the phases | 3, 4 | 0, 0, 0 |
+| in the whole run, which counts the final retries of expired ids | 3, 4 | 1,313; 828; 1,066 |
+| Reads that failed | 2,041,195; 2,189,133 | 184; 0; 4,268 |
+| Votes after, s | 7.6, 8.1 | 15.1, 10.9, 13.8 |
+| MB copied | 1,428; 1,445 | 1,838; 2,274; 2,080 |
+| The failover's gap | 174, 180 | 106, 157, 153 |
+| p99 in the failover | 188, 199 | 169, 268, 256 |
+
+In `failover`, the worst site's gap was 99, 92 and 81 with the old build, and 74, 65 and 67 with the new. In every run p99 was normal after 0.2 s.
+
+## Overload got worse
+
+| `overload` | Old | New |
+|---|---|---|
+| Withheld | 579, 3, 106 | 49, 34, 8 |
+| The climb's best rate, million a second | 0.79, 1.33, 1.31 | 1.03, 1.13, 1.06 |
+| Million commits a second, at three times that | 0.49, 0.96, 0.85 | 0.58, 0.67, 0.62 |
+| Longest gap | 99, 50, 55 | 941, 551, 440 |
+| Writes left unknown in the overload, thousands | 1, 999, 21 | 412, 134, 226 |
+| p99 of the time that a failure takes | 251; 1,004; 109 | 1,004; 61; 522 |
+
+Half of that load's ids are random, and expiry now keeps a receipt for each of those. We suspected that execution waits for the thinning, and made a few more runs at 34d7b71a, unchecked, on a quiet host.
+
+| | Build | The climb | Million commits a second | Longest gap | Unknown, thousands |
+|---|---|---|---|---|---|
+| Only UUIDv7 ids | Old | 1.33, 1.26 | 1.02, 1.04 | 67, 32 | 468, 23 |
+| | New | 1.31 | 0.76 | 31 | 1,683 |
+| The scenario's own ten million accounts and 1 GB | Old | 1.22 | 0.87 | 25 | 0 |
+| | New | 1.05 | **0.42** | **1,651** | 177 |
+
+So the gaps come with random ids, which fits the thinning. No profile confirms that, and no test holds it. A second loss, of a quarter, remains without random ids. **Neither is fixed.**
+
+## Not run
+
+There was no time for `wide`, `sale` with its full 4 GB, a wipe at a million transfers a second, `churn`, the cost of archiving, or etcd and NATS.

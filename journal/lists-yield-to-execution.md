@@ -55,6 +55,6 @@ In the steady phase, the replicas' profiles had 105 processor-seconds. System ca
 ## Wrong guesses
 
 - **"The lists raised the rebuild's p99."** With no lists, on a quiet host, it was 13.0 ms in the primary's site, as it had been with them. In three runs, 6, 10 and 9 of the twelve worst fifths of a second came from the one checkpoint on, in the last third of the rebuild.
-  That checkpoint verifies the accounts and begins a thinning, which 21020fdc did not have. The wiped replica replays the log at about the same time. We did not separate these.
-- **"The checkpoint causes the gap of 20 to 26 ms."** In those runs the longest gap in the steady phase or the rebuild was 7 ms. One run had a gap of 36 ms outside both phases, perhaps when the primary moved to its best site at the start.
+  That checkpoint verifies the accounts and begins a thinning, which 21020fdc did not have. The wiped replica replays the log at about the same time. We did not separate these. [Later runs](figures-of-the-release.md#second-series-bf46cfb3), with lists that decode twice, gave 15 to 19 ms, so lists may matter now.
+- **"The checkpoint causes the gap of 20 to 26 ms."** In those runs the longest gap in the steady phase or the rebuild was 7 ms. One run had a gap of 36 ms outside both phases, perhaps when the primary moved to its best site at the start. But one later run had 23 ms in the rebuild, and 21020fdc had 20 ms outside it.
 - **"Loading accounts on fourteen cores disturbs the other replicas."** With four, and a profile-guided build, p99 was 12.4 ms in one run, which is no clear change.
