@@ -45,13 +45,14 @@ func (c *cluster) lostBranch(r *Record, way string) (played bool) {
 	if !quiet {
 		c.wait(3000)
 	}
-	holders := s[:2]
+	holders, keptWatermark := s[:2], false
 	switch way {
 	case inAPowerCut:
 		c.kill(c.all()...)
 	case besideABlank:
 		c.wipe(s[0])
-		holders = s[1:2]
+		_, err := os.Stat(c.file("watermark", s[0])) // now, since a replica that rejoins writes a new one
+		holders, keptWatermark = s[1:2], err == nil
 	}
 	had := c.holdersOf(lost, holders...)
 	c.note(fault, "return the lost branch of %v", holders)
@@ -64,7 +65,7 @@ func (c *cluster) lostBranch(r *Record, way string) (played bool) {
 		c.observe("set-aside", false, c.endpoints[slot].ready(), "replica %d has left its branch by itself", slot)
 		c.setAside(slot)
 	}
-	if way == besideABlank {
+	if keptWatermark {
 		c.releaseFromWatermark(s[0])
 	}
 	c.heal()
@@ -127,9 +128,6 @@ func (c *cluster) setAside(slot int) {
 // releaseFromWatermark follows the runbook for a blank replica whose watermark names a lost commit. Until then the
 // replica must not serve, since the cluster could be a copy. One without a watermark must rejoin by itself.
 func (c *cluster) releaseFromWatermark(slot int) {
-	if _, err := os.Stat(c.file("watermark", slot)); err != nil {
-		return
-	}
 	c.observe("watermark", false, c.endpoints[slot].ready(), "replica %d serves a log that lacks the commit in its watermark", slot)
 	c.kill(slot)
 	must(os.RemoveAll(c.file("watermark", slot)))
