@@ -128,6 +128,11 @@ Half of that load's ids are random, and expiry now keeps a receipt for each of t
 
 So the gaps come with random ids, which fits the thinning. No profile confirms that, and no test holds it. A second loss, of a quarter, remains without random ids. **Neither is fixed.**
 
+## Against 88c03a82
+
+In three alternating, checked runs of `capacity`, 88c03a82 reached 1.19, 1.22 and 1.22 million transfers a second, and cd85e3f6 reached 1.08, 1.29 and 1.29. The host was busiest in the run of 1.08.
+All six runs of `floor` beside them reached a limit of 70 s, which was too short for a checked run, and left no figures.
+
 ## Not run
 
 There was no time for `wide`, `sale` with its full 4 GB, a wipe at a million transfers a second, `churn`, the cost of archiving, or etcd and NATS.
