@@ -3,7 +3,7 @@
 **Status: current.**
 
 [The promise check](../../docs/testing.md#the-promise-check) had not run since [e077a522](whole-promise-check.md), and much had been rebuilt.
-An independent tester first ran a sample of its cases, to find failures while there was time to mend them.
+An independent tester first ran a sample of its cases, to find failures while there was time to mend them, and then [the whole check](#the-whole-check).
 
 ## A sample of the cases
 
@@ -59,6 +59,26 @@ It ran once, in parts, on 32 cores. The first two parts shared them with the who
 | Drills, the Go client and planted faults | 1b51d440 | 50 | 38 passed, and all 8 planted faults were caught. One broke P4, and 3 were inconclusive. |
 | Small scenarios | 9281f22e, whose product is the same | 111 | 108 passed, 2 broke a promise of progress, and 1 was inconclusive. |
 | Large scenarios, first 28 of 64 | bf46cfb3 | 28 | 27 passed, and 1 broke `space`. Three more were stopped to free the machine for CI. |
+| Large scenarios, 33 more | 5ce0c8db, with the last product code | 33 | All passed. |
+
+**Of the 225 runs, 222 ended.** The 214 that plant no fault acknowledged 519 million writes, and none was found lost. Of those runs, 206 passed.
+There was no time for `standby-site-fire`, `membership` with seed 3, or `hostile/starved-restarts-1g`.
+
+**No one commit had the whole check.** The product changed twice while it ran: in flow control at bf46cfb3, and in the order of election at 34d7b71a.
+
+The six cases that are marked as open for slow restarts all passed. Their cause is not fixed, so the marks stay.
+
+Ten runs passed but missed a target that is not required, which the check does not judge. These misses were not traced, and most runs shared the machine. The widest:
+
+| Run | Figure | Target |
+|---|---|---|
+| `overload` | 441,000 commits a second | 807,000 |
+| `rolling-upgrade` | A gap of 1,383 ms | 100 ms |
+| `hostile/crowd` | 7,715 writes refused or unknown | None |
+| `hostile/full-disks` | 3,175, for the target that reads go on | None |
+| `worst-restart` | 5.7 s to a primary | 3 s |
+
+### The eight runs that did not pass
 
 | Run | What happened | Cause and evidence |
 |---|---|---|
