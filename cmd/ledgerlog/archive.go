@@ -251,13 +251,13 @@ func (v *archivePruneVerb) Run(ctx context.Context) error {
 	}
 	keep, err := found.Resolve(ctx, v.Before)
 	if errors.Is(err, archive.ErrBeyondEnd) && v.Before.Position == 0 && v.Before.Time.Before(time.Now()) {
-		keep = found.End() // the log has been quiet since
+		keep.Position = found.End() // the log has been quiet since
 	} else if err != nil && !errors.Is(err, archive.ErrNotArchived) {
 		return err
 	}
 	plan, err := found.PlanPruning(ctx, keep)
 	if err == nil {
-		err = printRelatives(ctx, found, keep, plan)
+		err = printRelatives(ctx, found, keep.Position, plan)
 	}
 	if err != nil {
 		return fmt.Errorf("nothing was deleted: %w", err)

@@ -25,13 +25,14 @@ type Pruning struct {
 	stages [4][]string
 }
 
-// PlanPruning plans to delete all that a restore to a position, or to any later one, does not need. So it keeps
-// the last snapshot up to that position, and all the history that the cluster retained at that snapshot.
-func (v Inventory) PlanPruning(ctx context.Context, keep order.Position) (Pruning, error) {
-	p := Pruning{archive: v.Archive, Snapshots: len(v.SnapshotsThrough(keep)) - 1}
-	if p.Snapshots < 0 {
-		return Pruning{}, nil
+// PlanPruning plans to delete all that a restore to a point, or to any later one, does not need. So it keeps
+// the last snapshot up to that point, and all the history that the cluster retained at that snapshot.
+func (v Inventory) PlanPruning(ctx context.Context, keep Point) (Pruning, error) {
+	included, err := v.SnapshotsUpTo(ctx, keep)
+	if err != nil || len(included) == 0 {
+		return Pruning{}, err
 	}
+	p := Pruning{archive: v.Archive, Snapshots: len(included) - 1}
 	var oldest *checkpoint.Manifest // that is kept
 	spared := map[blob.Ref]bool{}
 	for _, at := range slices.Backward(v.Snapshots[p.Snapshots:]) {

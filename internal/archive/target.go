@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sort"
 	"strconv"
 	"time"
 
@@ -35,24 +36,55 @@ func (t *Target) UnmarshalText(text []byte) error {
 // ErrBeyondEnd reports a target that the archive has not reached.
 var ErrBeyondEnd = errors.New("the archive does not reach that far")
 
-// Resolve returns a target's position. That of a time is the last position that was written at that time or before.
-func (v Inventory) Resolve(ctx context.Context, t Target) (order.Position, error) {
-	beyond := fmt.Errorf("%w: it ends at position %d, which is what `latest` names", ErrBeyondEnd, v.End())
+// A Point is an instant in the life of a log. A position alone is a span of time, in which settings may change and history may expire.
+type Point struct {
+	Position order.Position // the last that had been assigned
+	Time     int64          // in Unix nanoseconds; zero for the last instant at which the log ended at Position
+}
+
+// Includes reports whether an entry was executed by this point, given the entry's time and the last position after the entry.
+func (p Point) Includes(position order.Position, time int64) bool {
+	return position < p.Position || position == p.Position && (p.Time == 0 || time <= p.Time)
+}
+
+// SnapshotsUpTo returns the snapshots that a point includes. A restore to the point starts from the last of them, so a pruning keeps that one.
+func (v Inventory) SnapshotsUpTo(ctx context.Context, p Point) (_ []Moment, err error) {
+	count := sort.Search(len(v.Snapshots), func(i int) bool {
+		s := Snapshot{Moment: v.Snapshots[i]}
+		if s.Position == p.Position && p.Time != 0 && err == nil {
+			s, err = v.Snapshot(ctx, s.Moment)
+		}
+		return !p.Includes(s.Position, s.Time)
+	})
+	return v.Snapshots[:count], err
+}
+
+// Resolve returns a target's point. The position of a time is the last that was written at that time or before.
+func (v Inventory) Resolve(ctx context.Context, t Target) (p Point, err error) {
 	switch {
 	case len(v.Snapshots) == 0:
-		return 0, ErrNoSnapshot
+		return p, ErrNoSnapshot
 	case t.Position > v.End():
-		return 0, beyond
+		return p, v.errBeyondEnd()
 	case t.Time.IsZero():
-		return cmp.Or(t.Position, v.End()), nil
+		return Point{Position: cmp.Or(t.Position, v.End())}, nil
 	}
-	at := t.Time.UnixNano()
+	p.Time = max(t.Time.UnixNano(), 1)
+	p.Position, err = v.positionAt(ctx, p.Time)
+	return p, err
+}
+
+func (v Inventory) errBeyondEnd() error {
+	return fmt.Errorf("%w: it ends at position %d, which is what `latest` names", ErrBeyondEnd, v.End())
+}
+
+func (v Inventory) positionAt(ctx context.Context, at int64) (order.Position, error) {
 	s, err := v.SegmentAfter(ctx, at-1) // records of one time are of one entry, and so in one segment
 	if errors.Is(err, ErrNotArchived) {
 		// Only a later snapshot shows that nothing more had been written by then.
 		newest, err := v.Snapshot(ctx, v.Snapshots[len(v.Snapshots)-1])
 		if err != nil || newest.Time < at {
-			return 0, cmp.Or(err, beyond)
+			return 0, cmp.Or(err, v.errBeyondEnd())
 		}
 		s.First, s.FirstTime = v.End()+1, at+1
 	} else if err != nil {
@@ -68,7 +100,15 @@ func (v Inventory) Resolve(ctx context.Context, t Target) (order.Position, error
 		})
 		return last, err
 	}
-	if before := (Range{last, last}); last > 0 && len(v.Overlapping(before)) == 0 {
+	if last == 0 || len(v.Overlapping(Range{last, last})) > 0 {
+		return last, nil
+	}
+	// Without the record at that position, only a snapshot shows that the log had come so far by then.
+	earlier, err := v.SnapshotsUpTo(ctx, Point{last, at})
+	if err != nil {
+		return 0, err
+	}
+	if len(earlier) == 0 || earlier[len(earlier)-1].Position != last {
 		unknown := fmt.Errorf("that time is %w: it is before position %d, and no record just before that position is there", ErrNotArchived, s.First)
 		return 0, cmp.Or(errors.Join(v.Losses(Range{1, last})...), unknown)
 	}

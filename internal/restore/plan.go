@@ -41,6 +41,7 @@ type Plan struct {
 	// Uncounted says why any others could not be counted. The restore needs none of those objects.
 	Uncounted []error
 
+	point        archive.Point
 	base, newest *checkpoint.Manifest
 	redone       []checkpoint.Segment // from base through the one that holds Target
 }
@@ -49,9 +50,10 @@ type Plan struct {
 // Only if maxFrom is within the archive does it pass over the newest snapshots that are lost.
 func NewPlan(ctx context.Context, v archive.Inventory, to archive.Target, maxFrom ledger.Position) (p *Plan, err error) {
 	p = &Plan{Inventory: v}
-	if p.Target, err = v.Resolve(ctx, to); err != nil {
+	if p.point, err = v.Resolve(ctx, to); err != nil {
 		return nil, err
 	}
+	p.Target = p.point.Position
 	if p.Target == 0 && !to.Time.IsZero() {
 		return nil, errors.New("nothing had been written by that time")
 	}
@@ -82,7 +84,15 @@ func (p *Plan) chooseSnapshot(ctx context.Context, maxFrom ledger.Position) (err
 	if err != nil {
 		return err
 	}
-	usable := min(len(p.SnapshotsThrough(min(p.Target, maxFrom))), len(p.Snapshots)-len(p.PassedOver))
+	start := p.point
+	if maxFrom < start.Position {
+		start = archive.Point{Position: maxFrom}
+	}
+	included, err := p.SnapshotsUpTo(ctx, start)
+	if err != nil {
+		return err
+	}
+	usable := min(len(included), len(p.Snapshots)-len(p.PassedOver))
 	if _, p.base, err = p.ManifestAt(ctx, p.Snapshots[max(usable-1, 0)]); err != nil {
 		return err
 	}

@@ -38,7 +38,7 @@ func (f *fixture) prune(turn int, meanwhile func()) bool {
 	}}
 	found := f.inventory()
 	found.Bucket = paused
-	plan, err := found.PlanPruning(f.Context(), 650)
+	plan, err := found.PlanPruning(f.Context(), archive.Point{Position: 650})
 	f.must(err)
 	paused.pause()
 	f.must(plan.Run(f.Context()))
