@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
@@ -15,6 +16,9 @@ import (
 // finish ends an entry, and returns the state hash after it. checkpointed is what [replicatedState.checkpointDue] said before the entry.
 func (s *replicatedState) finish(e *groupEntry, checkpointed bool) (hash uint64) {
 	before := s.rules()
+	if checkpointed && s.lastCheckpoint == 0 {
+		s.noteTerms(0, 0) // those of the founding
+	}
 	s.advance(e)
 	hash = uint64(s.hash)
 	if s.rules().KeepsIDs {
@@ -24,6 +28,7 @@ func (s *replicatedState) finish(e *groupEntry, checkpointed bool) (hash uint64)
 		s.endEntryWithHold(e, checkpointed, before)
 	}
 	if checkpointed {
+		s.noteTerms(s.history.Open().Span().End()-1, e.Time)
 		s.beginCheckpoint()
 	}
 	return hash
@@ -140,6 +145,9 @@ func (s *replicatedState) beginCheckpoint() {
 	manifest := s.manifest()
 	if s.rules().KeepsIDs {
 		manifest.SpentIDs = s.spent.encode()
+	}
+	if s.rules().KeepsTimeline {
+		manifest.Appendix = slices.Insert(manifest.Appendix, accountsHashBytes, s.timeline.append(nil)...)
 	}
 	count, listed := s.accounts.Changes()
 	changes := checkpoint.Changes{Rows: s.accounts.Directory().Len(), Count: count, Listed: listed && s.rules().Deltas}

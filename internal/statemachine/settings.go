@@ -9,7 +9,6 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
@@ -49,6 +48,8 @@ type Settings struct {
 	Directory Directory
 	// Predecessor is zero unless this log was begun on the history of another. It never changes.
 	Predecessor Predecessor
+	// earlier encodes the rest of [Settings.Predecessors].
+	earlier string
 	// Archive must be zero before cluster version 5.
 	Archive Archive
 	// hold is set by execution, whatever a change proposes.
@@ -58,12 +59,6 @@ type Settings struct {
 	Version uint64
 	// changes names the changes that made the latest versions, newest first.
 	changes [rememberedChanges]ChangeID
-}
-
-// A Predecessor is the log on whose history another log was begun.
-type Predecessor struct {
-	Log      vsr.LogID
-	Position ledger.Position // the last position that the two logs are known to share
 }
 
 // MinRetainIDs is the least [Settings.RetainIDs] that an operator may set. The simulator, whose runs last seconds, sets less.
@@ -131,12 +126,13 @@ func (s Settings) Encode() []byte {
 		b = binary.AppendUvarint(b, uint64(id))
 	}
 	// The remaining fields were added later. Each is left out if it and all that follow it are zero.
-	hasArchive := s.Archive != Archive{}
+	hasEarlier := s.earlier != ""
+	hasArchive := hasEarlier || s.Archive != Archive{}
 	hasMaxHolds := hasArchive || s.MaxHolds != 0
 	hasRetainIDs := hasMaxHolds || s.RetainIDs != 0
 	hasHold := hasRetainIDs || s.hold != expiryHold{}
 	if hasHold || s.Predecessor != (Predecessor{}) {
-		b = binary.AppendUvarint(append(b, s.Predecessor.Log[:]...), uint64(s.Predecessor.Position))
+		b = s.Predecessor.append(b)
 	}
 	if hasHold {
 		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(s.hold.until)), uint64(s.hold.idleHorizon))
@@ -149,6 +145,9 @@ func (s Settings) Encode() []byte {
 	}
 	if hasArchive {
 		b = s.Archive.append(b)
+	}
+	if hasEarlier {
+		b = wire.AppendBytes(b, []byte(s.earlier))
 	}
 	return b
 }
@@ -168,8 +167,7 @@ func DecodeSettings(b []byte) (Settings, error) {
 		s.changes[i] = ChangeID(r.Uvarint())
 	}
 	if r.Len() > 0 {
-		r.Fill(s.Predecessor.Log[:])
-		s.Predecessor.Position = ledger.Position(r.Uvarint())
+		s.Predecessor = readPredecessor(r)
 	}
 	if r.Len() > 0 {
 		s.hold = expiryHold{until: ledger.Position(r.Uvarint()), idleHorizon: ledger.Position(r.Uvarint())}
@@ -182,6 +180,9 @@ func DecodeSettings(b []byte) (Settings, error) {
 	}
 	if r.Len() > 0 {
 		s.Archive = readArchive(r)
+	}
+	if r.Len() > 0 {
+		s.earlier = string(r.Bytes())
 	}
 	if err := r.Finish(); err != nil {
 		return Settings{}, fmt.Errorf("settings: %w", err)
