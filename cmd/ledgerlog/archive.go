@@ -90,8 +90,27 @@ func (v *archiveRepairVerb) Run(ctx context.Context) error {
 	if err := c.RepairArchive(ctx); err != nil {
 		return err
 	}
-	return v.backUp(ctx, c)
+	if err := v.backUp(ctx, c); err != nil {
+		return err
+	}
+	var losses []archive.Loss
+	found, err := (&clusterArchive{target: v.target}).openWith(ctx, c)
+	if err == nil {
+		losses, err = found.AllLosses(ctx)
+	}
+	for _, loss := range losses {
+		fmt.Printf("STILL LOST  %v\n", loss.Err())
+	}
+	if len(losses) > 0 {
+		fmt.Println("The cluster no longer retains that history: " + lossAdvice + ".")
+	}
+	if err != nil { // only the replicas need access to the bucket
+		fmt.Printf("Whether older history is lost is unchecked, because this command cannot read the archive (%v): run `ledgerlog archive verify` where it can.\n", err)
+	}
+	return nil
 }
+
+const lossAdvice = "put the objects back from the bucket's versions or a copy, or give them up with `ledgerlog archive prune`"
 
 // An archiveSource holds the flags by which a command that needs no cluster finds an archive.
 type archiveSource struct {
@@ -117,6 +136,11 @@ func (s *clusterArchive) open(ctx context.Context) (archive.Inventory, error) {
 		return archive.Inventory{}, fmt.Errorf("%w; or name the archive with --from", err)
 	}
 	defer c.Close()
+	return s.openWith(ctx, c)
+}
+
+// openWith asks a cluster for its archive.
+func (s *clusterArchive) openWith(ctx context.Context, c *client.Client) (archive.Inventory, error) {
 	o := fetchOverview(ctx, c, s.Timeout)
 	if o.Archive == nil {
 		return archive.Inventory{}, errors.New("no replica that answered knows of an archive: name one with --from")
@@ -230,7 +254,7 @@ func (v *archiveVerifyVerb) Run(ctx context.Context) error {
 		return fmt.Errorf("the check is incomplete: %w", err)
 	}
 	if len(report.Problems) > 0 {
-		return errors.New("the archive has problems: `ledgerlog archive repair` mends what the cluster still retains")
+		return errors.New("the archive has problems: `ledgerlog archive repair` mends what the cluster still retains; for the rest, " + lossAdvice)
 	}
 	return nil
 }
@@ -262,12 +286,15 @@ func (v *archivePruneVerb) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("nothing was deleted: %w", err)
 	}
-	if plan.Segments+plan.Snapshots == 0 {
+	if plan.Segments+plan.Snapshots+len(plan.GivenUp) == 0 {
 		fmt.Println("There is nothing to prune. A restore needs the snapshot before its position, and all history that the cluster retained then.")
 		return nil
 	}
 	fmt.Printf("Plan: delete %d segments and %d snapshots (%s) of log %v.\n", plan.Segments, plan.Snapshots, showBytes(plan.Bytes), found.Log)
 	fmt.Printf("Records then begin at position %d, and a restore can go to position %d or later.\n", plan.Through+1, plan.Restorable)
+	for _, loss := range plan.GivenUp {
+		fmt.Printf("Positions %d to %d are missing from log %v, and then count as pruned.\n", loss.First, loss.Last, loss.In.Log)
+	}
 	if !v.AcceptDataLoss {
 		fmt.Println("\nNothing has been changed. To go ahead, run the same command with --accept-data-loss")
 		return nil

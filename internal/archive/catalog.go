@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -81,11 +82,17 @@ func (a Archive) Segment(ctx context.Context, r Range) (Segment, error) {
 
 // Moments lists this log's snapshots, in order.
 func (a Archive) Moments(ctx context.Context) ([]Moment, error) {
-	return a.listMoments(ctx, snapshotsDir)
+	return a.listMoments(ctx, snapshotsDir, 0)
 }
 
-func (a Archive) listMoments(ctx context.Context, dir string) ([]Moment, error) {
-	pairs, err := a.listPairs(ctx, dir, 0, math.MaxInt)
+// HasSnapshotFrom reports whether this log has a snapshot of a moment, or a later one for which a pruning may have deleted that snapshot.
+func (a Archive) HasSnapshotFrom(ctx context.Context, m Moment) (bool, error) {
+	moments, err := a.listMoments(ctx, snapshotsDir, m.Position)
+	return len(before(moments, m)) < len(moments), err
+}
+
+func (a Archive) listMoments(ctx context.Context, dir string, from order.Position) ([]Moment, error) {
+	pairs, err := a.listPairs(ctx, dir, uint64(from), math.MaxInt)
 	moments := make([]Moment, len(pairs))
 	for i, p := range pairs {
 		moments[i] = Moment{order.Position(p[0]), vsr.Index(p[1])}
@@ -99,44 +106,37 @@ func (a Archive) Snapshot(ctx context.Context, m Moment) (Snapshot, error) {
 }
 
 // SegmentFrom returns the first segment that ends at a position or later, or [ErrNotArchived]. If the segment begins after
-// that position, those between were pruned or never archived. History from before a restore is sought in the predecessor's archive too.
+// that position, those between were pruned or never archived. History from before a restore is sought in the predecessors' archives too.
 func (a Archive) SegmentFrom(ctx context.Context, p order.Position) (Segment, error) {
-	own, err := a.Ranges(ctx, p, 1)
+	best, err := a.Ranges(ctx, p, 1)
 	if err != nil {
 		return Segment{}, err
 	}
-	if len(own) == 0 || own[0].First > max(p, 1) {
-		inherited, err := a.inheritedFrom(ctx, p)
-		// Of two equal segments it takes the predecessor's, whose gaps say whether what is absent before that segment is lost.
-		if len(own) == 0 || !errors.Is(err, ErrNotArchived) && inherited.First <= own[0].First {
-			return inherited, err
+	if len(best) > 0 && best[0].First <= max(p, 1) {
+		return a.Segment(ctx, best[0])
+	}
+	holder := a
+	chain, chainErr := a.predecessors(ctx)
+	for _, predecessor := range chain {
+		if p > predecessor.Shared {
+			chainErr = nil // no earlier log shares the position either
+			break
+		}
+		from := Archive{Bucket: a.Bucket, Log: predecessor.Log}
+		switch next, err := from.Ranges(ctx, p, 1); {
+		case err != nil:
+			return Segment{}, err
+		case len(next) == 0 || next[0].Last > predecessor.Shared:
+		case next[0].First <= max(p, 1):
+			return from.Segment(ctx, next[0])
+		case len(best) == 0 || next[0].First < best[0].First:
+			holder, best = from, next
 		}
 	}
-	return a.Segment(ctx, own[0])
-}
-
-// inheritedFrom is SegmentFrom among the segments that the log shares with its predecessor.
-func (a Archive) inheritedFrom(ctx context.Context, p order.Position) (Segment, error) {
-	origin, err := a.Origin(ctx)
-	if err != nil && !errors.Is(err, bucket.ErrMissing) {
-		return Segment{}, err
+	if chainErr != nil || len(best) == 0 {
+		return Segment{}, cmp.Or(chainErr, fmt.Errorf("position %d is %w", p, ErrNotArchived))
 	}
-	if predecessor, ok := parseLog(origin.Predecessor); ok && p <= origin.Shared {
-		if s, err := (Archive{Bucket: a.Bucket, Log: predecessor}).SegmentFrom(ctx, p); err != nil || s.Last <= origin.Shared {
-			return s, err
-		}
-	}
-	return Segment{}, fmt.Errorf("position %d is %w", p, ErrNotArchived)
-}
-
-// CheckGivenUp returns nil if the archive lacks some positions on purpose, and otherwise names the descriptor that is lost.
-// The caller must have listed the segment that follows them. A gap is recorded before that segment is, and before a pruning deletes anything.
-func (a Archive) CheckGivenUp(ctx context.Context, absent Range) error {
-	gaps, err := a.listRanges(ctx, gapsDir, absent.First, math.MaxInt)
-	if err != nil {
-		return err
-	}
-	return errors.Join(Inventory{Archive: a, Gaps: gaps}.Losses(absent)...)
+	return holder.Segment(ctx, best[0])
 }
 
 // SegmentAt returns the segment that holds a position, or [ErrNotArchived].
@@ -149,22 +149,28 @@ func (a Archive) SegmentAt(ctx context.Context, p order.Position) (Segment, erro
 }
 
 // SegmentAfter returns the first segment that has a record later than a time in Unix nanoseconds, or [ErrNotArchived].
-// It is an exponential search over positions, since times never fall.
 func (a Archive) SegmentAfter(ctx context.Context, time int64) (Segment, error) {
-	best, outcome := Segment{}, fmt.Errorf("so late a time is %w", ErrNotArchived)
+	s, _, err := a.SearchTime(ctx, time)
+	return s, err
+}
+
+// SearchTime is SegmentAfter that also returns the position after the last earlier segment. No segment lies between the two.
+// It is an exponential search over positions, since times never fall.
+func (a Archive) SearchTime(ctx context.Context, time int64) (best Segment, low order.Position, outcome error) {
+	low, outcome = 1, fmt.Errorf("so late a time is %w", ErrNotArchived)
 	// Any better segment lies within [low, high).
-	for low, high := order.Position(1), order.Position(math.MaxInt64); low < high; {
+	for high := order.Position(math.MaxInt64); low < high; {
 		probe := low + min(low-1, (high-low)/2)
 		switch s, err := a.SegmentFrom(ctx, probe); {
 		case errors.Is(err, ErrNotArchived):
 			high = probe
 		case err != nil:
-			return Segment{}, err
+			return Segment{}, 0, err
 		case s.LastTime > time:
 			best, outcome, high = s, nil, min(probe, s.First)
 		default:
 			low = s.Last + 1
 		}
 	}
-	return best, outcome
+	return best, low, outcome
 }

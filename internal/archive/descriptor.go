@@ -37,6 +37,8 @@ type Origin struct {
 	// Predecessor is the log that this one was restored or salvaged from, if any. The two share the positions through Shared.
 	Predecessor string         `json:"predecessor,omitempty"`
 	Shared      order.Position `json:"shared,omitempty"`
+	// Inherits is the last position that earlier logs must account for; see absence.go. Origins from before cluster version 6 may lack it.
+	Inherits *order.Position `json:"inherits,omitempty"`
 }
 
 func (a Archive) originName() string { return logsDir + "/" + a.Log.String() }

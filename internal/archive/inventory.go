@@ -4,14 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"sort"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
 	"github.com/ledgerlog/ledgerlog/internal/order"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 )
@@ -32,21 +30,38 @@ type Inventory struct {
 
 // TakeInventory lists the archive. It may run beside an upload: it lists the kinds of descriptor
 // in the opposite order to that in which they are written, so it sees all that any listed one rests on.
-func (a Archive) TakeInventory(ctx context.Context) (v Inventory, err error) {
+func (a Archive) TakeInventory(ctx context.Context) (Inventory, error) {
+	return a.inventoryFrom(ctx, 0)
+}
+
+// inventoryFrom lists the descriptors that end at a position or later.
+func (a Archive) inventoryFrom(ctx context.Context, p order.Position) (v Inventory, err error) {
 	v.Archive = a
-	if v.batches, err = a.listMoments(ctx, batchesDir); err != nil {
+	if v.batches, err = a.listMoments(ctx, batchesDir, p); err != nil {
 		return v, err
 	}
-	if v.Snapshots, err = a.Moments(ctx); err != nil {
+	if v.Snapshots, err = a.listMoments(ctx, snapshotsDir, p); err != nil {
 		return v, err
 	}
-	if v.Segments, err = a.Ranges(ctx, 1, math.MaxInt); err != nil {
+	if v.Segments, err = a.Ranges(ctx, p, math.MaxInt); err != nil {
 		return v, err
 	}
 	for _, end := range v.batches {
 		v.Expect(end)
 	}
-	v.Gaps, err = a.listRanges(ctx, gapsDir, 1, math.MaxInt)
+	v.Gaps, err = a.listRanges(ctx, gapsDir, p, math.MaxInt)
+	return v, err
+}
+
+// inventoryAt lists only what tells whether the positions from one on, up to the next segment, were given up.
+func (a Archive) inventoryAt(ctx context.Context, p order.Position) (v Inventory, err error) {
+	v.Archive = a
+	if v.Segments, err = a.Ranges(ctx, p, 1); err != nil {
+		return v, err
+	} else if len(v.Segments) == 0 {
+		return a.inventoryFrom(ctx, p)
+	}
+	v.Gaps, err = a.listRanges(ctx, gapsDir, p, math.MaxInt)
 	return v, err
 }
 
@@ -96,7 +111,7 @@ func Holes(r Range, covered ...[]Range) (holes []Range) {
 // Losses returns an error for each part of a range that has no descriptor, and was not given up either.
 func (v Inventory) Losses(r Range) (errs []error) {
 	for _, hole := range Holes(r, v.Segments, v.Gaps) {
-		errs = append(errs, naming(v.SegmentName(hole), fmt.Errorf("%w: no descriptor has positions %d to %d", bucket.ErrMissing, hole.First, hole.Last)))
+		errs = append(errs, Loss{v.Archive, hole}.Err())
 	}
 	return errs
 }

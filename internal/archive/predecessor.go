@@ -3,7 +3,6 @@ package archive
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
@@ -76,31 +75,20 @@ func (v Inventory) Inheritances(ctx context.Context) (inherited []Inheritance, _
 	return inherited, chainErr
 }
 
-// checkPredecessorsExist reports a predecessor of which only the origin is left, if old reads lack some positions that it shared.
-// A pruning always keeps a snapshot, so such a log was deleted in another way, or never finished its first upload.
-func (v Inventory) checkPredecessorsExist(ctx context.Context, inherited []Inheritance) error {
-	covered := slices.Clone(v.Segments)
-	for _, each := range inherited {
-		covered = append(covered, each.Range)
-	}
-	chain, err := v.predecessors(ctx)
-	if err != nil || len(chain) == 0 {
-		return err
-	}
-	logs, err := Logs(ctx, v.Bucket)
-	if err != nil {
-		return err
-	}
+// Inheritable returns the last position of a new log that the archives of its predecessors account for, or zero.
+func (a Archive) Inheritable(ctx context.Context, chain []Relative) (last order.Position, _ error) {
 	for _, predecessor := range chain {
-		from, err := Archive{Bucket: v.Bucket, Log: predecessor.Log}.TakeInventory(ctx)
+		from, err := Archive{Bucket: a.Bucket, Log: predecessor.Log}.TakeInventory(ctx)
 		if err != nil {
-			return err
+			return 0, err
 		}
-		emptied := from.End() == 0 && slices.Contains(logs, from.Log)
-		if holes := Holes(Range{1, predecessor.Shared}, covered); emptied && len(holes) > 0 {
-			return naming(from.Dir(""), fmt.Errorf("%w: positions %d to %d should come from this earlier log, which is empty; if that is intended, delete %s too",
-				bucket.ErrMissing, holes[0].First, holes[0].Last, from.originName()))
+		end := from.End()
+		if origin, err := from.Origin(ctx); err != nil && !IsLost(err) {
+			return 0, err
+		} else if origin.Inherits != nil {
+			end = max(end, *origin.Inherits)
 		}
+		last = max(last, min(end, predecessor.Shared))
 	}
-	return nil
+	return last, nil
 }

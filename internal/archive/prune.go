@@ -18,6 +18,7 @@ type Pruning struct {
 	Segments   int
 	Snapshots  int
 	Bytes      int64
+	GivenUp []Loss // through Through, of this log or of earlier ones; these then count as pruned
 
 	archive Archive
 	// stages are the names to delete. A descriptor goes after the blobs that it leads to,
@@ -83,9 +84,26 @@ func (v Inventory) PlanPruning(ctx context.Context, keep Point) (Pruning, error)
 		p.stages[2] = append(p.stages[2], v.SegmentName(r))
 	}
 	p.Segments = len(old)
+	if p.GivenUp, err = v.lossesThrough(ctx, p.Through); err != nil {
+		return p, err
+	}
 	// Once older history is gone, nothing could stand in for what only the oldest snapshot holds.
 	irreplaceable := append(v.State(oldest), v.Blobs(oldest.Thinned())...)
 	return p, inParallel(ctx, irreplaceable, func(ctx context.Context, b Blob) error { return b.In.CheckBlob(ctx, b.Ref) })
+}
+
+// lossesThrough lists what would count as lost through a position, once the log's own segments there were pruned.
+func (v Inventory) lossesThrough(ctx context.Context, last order.Position) (losses []Loss, _ error) {
+	pruned := v.Overlapping(Range{1, last})
+	v.Segments, v.Gaps = v.Segments[len(pruned):], slices.Concat(v.Gaps, pruned)
+	all, err := v.AllLosses(ctx)
+	for _, loss := range all {
+		loss.Last = min(loss.Last, last)
+		if loss.First <= last {
+			losses = append(losses, loss)
+		}
+	}
+	return losses, err
 }
 
 func (p *Pruning) remove(stage int, b Blob) {
@@ -94,15 +112,27 @@ func (p *Pruning) remove(stage int, b Blob) {
 }
 
 // Run carries out the plan. It may run beside uploads and other prunings; see state.go.
+//
+// The gaps must be there before any descriptor goes. The blobs go first, so that a full bucket has room for those gaps.
 func (p Pruning) Run(ctx context.Context) error {
-	a := p.archive
-	if gap := (Range{1, p.Through}); p.Segments > 0 {
-		if err := publish(ctx, a, a.gapName(gap), gap); err != nil {
+	if err := p.deleteStages(ctx, p.stages[:2]); err != nil {
+		return err
+	}
+	gaps := slices.Clone(p.GivenUp)
+	if p.Segments > 0 {
+		gaps = append(gaps, Loss{p.archive, Range{1, p.Through}})
+	}
+	for _, gap := range gaps {
+		if err := publish(ctx, gap.In, gap.In.gapName(gap.Range), gap.Range); err != nil {
 			return err
 		}
 	}
-	for _, names := range p.stages {
-		err := inParallel(ctx, names, func(ctx context.Context, name string) error { return naming(name, a.Bucket.Delete(ctx, name)) })
+	return p.deleteStages(ctx, p.stages[2:])
+}
+
+func (p Pruning) deleteStages(ctx context.Context, stages [][]string) error {
+	for _, names := range stages {
+		err := inParallel(ctx, names, func(ctx context.Context, name string) error { return naming(name, p.archive.Bucket.Delete(ctx, name)) })
 		if err != nil {
 			return err
 		}

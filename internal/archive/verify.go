@@ -49,11 +49,17 @@ type verifier struct {
 // in the report, and an outage is an error. The scratch store needs room for one snapshot's accounts.
 func (v Inventory) Verify(ctx context.Context, scratch *blob.Store, reached func(order.Position)) (Report, error) {
 	w := verifier{Inventory: v, scratch: scratch, read: map[string]bool{}, blobAt: map[order.Position]blob.Ref{}}
-	w.Problems = v.Losses(Range{1, v.End()})
+	losses, err := v.AllLosses(ctx)
+	for _, loss := range losses {
+		w.Problems = append(w.Problems, loss.Err())
+	}
+	if err := w.note(err); err != nil {
+		return w.Report, err
+	}
 	if len(v.Snapshots) == 0 {
 		w.Problems = append(w.Problems, ErrNoSnapshot)
 	}
-	_, err := v.Origin(ctx)
+	_, err = v.Origin(ctx)
 	if err := w.note(err); err != nil {
 		return w.Report, err
 	}
@@ -79,7 +85,6 @@ func (w *verifier) checkInherited(ctx context.Context) (err error) {
 		return err
 	}
 	for _, each := range w.Inherited {
-		w.Problems = append(w.Problems, each.From.Losses(each.Range)...)
 		for _, r := range each.From.Overlapping(each.Range) {
 			s, err := each.From.Segment(ctx, r)
 			if err == nil {
@@ -90,7 +95,7 @@ func (w *verifier) checkInherited(ctx context.Context) (err error) {
 			}
 		}
 	}
-	return w.note(w.checkPredecessorsExist(ctx, w.Inherited))
+	return nil
 }
 
 // note records an error that is about the archive's contents, and returns any other.

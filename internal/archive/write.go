@@ -45,6 +45,11 @@ func (a Archive) CheckBlob(ctx context.Context, ref blob.Ref) error {
 	return r.verifyRest()
 }
 
+// CheckBlobExists reads only a blob's last byte.
+func (a Archive) CheckBlobExists(ctx context.Context, ref blob.Ref) error {
+	return a.readRange(ctx, ref, make([]byte, min(ref.Size, 1)), objectBytes(ref)-1)
+}
+
 func (r *BlobReader) verifyRest() error {
 	for {
 		if _, err := r.NextChunk(); errors.Is(err, io.EOF) && r.next == r.ref.Chunks() {
@@ -159,6 +164,15 @@ func (a Archive) PublishSnapshot(ctx context.Context, ref blob.Ref, m *checkpoin
 // Nothing else refers to a snapshot or to the newest segment, so only this object shows their loss.
 func (a Archive) EndBatch(ctx context.Context, end Moment) error {
 	return publish(ctx, a, a.momentName(batchesDir, end), end)
+}
+
+// RecordEnd is called before the log forgets how far its archive had come. Whatever the
+// archive lacks through that position then counts as lost, and is never taken for a gap.
+func (a Archive) RecordEnd(ctx context.Context, through order.Position) error {
+	if through == 0 {
+		return nil
+	}
+	return a.EndBatch(ctx, Moment{Position: through})
 }
 
 // PublishGap records that the positions between two others have expired, apart from any at the start that are archived.

@@ -41,6 +41,7 @@ func newArchivedFixture(t *testing.T, seed uint64) *archivedFixture {
 
 func (f *archivedFixture) view() *View {
 	v := f.fixture.view()
+	f.reader.Through = f.through()
 	v.Archive = f.reader
 	return v
 }
@@ -301,5 +302,40 @@ func TestListsSpareMostRequestsToTheBucket(t *testing.T) {
 	f.listArchive(1<<30, 0.05)
 	if with := requests(); with > without/3 {
 		t.Errorf("a past balance took %d requests with lists, and %d without", with, without)
+	}
+}
+
+// The first reads leave the last expired record in the cache, so the later ones need not fetch anything to reach an answer.
+func TestAWarmCacheHidesNoAbsence(t *testing.T) {
+	for name, fault := range map[string]func(*archivedFixture){
+		"unmounted":  func(f *archivedFixture) { f.reader.Archive.Bucket = new(membucket.Bucket) },
+		"went back":  func(f *archivedFixture) { f.lose(f.uploaded[1:]...) },
+		"has a hole": func(f *archivedFixture) { f.lose(f.uploaded[1 : len(f.uploaded)/2]...) },
+	} {
+		f := newArchivedFixture(t, 1)
+		f.grow(150)
+		for p := ledger.Position(1); p < f.machine.State().Oldest; p++ {
+			_, err := f.view().recordsAt(p)
+			f.must(err)
+		}
+		fault(f)
+		old := f.records[f.uploaded[len(f.uploaded)/4].First]
+		for i, err := range []error{
+			finish(NewLookup([]*ledger.Record{{Outcome: ledger.IDExpired, Op: ledger.Op{ID: datedID(time.Unix(0, old.Time), 1)}}}).Step, f.view),
+			finish(NewPastBalance(f.anchor(f.accounts[0]), AtTime(old.Time)).Step, f.view),
+		} {
+			if _, expired := errors.AsType[*storage.ExpiredError](err); expired || err == nil {
+				t.Errorf("the bucket %s, and read %d gave %v", name, i, err)
+			}
+		}
+	}
+}
+
+func TestALostEndOfTheArchiveIsNotExpired(t *testing.T) {
+	f := newArchivedFixture(t, 1)
+	f.grow(150)
+	f.lose(f.uploaded[1:]...)
+	if _, _, err := f.view().Records(ledger.ID{}, f.uploaded[1].First, 0); !archive.IsLost(err) {
+		t.Errorf("the read gave %v", err)
 	}
 }

@@ -30,6 +30,7 @@ type ArchiveProgress struct {
 	Mark   uint64 // tells this archive from any other at the same URL; zero until the first step
 
 	// From and Through are the latest run of archived positions that has no gap. Both are zero if nothing is archived.
+	// If the archive ends in a gap, the run is empty, and Through is the end of that gap.
 	From, Through ledger.Position
 	ThroughAge    time.Duration // the log's age at Through
 

@@ -39,6 +39,7 @@ type job struct {
 	meter      *meter
 	archive    archive.Archive // reached through the meter
 	cancel     context.CancelFunc
+	previous   *checkpoint.Manifest // see previousSnapshot
 }
 
 func (j *job) run(ctx context.Context, buckets *buckets, result *Message) (err error) {
@@ -49,10 +50,17 @@ func (j *job) run(ctx context.Context, buckets *buckets, result *Message) (err e
 	if err != nil {
 		return err
 	}
-	if j.order.Stage == uploading {
-		result.Batch, err = j.upload(ctx, own)
-	} else {
+	if j.order.Stage == verifying {
 		result.Progress, err = j.verify(ctx, own)
+		return err
+	}
+	batch, segments, err := j.choose(own)
+	if err != nil {
+		return err
+	}
+	result.Progress, err = j.audit(ctx, own, batch.Manifest != blob.Ref{})
+	if err == nil && result.Progress.Serial == 0 && batch != (Batch{}) {
+		result.Batch, err = j.upload(ctx, own, batch, segments)
 	}
 	return err
 }
@@ -76,30 +84,31 @@ func withSegments(p statemachine.ArchiveProgress, segments []checkpoint.Segment)
 	return p
 }
 
-// upload chooses the next batch, and copies its blobs. It returns the zero Batch if there is nothing to do.
-func (j *job) upload(ctx context.Context, own *checkpoint.Manifest) (batch Batch, err error) {
+// choose returns the next batch and its segments, or the zero Batch if there is nothing to do.
+func (j *job) choose(own *checkpoint.Manifest) (batch Batch, segments []checkpoint.Segment, err error) {
 	backlog := own.SealedFrom(max(j.order.Progress.Through+1, own.Oldest))
-	var refs []archive.Blob
-	for len(refs) < min(len(backlog), maxBatchSegments) && sizeOf(refs) < maxBatchBytes {
-		batch.First, batch.End = backlog[0].First, backlog[len(refs)].End()
-		refs = append(refs, archive.Blob{In: j.archive, Ref: backlog[len(refs)].Ref})
+	for bytes := int64(0); len(segments) < min(len(backlog), maxBatchSegments) && bytes < maxBatchBytes; {
+		next := backlog[len(segments)]
+		batch.First, batch.End = backlog[0].First, next.End()
+		segments, bytes = append(segments, next), bytes+next.Ref.Size
 	}
-	batch.Hurried = len(refs) < len(backlog)
-	after := withSegments(j.order.Progress, backlog[:len(refs)])
+	batch.Hurried = len(segments) < len(backlog)
+	after := withSegments(j.order.Progress, segments)
 	settings, err := statemachine.DecodeSettings(own.Settings)
-	if err != nil {
-		return batch, err
-	}
 	if !batch.Hurried && j.config.snapshotDue(&after, own.Base, settings.Version) {
 		batch.Manifest = j.checkpoint.Manifest
 	}
-	if batch == (Batch{}) {
-		return batch, nil
-	}
+	return batch, segments, err
+}
+
+// upload copies the blobs of a batch, and returns that batch with the archive's mark.
+func (j *job) upload(ctx context.Context, own *checkpoint.Manifest, batch Batch, segments []checkpoint.Segment) (_ Batch, err error) {
 	if batch.Mark, err = j.findMark(ctx); err != nil {
 		return batch, err
 	}
+	refs := j.archive.Blobs(segments)
 	if batch.Manifest != (blob.Ref{}) {
+		after := withSegments(j.order.Progress, segments)
 		refs = append(append(refs, j.snapshotBlobs(ctx, own, &after)...), archive.Blob{In: j.archive, Ref: batch.Manifest})
 	}
 	j.meter.plan(sizeOf(refs), batch.Hurried)
@@ -123,11 +132,19 @@ func (j *job) streams(batch Batch) int {
 // findMark returns the archive's mark. Only the first batch may give the archive one.
 func (j *job) findMark(ctx context.Context) (uint64, error) {
 	if mark := j.order.Progress.Mark; mark != 0 {
-		return mark, j.checkMark(ctx, mark)
+		return mark, nil // the audit has checked it
 	}
 	origin := archive.Origin{Mark: j.freshMark, Cluster: j.config.Cluster}
 	if before := j.settings.Predecessor; before != (statemachine.Predecessor{}) {
 		origin.Predecessor, origin.Shared = before.Log.String(), before.Position
+		inherits, err := j.archive.Inheritable(ctx, []archive.Relative{{Log: before.Log, Shared: before.Position}})
+		if err != nil {
+			return 0, err
+		}
+		if inherits == 0 && j.order.Progress.Serial == 0 {
+			inherits = before.Position // the URL came with the history, so the bucket should have had that history
+		}
+		origin.Inherits = &inherits
 	}
 	origin, err := j.archive.Begin(ctx, origin)
 	return origin.Mark, err
@@ -151,19 +168,25 @@ func (j *job) snapshotBlobs(ctx context.Context, m *checkpoint.Manifest, p *stat
 	}
 	refs := j.archive.State(m)
 	for _, s := range m.Held() {
-		if archived := !s.Thinned() && p.From <= s.First && s.First <= p.Through; !archived && !verified[s.Ref] {
+		if !isArchived(s, p) && !verified[s.Ref] {
 			refs = append(refs, archive.Blob{In: j.archive, Ref: s.Ref})
 		}
 	}
 	return refs
 }
 
+func isArchived(s checkpoint.Segment, p *statemachine.ArchiveProgress) bool {
+	return !s.Thinned() && p.From <= s.First && s.First <= p.Through
+}
+
 // previousSnapshot returns an empty manifest if the previous snapshot can't be read, which only costs time.
-func (j *job) previousSnapshot(ctx context.Context) (m *checkpoint.Manifest) {
-	if last := j.order.Progress.Snapshot; last.Entry != 0 {
-		_, m, _ = j.archive.ManifestAt(ctx, archive.Moment{Position: last.Position, Entry: last.Entry})
+// It reads only once, so that a snapshot takes over no more than the audit has seen.
+func (j *job) previousSnapshot(ctx context.Context) *checkpoint.Manifest {
+	if last := j.order.Progress.Snapshot; last.Entry != 0 && j.previous == nil {
+		_, j.previous, _ = j.archive.ManifestAt(ctx, archive.Moment{Position: last.Position, Entry: last.Entry})
 	}
-	return cmp.Or(m, new(checkpoint.Manifest))
+	j.previous = cmp.Or(j.previous, new(checkpoint.Manifest))
+	return j.previous
 }
 
 // verify reads a batch back, checks its segments against this replica's own checkpoint, and writes its descriptors.
@@ -196,8 +219,11 @@ func (j *job) verify(ctx context.Context, own *checkpoint.Manifest) (after state
 	}
 	j.meter.plan(bytes, batch.Hurried)
 
-	if batch.First > before.Through+1 {
-		if err := j.archive.PublishGap(ctx, before.Through, batch.First); err != nil {
+	if snapshot != nil && snapshot.Oldest > after.Through+1 { // nothing is retained
+		after.From, after.Through, after.ThroughAge = snapshot.Oldest, snapshot.Oldest-1, snapshot.Base.Age
+	}
+	if after.From > before.Through+1 {
+		if err := j.publishGap(ctx, after.From); err != nil {
 			return after, err
 		}
 	}
@@ -212,6 +238,20 @@ func (j *job) verify(ctx context.Context, own *checkpoint.Manifest) (after state
 		end = archive.Moment{Position: after.Snapshot.Position, Entry: after.Snapshot.Entry}
 	}
 	return after, j.archive.EndBatch(ctx, end)
+}
+
+// publishGap gives up the history before a position that has expired unarchived.
+func (j *job) publishGap(ctx context.Context, before storage.Position) error {
+	reached := j.order.Progress.Through
+	// A repair or an audit lowers the progress, and leaves it without a snapshot. What the archive had reached until then is lost, not given up.
+	if j.order.Progress.Snapshot.Entry == 0 {
+		found, err := j.archive.TakeInventory(ctx)
+		if err != nil {
+			return err
+		}
+		reached = max(reached, found.End())
+	}
+	return j.archive.PublishGap(ctx, reached, before)
 }
 
 func (j *job) verifySnapshot(ctx context.Context, m *checkpoint.Manifest, refs []archive.Blob) (s statemachine.ArchivedSnapshot, err error) {

@@ -37,6 +37,7 @@ type coordinator struct {
 	usual    [verifying + 1]vsr.SlotSet // by stage, the replica that has last had it; empty after a failure
 	failures int                        // since the last success
 	resumeAt time.Duration              // when the next batch may begin
+	auditAt  time.Duration              // when the bucket is next audited, unless a batch comes first
 	sealedAt time.Duration              // when a checkpoint was last begun or asked for, or covered every write
 	sealed   vsr.Index                  // the entry of the latest checkpoint at that time
 }
@@ -75,7 +76,7 @@ func (c *coordinator) proceed() {
 		c.committing = true
 		c.rest(silenceIntervals) // the entry's execution ends this rest
 		c.host.Commit(c.verified, func(error) { c.committing = false })
-	case c.batchDue() && c.host.FitPeers() != 0: // a new primary has yet to hear its peers
+	case (c.batchDue() || c.host.Now() >= c.auditAt) && c.host.FitPeers() != 0: // a new primary has yet to hear its peers
 		c.assign(uploading, Batch{})
 	}
 }
@@ -134,7 +135,14 @@ func (c *coordinator) onReply(from vsr.Slot, m Message) {
 	case m.Problem != "":
 		c.fail(m.Problem)
 	case c.order.Stage == verifying:
+		c.verified, c.auditAt = m.Progress.Encode(), c.host.Now()+c.config.CheckpointAfter
+		c.rest(0)
+	case m.Progress.Serial != 0:
+		c.host.LogEvent("the bucket has lost objects, which will be uploaded again", "after_position", m.Progress.Through)
 		c.verified = m.Progress.Encode()
+		c.rest(0)
+	case m.Batch == Batch{} && !c.batchDue(): // only an audit was due
+		c.order.Problem, c.failures, c.auditAt = "", 0, c.host.Now()+c.config.CheckpointAfter
 		c.rest(0)
 	case m.Batch == Batch{}:
 		c.rest(1) // the uploader's checkpoint is not confirmed yet

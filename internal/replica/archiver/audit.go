@@ -1,0 +1,100 @@
+package archiver
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/ledgerlog/ledgerlog/internal/archive"
+	"github.com/ledgerlog/ledgerlog/internal/order"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
+	"github.com/ledgerlog/ledgerlog/internal/work"
+)
+
+// The log's progress says what the bucket once held. A bucket can lose objects later, as when it fails over to a mirror that lags.
+// So an uploader audits the bucket before it builds on that progress. If something is missing, the primary commits a lower
+// progress. That stops the missing history from expiring, and ordinary batches then upload it again.
+
+// audit returns the progress to go back to, or the zero progress if the bucket holds what the log says.
+// It looks at the archive's end. Before a snapshot, or if that end is missing, it looks for all that is retained.
+func (j *job) audit(ctx context.Context, own *checkpoint.Manifest, beforeSnapshot bool) (none statemachine.ArchiveProgress, _ error) {
+	p := j.order.Progress
+	if p.Mark == 0 {
+		return none, nil
+	}
+	if err := j.checkMark(ctx, p.Mark); err != nil {
+		return none, err
+	}
+	next, err := j.firstLacking(ctx, own, beforeSnapshot)
+	if err != nil {
+		return none, err
+	}
+	if next > p.Through {
+		if held, err := j.holdsSnapshot(ctx, beforeSnapshot); held || err != nil {
+			return none, err
+		}
+	}
+	if err := j.archive.RecordEnd(ctx, p.Through); err != nil {
+		return none, err
+	}
+	return statemachine.ArchiveProgress{Serial: p.Serial + 1, Mark: p.Mark, From: p.From, Through: next - 1}, nil
+}
+
+// firstLacking returns the first position that must be uploaded, or uploaded again.
+func (j *job) firstLacking(ctx context.Context, own *checkpoint.Manifest, thorough bool) (order.Position, error) {
+	p := j.order.Progress
+	if p.From == 0 || p.From > p.Through {
+		return p.Through + 1, nil
+	}
+	lacking, err := j.archive.Lacking(ctx, archive.Range{First: p.Through, Last: p.Through})
+	switch {
+	case err != nil || len(lacking) == 0 && !thorough:
+		return p.Through + 1, err
+	case len(lacking) > 0 && p.Through < own.Oldest:
+		return 0, fmt.Errorf("the bucket has lost history through position %d, which the cluster no longer retains: "+
+			"put the objects back, or run `ledgerlog archive repair` to go on without them", p.Through)
+	}
+	if lacking, err = j.archive.Lacking(ctx, archive.Range{First: max(p.From, own.Oldest), Last: p.Through}); err != nil {
+		return 0, err
+	} else if len(lacking) > 0 {
+		return lacking[0].First, nil
+	}
+	trusted := slices.DeleteFunc(own.Held(), func(s checkpoint.Segment) bool { return !isArchived(s, &p) })
+	missing, err := j.firstMissingBlob(ctx, trusted)
+	return cmp.Or(missing, p.Through+1), err
+}
+
+// holdsSnapshot reports whether the bucket still has the latest snapshot, if there is one.
+// A thorough check covers that snapshot's kept receipts, which the next snapshot takes over unread.
+func (j *job) holdsSnapshot(ctx context.Context, thorough bool) (bool, error) {
+	last := j.order.Progress.Snapshot
+	if last.Entry == 0 {
+		return true, nil
+	}
+	held, err := j.archive.HasSnapshotFrom(ctx, archive.Moment{Position: last.Position, Entry: last.Entry})
+	if err != nil || !held || !thorough {
+		return held, err
+	}
+	missing, err := j.firstMissingBlob(ctx, j.previousSnapshot(ctx).Thinned())
+	return missing == 0, err
+}
+
+// firstMissingBlob returns the position of the first segment whose blob is absent or too short, or zero.
+func (j *job) firstMissingBlob(ctx context.Context, segments []checkpoint.Segment) (order.Position, error) {
+	errs := make([]error, len(segments))
+	requests := 1
+	if j.config.Streams > 1 {
+		requests = archive.Parallelism // each moves one byte
+	}
+	work.Parallel(requests, len(segments), func(_, i int) { errs[i] = j.archive.CheckBlobExists(ctx, segments[i].Ref) })
+	for i, err := range errs {
+		if archive.IsLost(err) {
+			return segments[i].First, nil
+		} else if err != nil {
+			return 0, err
+		}
+	}
+	return 0, nil
+}
