@@ -59,13 +59,18 @@ func (m *Machine) lookUpHolds(l *lookups, g *group, snap *snapshot, accounts *le
 		accounts.WarmHolds(holds)
 		notOpen = append(notOpen, slices.DeleteFunc(holds, accounts.IsOpenHold)...)
 	}
-	endings, err := m.findEndings(&l.searches[0], snap, notOpen)
-	for i, ending := range endings {
-		if ending != nil {
-			l.endings[notOpen[i]] = ending.Op.Ending()
+	for holds := range slices.Chunk(notOpen, maxHeldRecords) {
+		endings, err := m.findEndings(&l.searches[0], snap, holds)
+		if err != nil {
+			return err
+		}
+		for i, ending := range endings {
+			if ending != nil {
+				l.endings[holds[i]] = ending.Op.Ending()
+			}
 		}
 	}
-	return err
+	return nil
 }
 
 // answerFromOpenHolds makes an open hold's id outlive retention: the hold's own record answers where history has nothing left.
