@@ -11,7 +11,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/storage/postings"
 )
 
-// A list of level 0 is stored only if its records are in at least this many segments, as on a quiet log. A scan
+// A list of level 0 is stored only if it is too large for memory, or its records are in at least this many segments, as on a quiet log. A scan
 // takes four requests for each segment. On a busy log, the wider list follows within seconds.
 const sparseLeafSegments = 8
 
@@ -37,7 +37,7 @@ type Builder struct {
 
 // Step does some work on the lists through an archived position, and reports whether there was any. After an error it may be called again.
 func (b *Builder) Step(ctx context.Context, a archive.Archive, source postings.Source, through order.Position) (worked bool, err error) {
-	b.ctx, b.archive = ctx, a
+	b.ctx, b.archive, b.collector.Source = ctx, a, source
 	switch {
 	case b.placed < postings.Levels:
 		return true, b.findPlace()
@@ -59,7 +59,7 @@ func (b *Builder) Step(ctx context.Context, a archive.Archive, source postings.S
 func (b *Builder) findPlace() error {
 	level := postings.Levels - 1 - b.placed
 	b.next[level] = max(slices.Max(b.next[level:]), 1)
-	if level == 0 { // the next merge needs all its inputs in memory
+	if level == 0 { // the next merge needs all its inputs
 		b.placed++
 		return nil
 	}
@@ -78,7 +78,14 @@ func (b *Builder) addLeaf(source postings.Source, r postings.Range) error {
 		b.leaves, b.next[0] = nil, b.Geometry.Around(gap.Oldest-1, 0).Last+1
 		b.next[1] = b.Geometry.Around(b.next[0], 1).First
 		return nil
-	} else if err != nil {
+	}
+	switch {
+	case errors.Is(err, postings.ErrUnfinished):
+		return nil
+	case errors.Is(err, postings.ErrTooLarge):
+		b.merge = &upload{Producer: &b.collector}
+		return nil
+	case err != nil:
 		return err
 	}
 	segments, err := b.archive.Ranges(b.ctx, r.First, sparseLeafSegments)
@@ -101,9 +108,7 @@ func (b *Builder) beginMerge(level int) error {
 		}
 		inputs = nil
 		for _, d := range stored {
-			inputs = append(inputs, &postings.List{Descriptor: d, Fetch: func(offset int64, length int) ([]byte, error) {
-				return openList(b.ctx, b.archive, d).Fetch(offset, length)
-			}})
+			inputs = append(inputs, b.stored(d))
 		}
 	}
 	count, next := 0, r.First
@@ -116,6 +121,13 @@ func (b *Builder) beginMerge(level int) error {
 		b.passOver(level, r)
 	}
 	return nil
+}
+
+// stored returns a list of the bucket that any later step may read.
+func (b *Builder) stored(d postings.Descriptor) *postings.List {
+	return &postings.List{Descriptor: d, Fetch: func(offset int64, length int) ([]byte, error) {
+		return openList(b.ctx, b.archive, d).Fetch(offset, length)
+	}}
 }
 
 func (b *Builder) passOver(level int, r postings.Range) {
@@ -136,8 +148,16 @@ func (b *Builder) continueMerge() error {
 	} else if errors.Is(err, postings.ErrCorrupted) {
 		*b = Builder{Geometry: b.Geometry} // nothing in memory is trusted, so the next step starts from the bucket
 		return err
+	} else if _, gone := errors.AsType[*storage.ExpiredError](err); gone {
+		b.merge = nil // the next step finds the gap, and passes over it
+		b.collector.Release()
+		return nil
 	} else if err != nil || !done {
 		return err
+	}
+	if m.Producer == &b.collector {
+		b.leaves = append(b.leaves, b.stored(d))
+		b.collector.Release()
 	}
 	b.merge = nil
 	b.passOver(m.level, d.Range)

@@ -19,9 +19,8 @@ import (
 // The audit ends with the last page, and a list may not fit in memory. So the merge runs twice.
 // The first run only notes the hash of each part, and the second stores the parts that match.
 type upload struct {
-	*postings.Merge
-	inputs []*postings.List
-	level  int
+	postings.Producer
+	level int
 
 	hashes  []uint64 // of the first run's parts
 	audited bool     // the first run has ended
@@ -32,7 +31,7 @@ type upload struct {
 }
 
 func newUpload(inputs []*postings.List, level int) *upload {
-	return &upload{Merge: postings.NewMerge(inputs), inputs: inputs, level: level}
+	return &upload{Producer: postings.NewMerge(inputs), level: level}
 }
 
 // step takes the next part, and after the last part stores the descriptor.
@@ -44,10 +43,13 @@ func (u *upload) step(ctx context.Context, a archive.Archive) (done bool, err er
 	}
 	part := u.pages[:min(len(u.pages), partBytes)]
 	switch {
+	case len(part) == 0 && !u.merged:
+		return false, nil
 	case len(part) == 0 && u.audited:
 		return true, store(ctx, a.Bucket, a.Dir(levelDir(u.level))+"/"+u.Descriptor().String(), []byte("\n"))
 	case len(part) == 0:
-		u.Merge, u.audited, u.merged, u.parts = postings.NewMerge(u.inputs), true, false, 0
+		u.Rewind()
+		u.audited, u.merged, u.parts = true, false, 0
 		return false, nil
 	case !u.audited:
 		u.hashes = append(u.hashes, xxh3.Hash(part))

@@ -57,7 +57,7 @@ func TestAMergeInWhichABitFlipsIsDoneAgain(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			m := x.merges[1].Merge
+			m := x.merges[1].Producer.(*Merge)
 			if m.w.out, _, err = m.Next(PageBytes); err != nil {
 				t.Fatal(err)
 			}

@@ -10,7 +10,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 )
 
-// Each list above level 0 is a file that has the list's descriptor as its name. A file gets that name only after
+// A list's file has the list's descriptor as its name. A file gets that name only after
 // it has been synced. The directory is never synced, since a list that a crash undoes is made or deleted again.
 const directory = "postings"
 
@@ -18,6 +18,12 @@ const directory = "postings"
 const mergeStepBytes = 256 << 10
 
 func pathOf(name string) string { return directory + "/" + name }
+
+// inFile reports whether the list that d describes is kept in a file.
+func (x *Index) inFile(d Descriptor) bool {
+	level := x.levelOf(d.Range)
+	return level > 0 || level == 0 && d.Bytes() > int64(d.maxBytesInMemory())
+}
 
 func unlessGone(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
@@ -42,7 +48,7 @@ func (x *Index) open() error {
 		return err
 	}
 	for _, name := range names {
-		if d, ok := ParseDescriptor(name); ok && x.levelOf(d.Range) > 0 {
+		if d, ok := ParseDescriptor(name); ok && x.inFile(d) {
 			x.found = append(x.found, d)
 		} else {
 			x.discard(name)
@@ -118,24 +124,28 @@ func (x *Index) listInFile(d Descriptor, mode vfs.Mode) *List {
 	}}
 }
 
-// A fileMerge is a merge into a temporary file. It bypasses the page cache.
+// A fileMerge writes a new list to a temporary file. It bypasses the page cache.
 type fileMerge struct {
-	*Merge
-	inputs  []*List
-	name    string // of the temporary file; empty once that is renamed
+	Producer
+	inputs  []*List // none at level 0
+	name    string  // of the temporary file; empty once that is renamed
 	file    vfs.File
 	buffer  []byte // aligned
 	written int64  // bytes
 }
 
-func (x *Index) beginMerge(inputs []*List) (_ *fileMerge, err error) {
+func (x *Index) beginMerge(inputs []*List) (*fileMerge, error) {
 	direct := slices.Clone(inputs)
 	for i, l := range inputs {
-		if x.levelOf(l.Range) > 0 {
+		if x.inFile(l.Descriptor) {
 			direct[i] = x.listInFile(l.Descriptor, vfs.Direct)
 		}
 	}
-	m := &fileMerge{Merge: NewMerge(direct), inputs: inputs, buffer: vfs.Aligned(int(min(bytesOf(inputs)+PageBytes, mergeStepBytes)))}
+	return x.beginFile(NewMerge(direct), inputs, int(min(bytesOf(inputs)+PageBytes, mergeStepBytes)))
+}
+
+func (x *Index) beginFile(list Producer, inputs []*List, bufferBytes int) (_ *fileMerge, err error) {
+	m := &fileMerge{Producer: list, inputs: inputs, buffer: vfs.Aligned(bufferBytes)}
 	m.name = m.Descriptor().String() + ".tmp"
 	if err := x.fs.MkdirAll(directory); err != nil {
 		return nil, err
@@ -175,6 +185,9 @@ func (x *Index) endMerge(level int) {
 	_ = m.file.Close() // the file is synced, or is about to be deleted
 	if m.name != "" {
 		x.discard(m.name)
+	}
+	if level == 0 {
+		x.collector.Release()
 	}
 	x.merges[level] = nil
 }

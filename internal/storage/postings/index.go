@@ -20,29 +20,20 @@ type Source interface {
 	Stamp(order.Position) (uint64, error)
 }
 
-// Make returns the list of a range, in memory. No checksum covers a record between its block and its postings,
-// so Make reads and decodes the range twice, and the two must agree. From there on, the [audit] takes over.
-func (c *Collector) Make(source Source, r Range) (*List, error) {
-	stamp, err := source.Stamp(r.Last)
-	if err != nil {
-		return nil, err
-	}
-	var digests [2]Digest
-	for i := range digests {
-		c.begin(r.First)
-		if err := source.Collect(c, r); err != nil {
-			return nil, err
-		}
-		digests[i] = c.digest
-	}
-	if digests[0] != digests[1] {
-		return nil, ErrCorrupted
-	}
-	return c.finish(r, stamp)
+// A Producer gives the pages of a new list, a few at a time.
+type Producer interface {
+	// Descriptor describes the list. It lacks RowPages until the last page has been given.
+	Descriptor() Descriptor
+	// Next does one step of work, and returns the next pages, if any are ready. They are valid until the next call. Unless they
+	// are the last, they have exactly the given size, which must be that of whole pages. The last call may return
+	// [ErrCorrupted] instead, so no page may be used before then.
+	Next(bytes int) (pages []byte, done bool, _ error)
+	// Rewind begins the same list again.
+	Rewind()
 }
 
-// An Index keeps the lists of a replica's retained history, as a log-structured merge tree. Level 0 is only
-// in memory, and the other levels are files.
+// An Index keeps the lists of a replica's retained history, as a log-structured merge tree. The small lists of
+// level 0 are only in memory, and all other lists are files.
 //
 // Invariants: the lists are in order and do not overlap. Each was made from confirmed records, or has a stamp that
 // matches a confirmed record. So the files that a salvage or a fork leaves behind are never used.
@@ -61,7 +52,7 @@ type Index struct {
 	opened    bool
 	found     []Descriptor // files of an earlier process whose stamps have not been checked, in order
 	collector Collector
-	merges    [Levels]*fileMerge // those under way, by the level of the result
+	merges    [Levels]*fileMerge // those under way, by the level of the result; that of level 0 stores the collector's list
 	steps     int
 }
 
@@ -134,7 +125,7 @@ func (x *Index) replace(remove func(*List) bool, added *List) (removed bool) {
 			continue
 		}
 		removed = true
-		if x.levelOf(l.Range) > 0 {
+		if x.inFile(l.Descriptor) {
 			x.discarded = append(x.discarded, l.String())
 		}
 	}
@@ -185,6 +176,10 @@ func (x *Index) Step(source Source, limits Limits) (worked bool, err error) {
 			x.endMerge(level)
 		}
 	}
+	if r := x.collector.Unfinished(); r != (Range{}) && (r.First < limits.Wanted.First || x.Covering(r.Last) != nil) {
+		x.endMerge(0)
+		x.collector.Release()
+	}
 	if worked, err = x.deleteOne(); worked {
 		return true, err
 	}
@@ -198,7 +193,7 @@ func (x *Index) Step(source Source, limits Limits) (worked bool, err error) {
 	for range Levels {
 		x.steps++
 		if level := x.steps % Levels; level == 0 {
-			worked, err = x.addLeaf(source, limits.Wanted)
+			worked, err = x.addLeaf(source, limits)
 		} else {
 			worked, err = x.merge(level, limits)
 		}
@@ -218,23 +213,46 @@ func (x *Index) within(r Range) []*List {
 	return lists[firstEndingFrom(lists, r.First):firstEndingFrom(lists, r.Last+1)]
 }
 
-// addLeaf makes the newest list of level 0 that is missing. It waits while any could be merged, which bounds their memory.
-func (x *Index) addLeaf(source Source, wanted Range) (worked bool, _ error) {
-	if x.mergeable(1) != nil {
+// addLeaf works on a list of level 0. It begins none while any could be merged, which bounds their memory.
+func (x *Index) addLeaf(source Source, limits Limits) (worked bool, _ error) {
+	if m := x.merges[0]; m != nil {
+		if m.written >= limits.RoomBytes { // the list's size is not known beforehand
+			return false, nil
+		}
+		x.collector.Source = source
+		return true, x.continueMerge(0)
+	}
+	r := x.collector.Unfinished()
+	if r == (Range{}) && x.mergeable(1) == nil {
+		r = x.newestMissingLeaf(limits.Wanted)
+	}
+	if r == (Range{}) {
 		return false, nil
 	}
+	leaf, err := x.collector.Make(source, r)
+	switch {
+	case err == nil:
+		x.add(leaf)
+	case errors.Is(err, ErrUnfinished):
+		return true, nil
+	case errors.Is(err, ErrTooLarge) && limits.RoomBytes <= 0:
+		return false, nil
+	case errors.Is(err, ErrTooLarge):
+		x.merges[0], err = x.beginFile(&x.collector, nil, mergeStepBytes)
+	}
+	return true, err
+}
+
+// newestMissingLeaf returns the last range of level 0 that is wanted and has no list, or the zero Range.
+func (x *Index) newestMissingLeaf(wanted Range) Range {
 	last := x.geometry.Around(wanted.Last+1, 0).First - 1
 	for l := x.Covering(last); l != nil; l = x.Covering(last) {
 		last = l.First - 1
 	}
 	if last == 0 || x.geometry.Around(last, 0).First < wanted.First {
-		return false, nil
+		return Range{}
 	}
-	leaf, err := x.collector.Make(source, x.geometry.Around(last, 0))
-	if err == nil {
-		x.add(leaf)
-	}
-	return true, err
+	return x.geometry.Around(last, 0)
 }
 
 // mergeable returns the newest lists that make up a list of the given level, or nil.
@@ -261,12 +279,16 @@ func (x *Index) merge(level int, limits Limits) (worked bool, err error) {
 		x.merges[level], err = x.beginMerge(inputs)
 		return true, err
 	}
+	return true, x.continueMerge(level)
+}
+
+func (x *Index) continueMerge(level int) error {
 	m := x.merges[level]
 	done, err := m.step(x.fs)
 	if input, ok := errors.AsType[*InputError](err); ok && errors.Is(err, ErrDamaged) {
 		x.Reject(input.List)
 		x.endMerge(level)
-		return true, nil
+		return nil
 	}
 	if errors.Is(err, ErrCorrupted) { // the flipped bit may be in an input's digest
 		x.replace(func(l *List) bool { return slices.Contains(m.inputs, l) }, nil)
@@ -277,7 +299,7 @@ func (x *Index) merge(level int, limits Limits) (worked bool, err error) {
 	if done || err != nil {
 		x.endMerge(level)
 	}
-	return true, err
+	return err
 }
 
 // Close abandons the merges under way. No other call may be running.

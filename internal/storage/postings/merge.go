@@ -46,12 +46,19 @@ func NewMerge(lists []*List) *Merge {
 	return m
 }
 
-// Descriptor describes the result. It lacks RowPages until the merge is done.
+// Descriptor implements [Producer].
 func (m *Merge) Descriptor() Descriptor { return m.w.Descriptor }
 
-// Next returns the result's next pages, which are valid until the next call. Unless they are the last, they have
-// exactly the given size, which must be that of whole pages. After an [*InputError], the call may be repeated.
-// The last call may return [ErrCorrupted] instead, so no page may be used before then.
+// Rewind implements [Producer].
+func (m *Merge) Rewind() {
+	lists := make([]*List, len(m.inputs))
+	for i := range lists {
+		lists[i] = m.inputs[i].list
+	}
+	*m = *NewMerge(lists)
+}
+
+// Next implements [Producer]. After an [*InputError], the call may be repeated.
 func (m *Merge) Next(bytes int) (pages []byte, done bool, _ error) {
 	for len(m.w.out) < bytes && !done {
 		i := m.started
