@@ -14,10 +14,11 @@ import "time"
 // The heartbeats also let a new primary go on counting where the last one stopped. These rules
 // decide only when a seat is vacated, never whether that is safe.
 
-// A Silence says for how long nobody has heard from a slot. Only time with a primary counts.
+// A Silence says for how long a slot has been missing. Only time with a primary counts.
 type Silence struct {
-	Slot Slot
-	For  time.Duration
+	Slot    Slot
+	For     time.Duration // since anybody heard from the slot
+	Absence time.Duration // since the slot answered a primary as a voter; see absentFor
 }
 
 // hearing is the failure detector for peers that the primary cannot reach.
@@ -26,7 +27,7 @@ type hearing struct {
 	informedAt  time.Duration           // when this replica last had a primary's list of silences; a keepalive has none
 	shownAt     time.Duration           // when this replica last polled only to show that it is alive
 	polledUntil [MaxSlots]time.Duration // the slot's voter counts as alive until this time, because it has polled
-	silentFor   [MaxSlots]time.Duration // as the latest heartbeat said; zero if the slot has polled since
+	silences    [MaxSlots]Silence       // as the latest primary counted them, which may be this replica; a poll ends a silence
 }
 
 // deaf reports whether no peer has been able to reach this replica for a long time.
@@ -41,7 +42,7 @@ func (r *Replica) notePoll(from Sender, m Poll) {
 		return
 	}
 	r.hearing.polledUntil[from.Slot] = r.now + r.tuning.Election
-	r.hearing.silentFor[from.Slot] = 0
+	r.hearing.silences[from.Slot].For = 0
 	if r.lead != nil {
 		r.lead.followers[from.Slot].aliveAt = r.now
 	}
@@ -70,8 +71,9 @@ func (r *Replica) vacateAfter() time.Duration { return max(r.tuning.Vacate, 4*r.
 // are usually those of a full link, where longer heartbeats would do harm.
 func (r *Replica) silences() (silences []Silence) {
 	for slot := range r.others {
-		if silence := r.silentFor(slot); silence > max(r.tuning.Vacate/10, r.tuning.Election) {
-			silences = append(silences, Silence{slot, silence})
+		silence := Silence{Slot: slot, For: r.silentFor(slot), Absence: r.absentFor(slot)}
+		if max(silence.For, silence.Absence) > max(r.tuning.Vacate/10, r.tuning.Election) {
+			silences = append(silences, silence)
 		}
 	}
 	return silences
@@ -83,11 +85,11 @@ func (r *Replica) noteSilences(silences []Silence) {
 	if r.inTouch() {
 		r.hearing.informedAt = r.now
 	}
-	r.hearing.silentFor = [MaxSlots]time.Duration{}
+	r.hearing.silences = [MaxSlots]Silence{}
 	for _, silence := range silences {
-		r.hearing.silentFor[silence.Slot] = silence.For
+		r.hearing.silences[silence.Slot] = silence
 	}
-	if r.voter && r.hearing.silentFor[r.slot] > r.tuning.Vacate/2 {
+	if r.voter && r.hearing.silences[r.slot].For > r.tuning.Vacate/2 {
 		r.probe("voter that the primary does not hear polls")
 		r.showAlive()
 	}
@@ -111,10 +113,12 @@ func (r *Replica) showAlive() {
 	}
 }
 
-// takeSilences returns the silences that a new primary inherits. A slot that is not silent in the
-// new view must not be counted as silent in a later one, so they are inherited only once.
-func (r *Replica) takeSilences() [MaxSlots]time.Duration {
-	inherited := r.hearing.silentFor
-	r.hearing.silentFor = [MaxSlots]time.Duration{}
-	return inherited
+// keepSilences saves the counts of a primary that is stepping down, because it may win the next election.
+// The time since it lost its quorum does not count: the primary itself may have been paused.
+func (r *Replica) keepSilences() {
+	withoutQuorum := max(r.now-r.election.contactEnds, 0)
+	r.hearing.silences = [MaxSlots]Silence{}
+	for slot := range r.others {
+		r.hearing.silences[slot] = Silence{Slot: slot, For: max(r.silentFor(slot)-withoutQuorum, 0), Absence: max(r.absentFor(slot)-withoutQuorum, 0)}
+	}
 }

@@ -1,5 +1,7 @@
 package vsr
 
+import "time"
+
 // A rebuild takes as long as its link needs, which may be hours. So when a member is lost, the
 // primary swaps a standby in for it, by an ordinary [Change]. The lost member becomes a standby,
 // and is rebuilt as one. These rules decide only when that change is tried, never whether it is safe.
@@ -25,8 +27,19 @@ func (r *Replica) dueSwap() (swap Change, due bool) {
 func (r *Replica) lost(member Slot) bool {
 	f := &r.lead.followers[member]
 	cameBackBlank := r.log.latestRoster().Seats[member] == 0 && f.claim.blank && r.now < f.claim.expires
-	absent := r.now-max(f.ack.heard, r.lead.began) > r.vacateAfter() || r.longSilent(member)
+	hadTimeToAnswer := r.now-r.lead.began > r.tuning.Election
+	absent := hadTimeToAnswer && r.absentFor(member) > r.vacateAfter() || r.longSilent(member)
 	return member != r.slot && (cameBackBlank || absent)
+}
+
+// absentFor returns for how long a slot has not answered this primary or its predecessors as a voter.
+// It is zero where no swap could follow, which keeps the heartbeats short.
+func (r *Replica) absentFor(slot Slot) time.Duration {
+	if roster := r.log.latestRoster(); roster.Standbys == 0 || !roster.Members.Has(slot) {
+		return 0
+	}
+	f := &r.lead.followers[slot]
+	return r.now - max(f.ack.heard, f.votedAt)
 }
 
 // bestSwap returns the swap of a member for the best standby that checkChange allows. That is the

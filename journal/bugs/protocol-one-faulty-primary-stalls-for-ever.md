@@ -18,7 +18,7 @@ if there is one (`internal/health/succession.go`). It never moves nearer to a qu
 
 **Cost.** Three new fields in messages, which an older build ignores. A voter that some replica hears is awaited in a cold start. A broken link to the primary causes one handover.
 
-**What remains.** A restarted replica must itself reach a quorum of other voters. So while the link between two sites of two replicas is down, one that restarts there waits for that link.
+**What remained.** [A restarted replica had to reach a quorum of other voters itself.](stall-recovery-needs-links-to-a-quorum.md)
 
 **Review.** An independent review found that the handover took a link with a queue of over a second for one that is down. Each new primary fills its own link to that follower, so the handovers went back and forth.
 Only a link that passes no beacons in one direction now counts (`TestAFullLinkToOneFollowerChangesNoPrimary`).

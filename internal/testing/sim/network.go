@@ -32,11 +32,12 @@ type network struct {
 }
 
 type link struct {
-	cuts   int           // the number of faults that have cut this link
-	toTwin bool          // this sender reaches the slot's twin, if it has one
-	last   time.Duration // when the latest ordered frame arrives
-	rate   int64         // of ordered frames, in bytes a second; 0 if unlimited
-	delay  time.Duration // added to the network's latency
+	cuts     int           // the number of faults that have cut this link
+	refusals int           // like cuts, but a reply on the receiver's own connection still passes
+	toTwin   bool          // this sender reaches the slot's twin, if it has one
+	last     time.Duration // when the latest ordered frame arrives
+	rate     int64         // of ordered frames, in bytes a second; 0 if unlimited
+	delay    time.Duration // added to the network's latency
 }
 
 type packet struct {
@@ -102,7 +103,8 @@ func (w *world) send(p *packet) {
 	w.fireTriggers(p.from, p.message)
 
 	net, link := &w.net, &w.net.links[p.from.slot][p.to]
-	if link.cuts > 0 || p.target == nil && !p.from.hasAddress(p.to) || w.chance(net.loss) {
+	cannotDial := link.refusals > 0 || !p.from.hasAddress(p.to)
+	if link.cuts > 0 || p.target == nil && cannotDial || w.chance(net.loss) {
 		w.traceFrame(p, "lost")
 		return
 	}
@@ -241,6 +243,17 @@ func (w *world) cut(from, to slotSet) (reconnect func()) {
 	}
 }
 
+// refuse keeps one set of slots from opening connections to another, as a firewall or a stale address does,
+// until [world.reconnectAll].
+func (w *world) refuse(from, to slotSet) {
+	w.note("refuse %v -> %v", from, to)
+	for a := range from.each {
+		for b := range to.each {
+			w.net.links[a][b].refusals++
+		}
+	}
+}
+
 // isolate cuts a set of slots off from the rest, both ways.
 func (w *world) isolate(side slotSet) (reconnect func()) {
 	out, in := w.cut(side, w.everyone()&^side), w.cut(w.everyone()&^side, side)
@@ -251,7 +264,7 @@ func (w *world) isolate(side slotSet) (reconnect func()) {
 func (w *world) reconnectAll() {
 	for from := range w.net.links {
 		for to := range w.net.links[from] {
-			w.net.links[from][to].cuts = 0
+			w.net.links[from][to].cuts, w.net.links[from][to].refusals = 0, 0
 		}
 	}
 }
