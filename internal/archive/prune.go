@@ -18,7 +18,7 @@ type Pruning struct {
 	Segments   int
 	Snapshots  int
 	Bytes      int64
-	GivenUp []Loss // through Through, of this log or of earlier ones; these then count as pruned
+	GivenUp    []Loss // through Through, of this log or of earlier ones; these then count as pruned
 
 	archive Archive
 	// stages are the names to delete. A descriptor goes after the blobs that it leads to,

@@ -22,7 +22,7 @@ var ErrForked = errors.New("the archive holds another branch of this log, so a c
 	"keep this archive, and choose a new one with `ledgerlog set archive`")
 
 // store is the one rule for writing. An object that a read found missing is created, a damaged one is replaced, and any other is left.
-func (a Archive) store(ctx context.Context, name string, readErr error, body io.Reader, size int64) error {
+func (a Archive) store(ctx context.Context, name string, readErr error, body bucket.Body, size int64) error {
 	switch {
 	case errors.Is(readErr, bucket.ErrMissing):
 		if err := a.Bucket.Create(ctx, name, body, size); !errors.Is(err, bucket.ErrExists) {
@@ -62,35 +62,44 @@ func (r *BlobReader) verifyRest() error {
 
 // Upload copies a blob from a disk, unless the archive holds it intact. It does not read the new copy back.
 func (a Archive) Upload(ctx context.Context, from *blob.Store, ref blob.Ref) error {
-	return a.store(ctx, a.BlobName(ref), a.CheckBlob(ctx, ref), &localObject{blobs: from, ref: ref, next: -1}, objectBytes(ref))
+	body := io.NewSectionReader(&localObject{blobs: from, ref: ref}, 0, objectBytes(ref))
+	return a.store(ctx, a.BlobName(ref), a.CheckBlob(ctx, ref), body, body.Size())
 }
 
-// A localObject streams a blob's object from a disk, and verifies each chunk on the way.
+// A localObject reads a blob's object from a disk, and verifies each chunk on the way. It allows one caller at a time.
 type localObject struct {
-	blobs  *blob.Store
-	ref    blob.Ref
-	next   int // the number of the next chunk, or -1 for the table
-	unread []byte
+	blobs *blob.Store
+	ref   blob.Ref
+	piece []byte // the table or the chunk that was read last
+	start int64  // the offset of that piece in the object
 }
 
-func (o *localObject) Read(p []byte) (n int, err error) {
-	if len(o.unread) == 0 {
-		switch o.next {
-		case o.ref.Chunks():
-			return 0, io.EOF
-		case -1:
-			o.unread, err = o.blobs.ReadTable(o.ref)
-		default:
-			o.unread, err = o.blobs.ReadChunk(o.ref, o.next)
+func (o *localObject) ReadAt(p []byte, offset int64) (n int, err error) {
+	for n < len(p) {
+		at := offset + int64(n)
+		if at < o.start || at >= o.start+int64(len(o.piece)) {
+			if err := o.load(at); err != nil {
+				o.piece = nil
+				return n, fmt.Errorf("this replica's own copy: %w", err)
+			}
 		}
-		if err != nil {
-			return 0, fmt.Errorf("this replica's own copy: %w", err)
-		}
-		o.next++
+		n += copy(p[n:], o.piece[at-o.start:])
 	}
-	n = copy(p, o.unread)
-	o.unread = o.unread[n:]
 	return n, nil
+}
+
+// load reads the piece that has an offset.
+func (o *localObject) load(offset int64) (err error) {
+	tableBytes := int64(o.ref.TableBytes())
+	if offset < tableBytes {
+		o.start = 0
+		o.piece, err = o.blobs.ReadTable(o.ref)
+		return err
+	}
+	chunk := (offset - tableBytes) / int64(o.ref.ChunkBytes)
+	o.start = tableBytes + chunk*int64(o.ref.ChunkBytes)
+	o.piece, err = o.blobs.ReadChunk(o.ref, int(chunk))
+	return err
 }
 
 // establish writes a descriptor unless an intact one has its name, and returns what it then reads under that name.
@@ -192,10 +201,14 @@ func (a Archive) PublishGap(ctx context.Context, after, before order.Position) e
 
 const readme = "This is an archive of ledgerlog. `ledgerlog restore` reads it. Delete from it only with `ledgerlog archive prune`.\n"
 
-// Probe checks that this process may write, read and list a bucket.
+// Probe checks that this process may write, read and list a bucket, and that the bucket refuses to create an object twice.
 func Probe(ctx context.Context, b bucket.Bucket) error {
-	if err := b.Create(ctx, "README", bytes.NewReader([]byte(readme)), int64(len(readme))); err != nil && !errors.Is(err, bucket.ErrExists) {
-		return err
+	var err error
+	for attempt := 0; attempt < 2 && err == nil; attempt++ {
+		err = b.Create(ctx, "README", bytes.NewReader([]byte(readme)), int64(len(readme)))
+	}
+	if !errors.Is(err, bucket.ErrExists) {
+		return cmp.Or(err, errors.New("it overwrites an object in spite of If-None-Match: choose a service that has conditional writes"))
 	}
 	body, err := b.Read(ctx, "README", 0, 1)
 	if err != nil {

@@ -14,9 +14,9 @@ import (
 // Names are slash-separated. A Bucket is safe for concurrent use.
 type Bucket interface {
 	// Create stores size bytes under a new name. If the name is taken, it changes nothing and returns [ErrExists].
-	Create(ctx context.Context, name string, body io.Reader, size int64) error
+	Create(ctx context.Context, name string, body Body, size int64) error
 	// Replace is Create that overwrites. Only the repair of a damaged object uses it.
-	Replace(ctx context.Context, name string, body io.Reader, size int64) error
+	Replace(ctx context.Context, name string, body Body, size int64) error
 	// Read returns up to length bytes from an offset, and fewer if the object ends first. The length must be positive.
 	// It returns [ErrMissing] if there is no such object.
 	Read(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error)
@@ -24,6 +24,13 @@ type Bucket interface {
 	List(ctx context.Context, dir, after string, limit int) ([]string, error)
 	// Delete removes an object, if it exists. Replicas never call it.
 	Delete(ctx context.Context, name string) error
+}
+
+// A Body is the contents of an upload. Read gives the bytes that are sent, and may be paced.
+// ReadAt gives the same bytes, for a checksum that must be sent before them.
+type Body interface {
+	io.Reader
+	io.ReaderAt
 }
 
 var (
@@ -36,15 +43,22 @@ var (
 // MaxURLBytes bounds a bucket's URL, which every checkpoint repeats.
 const MaxURLBytes = 1024
 
+// maxPage is how many names a listing fetches at once.
+const maxPage = 1000
+
 const urlForms = "use file:///DIRECTORY, or s3://BUCKET/PREFIX with the optional parameters endpoint and region"
 
-// Open returns the bucket at a URL. It sends no request.
+// Open returns the bucket at a URL. It sends no request. Every request to the bucket ends with its context, or once it has stalled.
 func Open(address string) (Bucket, error) {
 	open, err := parse(address)
 	if err != nil {
 		return nil, err
 	}
-	return open()
+	b, err := open()
+	if err != nil {
+		return nil, err
+	}
+	return watched{b}, nil
 }
 
 // CheckURL reports what is wrong with a bucket's URL. It accepts no URL with room for a credential,

@@ -66,7 +66,7 @@ func checkContract(t *testing.T, b bucket.Bucket) {
 	}
 
 	torn := io.MultiReader(strings.NewReader(strings.Repeat("x", 3<<20)), iotest.ErrReader(errors.New("the disk failed")))
-	if b.Create(ctx, "log/a/torn", torn, 4<<20) == nil {
+	if b.Create(ctx, "log/a/torn", tornBody{torn, strings.NewReader(strings.Repeat("x", 4<<20))}, 4<<20) == nil {
 		t.Error("an upload succeeded without its end")
 	}
 	expect(b.Delete(ctx, "log/a/x"), nil)
@@ -144,4 +144,25 @@ func TestMissingCredentialsAreNamed(t *testing.T) {
 	if _, err := bucket.Open("s3://books?endpoint=" + server.URL); err == nil || !strings.Contains(err.Error(), "AWS_ACCESS_KEY_ID") {
 		t.Errorf("got %v", err)
 	}
+}
+
+// Amazon S3 demands a checksum of every upload to a bucket with Object Lock.
+func TestEveryUploadHasAChecksum(t *testing.T) {
+	seaweed.UseCredentials(t)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if body, _ := io.ReadAll(r.Body); string(body) != "hello" || r.Header.Get("Content-MD5") != "XUFAKrxLKna5cZ2REBfFkg==" {
+			w.WriteHeader(http.StatusBadRequest)
+		}
+	}))
+	defer server.Close()
+	b := open(t, "s3://books?region=here&endpoint="+server.URL)
+	if err := errors.Join(b.Create(t.Context(), "x", strings.NewReader("hello"), 5), b.Replace(t.Context(), "x", strings.NewReader("hello"), 5)); err != nil {
+		t.Error(err)
+	}
+}
+
+// A tornBody fails to be read through.
+type tornBody struct {
+	io.Reader
+	io.ReaderAt
 }

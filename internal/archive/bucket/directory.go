@@ -30,14 +30,14 @@ func parseDirectory(u *url.URL) (func() (Bucket, error), error) {
 	if u.Host != "" || u.RawQuery != "" || !filepath.IsAbs(u.Path) {
 		return nil, errors.New("a file URL has three slashes, an absolute path and no parameters, as in file:///mnt/archive")
 	}
-	return func() (Bucket, error) { return directory(u.Path), nil }, nil
+	return func() (Bucket, error) { return detach(directory(u.Path)), nil }, nil
 }
 
 func (d directory) path(name string) string {
 	return filepath.Join(string(d), filepath.FromSlash(name))
 }
 
-func (d directory) Create(ctx context.Context, name string, body io.Reader, size int64) error {
+func (d directory) Create(ctx context.Context, name string, body Body, size int64) error {
 	err := d.store(ctx, name, body, size, os.Link) // unlike a rename, a link fails if the name is taken
 	if errors.Is(err, fs.ErrExist) {
 		return ErrExists
@@ -45,11 +45,11 @@ func (d directory) Create(ctx context.Context, name string, body io.Reader, size
 	return err
 }
 
-func (d directory) Replace(ctx context.Context, name string, body io.Reader, size int64) error {
+func (d directory) Replace(ctx context.Context, name string, body Body, size int64) error {
 	return d.store(ctx, name, body, size, os.Rename)
 }
 
-func (d directory) store(ctx context.Context, name string, body io.Reader, size int64, publish func(from, to string) error) error {
+func (d directory) store(ctx context.Context, name string, body Body, size int64, publish func(from, to string) error) error {
 	parent, err := vfs.OS(filepath.Dir(d.path(name))) // which creates the directory durably
 	if err != nil {
 		return err
@@ -115,7 +115,7 @@ func (d directory) checkExists() error {
 	return err
 }
 
-func (d directory) List(_ context.Context, dir, after string, limit int) ([]string, error) {
+func (d directory) List(ctx context.Context, dir, after string, limit int) ([]string, error) {
 	file, err := os.Open(d.path(dir))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, d.checkExists()
@@ -123,10 +123,19 @@ func (d directory) List(_ context.Context, dir, after string, limit int) ([]stri
 		return nil, err
 	}
 	defer file.Close()
-	names, err := file.Readdirnames(0)
-	names = slices.DeleteFunc(names, func(name string) bool { return name <= after })
+	var names []string
+	for ctx.Err() == nil {
+		page, err := file.Readdirnames(maxPage)
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		names = append(names, slices.DeleteFunc(page, func(name string) bool { return name <= after })...)
+		noteProgress(ctx)
+	}
 	slices.Sort(names)
-	return names[:min(limit, len(names))], err
+	return names[:min(limit, len(names))], ctx.Err()
 }
 
 func (d directory) Delete(_ context.Context, name string) error {

@@ -3,6 +3,8 @@ package bucket
 import (
 	"cmp"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -75,19 +77,24 @@ func openS3(u, endpoint *url.URL, region string) (Bucket, error) {
 
 func (s *s3) key(name string) string { return path.Join(s.prefix, name) }
 
-func (s *s3) Create(ctx context.Context, name string, body io.Reader, size int64) error {
+func (s *s3) Create(ctx context.Context, name string, body Body, size int64) error {
 	var options minio.PutObjectOptions
 	options.SetMatchETagExcept("*")
 	return s.put(ctx, name, body, size, options)
 }
 
-func (s *s3) Replace(ctx context.Context, name string, body io.Reader, size int64) error {
+func (s *s3) Replace(ctx context.Context, name string, body Body, size int64) error {
 	return s.put(ctx, name, body, size, minio.PutObjectOptions{})
 }
 
-func (s *s3) put(ctx context.Context, name string, body io.Reader, size int64, options minio.PutObjectOptions) error {
+func (s *s3) put(ctx context.Context, name string, body Body, size int64, options minio.PutObjectOptions) error {
 	options.DisableContentSha256 = true // every object is read back, because not every service checks this hash
-	_, err := s.client.PutObject(ctx, s.bucket, s.key(name), body, size, "", "", options)
+	// A bucket with Object Lock demands a checksum, and Content-MD5 is the one that every service knows.
+	sum := md5.New()
+	if _, err := io.Copy(sum, io.NewSectionReader(body, 0, size)); err != nil {
+		return err
+	}
+	_, err := s.client.PutObject(ctx, s.bucket, s.key(name), body, size, base64.StdEncoding.EncodeToString(sum.Sum(nil)), "", options)
 	return s.translate(err)
 }
 
@@ -104,7 +111,6 @@ func (s *s3) Read(ctx context.Context, name string, offset, length int64) (io.Re
 }
 
 func (s *s3) List(ctx context.Context, dir, after string, limit int) (names []string, err error) {
-	const maxPage = 1000
 	options := minio.ListObjectsOptions{Prefix: s.key(dir) + "/", MaxKeys: min(limit, maxPage), Recursive: true}
 	if after != "" {
 		options.StartAfter = options.Prefix + after
@@ -114,6 +120,7 @@ func (s *s3) List(ctx context.Context, dir, after string, limit int) (names []st
 			return nil, s.translate(object.Err)
 		}
 		names = append(names, strings.TrimPrefix(object.Key, options.Prefix))
+		noteProgress(ctx)
 		if len(names) == limit {
 			break
 		}

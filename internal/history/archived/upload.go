@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"io"
 
 	"github.com/zeebo/xxh3"
 
@@ -66,7 +65,7 @@ func (u *upload) step(ctx context.Context, a archive.Archive) (done bool, err er
 
 // store makes an object have some bytes, whether it is new or damaged, and reads the object back.
 func store(ctx context.Context, b bucket.Bucket, name string, data []byte) error {
-	for _, write := range [...]func(context.Context, string, io.Reader, int64) error{b.Create, b.Replace} {
+	for _, write := range [...]func(context.Context, string, bucket.Body, int64) error{b.Create, b.Replace} {
 		if err := write(ctx, name, bytes.NewReader(data), int64(len(data))); err != nil && !errors.Is(err, bucket.ErrExists) {
 			return err
 		}

@@ -2,15 +2,15 @@ package archiver
 
 import (
 	"bytes"
-	"fmt"
 	"context"
-	"io"
-	"syscall"
+	"fmt"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
+	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/testing/membucket"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -214,7 +214,7 @@ type fullBucket struct {
 	capacity int
 }
 
-func (b fullBucket) Create(ctx context.Context, name string, body io.Reader, size int64) error {
+func (b fullBucket) Create(ctx context.Context, name string, body bucket.Body, size int64) error {
 	if len(b.Names()) >= b.capacity {
 		return syscall.ENOSPC
 	}

@@ -40,12 +40,20 @@ func (m *meter) count(bytes int64) {
 	}
 }
 
-func (m *meter) Create(ctx context.Context, name string, body io.Reader, size int64) error {
-	return m.Bucket.Create(ctx, name, meteredBody{io.NopCloser(body), ctx, m}, size)
+func (m *meter) Create(ctx context.Context, name string, body bucket.Body, size int64) error {
+	return m.Bucket.Create(ctx, name, m.upload(ctx, body), size)
 }
 
-func (m *meter) Replace(ctx context.Context, name string, body io.Reader, size int64) error {
-	return m.Bucket.Replace(ctx, name, meteredBody{io.NopCloser(body), ctx, m}, size)
+func (m *meter) Replace(ctx context.Context, name string, body bucket.Body, size int64) error {
+	return m.Bucket.Replace(ctx, name, m.upload(ctx, body), size)
+}
+
+// upload meters the bytes that are sent.
+func (m *meter) upload(ctx context.Context, body bucket.Body) bucket.Body {
+	return struct {
+		io.Reader
+		io.ReaderAt
+	}{meteredBody{io.NopCloser(body), ctx, m}, body}
 }
 
 func (m *meter) Read(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {

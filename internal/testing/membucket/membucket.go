@@ -31,15 +31,15 @@ func (b *Bucket) fail(name string) error {
 	return b.Fail(name)
 }
 
-func (b *Bucket) Create(_ context.Context, name string, body io.Reader, size int64) error {
+func (b *Bucket) Create(_ context.Context, name string, body bucket.Body, size int64) error {
 	return b.store(name, body, size, false)
 }
 
-func (b *Bucket) Replace(_ context.Context, name string, body io.Reader, size int64) error {
+func (b *Bucket) Replace(_ context.Context, name string, body bucket.Body, size int64) error {
 	return b.store(name, body, size, true)
 }
 
-func (b *Bucket) store(name string, body io.Reader, size int64, overwrite bool) error {
+func (b *Bucket) store(name string, body bucket.Body, size int64, overwrite bool) error {
 	if err := b.fail(name); err != nil {
 		return err
 	}
