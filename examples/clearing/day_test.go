@@ -2,6 +2,8 @@ package main
 
 import (
 	"bufio"
+	"context"
+	"errors"
 	"io"
 	"os"
 	"strings"
@@ -67,4 +69,38 @@ func TestTheDayOnFiveReplicasWhileOneIsWiped(t *testing.T) {
 	if hold, _, err := rebuilt.GetHold(t.Context(), d.id("overnight")); err != nil || hold == nil || hold.State() != client.StateOpen {
 		t.Errorf("the rebuilt replica has the overnight hold as %+v, with the error %v", hold, err)
 	}
+}
+
+// The program stops after each of these steps, and then starts again from the beginning.
+func TestADayThatRunsAgainPaysNothingTwice(t *testing.T) {
+	c := testcluster.Start(t, 3, 0, nil)
+	var ends []uint64
+	for _, last := range []string{"fee", "close", "close"} {
+		d, err := newDay(c.Config.ClientAddresses(), c.Config.Certs)
+		c.Must(err)
+		ctx, crash := context.WithCancel(t.Context())
+		out := &crashingOutput{after: last, crash: crash}
+		if err := d.run(ctx, out); !errors.Is(err, context.Canceled) || !strings.HasPrefix(wholeDay, out.text) {
+			t.Fatalf("the run up to %q ended with %v, and printed:\n%s", last, err, out.text)
+		}
+		_, end, err := c.Client(client.Options{}).Balance(t.Context(), d.euros(4))
+		c.Must(err)
+		ends = append(ends, end)
+	}
+	if ends[1] != ends[2] {
+		t.Errorf("the same steps took the log from position %d to %d", ends[1], ends[2])
+	}
+}
+
+type crashingOutput struct {
+	text, after string
+	crash       func()
+}
+
+func (o *crashingOutput) Write(line []byte) (int, error) {
+	o.text += string(line)
+	if strings.HasPrefix(string(line), o.after+":") {
+		o.crash()
+	}
+	return len(line), nil
 }

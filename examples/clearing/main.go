@@ -1,7 +1,10 @@
 // This example runs a clearing house's day with the Go client: 50 banks, two currencies, and every
 // kind of operation. docs/payments.md explains each step. Start `ledgerlog dev`, and then:
 //
-//	go run ./examples/clearing
+//	go run ./examples/clearing [DAY]
+//
+// DAY names the business day, and is today's date by default. A second run of the same day pays
+// only what the first did not reach.
 package main
 
 import (
@@ -23,6 +26,10 @@ func main() {
 	addresses := cmp.Or(os.Getenv("LEDGERLOG_ADDRESS"), "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402")
 	d, err := newDay(strings.Split(addresses, ","), cmp.Or(os.Getenv("LEDGERLOG_CERTS"), ".ledgerlog-dev/certs"))
 	if err == nil {
+		if len(os.Args) > 1 {
+			d.name = os.Args[1]
+		}
+		log.Printf("the business day is %s: after a crash, run again with that argument", d.name)
 		err = d.run(context.Background(), os.Stdout)
 	}
 	if err != nil {
@@ -37,13 +44,15 @@ const (
 
 var currencies = []string{"EUR", "USD"}
 
-// A day is one run of the clearing house.
+// A day is one business day of the clearing house. Every id and body comes from the day's name or from
+// a receipt, and never from the clock or a present balance, so each run sends the same operations.
 type day struct {
 	payments   *client.Client // has the write role
 	operations *client.Client // has the admin role, which amendments need
-	began      time.Time      // makes the day's ids differ from those of other runs
+	name       string         // makes the day's ids differ from those of other days
 
-	opening, closing uint64 // the positions of the day's two cuts
+	began            time.Time // the time on the opening cut's receipt
+	opening, closing uint64    // the positions of the day's two cuts
 }
 
 func newDay(addresses []string, certs string) (d *day, err error) {
@@ -54,7 +63,7 @@ func newDay(addresses []string, certs string) (d *day, err error) {
 		}
 		return client.New(client.Options{Addresses: addresses, TLS: credentials})
 	}
-	d = &day{began: time.Now()}
+	d = &day{name: time.Now().UTC().Format(time.DateOnly)}
 	if d.payments, err = connect("write"); err != nil {
 		return nil, err
 	}
@@ -98,7 +107,7 @@ func (d *day) run(ctx context.Context, out io.Writer) error {
 
 // id derives an id from a business key. A program that crashes and runs again derives the same ids, and so pays nothing twice.
 func (d *day) id(key ...any) client.ID {
-	sum := sha256.Sum256(fmt.Appendln(nil, d.began.UnixNano(), key))
+	sum := sha256.Sum256(fmt.Appendln(nil, d.name, key))
 	sum[6], sum[8] = 0x80|sum[6]&0x0f, 0x80|sum[8]&0x3f // a UUID of version 8
 	return client.ID(sum[:16])
 }

@@ -47,7 +47,7 @@ func (d *day) onboard(ctx context.Context) (string, error) {
 		}
 	}
 	cut, err := commit(ctx, d.payments, client.Applied, append(ops, client.Op{Kind: client.KindCut, ID: d.id("opening")})...)
-	d.opening = cut.Position
+	d.opening, d.began = cut.Position, time.Unix(0, cut.Time)
 	return fmt.Sprintf("%d banks are funded in %v", banks, currencies), err
 }
 
@@ -59,18 +59,31 @@ func (d *day) reserve(ctx context.Context) (string, error) {
 		attempt{d.payments, d.hold("rejected", tomorrow, payment), client.Applied},
 		attempt{d.payments, d.hold("overnight", tomorrow, payment), client.Applied},
 		attempt{d.payments, d.transfer("held money", 0, 2, funding/2), client.InsufficientFunds},
-		attempt{d.payments, d.resolve("accepted", client.Post), client.Applied},
-		attempt{d.payments, d.resolve("rejected", client.Void), client.Applied})
-	if err == nil {
-		_, err = commit(ctx, d.payments, client.Applied, d.hold("unanswered", time.Now().Add(5*time.Second), payment))
+		attempt{d.payments, d.resolve("accepted", client.Post), client.Applied})
+	if err != nil {
+		return "", err
+	}
+	rejected, err := commit(ctx, d.payments, client.Applied, d.resolve("rejected", client.Void))
+	if err != nil {
+		return "", err
+	}
+	return "one hold is posted, one is voided, one has expired and refuses a late post, and one stays open",
+		d.letExpire(ctx, "unanswered", time.Unix(0, rejected.Time).Add(5*time.Second), payment)
+}
+
+// letExpire places a hold, waits for its expiry, and then tries to post it.
+func (d *day) letExpire(ctx context.Context, key string, expires time.Time, payment client.Leg) error {
+	receipt, err := commit(ctx, d.payments, client.Applied, d.hold(key, expires, payment))
+	if receipt.Outcome == client.HoldExpired {
+		return nil // the program was down until after the deadline, so nothing was reserved
 	}
 	for state := client.StateOpen; err == nil && state == client.StateOpen; time.Sleep(100 * time.Millisecond) {
-		state, err = d.stateOf(ctx, "unanswered")
+		state, err = d.stateOf(ctx, key)
 	}
 	if err == nil {
-		_, err = commit(ctx, d.payments, client.HoldExpired, d.resolve("unanswered", client.Post))
+		_, err = commit(ctx, d.payments, client.HoldExpired, d.resolve(key, client.Post))
 	}
-	return "one hold is posted, one is voided, one has expired and refuses a late post, and one stays open", err
+	return err
 }
 
 func (d *day) stateOf(ctx context.Context, key string) (client.HoldState, error) {
@@ -91,7 +104,7 @@ func (d *day) race(ctx context.Context) (string, error) {
 	for i := range races {
 		group.Go(func() error {
 			key := fmt.Sprint("race ", i)
-			if _, err := commit(ctx, d.payments, client.Applied, d.hold(key, d.began.Add(time.Hour), d.leg(2, 3, 100))); err != nil {
+			if _, err := commit(ctx, d.payments, client.Applied, d.hold(key, d.began.Add(24*time.Hour), d.leg(2, 3, 100))); err != nil {
 				return err
 			}
 			group.Go(func() error { return d.tryEnding(ctx, d.operations, key, client.Void) })
@@ -208,17 +221,16 @@ func (d *day) freeze(ctx context.Context) (string, error) {
 // closeAccount winds the defaulter down. Only an admin may debit the blocked account.
 func (d *day) closeAccount(ctx context.Context) (string, error) {
 	closeIt := func(key string) client.Op { return client.Amend{ID: d.id(key), Account: d.euros(13), Close: true}.Op() }
-	err := inOrder(ctx,
-		attempt{d.operations, client.Amend{ID: d.id("block credits"), Account: d.euros(13), CreditsBlocked: new(true)}.Op(), client.Applied},
-		attempt{d.operations, closeIt("close too soon"), client.AccountNotEmpty})
+	blocked, err := commit(ctx, d.operations, client.Applied, client.Amend{ID: d.id("block credits"), Account: d.euros(13), CreditsBlocked: new(true)}.Op())
 	if err != nil {
 		return "", err
 	}
-	account, _, err := d.operations.Balance(ctx, d.euros(13))
+	account, _, err := d.operations.PastBalance(ctx, d.euros(13), client.AtPosition(blocked.Position))
 	if err != nil {
 		return "", err
 	}
 	return fmt.Sprintf("the defaulter's last %d is swept, and its account takes no more", account.Balance), inOrder(ctx,
+		attempt{d.operations, closeIt("close too soon"), client.AccountNotEmpty},
 		attempt{d.operations, d.transfer("sweep", 13, "central bank", account.Balance), client.Applied},
 		attempt{d.operations, closeIt("close"), client.Applied},
 		attempt{d.payments, d.transfer("stray", 12, 13, 1), client.AccountClosed})
