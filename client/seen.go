@@ -13,6 +13,10 @@ type evidence struct {
 	// The latest receipt or record. It exposes a log that has filled the same positions anew.
 	recordPosition uint64
 	recordTime     int64
+	// The latest position that came without its record, and a time by which that position had been written.
+	// A log that has filled the position anew has done so later.
+	readPosition uint64
+	readTime     int64
 }
 
 func (e *evidence) add(other evidence) {
@@ -20,23 +24,58 @@ func (e *evidence) add(other evidence) {
 	if other.recordPosition > e.recordPosition {
 		e.recordPosition, e.recordTime = other.recordPosition, other.recordTime
 	}
+	if other.readPosition > e.readPosition || other.readPosition == e.readPosition && other.readTime < e.readTime {
+		e.readPosition, e.readTime = other.readPosition, other.readTime
+	}
 }
 
-func (e *evidence) addRecord(position uint64, time int64) { e.add(evidence{position, position, time}) }
+func (e *evidence) addRecord(position uint64, time int64) {
+	e.add(evidence{position: position, recordPosition: position, recordTime: time})
+}
+
+// addRecords skips the records that are nil.
+func (e *evidence) addRecords(records ...*Record) {
+	for _, r := range records {
+		if r != nil {
+			e.addRecord(r.Position, r.Time)
+		}
+	}
+}
 
 func (e *evidence) message() *pb.Seen {
-	return &pb.Seen{Position: e.position, RecordPosition: e.recordPosition, RecordTime: e.recordTime}
+	return &pb.Seen{
+		Position: e.position, RecordPosition: e.recordPosition, RecordTime: e.recordTime, ReadPosition: e.readPosition, ReadTime: e.readTime,
+	}
+}
+
+// evidence returns what an answer shows of the log.
+func (a *answer) evidence() evidence {
+	shown := evidence{position: a.position}
+	if a.logTime != 0 && a.position != 0 {
+		shown.readPosition, shown.readTime = a.position, a.logTime
+	}
+	for i := range a.receipts {
+		shown.addRecord(a.receipts[i].Position, a.receipts[i].Time)
+	}
+	shown.addRecords(a.records...)
+	shown.addRecords(a.page.found...)
+	for _, hold := range a.holds {
+		if hold != nil {
+			shown.addRecords(hold.Record, hold.End)
+		}
+	}
+	for i := range a.page.records {
+		shown.addRecords(&a.page.records[i])
+	}
+	for i := range a.page.lines {
+		shown.addRecords(&a.page.lines[i].Record)
+	}
+	return shown
 }
 
 // observe takes in the successful answer to a request on a stream, and the evidence that the request carried.
 func (q *batcher) observe(s *stream, carried evidence, a *answer) {
-	shown := evidence{position: a.position}
-	for i := range a.receipts {
-		shown.addRecord(a.receipts[i].Position, a.receipts[i].Time)
-	}
-	if n := len(a.page.records); n > 0 {
-		shown.addRecord(a.page.records[n-1].Position, a.page.records[n-1].Time)
-	}
+	shown := a.evidence()
 	s.confirmed.add(carried)
 	s.confirmed.add(shown)
 	q.seen.add(shown)

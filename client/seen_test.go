@@ -116,3 +116,32 @@ func TestOneReplicasWrongPositionMakesNoClientRefuseTheCluster(t *testing.T) {
 		})
 	}
 }
+
+func TestWhatAnyReadHasShownExposesALogThatGrewAgain(t *testing.T) {
+	for name, read := range map[string]func(*world, *client.Client, client.ID) error{
+		"a look-up": func(w *world, c *client.Client, id client.ID) error {
+			_, _, err := c.Lookup(w.Context(), id)
+			return err
+		},
+		"a balance": func(w *world, c *client.Client, _ client.ID) error {
+			_, _, err := c.Balance(w.Context(), client.ID{'a'})
+			return err
+		},
+		"a filter that matches nothing": func(w *world, c *client.Client, _ client.ID) error {
+			return c.ReadLog(w.Context(), client.LogQuery{From: 1, Account: client.ID{'z'}}, func(client.LogPage) error { return nil })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, []float64{1}, func(w *world) {
+				paid(w)
+				_, lost := paid(w)
+				c := w.client(client.Options{})
+				w.must(read(w, c, lost.ID))
+				w.forkAt(w.machines[0], 5)
+				time.Sleep(time.Second)
+				_, _, err := c.Lookup(w.Context(), lost.ID)
+				w.wantFailure(err, client.ErrWrongLog)
+			})
+		})
+	}
+}
