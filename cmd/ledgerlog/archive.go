@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/alecthomas/kong"
+
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/archive"
 	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
@@ -127,9 +129,23 @@ type clusterArchive struct {
 	endConfirmed bool // the cluster has said how far the archive must reach
 }
 
+// Validate refuses a variable that would take the place of a cluster which a flag names.
+func (s *clusterArchive) Validate(ctx *kong.Context) error {
+	cluster := cmp.Or(typedFlag(ctx, "config"), typedFlag(ctx, "address"))
+	if s.From != "" && typedFlag(ctx, "from") == nil && cluster != nil {
+		return fmt.Errorf("LEDGERLOG_ARCHIVE names an archive, and --%s names a cluster that may have another: unset the variable, or give its value with --from", cluster.Name)
+	}
+	return nil
+}
+
 func (s *clusterArchive) open(ctx context.Context) (archive.Inventory, error) {
 	if s.From != "" {
-		return archiveSource{s.From, s.Log}.open(ctx)
+		if s.Log != "" && s.LogID != "" { // --log may name an earlier log of that cluster
+			if _, err := (archiveSource{s.From, s.LogID}).open(ctx); err != nil {
+				return archive.Inventory{}, err
+			}
+		}
+		return archiveSource{s.From, cmp.Or(s.Log, s.LogID)}.open(ctx)
 	}
 	c, err := s.connect(pki.RoleRead)
 	if err != nil {
@@ -174,6 +190,9 @@ func (s archiveSource) open(ctx context.Context) (archive.Inventory, error) {
 	var choices string
 	for _, log := range logs {
 		choices += fmt.Sprintf("\n  %v  %s", log, describeLog(ctx, archive.Archive{Bucket: b, Log: log}))
+	}
+	if s.Log != "" {
+		return archive.Inventory{}, fmt.Errorf("%s holds no log %s, but only these:%s", s.From, s.Log, choices)
 	}
 	return archive.Inventory{}, fmt.Errorf("choose one of the archive's logs with --log:%s", choices)
 }

@@ -24,7 +24,7 @@ type cutVerb struct {
 type makeCutVerb struct{ idFlags }
 
 func (v *makeCutVerb) Run(ctx context.Context) error {
-	return v.write(client.Op{Kind: client.KindCut, ID: idOrNew(v.ID), After: v.After}).run(ctx)
+	return v.write(client.Op{Kind: client.KindCut, ID: idOrNew(v.ID), After: v.after()}).run(ctx)
 }
 
 type cutHeader struct {

@@ -7,6 +7,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/notation"
 )
 
 // An entry is an operation with its outcome, as the commands print it.
@@ -92,10 +93,8 @@ func entryOf(r *client.Record) entry {
 	return e
 }
 
-const timeLayout = "2006-01-02T15:04:05.000Z"
-
 func (e entry) String() string {
-	text := fmt.Sprintf("#%d %s %s: %s", e.Position, e.Time.Format(timeLayout), e.verdict(), e.terms())
+	text := fmt.Sprintf("#%d %s %s: %s", e.Position, notation.Time(e.Time), e.verdict(), e.terms())
 	if e.Reference != "" {
 		text += fmt.Sprintf(", reference %q", e.Reference)
 	}
@@ -131,7 +130,7 @@ func (e *entry) terms() string {
 	case client.KindTransaction:
 		what := "transaction"
 		if e.Expires != nil {
-			what = "hold until " + e.Expires.Format(timeLayout)
+			what = "hold until " + notation.Time(*e.Expires)
 		} else if len(e.Legs) == 0 {
 			what = "event"
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/notation"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
 )
 
@@ -32,7 +33,9 @@ type expiry struct {
 func (e *expiry) UnmarshalText(text []byte) error {
 	if span, err := time.ParseDuration(string(text)); err == nil && span > 0 {
 		*e = expiry{time.Now().Add(span).Round(time.Millisecond), true}
-	} else if e.at.UnmarshalText(text) != nil {
+	} else if at, ok := notation.ParseTime(string(text)); ok {
+		*e = expiry{at: at}
+	} else {
 		return fmt.Errorf("give a time with its zone, such as 2027-03-01T17:00:00Z, or a span from now, such as 20s or 48h, not %q", text)
 	}
 	return nil
@@ -76,7 +79,7 @@ type resolveFlags struct {
 }
 
 func (f *resolveFlags) end(ctx context.Context, action client.Action) error {
-	return f.write(client.Resolve{ID: idOrNew(f.ID), Hold: f.Hold, Action: action, Memo: f.Memo, After: f.After}.Op()).run(ctx)
+	return f.write(client.Resolve{ID: idOrNew(f.ID), Hold: f.Hold, Action: action, Memo: []byte(f.Memo), After: f.after()}.Op()).run(ctx)
 }
 
 type (

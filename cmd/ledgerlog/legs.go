@@ -1,12 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"strings"
 
 	"golang.org/x/text/encoding/unicode"
@@ -63,7 +63,8 @@ func readLegs(file io.Reader) (legs []client.Leg, _ error) {
 	if len(text) == maxLegsFileBytes {
 		return nil, fmt.Errorf("the file is too large: a transaction has at most %d legs", client.MaxLegs)
 	}
-	columns, rows, err := findTable(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text)))
+	lines := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text))
+	columns, rows, err := findTable(lines)
 	if err != nil {
 		return nil, err
 	}
@@ -80,8 +81,11 @@ func readLegs(file io.Reader) (legs []client.Leg, _ error) {
 	if len(legs) == 0 {
 		return nil, errors.New("the file has no legs")
 	}
-	return legs, nil
+	return legs, cmp.Or(columns.checkUnreadLines(lines, rows), columns.checkSplitAmounts(lines, rows))
 }
+
+// separators are those that spreadsheets and databases put between fields.
+const separators = ",;\t|"
 
 // A csvRow is a record of a CSV file that is not empty.
 type csvRow struct {
@@ -94,7 +98,7 @@ type csvRow struct {
 // failing that, the first that splits the first row into three fields.
 func findTable(text string) (legColumns, []csvRow, error) {
 	bare, bareErr := splitRows(text, ',')
-	for _, separator := range ",;\t|" {
+	for _, separator := range separators {
 		rows, err := splitRows(text, separator)
 		for i, header := range rows {
 			columns, headerErr := columnsOf(header)
@@ -103,9 +107,6 @@ func findTable(text string) (legColumns, []csvRow, error) {
 			}
 			if !columns.named {
 				continue
-			}
-			if early := slices.IndexFunc(rows[:i], columns.isLeg); early >= 0 {
-				err = fmt.Errorf("line %d is a leg, but comes before the header", rows[early].line)
 			}
 			return columns, rows[i+1:], err
 		}
@@ -150,6 +151,7 @@ type legColumns struct {
 	debit, credit, amount int  // indexes
 	count                 int  // of columns, up to the last that has a heading
 	width                 int  // of the header
+	line                  int  // of the header
 	named                 bool // by a header
 }
 
@@ -171,13 +173,7 @@ func columnsOf(row csvRow) (legColumns, error) {
 	if named && headings > len(at) {
 		return legColumns{}, errors.New("the header has two columns for one of debit, credit and amount: remove or rename one")
 	}
-	return legColumns{at["debit"], at["credit"], at["amount"], len(row.fields), row.width, named}, nil
-}
-
-func (c legColumns) isLeg(row csvRow) bool {
-	_, err := c.parse(row)
-	_, bareErr := bareColumns.parse(row)
-	return err == nil || bareErr == nil
+	return legColumns{at["debit"], at["credit"], at["amount"], len(row.fields), row.width, row.line, named}, nil
 }
 
 func (c legColumns) parse(row csvRow) (leg client.Leg, err error) {

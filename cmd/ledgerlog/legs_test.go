@@ -17,6 +17,8 @@ func TestLegsAreReadAsSpreadsheetsSaveThem(t *testing.T) {
 		"\ufeff\"Debit\",\"Credit\",\"Amount\",,\r\n\"a\",\"b\",\"1\",,\r\n,,,,\r\n b , c ,20\u00a0,,\r\n\r\n",
 		"sep=;\nCycle 1, Monday\n\n;Amount;To;From;Note\n0;1;b;a;\"one;\ntwo\"\n1;20;c;b;caf\xe9\n",
 		utf16,
+		"debit,credit,amount,note\na,b,1\nb,c,20,wages",
+		"debit,credit,amount,invoice\na,b,1,999\nb,c,20,1000",
 	} {
 		if legs, err := readLegs(strings.NewReader(text)); err != nil || fmt.Sprint(legs) != "[{a b 1} {b c 20}]" {
 			t.Errorf("%q gives %v and %v", text, legs, err)
@@ -39,6 +41,13 @@ func TestNoRowOfLegsIsGuessedOrPassedOver(t *testing.T) {
 		"debit,credit,amount\na,b,-5":                "line 2: amount -5 is not positive",
 		"debit,credit,amount\na,b,1\nb,c":            "line 3: a leg needs",
 		"debit,credit,amount,note\na,b,1,\"x\nb,c,2": "line 2",
+
+		"debit;credit;amount\na;b;1\ndebit,credit,amount\nb,c,2":  "line 1 is a header",
+		"amount;to;from\n1;b;a\ndebit,credit,amount\nb,c,2":       "line 1 is a header",
+		"a\tb\t1\ndebit,credit,amount\nb,c,2":                     "line 1 is a leg",
+		"debit,credit,amount,note\na,b,1,\"\nb,c,2,\"":            "line 3 is a leg",
+		"debit,credit,amount,note\na,b,1,\"x\nb,c,2,y\nc,d,3,z\"": "line 3 is a leg",
+		"debit,credit,amount,note\na,b,1,000\nb,c,2,wages":        `line 2: "1,000" may be one amount`,
 	} {
 		if legs, err := readLegs(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gives %v and %v, want an error with %q", text, legs, err, want)

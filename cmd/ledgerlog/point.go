@@ -2,19 +2,31 @@ package main
 
 import (
 	"fmt"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/notation"
 )
+
+// A positionFlag is a position, as a person types it.
+type positionFlag uint64
+
+func (p *positionFlag) UnmarshalText(typed []byte) error {
+	position, ok := notation.ParsePosition(string(typed))
+	if !ok {
+		return fmt.Errorf("%.64q is not a position: write one such as 1234", typed)
+	}
+	*p = positionFlag(position)
+	return nil
+}
 
 // A pointFlag is a position or a time, as a person types it. A date is a whole day, so it has two ends.
 type pointFlag struct{ first, last client.Point }
 
 func (p *pointFlag) UnmarshalText(typed []byte) error {
-	text := strings.Replace(strings.ToUpper(strings.TrimSpace(string(typed))), " ", "T", 1)
-	if position, err := strconv.ParseUint(strings.TrimPrefix(text, "#"), 10, 64); err == nil {
+	text := strings.TrimSpace(string(typed))
+	if position, ok := notation.ParsePosition(text); ok {
 		*p = pointFlag{client.AtPosition(position), client.AtPosition(position)}
 		return nil
 	}
@@ -22,8 +34,8 @@ func (p *pointFlag) UnmarshalText(typed []byte) error {
 		*p = pointFlag{client.AtTime(day), client.AtTime(day.AddDate(0, 0, 1).Add(-1))}
 		return nil
 	}
-	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04Z07:00", "2006-01-02T15:04:05", "2006-01-02T15:04"} {
-		if t, err := time.Parse(layout, text); err == nil {
+	for _, impliedZone := range []string{"", "Z"} {
+		if t, ok := notation.ParseTime(text + impliedZone); ok {
 			*p = pointFlag{client.AtTime(t), client.AtTime(t)}
 			return nil
 		}

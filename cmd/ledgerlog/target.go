@@ -3,9 +3,13 @@ package main
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
+
+	"github.com/alecthomas/kong"
 
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/config"
@@ -31,6 +35,25 @@ type access struct {
 	AllowPlaintext bool          `group:"Which cluster:" help:"Use no TLS, even beyond this machine."`
 	LogID          string        `group:"Which cluster:" name:"log-id" env:"LEDGERLOG_LOG_ID" placeholder:"ID" help:"Refuse a cluster that holds any other log."`
 	Timeout        time.Duration `group:"Which cluster:" default:"10s" help:"How long to keep trying."`
+}
+
+// AfterApply refuses a variable that would lead the command to other replicas than a typed --config lists.
+func (a *access) AfterApply(ctx *kong.Context) error {
+	file := typedFlag(ctx, "config")
+	if file == nil || len(a.Address) == 0 || typedFlag(ctx, "address") != nil {
+		return nil
+	}
+	path := file.Target.String()
+	cluster, err := findCluster(path)
+	if err != nil {
+		return err
+	}
+	for _, address := range a.Address {
+		if !slices.Contains(cluster.ClientAddresses(), address) {
+			return fmt.Errorf("LEDGERLOG_ADDRESS names %s, which %s does not list: unset the variable, or give that address with --address", address, path)
+		}
+	}
+	return nil
 }
 
 // connect returns a client whose certificate has at least the given role.

@@ -27,7 +27,7 @@ func (v *transactionVerb) Run(ctx context.Context) error {
 
 func (v *transactionVerb) op() (client.Op, error) {
 	legs, err := v.legs()
-	transaction := client.Transaction{ID: idOrNew(v.ID), Legs: legs, Memo: v.Memo, Reference: v.Reference, After: v.After}
+	transaction := client.Transaction{ID: idOrNew(v.ID), Legs: legs, Memo: []byte(v.Memo), Reference: v.Reference, After: v.after()}
 	if v.RefersTo != nil {
 		transaction.RefersTo = *v.RefersTo
 	}

@@ -6,10 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"sort"
-	"strconv"
+	"math"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/notation"
 	"github.com/ledgerlog/ledgerlog/internal/order"
 )
 
@@ -19,16 +20,16 @@ type Target struct {
 	Time     time.Time
 }
 
-// UnmarshalText reads a position, a time in RFC 3339, or "latest".
+// UnmarshalText reads a position, a time with its zone, or "latest".
 func (t *Target) UnmarshalText(text []byte) error {
-	if p, err := strconv.ParseUint(string(text), 10, 63); err == nil && p > 0 {
+	if p, ok := notation.ParsePosition(string(text)); ok && p > 0 && p <= math.MaxInt64 {
 		*t = Target{Position: order.Position(p)}
-	} else if at, err := time.Parse(time.RFC3339Nano, string(text)); err == nil && at.Equal(time.Unix(0, at.UnixNano())) {
+	} else if at, ok := notation.ParseTime(string(text)); ok && at.Equal(time.Unix(0, at.UnixNano())) {
 		*t = Target{Time: at}
 	} else if string(text) == "latest" {
 		*t = Target{}
 	} else {
-		return fmt.Errorf("%q is not a position from 1 on, a time such as 2027-01-31T17:00:00Z, or the word latest", text)
+		return fmt.Errorf("%q is not a position from 1 on, a time with its zone such as 2027-01-31T17:00:00Z, or the word latest", text)
 	}
 	return nil
 }
