@@ -60,7 +60,7 @@ type unfoundedReplica struct {
 
 func (r unfoundedReplica) Status() status.Replica {
 	report := r.Replica.Status()
-	report.Position = r.position
+	report.LogID, report.Position = r.LogID().String(), r.position
 	return report
 }
 
@@ -69,14 +69,20 @@ func (r unfoundedReplica) Found(ctx context.Context, settings statemachine.Setti
 	return r.Replica.Found(ctx, settings)
 }
 
-func TestInitRecognisesItsFoundingOfALogThatKeptMoreThanItShares(t *testing.T) {
+func TestInitRecognisesItsFoundingOfALogThatKeptMoreThanItShares(t *testing.T) { initSalvagedAt(t, 1) }
+
+// An overdue hold expires, or a waiting client writes, before Init hears of its success.
+func TestInitRecognisesItsFoundingOfALogThatHasGrownSince(t *testing.T) { initSalvagedAt(t, 0) }
+
+// initSalvagedAt founds a salvaged log that ends at a position. The first attempt times out, and the log then ends at position 1.
+func initSalvagedAt(t *testing.T, position uint64) {
 	fake := &apitest.Replica{Log: apitest.NewLog(2), Predecessor: &status.Predecessor{LogID: "07", Position: 0}}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	_, credentials := apitest.Certificates(t, "test")
-	server := api.New(api.Options{Backend: unfoundedReplica{fake, 1}, Credentials: credentials, Plaintext: true})
+	server := api.New(api.Options{Backend: unfoundedReplica{fake, position}, Credentials: credentials, Plaintext: true})
 	go func() { _ = server.Serve(listener) }()
 	defer server.Close(t.Context())
 	c, err := client.New(client.Options{Addresses: []string{listener.Addr().String()}, Timeout: 2 * time.Minute})
