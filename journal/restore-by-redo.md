@@ -1,6 +1,6 @@
 # A restore redoes records, and begins a new log
 
-**Status: current.**
+**Status: current.** Only its choice of settings has been replaced, by [a timeline](restore-to-a-point.md).
 
 ## The problem
 

@@ -42,11 +42,13 @@ func (v *restoreVerb) Run(ctx context.Context) error {
 	if err != nil {
 		return explainLoss(err)
 	}
-	slot := vsr.Slot(*cmp.Or(v.Slot, new(uint8(plan.Roster.Members.Ints()[0]))))
+	storedURL := plan.ArchiveURL
+	plan.ArchiveURL = v.From // the new log reads its older history from its own bucket
+	slot := vsr.Slot(*cmp.Or(v.Slot, new(uint8(plan.Members.Ints()[0]))))
 	if err := plan.CheckSlot(slot); err != nil {
 		return err
 	}
-	printRestorePlan(plan)
+	printRestorePlan(plan, storedURL)
 	if v.Export != "" {
 		if err := v.export(ctx, plan); err != nil {
 			return fmt.Errorf("nothing was exported or restored: %w", err)
@@ -67,22 +69,10 @@ func explainLoss(err error) error {
 		"failing that, restore to an earlier position, or from an earlier snapshot with --snapshot", err)
 }
 
-func printRestorePlan(p *restore.Plan) {
-	fmt.Printf("Plan: begin a new log on log %v of cluster %s, as it was at position %d, at %s.\n\n", p.Log, p.Cluster, p.Target, showUnixNanos(p.Time))
-	fmt.Printf("Kept: the books at position %d, and the %d records after it: %s to download.\n", p.From, p.Target-p.From, showBytes(p.Bytes()))
-	fmt.Printf("Kept: the latest archived revocations and members %v, and the archive %s.\n", p.Roster.Members.Ints(), p.Settings.Archive.URL)
-	fmt.Print(describeKeptAddresses(new(p.Settings.Directory.Locations())))
-	for _, err := range p.PassedOver {
-		fmt.Printf("Lost: any change of revocations, members or addresses that only this snapshot had: %v.\n", err)
-	}
-	if p.End() > p.Target {
-		fmt.Printf("Undone: %d payments, among positions %d to %d. Their ids can run again. --export FILE lists them.\n", p.UndonePayments, p.Target+1, p.End())
-	}
-	for _, err := range p.Uncounted {
-		fmt.Printf("Undone, but not counted: %v.\n", err)
-	}
-	fmt.Printf("Lost: any write after position %d, where the archive ends, even if it was acknowledged.\n", p.End())
-	fmt.Println("Refused from then on: the old disks, and every client or reader that names the old log.")
+// An undoneEntry names its log, because the logs on either side of a restore have the same positions.
+type undoneEntry struct {
+	entry
+	LogID string `json:"log_id"`
 }
 
 // export leaves a whole file or none.
@@ -94,14 +84,21 @@ func (v *restoreVerb) export(ctx context.Context, plan *restore.Plan) error {
 		return err
 	}
 	out := bufio.NewWriter(file)
+	undone := append([]restore.Undone{plan.Undone}, plan.Later...)
+	var total int64
+	for _, u := range undone {
+		total += u.Records()
+	}
 	var count atomic.Int64
-	stop := reportProgress(func() string { return fmt.Sprintf("Exported %d of %d records.", count.Load(), plan.End()-plan.Target) })
-	err = withScratch(func(scratch *blob.Store) error {
-		return plan.Export(ctx, scratch, func(r *ledger.Record) error {
-			count.Add(1)
-			return format{JSON: true}.print(out, entryOf(client.RecordOf(r)))
+	stop := reportProgress(func() string { return fmt.Sprintf("Exported %d of %d records.", count.Load(), total) })
+	for i := 0; i < len(undone) && err == nil; i++ {
+		err = withScratch(func(scratch *blob.Store) error {
+			return undone[i].Export(ctx, scratch, func(r *ledger.Record) error {
+				count.Add(1)
+				return format{JSON: true}.print(out, undoneEntry{entryOf(client.RecordOf(r)), undone[i].Log.String()})
+			})
 		})
-	})
+	}
 	stop()
 	if err := errors.Join(err, out.Flush(), file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(v.Export))

@@ -50,7 +50,7 @@ type census struct {
 
 func (v *salvageVerb) newCensus(plan *salvage.Plan, label datadir.Label) (*census, error) {
 	c := &census{
-		cluster: label.Cluster, own: label.Slot, without: v.Without, slots: plan.End.Roster.Slots(),
+		cluster: label.Cluster, own: label.Slot, without: v.Without, slots: plan.Membership().Slots(),
 		addresses: map[string]vsr.SlotSet{}, peers: map[string]vsr.SlotSet{},
 	}
 	if v.Config != "" || len(v.Address) == 0 {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/order"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
@@ -37,8 +38,16 @@ type Origin struct {
 	// Predecessor is the log that this one was restored or salvaged from, if any. The two share the positions through Shared.
 	Predecessor string         `json:"predecessor,omitempty"`
 	Shared      order.Position `json:"shared,omitempty"`
+	// Earlier continues the chain from that predecessor, which may never have reached the bucket. It is empty before cluster version 6.
+	Earlier []Link `json:"earlier,omitempty"`
 	// Inherits is the last position that earlier logs must account for; see absence.go. Origins from before cluster version 6 may lack it.
 	Inherits *order.Position `json:"inherits,omitempty"`
+}
+
+// A Link is a [Relative], as an origin stores it.
+type Link struct {
+	Log    string         `json:"log"`
+	Shared order.Position `json:"shared"`
 }
 
 func (a Archive) originName() string { return logsDir + "/" + a.Log.String() }
@@ -60,6 +69,8 @@ type Segment struct {
 	Payments  int64         `json:"payments"`   // how many of the records have moved money
 	// IDSeconds are a few inclusive ranges of Unix seconds, in order. Every UUIDv7 id in the segment is dated in one of them.
 	IDSeconds [][2]int64 `json:"id_seconds"`
+	// Changes took effect between the previous record and this segment's first. There are none before cluster version 6.
+	Changes statemachine.Timeline `json:"changes,omitempty"`
 }
 
 // Listing returns the segment as a manifest lists it.
@@ -119,7 +130,7 @@ func (a Archive) momentName(dir string, m Moment) string {
 const (
 	descriptorFormat   = "ledgerlog archive 1\n"
 	checksumLineBytes  = 2*sha256.Size + 1
-	maxDescriptorBytes = 64 << 10
+	maxDescriptorBytes = 1 << 20
 )
 
 func encodeDescriptor(name string, fields any) []byte {

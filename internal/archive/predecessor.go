@@ -16,6 +16,14 @@ type Relative struct {
 	Shared order.Position
 }
 
+// ExtendChain adds the predecessor of a chain's last log. No log shares more with that predecessor than with a nearer one.
+func ExtendChain(chain []Relative, next Relative) []Relative {
+	if len(chain) > 0 {
+		next.Shared = min(next.Shared, chain[len(chain)-1].Shared)
+	}
+	return append(chain, next)
+}
+
 // predecessors follows the chain of origins, from the nearest log on. With an error, it returns the chain so far.
 func (a Archive) predecessors(ctx context.Context) (chain []Relative, _ error) {
 	for {
@@ -23,14 +31,13 @@ func (a Archive) predecessors(ctx context.Context) (chain []Relative, _ error) {
 		if err != nil && !errors.Is(err, bucket.ErrMissing) {
 			return chain, err
 		}
-		log, ok := parseLog(origin.Predecessor)
-		if !ok {
-			return chain, nil
+		for _, next := range append([]Link{{origin.Predecessor, origin.Shared}}, origin.Earlier...) {
+			log, ok := parseLog(next.Log)
+			if !ok {
+				return chain, nil
+			}
+			chain, a.Log = ExtendChain(chain, Relative{log, next.Shared}), log
 		}
-		if len(chain) > 0 {
-			origin.Shared = min(origin.Shared, chain[len(chain)-1].Shared)
-		}
-		chain, a.Log = append(chain, Relative{log, origin.Shared}), log
 	}
 }
 

@@ -73,6 +73,13 @@ func (v Inventory) PlanPruning(ctx context.Context, keep Point) (Pruning, error)
 	for _, end := range before(v.batches, v.Snapshots[p.Snapshots]) {
 		p.stages[2] = append(p.stages[2], v.momentName(batchesDir, end))
 	}
+	superseded, _, err := v.Accesses(ctx)
+	if err != nil {
+		return p, err
+	}
+	for _, at := range superseded {
+		p.stages[2] = append(p.stages[2], v.momentName(accessDir, at))
+	}
 	old := v.Overlapping(Range{1, p.Through})
 	segments, errs := v.Describe(ctx, old)
 	for i, r := range old {

@@ -63,6 +63,9 @@ func (v Inventory) Verify(ctx context.Context, scratch *blob.Store, reached func
 	if err := w.note(err); err != nil {
 		return w.Report, err
 	}
+	if err := w.note(v.checkNewestAccess(ctx)); err != nil {
+		return w.Report, err
+	}
 	w.replay, err = v.Load(ctx, scratch, &checkpoint.Manifest{Oldest: 1})
 	for segments, snapshots := v.Segments, v.Snapshots; err == nil && len(segments)+len(snapshots) > 0; {
 		if len(segments) == 0 || len(snapshots) > 0 && snapshots[0].Position < segments[0].Last {

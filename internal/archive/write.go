@@ -12,6 +12,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
 	"github.com/ledgerlog/ledgerlog/internal/order"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 	"github.com/ledgerlog/ledgerlog/internal/work"
@@ -130,8 +131,8 @@ func (a Archive) Begin(ctx context.Context, origin Origin) (Origin, error) {
 }
 
 // PublishSegments verifies the uploaded blobs of some consecutive segments, and writes their descriptors in order.
-// It reads so many blobs side by side.
-func (a Archive) PublishSegments(ctx context.Context, segments []checkpoint.Segment, streams int) error {
+// It reads so many blobs side by side. Each descriptor gets those changes that came just before its segment.
+func (a Archive) PublishSegments(ctx context.Context, segments []checkpoint.Segment, streams int, changes ...statemachine.Terms) error {
 	if len(segments) == 0 {
 		return nil
 	}
@@ -146,6 +147,7 @@ func (a Archive) PublishSegments(ctx context.Context, segments []checkpoint.Segm
 			return err
 		}
 		for _, s := range described {
+			s.Changes = statemachine.Timeline(changes).At(s.First - 1)
 			if err := a.publishSegment(ctx, s, published); err != nil {
 				return err
 			}

@@ -206,7 +206,9 @@ func (m *migration) execute(revoked statemachine.Revocations) error {
 	if err := m.set(settings, now); err != nil {
 		return err
 	}
-	return salvage.BeginLog(m.machine, m.Log, m.old.Head.View, statemachine.Predecessor{Log: m.old.Log, Position: m.machine.Last()})
+	migrated := m.machine.State()
+	predecessor := statemachine.Predecessor{Log: m.old.Log, Position: migrated.Position}
+	return salvage.BeginLog(m.machine, m.Log, m.old.Head.View, predecessor, salvage.PresentOf(migrated.Applied.Roster, migrated.Settings))
 }
 
 // index builds the id index, which also checks that every record can be decoded.

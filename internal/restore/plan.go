@@ -1,7 +1,7 @@
-// Package restore is point-in-time recovery: it makes a data directory from an archive, as of any archived position.
+// Package restore is point-in-time recovery: it makes a data directory from an archive, as of any archived point.
 //
-// It downloads the last snapshot up to that position, and redoes the later records, as a restart does up to a
-// bookmark. What comes afterwards forks from the old log, so the directory gets a new log, as in package salvage.
+// It downloads the last snapshot up to that point, and redoes the later records and changes of terms.
+// What comes afterwards forks from the old log, so the directory gets a new log, as in package salvage.
 //
 // Start reading at [NewPlan], and then [Plan.Run].
 package restore
@@ -15,8 +15,8 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/salvage"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
-	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -29,21 +29,21 @@ type Plan struct {
 	Time    int64           // at which the log ended at Target, in Unix nanoseconds
 	From    ledger.Position // of the snapshot that is rolled forward; zero for the empty log
 
-	// Settings are those of that snapshot, but for the revocations, addresses and archive. Those
-	// and the Roster are the newest snapshot's, so that a restore lets no revoked certificate back in.
-	Settings statemachine.Settings
-	Roster   vsr.Roster
-	// PassedOver says why any newer snapshots could not give those.
+	// Settings has the [statemachine.Settings.Limits] at the target, and Latest has those that the cluster had last.
+	Settings, Latest statemachine.Settings
+	// Present is what the new log takes from the end of the archive.
+	salvage.Present
+	// PassedOver names the lost objects that may have held a later Present, or a change of settings just after Target.
 	PassedOver []error
 
-	// UndonePayments counts the archived operations after Target that moved money.
-	UndonePayments int64
-	// Uncounted says why any others could not be counted. The restore needs none of those objects.
-	Uncounted []error
+	Undone Undone   // of this log
+	Later  []Undone // of each log to which the cluster has moved on since, in order
 
-	point        archive.Point
-	base, newest *checkpoint.Manifest
-	redone       []checkpoint.Segment // from base through the one that holds Target
+	point   archive.Point
+	view    vsr.View // the highest that is archived
+	base    *checkpoint.Manifest
+	redone  []checkpoint.Segment  // from base through the one that holds Target
+	changes statemachine.Timeline // from base through point
 }
 
 // NewPlan reads an archive, and changes nothing. It uses no snapshot after maxFrom.
@@ -61,8 +61,16 @@ func NewPlan(ctx context.Context, v archive.Inventory, to archive.Target, maxFro
 	if err != nil {
 		return nil, err
 	}
-	p.Cluster = origin.Cluster
-	if err := p.chooseSnapshot(ctx, maxFrom); err != nil {
+	s, err := takeSurvey(ctx, v, 0)
+	if err != nil {
+		return nil, err
+	}
+	if len(s.lost) > 0 && (maxFrom > v.End() || s.own.snapshot == nil) {
+		return nil, s.lost[0]
+	}
+	p.Cluster, p.Present, p.Latest, p.PassedOver, p.view = origin.Cluster, s.present, s.limits, s.lost, s.own.base.View
+	snapshots := s.own.intactSnapshots()
+	if err := p.chooseSnapshot(ctx, snapshots, maxFrom); err != nil {
 		return nil, err
 	}
 	if err := p.findSegments(ctx, origin); err != nil {
@@ -71,43 +79,35 @@ func NewPlan(ctx context.Context, v archive.Inventory, to archive.Target, maxFro
 	if err := p.scanLastSegment(ctx); err != nil {
 		return nil, err
 	}
-	return p, p.countUndone(ctx)
+	if err := p.findTerms(ctx, snapshots); err != nil {
+		return nil, err
+	}
+	if p.Undone, err = s.own.undoneAfter(ctx, p.Target); err != nil {
+		return nil, err
+	}
+	p.Later, err = s.undoneLater(ctx)
+	return p, err
 }
 
-func (p *Plan) chooseSnapshot(ctx context.Context, maxFrom ledger.Position) (err error) {
-	for _, at := range slices.Backward(p.Snapshots) {
-		if _, p.newest, err = p.ManifestAt(ctx, at); !archive.IsLost(err) || maxFrom > p.End() {
-			break
-		}
-		p.PassedOver = append(p.PassedOver, err)
-	}
-	if err != nil {
-		return err
-	}
-	start := p.point
+func (p *Plan) chooseSnapshot(ctx context.Context, snapshots []archive.Moment, maxFrom ledger.Position) error {
+	start, intact := p.point, p.Inventory
 	if maxFrom < start.Position {
 		start = archive.Point{Position: maxFrom}
 	}
-	included, err := p.SnapshotsUpTo(ctx, start)
+	intact.Snapshots = snapshots
+	usable, err := intact.SnapshotsUpTo(ctx, start)
 	if err != nil {
 		return err
 	}
-	usable := min(len(included), len(p.Snapshots)-len(p.PassedOver))
-	if _, p.base, err = p.ManifestAt(ctx, p.Snapshots[max(usable-1, 0)]); err != nil {
+	if _, p.base, err = p.ManifestAt(ctx, snapshots[max(len(usable)-1, 0)]); err != nil {
 		return err
 	}
-	if usable == 0 {
+	if len(usable) == 0 {
 		p.base = &checkpoint.Manifest{Base: p.base.Base, Settings: p.base.Settings, Oldest: 1}
+		p.base.Base.Time, p.base.Base.Age = 0, 0
 	}
 	p.From, p.Time = p.base.End()-1, p.base.Base.Time
-	p.Roster = p.newest.Base.Roster
-	p.Roster.Version = p.base.Base.Roster.Version
-	if p.Settings, err = statemachine.DecodeSettings(p.base.Settings); err != nil {
-		return err
-	}
-	latest, err := statemachine.DecodeSettings(p.newest.Settings)
-	p.Settings.Revoked, p.Settings.Directory, p.Settings.Archive = latest.Revoked, latest.Directory, latest.Archive
-	return err
+	return nil
 }
 
 func (p *Plan) findSegments(ctx context.Context, origin archive.Origin) error {
@@ -123,16 +123,20 @@ func (p *Plan) findSegments(ctx context.Context, origin archive.Origin) error {
 		if p.Target <= origin.Shared {
 			advice += fmt.Sprintf("; log %s has the same history up to there, and its archive may reach further back", origin.Predecessor)
 		}
-		return fmt.Errorf("position %d cannot be restored, because positions %d to %d were pruned or never archived%s", p.Target, hole.First, hole.Last, advice)
+		target := fmt.Sprintf("position %d", p.Target)
+		if p.point.Time != 0 {
+			target = "that time"
+		}
+		return fmt.Errorf("%s cannot be restored, because positions %d to %d were pruned or never archived%s", target, hole.First, hole.Last, advice)
 	}
 	segments, errs := p.Describe(ctx, p.Overlapping(needed))
 	for _, s := range segments {
-		p.redone = append(p.redone, s.Listing())
+		p.redone, p.changes = append(p.redone, s.Listing()), append(p.changes, s.Changes...)
 	}
 	return cmp.Or(errs...)
 }
 
-// scanLastSegment finds the target's time, and counts the payments that follow the target in its segment.
+// scanLastSegment finds the target's time.
 func (p *Plan) scanLastSegment(ctx context.Context) error {
 	if len(p.redone) == 0 {
 		return nil
@@ -145,32 +149,52 @@ func (p *Plan) scanLastSegment(ctx context.Context) error {
 			}
 			if r.Position <= p.Target {
 				p.Time = r.Time
-			} else if archive.IsPayment(&r.Record) {
-				p.UndonePayments++
 			}
 		}
 		return nil
 	})
 }
 
-func (p *Plan) undone() archive.Range { return archive.Range{First: p.Target + 1, Last: p.End()} }
+// findTerms completes the changes of terms between the snapshot and the target.
+func (p *Plan) findTerms(ctx context.Context, snapshots []archive.Moment) error {
+	p.point.Position = p.Target
+	last, err := p.changesAtTarget(ctx, snapshots)
+	if archive.IsLost(err) && p.point.Time == 0 {
+		p.PassedOver = append(p.PassedOver, err) // the log also ended at this position before those changes
+	} else if err != nil {
+		return err
+	}
+	p.changes = slices.DeleteFunc(append(p.changes, last...), func(t statemachine.Terms) bool {
+		inSnapshot := p.base.Base.Time != 0 && t.Time <= p.base.Base.Time
+		return inSnapshot || !p.point.Includes(t.Position, t.Time)
+	})
+	encoded := p.base.Settings
+	if n := len(p.changes); n > 0 {
+		encoded, p.Time = p.changes[n-1].Limits, max(p.Time, p.changes[n-1].Time)
+	}
+	settings, err := statemachine.DecodeSettings(encoded)
+	p.Settings = settings.Limits()
+	return err
+}
 
-func (p *Plan) countUndone(ctx context.Context) error {
-	whole := slices.DeleteFunc(p.Overlapping(p.undone()), func(r archive.Range) bool { return r.First <= p.Target })
-	segments, errs := p.Describe(ctx, whole)
-	for i, err := range errs {
-		if archive.IsLost(err) {
-			p.Uncounted = append(p.Uncounted, err)
-		} else if err != nil {
-			return err
+// changesAtTarget returns the changes that followed the target's record. The next segment has all of them, and a snapshot has those so far.
+func (p *Plan) changesAtTarget(ctx context.Context, snapshots []archive.Moment) (statemachine.Timeline, error) {
+	if i := slices.IndexFunc(p.Segments, func(r archive.Range) bool { return r.First == p.Target+1 }); i >= 0 {
+		next, err := p.Segment(ctx, p.Segments[i])
+		return next.Changes, err
+	}
+	for _, at := range slices.Backward(snapshots) {
+		if at.Position != p.Target {
+			continue
 		}
-		p.UndonePayments += segments[i].Payments
+		_, m, err := p.ManifestAt(ctx, at)
+		if err != nil {
+			return nil, err
+		}
+		timeline, err := statemachine.TimelineOf(m)
+		return timeline.At(p.Target), err
 	}
-	for _, hole := range archive.Holes(p.undone(), p.Segments) {
-		given := fmt.Errorf("positions %d to %d are %w", hole.First, hole.Last, archive.ErrNotArchived)
-		p.Uncounted = append(p.Uncounted, cmp.Or(errors.Join(p.Losses(hole)...), given))
-	}
-	return nil
+	return nil, nil
 }
 
 // Bytes returns how much the restore downloads.
@@ -180,44 +204,4 @@ func (p *Plan) Bytes() int64 {
 		total += s.Size
 	}
 	return total
-}
-
-// Export passes visit every archived record after the target, in order. The scratch store needs room for the newest snapshot's accounts.
-func (p *Plan) Export(ctx context.Context, scratch *blob.Store, visit func(*ledger.Record) error) error {
-	if len(p.Uncounted) > 0 {
-		return errors.Join(p.Uncounted...)
-	}
-	replay, err := p.Load(ctx, scratch, p.newest)
-	if err != nil {
-		return err
-	}
-	// Records name accounts by their ordinals, and an account may have been opened after the newest snapshot.
-	for _, r := range p.Overlapping(archive.Range{First: min(p.Target+1, p.newest.End()), Last: p.End()}) {
-		s, err := p.Segment(ctx, r)
-		if err != nil {
-			return err
-		}
-		if err := p.Scan(ctx, s.Listing(), func(block []ledger.StoredRecord) error { return p.exportBlock(replay, block, visit) }); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (p *Plan) exportBlock(replay *statemachine.Replay, block []ledger.StoredRecord, visit func(*ledger.Record) error) error {
-	if block[0].Position >= p.newest.End() {
-		if err := replay.Apply(slices.Clone(block)); err != nil {
-			return err
-		}
-	}
-	for i := range block {
-		if r := &block[i]; r.Position <= p.Target {
-			continue
-		} else if !r.Expand(replay.Directory()) {
-			return fmt.Errorf("position %d names an account that does not exist", r.Position)
-		} else if err := visit(&r.Record); err != nil {
-			return err
-		}
-	}
-	return nil
 }

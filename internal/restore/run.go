@@ -33,8 +33,8 @@ type Options struct {
 
 // CheckSlot returns an error unless a slot could found the restored cluster.
 func (p *Plan) CheckSlot(slot vsr.Slot) error {
-	if slot >= vsr.MaxSlots || !p.Roster.Members.Has(slot) {
-		return fmt.Errorf("replica %d is no member of the cluster: choose one of %v", slot, p.Roster.Members.Ints())
+	if slot >= vsr.MaxSlots || !p.Members.Has(slot) {
+		return fmt.Errorf("replica %d is no member of the cluster: choose one of %v", slot, p.Members.Ints())
 	}
 	return nil
 }
@@ -55,15 +55,14 @@ func (p *Plan) Run(ctx context.Context, disk vfs.FS, o Options) error {
 	if err != nil {
 		return err
 	}
-	view := p.newest.Base.View
 	if err = p.rollForward(ctx, machine, o); err == nil {
-		err = salvage.BeginLog(machine, o.Log, view, statemachine.Predecessor{Log: p.Log, Position: p.Target})
+		err = salvage.BeginLog(machine, o.Log, p.view, statemachine.Predecessor{Log: p.Log, Position: p.Target}, p.Present)
 	}
 	base := machine.State().Applied
 	if err := errors.Join(err, machine.Close()); err != nil {
 		return err
 	}
-	if err := salvage.ResetLog(disk, base, view); err != nil {
+	if err := salvage.ResetLog(disk, base, p.view); err != nil {
 		return err
 	}
 	return datadir.EndRestore(disk, p.Cluster, o.Slot, base.Roster.Version)
@@ -82,7 +81,6 @@ func (p *Plan) placeSnapshot(ctx context.Context, disk vfs.FS, o Options) error 
 		return err
 	}
 	m := *p.base
-	m.Settings, m.Base.Roster = p.Settings.Encode(), p.Roster
 	m.Base.Roster.Log = o.Log
 	ref, err := blobs.Put(m.Encode(), blob.MaxChunkBytes)
 	if err := errors.Join(err, disk.MkdirAll(checkpoint.Dir), checkpoint.Sweep(disk, nil)); err != nil {
@@ -146,7 +144,10 @@ func (p *Plan) rollForward(ctx context.Context, machine *statemachine.Machine, o
 		return nil
 	})
 	group.Go(func() error { return index(ctx, machine, &unfinished) })
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return machine.RedoTerms(p.changes, slices.Concat(p.base.Held(), p.redone))
 }
 
 // readAhead is double buffering. It sends each blob's contents, which are valid until the next are received.

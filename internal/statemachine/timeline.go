@@ -25,8 +25,8 @@ type Terms struct {
 
 // A Timeline is a change log of the terms, oldest first. With the records, it lets a restore reach any point between two snapshots.
 //
-// The state's timeline has the terms in force, and every change since the last expired record. So each replica that
-// retains a segment describes that segment alike. It is empty without [Rules.KeepsTimeline], and its elements never change.
+// The state's timeline has the terms in force, and every change since the last thinned record. So each replica that
+// holds a segment describes that segment alike. It is empty without [Rules.KeepsTimeline], and its elements never change.
 type Timeline []Terms
 
 // maxTermsAtPosition keeps the changes between two segments within one descriptor of the archive. Any further change replaces the last.
@@ -68,7 +68,7 @@ func (t Timeline) with(next Terms) Timeline {
 	return append(slices.Clip(t), next)
 }
 
-// noteTerms adds the terms in force to the timeline, if they have changed, and forgets what has expired.
+// noteTerms adds the terms in force to the timeline, if they have changed, and forgets those of thinned history.
 func (s *replicatedState) noteTerms(after ledger.Position, time int64) {
 	if !s.rules().KeepsTimeline {
 		return
@@ -78,7 +78,7 @@ func (s *replicatedState) noteTerms(after ledger.Position, time int64) {
 		Position: after, Time: time, Version: s.applied.Roster.Version, Limits: s.settings.Limits().Encode(),
 		ClosedThrough: max(s.timeline.last().ClosedThrough, history.FirstRecord()-1), // a restored log holds records whose seconds are closed
 	})
-	s.timeline = t[min(t.countBefore(history.Oldest()-1), len(t)-1):]
+	s.timeline = t[min(t.countBefore(history.FirstRecord()-1), len(t)-1):]
 }
 
 func (t Timeline) append(b []byte) []byte {

@@ -65,8 +65,8 @@ func (j *job) run(ctx context.Context, buckets *buckets, result *Message) (err e
 	return err
 }
 
-// snapshotDue reports whether a checkpoint should become a snapshot. Records don't show changes of settings,
-// so each change needs a snapshot. So does a gap, across which no restore can redo.
+// snapshotDue reports whether a checkpoint should become a snapshot. Segments don't show revocations or addresses,
+// so a change of settings needs a snapshot. So does a gap, across which no restore can redo.
 func (c *Config) snapshotDue(p *statemachine.ArchiveProgress, at vsr.Base, settingsVersion uint64) bool {
 	last := &p.Snapshot
 	outdated := settingsVersion > last.SettingsVersion || at.Age-last.Age >= c.SnapshotInterval
@@ -135,14 +135,21 @@ func (j *job) findMark(ctx context.Context) (uint64, error) {
 		return mark, nil // the audit has checked it
 	}
 	origin := archive.Origin{Mark: j.freshMark, Cluster: j.config.Cluster}
-	if before := j.settings.Predecessor; before != (statemachine.Predecessor{}) {
-		origin.Predecessor, origin.Shared = before.Log.String(), before.Position
-		inherits, err := j.archive.Inheritable(ctx, []archive.Relative{{Log: before.Log, Shared: before.Position}})
+	var chain []archive.Relative
+	for _, before := range j.settings.Predecessors() {
+		chain = archive.ExtendChain(chain, archive.Relative{Log: before.Log, Shared: before.Position})
+	}
+	if len(chain) > 0 {
+		origin.Predecessor, origin.Shared = chain[0].Log.String(), chain[0].Shared
+		for _, earlier := range chain[1:] {
+			origin.Earlier = append(origin.Earlier, archive.Link{Log: earlier.Log.String(), Shared: earlier.Shared})
+		}
+		inherits, err := j.archive.Inheritable(ctx, chain)
 		if err != nil {
 			return 0, err
 		}
 		if inherits == 0 && j.order.Progress.Serial == 0 {
-			inherits = before.Position // the URL came with the history, so the bucket should have had that history
+			inherits = origin.Shared // the URL came with the history, so the bucket should have had that history
 		}
 		origin.Inherits = &inherits
 	}
@@ -227,7 +234,7 @@ func (j *job) verify(ctx context.Context, own *checkpoint.Manifest) (after state
 			return after, err
 		}
 	}
-	if err := j.archive.PublishSegments(ctx, segments, j.streams(batch)); err != nil {
+	if err := j.publishSegments(ctx, own, segments); err != nil {
 		return after, err
 	}
 	end := archive.Moment{Position: after.Through}
@@ -238,6 +245,21 @@ func (j *job) verify(ctx context.Context, own *checkpoint.Manifest) (after state
 		end = archive.Moment{Position: after.Snapshot.Position, Entry: after.Snapshot.Entry}
 	}
 	return after, j.archive.EndBatch(ctx, end)
+}
+
+// publishSegments writes the descriptors of some segments, and with them all that a restore needs beyond the last snapshot.
+func (j *job) publishSegments(ctx context.Context, own *checkpoint.Manifest, segments []checkpoint.Segment) error {
+	settings, settingsErr := statemachine.DecodeSettings(own.Settings)
+	timeline, timelineErr := statemachine.TimelineOf(own)
+	if err := cmp.Or(settingsErr, timelineErr); err != nil {
+		return err
+	}
+	if j.order.Batch.Hurried && settings.Version > j.order.Progress.Snapshot.SettingsVersion {
+		if err := j.archive.PublishAccess(ctx, own); err != nil {
+			return err
+		}
+	}
+	return j.archive.PublishSegments(ctx, segments, j.streams(j.order.Batch), timeline...)
 }
 
 // publishGap gives up the history before a position that has expired unarchived.

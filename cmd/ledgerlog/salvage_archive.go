@@ -1,0 +1,58 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/ledgerlog/ledgerlog/internal/archive"
+	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
+	"github.com/ledgerlog/ledgerlog/internal/restore"
+	"github.com/ledgerlog/ledgerlog/internal/salvage"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+)
+
+// checkArchive prints how the archive compares with the disk, and refuses a salvage that would lose what the archive holds.
+// It returns the revocations that the disk lacks. A bucket may be lost with the disks, so one that cannot be read stops nothing.
+func (v *salvageVerb) checkArchive(ctx context.Context, plan *salvage.Plan) (revoked statemachine.Revocations, _ error) {
+	url := plan.Archive.URL
+	if url == "" {
+		return revoked, nil
+	}
+	found, surplus, err := compareWithArchive(ctx, plan)
+	if ctx.Err() != nil {
+		return revoked, errInterrupted
+	}
+	if err := errors.Join(append(surplus.Lost, err)...); err != nil {
+		fmt.Printf("Unchecked: the archive %s may hold more than this disk, and a restore would then lose less. It cannot be read: %v.\n", url, err)
+	}
+	if surplus.Writes {
+		fmt.Printf("Lost: writes that this disk lacks, and that the archive holds. The archive reaches position %d.\n", found.End())
+	}
+	newest := plan.Old
+	for _, u := range surplus.Later {
+		fmt.Printf("Lost: %s.\n", describeLaterLog(u))
+		newest = u.Log
+	}
+	if ahead := surplus.Writes || len(surplus.Later) > 0; ahead && !v.BehindArchive {
+		return revoked, fmt.Errorf("the archive holds more than this disk: salvage a better survivor, or see `ledgerlog restore --from '%s' --log %v --to latest`; "+
+			"to give those writes up, add --behind-archive", url, newest)
+	}
+	return surplus.Revoked, nil
+}
+
+func compareWithArchive(ctx context.Context, plan *salvage.Plan) (found archive.Inventory, surplus restore.Surplus, err error) {
+	a := archive.Archive{Log: plan.Old}
+	if a.Bucket, err = bucket.Open(plan.Archive.URL); err != nil {
+		return found, surplus, err
+	}
+	if plan.Archive.Progress.Mark != 0 { // the log has been archived, so an empty bucket proves nothing
+		if _, err := a.Origin(ctx); err != nil {
+			return found, surplus, err
+		}
+	}
+	if found, err = a.TakeInventory(ctx); err == nil {
+		surplus, err = restore.FindSurplus(ctx, found, plan)
+	}
+	return found, surplus, err
+}

@@ -1,0 +1,51 @@
+package salvage
+
+import (
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// Every new log on old history begins here, whether by a restore, a salvage or a migration. It inherits:
+//
+//	from the point where it forks   accounts, holds, cuts, history, kept receipts, and the [statemachine.Terms]
+//	from the [Present]              revocations, members, addresses and the archive's URL
+//	from the old log, plus that log the chain of predecessors
+//	nothing of                      the log's id, its seats, the version of its settings, and the archive's progress
+
+// The Present is the latest that is known of the cluster around a log. Going back in
+// history must not let a revoked key in, or look for machines that have been replaced.
+type Present struct {
+	Members, Standbys vsr.SlotSet
+	Directory         statemachine.Directory
+	Revoked           statemachine.Revocations
+	ArchiveURL        string
+}
+
+// PresentOf returns the part of a log's state that belongs to the present.
+func PresentOf(roster vsr.Roster, settings statemachine.Settings) Present {
+	return Present{roster.Members, roster.Standbys, settings.Directory, settings.Revoked, settings.Archive.URL}
+}
+
+// BeginLog executes the entries that begin a new log on a machine's state.
+func BeginLog(machine *statemachine.Machine, id vsr.LogID, view vsr.View, predecessor statemachine.Predecessor, present Present) error {
+	state := machine.State()
+	if state.Applied.Index == 0 {
+		return ErrNoLog
+	}
+	rules := statemachine.ThisRelease().At(state.Applied.Roster.Version)
+	settings := state.Settings.Continuing(predecessor, rules)
+	settings.Directory, settings.Revoked, settings.Archive.URL = present.Directory, present.Revoked, present.ArchiveURL
+	roster := state.Applied.Roster.Vacated()
+	roster.Members, roster.Standbys = present.Members, present.Standbys
+	roster.Log = id
+	if err := executeNew(machine, vsr.Entry{Kind: vsr.KindFounding, Roster: &roster}, view, settings.Encode()); err != nil {
+		return err
+	}
+	// A restart falls back on the checkpoint before the newest. Both must be of the new log.
+	for range 2 {
+		if err := executeNew(machine, vsr.Entry{Kind: rules.CheckpointKind}, view, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,17 @@
+# A second restore let a revoked certificate move money again
+
+**Status: fixed.**
+
+**Found by** an independent check of the archive.
+
+**How it showed.** Log A was restored as B, in which a leaked key was revoked and backed up. That restore had not gone back far enough, so A was restored again. The key worked, and the plan named neither B nor its payments.
+
+**Cause.** A restore took "the latest" revocations, members and addresses from the chosen log alone.
+
+**Fix.** It now reads [every related log in the bucket](../restore-to-a-point.md#the-present). The plan names each log that ran later, with its payments, and `--export` lists those payments with the log's id.
+
+The same mistake had a second case. No snapshot is made while a backlog is archived, so a cluster that was lost then was restored with payments, but without the revocations that preceded them. A batch of a backlog now writes the revocations and members first.
+
+**Test.** `TestASecondRestoreTakesThePresentFromTheLaterLogAndNamesItsPayments`, `TestASuccessorsRevocationCountsEvenIfItsClocksAreBehind`, `TestAnotherBranchNeitherRevivesNorLiftsARevocation` and `TestABacklogIsNotRestoredWithoutItsRevocations`.
+
+**Cost.** A name that only another log has unrevoked is revoked again.
