@@ -91,7 +91,7 @@ func (s *Server) readStatement(ctx context.Context, memory *reservation, seen *p
 	err = s.inSteps(ctx, memory.tenant, func(v *history.View) (done bool, records int, err error) {
 		before := len(statement.Lines)
 		done, err = statement.Step(v)
-		return done || statement.MayEnd() && time.Since(began) > statementPageTime, len(statement.Lines) - before, err
+		return done || statement.MayEnd() && time.Since(began) > statementPageTime, max(len(statement.Lines)-before, 0), err
 	})
 	if err != nil {
 		return statementPage{}, err

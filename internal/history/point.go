@@ -70,6 +70,9 @@ func (v *View) searchTime(time int64, end ledger.Position) (ledger.Position, err
 	}
 	start := min(v.Retained.Oldest(), end+1)
 	found, certain, err := v.searchBetween(time, start, end+1)
+	if !certain && err == nil {
+		certain, err = v.Retained.ExpiredBefore(time)
+	}
 	if certain || err != nil {
 		return found, err
 	}

@@ -72,6 +72,7 @@ type Statement struct {
 	from, through Point
 	onlyBalance   bool
 	goneBefore    ledger.Position // the default start is no earlier
+	limits        PageLimits      // of a first page
 	room          PageLimits      // what is left of the page
 	phase         phase
 
@@ -91,7 +92,7 @@ const (
 // begins at the oldest position that the replicas retain, and ends with the anchor. One that ends before that
 // position begins where the archive does.
 func NewStatement(anchor Anchor, from, through Point, limits PageLimits) *Statement {
-	return &Statement{anchor: anchor, from: from, through: through, room: limits}
+	return &Statement{anchor: anchor, from: from, through: through, limits: limits, room: limits}
 }
 
 // ResumeStatement begins a later page.
@@ -126,6 +127,7 @@ func (s *Statement) Step(v *View) (done bool, err error) {
 	}
 	if expired, ok := errors.AsType[*storage.ExpiredError](err); ok && s.mayStartAt(expired.Oldest) {
 		s.phase, s.goneBefore = locating, expired.Oldest
+		s.Lines, s.room = nil, s.limits // no caller has seen them
 		return false, nil
 	}
 	done = err == nil && s.phase == listing && (s.Finished() || s.full())
@@ -142,7 +144,7 @@ func (s *Statement) full() bool { return s.room.Lines <= 0 || s.room.Bytes <= 0 
 
 // mayStartAt reports whether a statement that has found history gone before a position can begin again from there.
 func (s *Statement) mayStartAt(p ledger.Position) bool {
-	free := s.from.kind == unset && !s.onlyBalance && len(s.Lines) == 0
+	free := s.from.kind == unset && !s.onlyBalance
 	return free && s.goneBefore < p && p <= s.Through+1
 }
 

@@ -50,7 +50,8 @@ func sameLine(a, b Line) bool {
 func (f *fixture) refusedAsGone(err error, point Point, first, oldest ledger.Position) bool {
 	f.Helper()
 	expired, refused := errors.AsType[*storage.ExpiredError](err)
-	unknowable := first == oldest && oldest > 1 && point.kind == byTime && point.time < f.records[oldest-1].Time
+	pruned := 1 < oldest && oldest < f.machine.State().Oldest // nothing has the time of the last pruned record
+	unknowable := first == oldest && pruned && point.kind == byTime && point.time < f.records[oldest-1].Time
 	if refused != (first < oldest || unknowable) || refused && expired.Oldest != oldest || !refused && err != nil {
 		f.Fatalf("a read from %+v, which is position %d, gave %v, and history begins at %d", point, first, err, oldest)
 	}

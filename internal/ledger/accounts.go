@@ -74,6 +74,7 @@ type Accounts struct {
 	amendments vector[amendment] // in the order of the accounts' first amendments
 	holds      holdTable
 	holdBytes  int64  // of all the holds' rows
+	extraLegs  int64  // see [Accounts.ExtraHoldLegs]
 	holdsHash  uint64 // the sum of the holds' hashes
 
 	decision Decision // working memory of Execute and Redo

@@ -38,6 +38,8 @@ func decideCut(c *Context) Outcome {
 // A CutSource is a snapshot from which a cut is first hashed and then encoded, while execution goes on.
 type CutSource struct {
 	*Snapshot
+	ExtraHoldLegs int64 // see [Accounts.ExtraHoldLegs]
+
 	position Position
 	id       ID
 	hashed   int                    // how many holds and accounts have been hashed
@@ -53,7 +55,7 @@ type CutSource struct {
 
 // BeginCut takes the snapshot for a cut.
 func (a *Accounts) BeginCut(at Position, id ID) *CutSource {
-	return &CutSource{Snapshot: a.Snapshot(), position: at, id: id}
+	return &CutSource{Snapshot: a.Snapshot(), ExtraHoldLegs: a.extraLegs, position: at, id: id}
 }
 
 // Hash gives a digest, which has the records before the cut, up to count more of the cut's holds or accounts.

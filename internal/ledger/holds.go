@@ -85,6 +85,7 @@ func (a *Accounts) changeHolds(d *Decision) {
 		*freed = a.holds.remove(&d.hold.id, *freed)
 	}
 	a.holdBytes += sign * int64(len(d.hold.row))
+	a.extraLegs += sign * int64(max(len(d.legs)-1, 0))
 	a.holdsHash += uint64(sign) * d.hold.hash()
 	for _, n := range d.nets {
 		a.changeStanding(n.account, func(s *standing) {
@@ -117,6 +118,9 @@ func (a *Accounts) findHold(id *ID, r *StoredRecord, buffer *[]byte) (openHold, 
 
 // OpenHolds returns how many holds are open.
 func (a *Accounts) OpenHolds() int { return a.holds.heap.length }
+
+// ExtraHoldLegs returns how many legs the open holds have, besides the first of each.
+func (a *Accounts) ExtraHoldLegs() int64 { return a.extraLegs }
 
 // IsOpenHold reports whether a hold with an id is open.
 func (a *Accounts) IsOpenHold(id ID) bool { return a.holds.link(&id) != nil }

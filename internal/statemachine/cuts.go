@@ -18,7 +18,7 @@ import (
 const (
 	// KeptCuts is how many of the latest cuts can be read.
 	KeptCuts = 4
-	// cutRowsPerMillisecond sets the least time from one cut to the next, by the first one's accounts and holds.
+	// cutRowsPerMillisecond sets the least time from one cut to the next, by the accounts and the legs of open holds.
 	// BenchmarkCut shows several times that pace. So cuts can't keep other checkpoints from being written.
 	cutRowsPerMillisecond = 1000
 )
@@ -36,14 +36,23 @@ type cuts struct {
 type cut struct {
 	id                         ledger.ID
 	position, previousPosition ledger.Position
-	nextAllowed                int64 // the earliest time for the next cut, in Unix nanoseconds
+	nextAllowed                int64 // in Unix nanoseconds; see [replicatedState.mayCut]
 	digest, previousDigest     [32]byte
 
 	source *ledger.CutSource // until a checkpoint takes it
 }
 
-// allow reports whether a cut may be made at a time.
-func (c *cuts) allow(time int64) bool { return time >= c.nextAllowed() }
+// mayCut reports whether a cut may be made at a time. A leg takes about as long to hash as an account.
+//
+// The legs that count are those of the present holds. So a stored cut is the same at every
+// cluster version, and a [Replay], which knows no versions, can make it again.
+func (s *replicatedState) mayCut(now int64) bool {
+	allowed := s.cuts.nextAllowed()
+	if s.rules().CountsLegs && len(s.cuts.kept) > 0 {
+		allowed += s.accounts.ExtraHoldLegs() / cutRowsPerMillisecond * int64(time.Millisecond)
+	}
+	return now >= allowed
+}
 
 func (c *cuts) nextAllowed() int64 {
 	if len(c.kept) == 0 {
@@ -98,6 +107,7 @@ func (c *cuts) tables() checkpoint.StateSnapshot {
 		accounts := checkpoint.TableSnapshot{Name: each.accountsTable(), Frozen: true}
 		if source := each.source; source != nil {
 			holds.Rows, holds.Append = source.OpenHolds(), source.AppendHolds
+			holds.ExtraWork = int(source.ExtraHoldLegs)
 			accounts.Rows, accounts.Append = source.Len(), source.AppendAccounts
 		}
 		state.Tables = append(state.Tables, holds, accounts)

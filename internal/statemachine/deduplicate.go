@@ -62,7 +62,7 @@ func (m *Machine) deduplicate(l *lookups, g *group, snap *snapshot) error {
 		return err
 	}
 	for i := range g.ops {
-		snap.spent.refuseIfClosed(&g.ops[i], &l.receipts[i])
+		snap.spent.refuseIfClosed(&g.ops[i], &l.receipts[i], snap.rules)
 	}
 	l.findRepeats(g)
 	return nil

@@ -27,6 +27,23 @@ func (p Past) Last() ledger.Position { return p.snap.history.Last() }
 // Time returns the time of the last entry, in Unix nanoseconds. No record is later.
 func (p Past) Time() int64 { return p.snap.applied.Time }
 
+// ExpiredBefore reports whether all the records that have expired are known to be earlier than a time in Unix nanoseconds.
+func (p Past) ExpiredBefore(time int64) (bool, error) {
+	last := p.Oldest() - 1
+	for snap := p.snap; ; snap = p.m.snapshot.Load() {
+		if last < snap.history.FirstRecord() {
+			thinned := snap.spent.lastThinned
+			return thinned.position >= last && thinned.time < time, nil
+		} else if last > snap.history.Last() {
+			return false, storage.ErrDamaged // a repair has taken the state back
+		}
+		lastTime, err := p.m.timeAt(snap, last)
+		if err == nil || !p.m.expiredSince(snap, err) {
+			return lastTime < time, err
+		}
+	}
+}
+
 // Archive returns the archive's settings, which the caller must not change.
 func (p Past) Archive() *Archive { return &p.snap.settings.Archive }
 

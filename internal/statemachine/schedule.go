@@ -39,7 +39,7 @@ func (s *replicatedState) endEntry(e *groupEntry, checkpointed bool) {
 	s.sealIfDue(checkpointed)
 	s.settings = e.settingsAfter(s.settings)
 	if checkpointed {
-		s.history.Expire(s.settings.actualRetention(s.rules()), s.applied.Age)
+		s.history.Expire(s.retentionNow(), s.applied.Age)
 		s.thin()
 	}
 }
@@ -124,6 +124,7 @@ func (s *replicatedState) scheduleCheckWord() (check uint64) {
 	for _, word := range s.idSchedule() {
 		check ^= uint64(word)
 	}
+	check ^= uint64(s.spent.lastThinned.position) ^ uint64(s.spent.lastThinned.time)
 	return check ^ uint64(s.spent.closed.last) ^ s.settings.hold.checkWord() ^ s.paymentLimits() ^ s.settings.Archive.checkWord()
 }
 
@@ -133,7 +134,7 @@ func (s *replicatedState) checkpointDue(e *groupEntry) bool {
 	requested := e.Kind == s.rules().CheckpointKind || e.Kind == vsr.KindSettings || e.Kind == vsr.KindUpgrade
 	// History expires only at checkpoints, so a log with little traffic needs them too.
 	aged := s.settings.RetainAge > 0 && e.Age-s.checkpointAge >= s.settings.RetainAge
-	cut := e.newCut && s.cuts.allow(e.Time)
+	cut := e.newCut && s.mayCut(e.Time)
 	return requested || aged || cut || s.entryBytes+s.entryCost(e) >= s.settings.CheckpointBytes
 }
 

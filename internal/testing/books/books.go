@@ -28,6 +28,9 @@ type Books struct {
 	overdueSince int64   // the time of the first record that was written while an expiry was due, or zero
 	cutTime      int64   // of the latest cut
 	cutRows      int     // its accounts and holds
+
+	extraLegs     int // of the open holds, besides the first of each
+	mostExtraLegs int // since the latest cut
 }
 
 type account struct {
@@ -125,6 +128,7 @@ func (b *Books) apply(r *Record) {
 		set(&a.CreditsBlocked, r.CreditsBlocked)
 	case r.Kind == Cut:
 		b.cutTime, b.cutRows = r.Time, len(b.opened)+len(b.open)
+		b.mostExtraLegs = b.extraLegs
 	case r.Expires != 0:
 		b.open[r.ID] = &hold{Record: *r}
 		heap.Push(&b.queue, b.open[r.ID])
@@ -150,6 +154,8 @@ func (b *Books) move(legs []Leg) {
 
 // reserve makes a hold's reservations, or with a sign of -1 releases them.
 func (b *Books) reserve(legs []Leg, sign int) {
+	b.extraLegs += sign * max(len(legs)-1, 0)
+	b.mostExtraLegs = max(b.mostExtraLegs, b.extraLegs)
 	for _, c := range b.netChanges(legs) {
 		c.holds += sign
 		if c.net.negative() {

@@ -63,7 +63,7 @@ func (b *Books) Results(r *Record, terms Terms) []Result {
 	case Cut: // the documents don't say whether the previous cut's rows count, or this one's
 		rows, gap := len(b.opened)+len(b.open), int(time.Duration(r.Time-b.cutTime).Microseconds())
 		must.add(gap < min(rows, b.cutRows)/1000*1000, TooManyCuts, ID{})
-		may.add(gap < max(rows, b.cutRows) || b.Partial, TooManyCuts, ID{})
+		may.add(gap < max(rows, b.cutRows)+b.mostExtraLegs || r.Time == b.cutTime || b.Partial, TooManyCuts, ID{})
 	case Expiry, HoldEnd:
 	}
 	return must.orApplied(may)

@@ -99,7 +99,12 @@ func checkArchive(t *testing.T, url string, setDown func(bool) error) {
 	c.Must(setDown(true))
 	c.pay(30)
 	c.rebuild((c.AwaitReady() + 1) % 3)
-	failing := c.await("archiving fails", func(s *status.Replica) bool { return s.Archive.Problem != "" && s.Archive.Lag > 10*time.Second })
+	fails := func(s *status.Replica) bool { return s.Archive.Problem != "" && s.Archive.Lag > 10*time.Second }
+	c.await("archiving fails", fails)
+	failing := c.await("archived history expires", func(s *status.Replica) bool {
+		c.pay(1) // it expires at the first checkpoint after it is ten seconds old
+		return fails(s) && s.Oldest > before.Through
+	})
 	if _, known := failing.ArchiveTimeLeft(); failing.Oldest != before.Through+1 || failing.Archive.LagBytes < 30*2000*100 || !known {
 		t.Errorf("history begins at %d, and the archive is %+v", failing.Oldest, failing.Archive)
 	}
