@@ -115,12 +115,3 @@ func (h gatewayHost) LocalHorizon() (horizon ledger.Position, needed bool) {
 	r.horizonAge = age
 	return r.machine.Horizon(age), true
 }
-
-// advanceAgeClock returns the age clock's reading as of now.
-func (s *shared) advanceAgeClock() time.Duration {
-	maxWait := s.config.StallAfter
-	if s.keepsIDs() {
-		maxWait = 0
-	}
-	return s.ageClock.Advance(s.clock.Running(), s.applied(), s.state.Head.Index, maxWait)
-}

@@ -6,12 +6,12 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// AgeClock measures the log's age, which decides when history expires. From cluster version 5 on, it simply runs with
-// the cluster's running time. Before that version, expiry frees ids, so the clock stops while execution or answers are stalled.
+// AgeClock measures the log's age, which decides when history expires. It runs with
+// the cluster's running time, but stops while execution or answers are stalled.
 //
 // A primary that cannot execute, or whose receipts no peer confirms, keeps leading if no other replica
 // can do better. It answers no write, so no client can retry one successfully. If history aged
-// meanwhile, a write could expire before anybody had been told of it, and its retry would run again.
+// meanwhile, a write could expire before anybody had been told of it, and no retry could learn its outcome.
 type AgeClock struct {
 	maxWait time.Duration // a longer wait for execution, or for an answer, is a stall
 	elapsed time.Duration // never goes back, and only its differences have meaning
@@ -26,22 +26,9 @@ type AgeClock struct {
 }
 
 // Advance brings the clock up to the cluster's running time, and returns its reading. It is given the last entry
-// executed and the last entry in the log. A wait for longer than maxWait is a stall, and zero means that nothing is.
+// executed and the last entry in the log. A wait for longer than maxWait is a stall.
 func (s *AgeClock) Advance(running time.Duration, applied, head vsr.Index, maxWait time.Duration) time.Duration {
-	if maxWait == 0 {
-		*s = AgeClock{elapsed: s.elapsed + running - s.running, running: running}
-	} else {
-		s.maxWait = maxWait
-		s.advance(running, applied, head)
-	}
-	return s.elapsed
-}
-
-// Reading returns the result of the last Advance.
-func (s *AgeClock) Reading() time.Duration { return s.elapsed }
-
-// advance takes in the running time, the last entry executed, and the last entry in the log.
-func (s *AgeClock) advance(running time.Duration, applied, head vsr.Index) {
+	s.maxWait = maxWait
 	step := running - s.running
 	if s.owesAnswers {
 		allowed := max(s.maxWait-s.unanswered, 0)
@@ -57,7 +44,11 @@ func (s *AgeClock) advance(running time.Duration, applied, head vsr.Index) {
 	}
 	s.running, s.applied = running, applied
 	s.elapsed += step
+	return s.elapsed
 }
+
+// Reading returns the result of the last Advance.
+func (s *AgeClock) Reading() time.Duration { return s.elapsed }
 
 // onAnswered notes that the primary has answered a write, and whether its gateway could still be waiting.
 func (s *AgeClock) onAnswered(inTime bool) {
