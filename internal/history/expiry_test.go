@@ -20,11 +20,15 @@ func retainingAnHour(t *testing.T) *store {
 	settings, options := statemachine.DefaultSettings(), statemachine.Options{}
 	settings.RetainAge, options.Thresholds.Lists = time.Hour, postings.Geometry{LeafWidth: 4}
 	s := newStore(t, memfs.New(), options, settings)
+	s.openPayerAndPayee()
+	return s
+}
+
+func (s *store) openPayerAndPayee() {
 	for _, id := range []ledger.ID{payer, payee} {
 		op := ledger.Op{Kind: ledger.OpenAccount, ID: id, Currency: ledger.Currency{'E', 'U', 'R'}, Overdraft: ledger.Unlimited}
 		s.apply(vsr.Entry{Kind: vsr.KindOperations}, op.Append(nil), time.Second)
 	}
-	return s
 }
 
 func (s *store) payAfter(d time.Duration, amount int64) {

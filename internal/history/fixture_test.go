@@ -29,12 +29,16 @@ type store struct {
 }
 
 func newStore(t testing.TB, disk vfs.FS, options statemachine.Options, settings statemachine.Settings) *store {
+	return newStoreAt(t, statemachine.ThisRelease().Versions().Newest, disk, options, settings)
+}
+
+func newStoreAt(t testing.TB, version vsr.Version, disk vfs.FS, options statemachine.Options, settings statemachine.Settings) *store {
 	s := &store{TB: t, lists: postings.NewIndex(disk, options.Thresholds.Lists, nil), now: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)}
 	var err error
 	s.machine, err = statemachine.Open(disk, options)
 	s.must(err)
 	t.Cleanup(func() { s.must(s.machine.Close()) })
-	roster := vsr.Roster{Log: testLog, Members: vsr.FirstSlots(3), Version: statemachine.ThisRelease().Versions().Newest}
+	roster := vsr.Roster{Log: testLog, Members: vsr.FirstSlots(3), Version: version}
 	s.apply(vsr.Entry{Kind: vsr.KindFounding, Roster: &roster}, settings.Encode(), 1)
 	return s
 }

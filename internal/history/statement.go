@@ -2,6 +2,7 @@ package history
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
@@ -246,7 +247,9 @@ func (s *Statement) list(a accountReader) error {
 	}
 	s.Lines = slices.Grow(s.Lines, len(records))
 	for i := range records {
-		s.addLine(&records[i], found.changes[i])
+		if err := s.addLine(&records[i], found.changes[i]); err != nil {
+			return err
+		}
 	}
 	s.Next = next
 	if len(records) < len(found.records) {
@@ -255,10 +258,14 @@ func (s *Statement) list(a accountReader) error {
 	return nil
 }
 
-func (s *Statement) addLine(r *ledger.Record, sums postings.Sums) {
+func (s *Statement) addLine(r *ledger.Record, sums postings.Sums) error {
 	change, b := balanceOf(sums), &s.Running
+	if rises := b.Balance+change.Balance > b.Balance; rises != (change.Balance > 0) { // only before cluster version 6
+		return RangeError(fmt.Sprintf("the record at position %d changes the balance by more than 64 bits can show: ask for the statements on either side of it", r.Position))
+	}
 	*b = Balance{b.Balance + change.Balance, b.Held + change.Held, b.Open || change.Open}
 	s.Lines = append(s.Lines, Line{*r, change.Balance, change.Held, b.Balance, b.Held})
 	s.room.Lines--
 	s.room.Bytes -= lineBytes + r.VariableBytes()
+	return nil
 }

@@ -21,6 +21,7 @@ type Context struct {
 
 	MaxAccounts, MaxHolds int64
 	MayCut                bool
+	BoundsNets            bool // a transaction may change no account by more than 64 bits can show
 	// Endings has [Op.Ending] for each hold that is not open, and whose ending history retains.
 	// It need have only the hold that a Resolve names.
 	Endings map[ID]Outcome
@@ -143,6 +144,8 @@ func (r *StoredRecord) context() Context {
 	switch r.Outcome {
 	case TooManyAccounts, TooManyHolds, TooManyCuts:
 		c.MaxAccounts, c.MaxHolds, c.MayCut = 0, 0, false
+	case Overflow:
+		c.BoundsNets = true
 	case HoldPosted, HoldVoided, HoldExpired:
 		if r.Op.Kind == Resolve {
 			c.Endings = map[ID]Outcome{r.Op.Resolve().Hold: r.Outcome}

@@ -25,10 +25,18 @@ func (a *Accounts) decideTransaction(d *Decision, op *Op, c *Context) Outcome {
 		d.DeclinedAccount = declined
 		return outcome
 	}
-	if op.IsHold() {
-		return a.decideHold(d, op, c)
+	if !op.IsHold() {
+		d.postNets()
+	} else if outcome := a.decideHold(d, op, c); outcome != Applied {
+		return outcome
 	}
-	d.postNets()
+	// This check comes last, so that every other decline is the same with it as without.
+	for i := 0; c.BoundsNets && i < len(d.nets); i++ {
+		if n := &d.nets[i]; !n.change.fitsInt64() {
+			d.DeclinedAccount = a.directory.ID(n.account)
+			return Overflow
+		}
+	}
 	return Applied
 }
 
@@ -116,7 +124,7 @@ func (a *Accounts) checkNets(nets []net) (outcome Outcome, declined Ordinal) {
 // passes reports whether a balance is further below zero than an overdraft allows.
 func passes(balance, overdraft int64) bool { return overdraft != Unlimited && balance < -overdraft }
 
-// postNets moves the money. A net need not fit in 64 bits, but the balance that it leaves does, so the sum may wrap.
+// postNets moves the money. Without [Context.BoundsNets] a net need not fit in 64 bits, but the balance that it leaves does, so the sum may wrap.
 func (d *Decision) postNets() {
 	for i := range d.nets {
 		d.post(d.nets[i].account, int64(d.nets[i].change.low))

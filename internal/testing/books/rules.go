@@ -106,6 +106,7 @@ func (b *Books) declineNetChanges(legs []Leg, reserves bool) (must, may reasons)
 	}
 	for _, c := range changes {
 		must.add(reserves && c.net.negative() && !sumOf(c.Held).minus(c.net).fits(), Overflow, c.ID)
+		may.add(!c.net.fits(), Overflow, c.ID) // from cluster version 6
 		may.add(reserves && !c.net.negative() && !c.incoming.plus(c.net).fits(), Overflow, c.ID)
 	}
 	return must, may
