@@ -39,7 +39,7 @@ A position means the last instant at which the log ended there, since that is wh
 | The union of all lists | A name has one token. An old list would bring back a token that was replaced, and so the certificate that holds it. |
 | **A three-way merge** | Another log adds only the revocations that the restored log never had. It lifts none. A successor counts whatever its clocks said. |
 
-If two logs that ran side by side each revoked the same name, the token of the one that ran last wins. Members and addresses also come from the log that ran last. So a drill should restore from a copy of the bucket.
+A token loses if any log had that token in its oldest snapshot, and has replaced it since. Otherwise, as when two logs that ran side by side each revoked the same name, the token of the log that ran last wins. Members and addresses also come from the log that ran last. So a drill should restore from a copy of the bucket.
 
 ## The test
 

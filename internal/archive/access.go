@@ -10,8 +10,8 @@ import (
 
 const accessDir = "access"
 
-// An access descriptor has the roster and settings of a checkpoint that is no snapshot. No snapshot
-// is made until a backlog is archived, and the backlog's records must not be restored without the revocations.
+// An access descriptor has the roster and settings of a checkpoint. A snapshot is written after its segments, and after the
+// whole of any backlog. No record may be restored without the revocations that preceded it, so this descriptor is written first.
 type access struct {
 	Base     []byte `json:"base"`
 	Settings []byte `json:"settings"`

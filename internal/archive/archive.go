@@ -5,7 +5,7 @@
 //	LOG/blobs/state-DAY-HASH-…     the same for a part of a snapshot's state; see state.go
 //	LOG/segments/LAST-FIRST        a [Segment]: which blob holds these positions
 //	LOG/snapshots/POSITION-ENTRY   a [Snapshot]: which blob is the manifest of this checkpoint
-//	LOG/access/POSITION-ENTRY      the revocations and members, while a backlog holds up their snapshot; see access.go
+//	LOG/access/POSITION-ENTRY      the revocations and members, ahead of their snapshot; see access.go
 //	LOG/gaps/LAST-FIRST            a [Range] that was pruned, or expired unarchived; any other hole is a loss
 //	LOG/batches/POSITION-ENTRY     a batch ended here, with a snapshot unless ENTRY is zero; so its descriptors must exist
 //

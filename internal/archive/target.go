@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sort"
 	"math"
+	"sort"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"

@@ -84,8 +84,7 @@ func (t *tip) intactSnapshots() []archive.Moment {
 // A survey finds the [salvage.Present] in a bucket. The cluster may have moved on to other logs, by earlier restores or salvages.
 type survey struct {
 	own     *tip
-	end     int64  // when that log is last known to have run, in Unix nanoseconds
-	later   []*tip // the branches that ran after that, in order of time
+	later   []*tip // the branches that ran after the surveyed log, in order of time
 	present salvage.Present
 	limits  statemachine.Settings // of the log that ran last
 	lost    []error               // objects that may hold later news
@@ -108,38 +107,54 @@ func takeSurvey(ctx context.Context, v archive.Inventory, ranUntil int64) (*surv
 		}
 	}
 	slices.SortStableFunc(tips, func(a, b *tip) int { return cmp.Compare(a.time(), b.time()) })
-	s := &survey{own: own, end: max(own.time(), ranUntil), present: own.present, limits: own.limits, lost: slices.Concat(own.lost, lost)}
+	s := &survey{own: own, present: own.present, limits: own.limits, lost: slices.Concat(own.lost, lost)}
+	var successors []*tip // whose revocations count even though their clocks say that they ran earlier
 	for _, t := range tips {
-		if err := s.add(ctx, t); err != nil {
-			return nil, err
+		if t.time() <= max(own.time(), ranUntil) {
+			if t.Continues != nil {
+				successors, s.lost = append(successors, t), append(s.lost, t.lost...)
+			}
+			continue
+		}
+		s.later, s.lost = append(s.later, t), append(s.lost, t.lost...)
+		if t.base.Index != 0 {
+			s.present, s.limits = t.present, t.limits
 		}
 	}
-	return s, nil
+	s.present.Revoked, err = s.mergeRevocations(ctx, slices.Concat(successors, []*tip{own}, s.later), append(tips, own))
+	return s, err
 }
 
-// add takes in a branch. The revocations of a successor count even if its clocks say that it ran earlier.
-// No branch lifts a revocation, because the branch may have been only a drill.
-func (s *survey) add(ctx context.Context, t *tip) error {
-	later := t.time() > s.end
-	if !later && t.Continues == nil {
-		return nil
+// mergeRevocations joins the lists of some logs, which are in order of time. No log lifts another's revocation, because the
+// log may have been only a drill. Of two tokens for one name the later wins, unless any log of the family has replaced that token.
+func (s *survey) mergeRevocations(ctx context.Context, logs, family []*tip) (merged statemachine.Revocations, err error) {
+	lists := make([]statemachine.Revocations, len(logs))
+	for i, t := range logs {
+		if t == s.own {
+			lists[i] = t.present.Revoked
+		} else if lists[i], err = s.newsIn(ctx, t); err != nil {
+			return merged, err
+		}
 	}
-	s.lost = append(s.lost, t.lost...)
-	news, err := s.newsIn(ctx, t)
-	if err != nil {
-		return err
+	standing := slices.Clone(lists)
+	for _, t := range family {
+		if len(t.Snapshots) == 0 {
+			continue
+		}
+		inherited, err := t.revokedAt(ctx, t.Snapshots[0])
+		if err != nil {
+			return merged, err
+		}
+		for i := range standing {
+			standing[i] = standing[i].Minus(inherited.Minus(t.present.Revoked))
+		}
 	}
-	if !later {
-		s.present.Revoked, err = news.Then(s.present.Revoked)
-		return err
+	for _, list := range slices.Concat(lists, standing) {
+		if merged, err = merged.Then(list); err != nil {
+			break
+		}
 	}
-	s.later = append(s.later, t)
-	revoked := s.present.Revoked
-	if t.base.Index != 0 {
-		s.present, s.limits = t.present, t.limits
-	}
-	s.present.Revoked, err = revoked.Then(news)
-	return err
+	return merged, err
 }
 
 // newsIn returns a branch's revocations, without those that the surveyed log has had too, and may have lifted or renewed.
@@ -152,17 +167,23 @@ func (s *survey) newsIn(ctx context.Context, t *tip) (statemachine.Revocations, 
 		if news == (statemachine.Revocations{}) {
 			break
 		}
-		_, m, err := s.own.ManifestAt(ctx, at)
-		if archive.IsLost(err) {
-			continue
-		} else if err != nil {
-			return news, err
-		}
-		settings, err := statemachine.DecodeSettings(m.Settings)
+		had, err := s.own.revokedAt(ctx, at)
 		if err != nil {
 			return news, err
 		}
-		news = news.Minus(settings.Revoked)
+		news = news.Minus(had)
 	}
 	return news, nil
+}
+
+// revokedAt returns a snapshot's revocations, or none if the snapshot is lost.
+func (t *tip) revokedAt(ctx context.Context, at archive.Moment) (none statemachine.Revocations, _ error) {
+	_, m, err := t.ManifestAt(ctx, at)
+	if archive.IsLost(err) {
+		return none, nil
+	} else if err != nil {
+		return none, err
+	}
+	settings, err := statemachine.DecodeSettings(m.Settings)
+	return settings.Revoked, err
 }

@@ -254,12 +254,21 @@ func (j *job) publishSegments(ctx context.Context, own *checkpoint.Manifest, seg
 	if err := cmp.Or(settingsErr, timelineErr); err != nil {
 		return err
 	}
-	if j.order.Batch.Hurried && settings.Version > j.order.Progress.Snapshot.SettingsVersion {
+	if j.accessHasChanged(ctx, settings) {
 		if err := j.archive.PublishAccess(ctx, own); err != nil {
 			return err
 		}
 	}
 	return j.archive.PublishSegments(ctx, segments, j.streams(j.order.Batch), timeline...)
+}
+
+// accessHasChanged reports whether the previous snapshot lacks some revocations or addresses.
+func (j *job) accessHasChanged(ctx context.Context, now statemachine.Settings) bool {
+	if now.Version <= j.order.Progress.Snapshot.SettingsVersion {
+		return false
+	}
+	archived, _ := statemachine.DecodeSettings(j.previousSnapshot(ctx).Settings) // without a snapshot, none are archived
+	return now.Revoked != archived.Revoked || now.Directory != archived.Directory
 }
 
 // publishGap gives up the history before a position that has expired unarchived.

@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -189,5 +190,41 @@ func checkHistoryPastUnarchivedLogs(f *fixture) {
 	f.backUp()
 	if s, err := f.inventory().SegmentAt(f.Context(), 1); err != nil || s.Log != (vsr.LogID{7}) || len(f.problems()) > 0 {
 		f.Errorf("position 1 is in log %v, with %v and %v", s.Log, err, f.problems())
+	}
+}
+
+// The tokens are ordered by which log replaced which, although each log's clock is behind that of the log before.
+func TestARenewedRevocationWinsWhateverTheClocksSay(t *testing.T) {
+	first := archived(t)
+	first.revoke("leaked", "old")
+	first.backUp()
+	second, _ := first.restoredAs(8, archive.Target{Position: 402}, 0)
+	second.must(second.catchUp())
+	second.revoke("leaked", "new")
+	second.backUp()
+	third, _ := first.restoredAs(9, archive.Target{Position: 202}, 0)
+	third.must(third.catchUp())
+	fourth, _ := third.restoredAs(10, archive.Target{}, 0)
+	for i, restored := range []*fixture{third, fourth} {
+		if got, want := restored.machine.State().Settings.Revoked, second.machine.State().Settings.Revoked; got != want {
+			t.Errorf("log %d has %q, and not %q", i+3, got, want)
+		}
+	}
+}
+
+// The cluster is lost between the descriptors of a batch's segments and that of its snapshot.
+func TestAnUnfinishedBatchIsNotRestoredWithoutItsRevocations(t *testing.T) {
+	f := archived(t)
+	f.revoke("leaked", "token")
+	f.pay(1)
+	unwritten := f.inventory().SnapshotName(archive.Moment{Position: 712, Entry: f.machine.State().Applied.Index})
+	f.bucket.Fail = func(name string) error { return map[string]error{unwritten: errors.New("down")}[name] }
+	if err := f.catchUp(); err == nil {
+		t.Fatal("the batch has finished")
+	}
+	f.bucket.Fail = nil
+	restored, plan := f.restoredAs(8, archive.Target{}, f.clock())
+	if got := restored.machine.State().Settings.Revoked; got != f.machine.State().Settings.Revoked || plan.Target != 712 {
+		t.Errorf("at position %d, the revocations are %q", plan.Target, got)
 	}
 }

@@ -1,0 +1,30 @@
+package main
+
+// These mutants give a new log something other than the state at its point, and the latest revocations.
+func init() {
+	restore := func(name, test string, patches ...patch) mutant {
+		return mutant{name: name, tests: []string{"./internal/replica/archiver", "-run=" + test}, patches: patches}
+	}
+	mutants = append(mutants,
+		restore("restore-reopens-closed-seconds", "InAnyHistory",
+			patch{"statemachine/timeline_redo.go", `return s.timeline.last().ClosedThrough`, `return 0`}),
+		restore("restore-of-version-5-reopens-closed-seconds", "ExpiredBetweenSnapshots",
+			patch{"statemachine/timeline_redo.go", `through = each.End() - 1`, `through = 0`}),
+		restore("thinning-after-a-restore-reopens-closed-seconds", "InAnyHistory",
+			patch{"statemachine/timeline_redo.go", `s.thinning.closed.with(closed)`, `s.thinning.closed.with(nil)`}),
+		restore("segments-lack-their-changes", "SettingsInAnOutage",
+			patch{"archive/write.go", `statemachine.Timeline(changes).At(s.First - 1)`, `nil`}),
+		restore("point-has-no-time", "InAnyHistory",
+			patch{"archive/target.go", `time <= p.Time`, `true`}),
+		restore("revocations-wait-for-a-snapshot", "ABacklogIsNotRestored",
+			patch{"replica/archiver/batch.go", `now.Revoked != archived.Revoked ||`, ``}),
+		restore("restore-overlooks-later-logs", "ASecondRestore",
+			patch{"archive/family.go", `!related || log == v.Log`, `!related || true`}),
+		restore("restore-trusts-a-successors-clocks", "ClocksAreBehind",
+			patch{"restore/present.go", `slices.Concat(successors, []*tip{own}`, `slices.Concat(successors[:0], []*tip{own}`}),
+		restore("drill-revives-an-old-token", "NeitherRevives",
+			patch{"restore/present.go", `news = news.Minus(had)`, `_ = had`}),
+		restore("new-log-forgets-earlier-logs", "NeverArchived",
+			patch{"statemachine/predecessors.go", `s.earlier = string(b)`, `_ = b`}),
+	)
+}
