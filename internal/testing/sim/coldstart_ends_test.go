@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 )
 
@@ -59,4 +60,54 @@ func TestAReplicaRegainsItsVoteWhileTwoSitesAreCutFromEachOther(t *testing.T) {
 			start 0
 			expect votes all`)
 	}
+}
+
+// powerCutWithTwoUnseated leaves 0 and 1 current, 2 blank, 3 one write behind, and 4 in need of a checkpoint.
+const powerCutWithTwoUnseated = `
+	cluster 5 tiny impatient
+	kill 4
+	load 200 at 0
+	await roster 0,1,2,3
+	wait 1
+	kill 3
+	await roster 0,1,2
+	write a at 0
+	wait 2
+	power-cut all
+	wipe 2
+	hold copy Rebuild all -> 4
+	`
+
+func TestAColdStartUsesACurrentMemberThatBootsLate(t *testing.T) {
+	t.Parallel()
+	s := &script{t: t}
+	s.playAll(powerCutWithTwoUnseated + `start 0,1,2,4
+		wait 15
+		start 3
+		expect votes 0,1,3`)
+}
+
+// No call awaits replica 3, which has no seat.
+func TestAColdStartUsesACurrentMemberThatAnswersLast(t *testing.T) {
+	t.Parallel()
+	s := &script{t: t}
+	s.playAll(powerCutWithTwoUnseated + `hold answer RollAnswer 3 -> all
+		start all
+		await held answer
+		settle
+		settle
+		lift answer
+		expect votes 0,1,3`)
+}
+
+func TestAColdStartThatNeedsACopySaysSoAndEndsWithIt(t *testing.T) {
+	t.Parallel()
+	s := &script{t: t}
+	s.playAll(powerCutWithTwoUnseated + `start 0,1,2,4
+		wait 15`)
+	if notice := s.process("0").replica.Status().Notice; !strings.Contains(notice, "waits for replica 4") {
+		t.Errorf("status says %q", notice)
+	}
+	s.playAll(`lift copy
+		expect votes 0,1,2,4`)
 }
