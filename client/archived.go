@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
@@ -35,13 +36,24 @@ func (l *lookup) deliver(a *answer, from, to int) {
 		return
 	}
 	go func(position uint64) {
-		if err := l.complete(ids, expired); err != nil && recordsError(records) != nil { // a kept receipt is a true answer
+		if err := l.complete(ids, expired); err != nil {
 			l.fail(err)
 		} else {
 			l.recordsFunc(records, position, recordsError(records))
 		}
 	}(a.position)
 }
+
+func (l *lookup) fail(err error) { l.recordsFunc.fail(lookupError{err}) }
+
+// A lookupError matches [ErrRefused], as the error of any read does. It leaves out that error's words, which would seem to deny the payment.
+type lookupError struct{ error }
+
+func (e lookupError) Error() string {
+	return "the look-up has failed, which says nothing about the id: " + strings.TrimPrefix(e.error.Error(), ErrRefused.Error()+": ")
+}
+
+func (e lookupError) Unwrap() error { return e.error }
 
 func (l *lookup) complete(ids []byte, records []**Record) error {
 	c, deadline := l.client, l.deadline
@@ -68,7 +80,7 @@ func (l *lookup) complete(ids []byte, records []**Record) error {
 		}.run(ctx, c)
 	}
 	if err != nil && !errors.Is(err, ErrRefused) {
-		return callError(false, fmt.Errorf("only the archive knows whether the id ran, and it could not be read: %w", err))
+		return callError(false, fmt.Errorf("the archive could not be read: %w", err))
 	}
 	return err
 }

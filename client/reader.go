@@ -36,6 +36,7 @@ func (p pager) run(ctx context.Context, c *Client) error {
 	defer context.AfterFunc(c.ctx, func() { reader.Close() })()
 
 	pages := make(chan fetched, 1)
+	var pending callRef
 	fetch := func(request []byte) {
 		deadline := timing.Never
 		if !p.patient {
@@ -43,11 +44,15 @@ func (p pager) run(ctx context.Context, c *Client) error {
 		}
 		reader.shareSeen(c)
 		done := pageFunc(func(p page, err error) { pages <- fetched{p, err} })
-		reader.batcher.enqueue(pb.Verb_VERB_READ_LOG, deadline, callTraits{variant: p.variant}, 1, len(request), done,
+		pending = reader.batcher.enqueue(pb.Verb_VERB_READ_LOG, deadline, callTraits{variant: p.variant}, 1, len(request), done,
 			func(b []byte) []byte { return append(b, request...) })
 	}
 	for fetch(p.first); ; {
 		page, err := reader.awaitPage(ctx, pages)
+		if page == nil && ctx.Err() != nil && !p.patient { // the batcher knows why the page has not come
+			reader.batcher.cancel(pending, ctx.Err())
+			return cmp.Or((<-pages).err, err)
+		}
 		if err != nil {
 			return err
 		}

@@ -90,7 +90,7 @@ func (s *Server) archiveMayKnowMore(records []*ledger.Record) bool {
 }
 
 // completeLookup returns the result of a look-up with what the archive adds. See [history.Lookup].
-// A kept receipt is a true answer, so only an expired id makes the look-up fail in an outage.
+// It fails in an outage even if it has a kept receipt, since that answer would say that no archive has the record.
 func (s *Server) completeLookup(ctx context.Context, t *tenant, understands uint32, records []*ledger.Record) ([]*ledger.Record, error) {
 	if !s.archiveMayKnowMore(records) {
 		return records, nil
@@ -103,16 +103,13 @@ func (s *Server) completeLookup(ctx context.Context, t *tenant, understands uint
 			return done, 0, err
 		})
 	}
-	switch {
-	case err == nil:
-		for i, r := range lookup.Records {
-			if checkUnderstood(understands, r) != nil && records[i].Expired() { // such a reader still gets the receipt
-				lookup.Records[i] = &ledger.Record{Position: r.Position, Time: r.Time, Outcome: r.Outcome, Op: ledger.Op{ID: r.Op.ID}}
-			}
-		}
-		return lookup.Records, nil
-	case slices.ContainsFunc(records, func(r *ledger.Record) bool { return r != nil && r.Outcome == ledger.IDExpired }):
+	if err != nil {
 		return nil, err
 	}
-	return records, nil
+	for i, r := range lookup.Records {
+		if checkUnderstood(understands, r) != nil && records[i].Expired() { // such a reader still gets the receipt
+			lookup.Records[i] = &ledger.Record{Position: r.Position, Time: r.Time, Outcome: r.Outcome, Op: ledger.Op{ID: r.Op.ID}}
+		}
+	}
+	return lookup.Records, nil
 }
