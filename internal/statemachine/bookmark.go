@@ -89,9 +89,7 @@ func (s *replicatedState) redo(replayed *storage.ReplayedSegment) error {
 		}
 		for i := range block {
 			r := &block[i]
-			if replayed.IDs != nil {
-				replayed.IDs = append(replayed.IDs, r.Op.Key())
-			}
+			replayed.IDs = append(replayed.IDs, r.Op.Key())
 			if replayed.Reopened {
 				s.records.append(s.history.Open(), &r.Op, new(r.Verdict()), replayed.LastAge)
 			}

@@ -249,6 +249,7 @@ func TestFallingBackOnAnEarlierCheckpointRunsNoThinnedIDAgain(t *testing.T) {
 		t.Fatalf("the index still has %d ids", ids)
 	}
 	check(t, l.fs.Remove(l.State().Checkpoint.Manifest.Path()))
+	check(t, vfs.WriteFileAtomic(l.fs, must(checkpoint.Markers(l.fs))[0].Path(), nil))
 	s := open(t, l.fs.Clone(), tiny)
 	settle(t, s)
 	if done, out, err := s.Apply([]*vsr.Entry{retry}, true); done != 0 || !errors.Is(err, storage.ErrDamaged) {

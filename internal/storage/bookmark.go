@@ -95,7 +95,7 @@ type ReplayedSegment struct {
 	segment.Span
 	// Contents is for [segment.Scan].
 	Contents io.Reader
-	// IDs, unless it is nil, must have the id of every record appended to it.
+	// IDs must have the id of every record appended to it.
 	IDs [][16]byte
 	// Reopened says that this is the open segment, to which every record must be appended again.
 	Reopened bool
@@ -104,7 +104,7 @@ type ReplayedSegment struct {
 // A Replay is history that has been read up to a bookmark, but not yet adopted.
 type Replay struct {
 	bookmark   *checkpoint.Bookmark
-	sealedIDs  [][][16]byte // for each sealed segment; nil if the index covers the segment
+	sealedIDs  [][][16]byte // for each sealed segment
 	openIDs    [][16]byte
 	draftBytes int64 // of the open segment, which its draft file already has
 }
@@ -119,12 +119,7 @@ func (a *Appender) ReplayTo(b *checkpoint.Bookmark, replay func(*ReplayedSegment
 	}
 	r := &Replay{bookmark: b}
 	for _, each := range b.Manifest.Segments {
-		var sealed ReplayedSegment
-		if !s.covers(each.First, each.End()) {
-			sealed.IDs = make([][16]byte, 0, each.Count)
-		}
-		sealed.Span = each.Span
-		sealed.Contents = s.blobs.Stream(each.Ref)
+		sealed := ReplayedSegment{Span: each.Span, Contents: s.blobs.Stream(each.Ref), IDs: make([][16]byte, 0, each.Count)}
 		if err := replay(&sealed); err != nil {
 			return nil, err
 		}
@@ -168,15 +163,14 @@ func (a *Appender) replayOpenSegment(r *Replay, replay func(*ReplayedSegment) er
 	return err
 }
 
-// Adopt makes the replayed segments part of history and of the id index.
+// Adopt makes the replayed segments part of history and of the id index. Whatever the index had for their
+// positions came from a copy, whose target may have thinned those positions, or be on another branch of the log.
 func (a *Appender) Adopt(r *Replay, chunkBytes int) {
 	s, index := a.store, a.store.Index()
 	for i, each := range r.bookmark.Manifest.Segments {
 		s.flusher.sinceCheckpoint = append(s.flusher.sinceCheckpoint, a.addWritten(each))
-		if r.sealedIDs[i] != nil {
-			index.Add(uint64(each.First), r.sealedIDs[i])
-			index.Seal()
-		}
+		index.Add(uint64(each.First), r.sealedIDs[i])
+		index.Seal()
 	}
 	index.Add(uint64(r.bookmark.Manifest.End()), r.openIDs)
 	s.flusher.bookmark = r.bookmark

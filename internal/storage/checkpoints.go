@@ -99,9 +99,13 @@ func (c *OpenCheckpoint) dropped(s checkpoint.Segment) bool {
 // blobs stay on the disk. Any of its pointers may be nil.
 type checkpointSet struct {
 	newest   *OpenCheckpoint   // the newest that is committed
-	previous *OpenCheckpoint   // a restart falls back on this one if the newest is corrupt
+	previous *OpenCheckpoint   // a restart may fall back on this one if the newest is corrupt
 	target   *OpenCheckpoint   // is being copied from peers, to be installed
 	pinned   []*OpenCheckpoint // are being copied by peers; listed once for each Pin
+
+	// passedOver is a damaged checkpoint that is later than newest, and that execution is making again.
+	// Until then, its intact files may be the only copies.
+	passedOver *OpenCheckpoint
 
 	unconfirmed []*OpenCheckpoint // written since the newest, oldest first; see [Store.Confirm]
 	confirmed   *OpenCheckpoint   // the element of unconfirmed that Flush is to commit
@@ -115,6 +119,9 @@ func (set *checkpointSet) add(c *OpenCheckpoint) {
 	set.previous, set.newest = set.newest, c
 	if set.target != nil && set.target.Base.Index <= c.Base.Index {
 		set.target = nil
+	}
+	if set.passedOver != nil && set.passedOver.Base.Index <= c.Base.Index {
+		set.passedOver = nil
 	}
 }
 
@@ -193,7 +200,7 @@ func (s *Store) collect() error {
 	s.mu.Unlock()
 
 	var markers []checkpoint.Marker
-	for _, c := range [...]*OpenCheckpoint{set.newest, set.previous, set.target} {
+	for _, c := range [...]*OpenCheckpoint{set.newest, set.previous, set.passedOver, set.target} {
 		if c != nil {
 			markers = append(markers, c.marker(c == set.target))
 		}
@@ -206,8 +213,10 @@ func (s *Store) collect() error {
 		return err
 	}
 	s.blobs.MarkDamaged(released...)
-	if set.target != nil {
-		roots = append(roots, set.target)
+	for _, c := range [...]*OpenCheckpoint{set.passedOver, set.target} {
+		if c != nil {
+			roots = append(roots, c)
+		}
 	}
 	for _, c := range slices.Concat(roots, set.unconfirmed) {
 		for _, ref := range c.StateBlobs {
@@ -279,7 +288,7 @@ func (s *Store) neededSegments(set *checkpointSet) (needed map[blob.Hash]bool, r
 			}
 		}
 	}
-	for _, c := range append([]*OpenCheckpoint{set.newest, set.target}, set.unconfirmed...) {
+	for _, c := range append([]*OpenCheckpoint{set.newest, set.passedOver, set.target}, set.unconfirmed...) {
 		if c != nil {
 			add(c.held)
 		}

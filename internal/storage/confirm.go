@@ -46,7 +46,7 @@ func (s *Store) lastWritten() *OpenCheckpoint {
 
 // commitCheckpoint gives a checkpoint its marker, and drops any earlier ones that are unconfirmed.
 func (s *Store) commitCheckpoint(open *OpenCheckpoint) error {
-	if err := checkpoint.Mark(s.fs, open.marker(false)); err != nil {
+	if err := s.mark(open); err != nil {
 		return err
 	}
 	s.mu.Lock()

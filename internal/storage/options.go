@@ -22,6 +22,9 @@ type Options struct {
 	// may run while that checkpoint is loading. Resume may still fall back on an earlier one.
 	// If the function returns an error, Resume fails without having changed any file.
 	OnCheckpointChosen func(vsr.Base) error
+	// LogLeads reports whether the owner's log has every entry from one checkpoint to a later one. Only then may
+	// [Store.Resume] fall back on the earlier. Nil stands for an owner that can supply any entry again.
+	LogLeads func(from vsr.Base, to vsr.Point) (bool, error)
 	// Repairs, if set, is told of the damage that the store and its index repair by themselves.
 	Repairs *repair.Recorder
 	// AwaitConfirmation keeps each checkpoint from being committed until [Store.Confirm].
@@ -95,6 +98,9 @@ func (o Options) WithDefaults() Options {
 	}
 	if o.OnCheckpointChosen == nil {
 		o.OnCheckpointChosen = func(vsr.Base) error { return nil }
+	}
+	if o.LogLeads == nil {
+		o.LogLeads = func(vsr.Base, vsr.Point) (bool, error) { return true, nil }
 	}
 	t := &o.Thresholds
 	t.PartRows = cmp.Or(t.PartRows, 1<<18)

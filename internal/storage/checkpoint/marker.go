@@ -18,8 +18,8 @@ import (
 // Dir is the directory of markers.
 const Dir = "checkpoints"
 
-// A Marker is an empty file whose name points at a manifest. It has no contents,
-// so it appears atomically, and can't be torn or corrupted.
+// A Marker is a file whose name points at a manifest. The name says all, so a marker appears
+// atomically, and can't be torn or corrupted. The file may hold a spare copy of the manifest.
 type Marker struct {
 	Index    vsr.Index
 	Manifest blob.Ref
@@ -34,6 +34,32 @@ func (m Marker) name() string {
 		kind = "copying"
 	}
 	return fmt.Sprintf("%020d-%s-%x", m.Index, kind, m.Manifest.Append(nil))
+}
+
+// Path returns the name of the marker's file.
+func (m Marker) Path() string { return Dir + "/" + m.name() }
+
+// ReadCopy returns the contents of the marker's file. The error is [blob.ErrDamaged] if they are not the manifest.
+func (m Marker) ReadCopy(fs vfs.FS) ([]byte, error) {
+	contents, err := vfs.ReadFile(fs, m.Path())
+	if errors.Is(err, iofs.ErrNotExist) || err == nil && blob.Sum(contents, int(m.Manifest.ChunkBytes)) != m.Manifest {
+		err = fmt.Errorf("read %s: %w", m.Path(), blob.ErrDamaged)
+	}
+	return contents, err
+}
+
+// WriteCopy durably stores the manifest in the marker's file. A marker that has been swept stays absent.
+func (m Marker) WriteCopy(fs vfs.FS, manifest []byte) error {
+	file, err := fs.Open(m.Path(), vfs.Cached)
+	if errors.Is(err, iofs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if _, err = file.WriteAt(manifest, 0); err == nil {
+		err = errors.Join(file.Truncate(int64(len(manifest))), file.Sync())
+	}
+	return errors.Join(err, file.Close())
 }
 
 func parseMarker(name string) (m Marker, ok bool) {
@@ -69,7 +95,7 @@ func Mark(fs vfs.FS, m Marker) error {
 	if found, err := Markers(fs); err != nil || slices.Contains(found, m) {
 		return err
 	}
-	file, err := fs.Create(Dir+"/"+m.name(), vfs.Cached)
+	file, err := fs.Create(m.Path(), vfs.Cached)
 	if err != nil {
 		return err
 	}
@@ -87,7 +113,7 @@ func Sweep(fs vfs.FS, keep []Marker) error {
 		return err
 	}
 	for _, m := range found {
-		if err := fs.Remove(Dir + "/" + m.name()); err != nil {
+		if err := fs.Remove(m.Path()); err != nil {
 			return err
 		}
 	}

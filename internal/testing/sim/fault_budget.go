@@ -23,6 +23,7 @@ type disk struct {
 	memoryEverCorrupted bool          // a process on this disk had corrupt memory, and may have left a wrong bookmark
 	copied              bool          // a rebuild has begun to copy a peer's checkpoint to this disk
 	promised            vsr.View      // the highest view that a process has claimed to have stored on this disk
+	checkpointed        vsr.Index     // the entry of the newest committed checkpoint
 }
 
 // A damagedFile is a corrupted file, with the content that the corruption left.

@@ -152,8 +152,7 @@ func TestReadsThatFailOnlyDuringAStartLoseNothing(t *testing.T) {
 	}
 }
 
-// With no manifest to start from, a replica copies a checkpoint, but keeps its segments. One
-// sector is enough for that if the replica has just been rebuilt, and has only one checkpoint.
+// With no manifest to start from, a replica copies a checkpoint, but keeps its segments.
 func TestUnreadableManifestsCostNoSegments(t *testing.T) {
 	t.Parallel()
 	w := newBusyCluster(t)
@@ -170,6 +169,7 @@ func TestUnreadableManifestsCostNoSegments(t *testing.T) {
 		must(err)
 		for _, marker := range markers {
 			m.disk.fs.MakeUnreadable(marker.Manifest.Path(), 0)
+			m.disk.fs.MakeUnreadable(marker.Path(), 0)
 		}
 		m.disk.copied = false
 		m.disk.everDamaged = true

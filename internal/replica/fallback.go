@@ -1,0 +1,42 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
+	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// A start that falls back on an earlier checkpoint must not shorten the log that the protocol sees. If damage
+// leaves no choice, the disk must say that it has forgotten.
+
+// logLeads implements [storage.Options.LogLeads].
+func (r *Replica) logLeads(from vsr.Base, to vsr.Point) (bool, error) {
+	scan := wal.Scan(r.config.FS, from)
+	defer scan.Discard()
+	return scan.Err() == nil && scan.Has(to), scan.Err()
+}
+
+// commitThrough moves a log's base up to a checkpoint's entry, which the log must hold.
+func commitThrough(disk *vsr.Disk, index vsr.Index) {
+	for disk.Base.Index < index {
+		disk.Base.Advance(disk.Tail[0])
+		disk.Tail = disk.Tail[1:]
+	}
+}
+
+// disownLostHistory makes the disk count as blank until it is seated again, if its log ends before a checkpoint
+// that it had committed. Both copies of that checkpoint's manifest are then damaged.
+func (r *Replica) disownLostHistory(disk *vsr.Disk) error {
+	markers, err := checkpoint.Markers(r.config.FS)
+	lost := func(m checkpoint.Marker) bool { return !m.Copying && m.Index > disk.Head().Index }
+	if err != nil || !disk.EverSeated || !slices.ContainsFunc(markers, lost) {
+		return err
+	}
+	r.probe("disk has lost its newest checkpoint")
+	state := &disk.HardState
+	state.EverSeated, state.Vouched = false, false
+	state.Disk, state.LastingID = 0, false // the id ends with the history
+	return r.log.Write(vsr.Write{HardState: *state})
+}
