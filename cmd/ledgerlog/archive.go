@@ -249,6 +249,12 @@ func (v *archiveVerifyVerb) Run(ctx context.Context) error {
 		report, err = found.Verify(ctx, scratch, func(p order.Position) { reached.Store(uint64(p)) })
 		return err
 	})
+	own := archive.Inheritance{From: found, Range: archive.Range{First: 1, Last: found.End()}}
+	for parts := append([]archive.Inheritance{own}, report.Inherited...); err == nil && len(parts) > 0; parts = parts[1:] {
+		var damaged []error
+		damaged, err = archived.CheckLists(ctx, parts[0].From.Archive, parts[0].Range)
+		report.Problems = append(report.Problems, damaged...)
+	}
 	stop()
 	fmt.Printf("log         %v\nhistory     through position %d, in %d segments and %d snapshots\n", found.Log, found.End(), len(found.Segments), len(found.Snapshots))
 	var inherited []archive.Range

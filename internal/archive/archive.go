@@ -13,7 +13,7 @@
 // A descriptor is written after all that it refers to. The bucket is not trusted: a blob is checked against
 // its name, a descriptor against its checksum, and a block of records against its CRC.
 //
-// Start reading at descriptor.go. catalog.go finds descriptors, and blobs.go reads what they name.
+// Start reading at descriptor.go. catalog.go finds descriptors, blobs.go reads what they name, and absence.go tells a loss from a gap.
 package archive
 
 import (

@@ -1,10 +1,12 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/order"
@@ -18,7 +20,7 @@ type Report struct {
 	Records   int64         // that were read and found intact
 	Replayed  int64         // those of them that were executed again
 	Cuts      []Cut         // among those, with the digests that history gives
-	Inherited []Inheritance // whose blobs were checked against their hashes, and not executed
+	Inherited []Inheritance // whose records are among those
 	Problems  []error
 }
 
@@ -44,8 +46,8 @@ type verifier struct {
 	blobAt     map[order.Position]blob.Ref // of each segment so far, by its first position
 }
 
-// Verify checks every object against its hash, and that no descriptor is missing. It executes all history again from
-// each snapshot to the next, and compares every outcome, balance, hold and cut's digest. Damage is a problem
+// Verify checks every object against its hash, and that no descriptor is missing. It executes all history again, inherited or not,
+// from each snapshot to the next, and compares every outcome, balance, hold and cut's digest. Damage is a problem
 // in the report, and an outage is an error. The scratch store needs room for one snapshot's accounts.
 func (v Inventory) Verify(ctx context.Context, scratch *blob.Store, reached func(order.Position)) (Report, error) {
 	w := verifier{Inventory: v, scratch: scratch, read: map[string]bool{}, blobAt: map[order.Position]blob.Ref{}}
@@ -66,39 +68,64 @@ func (v Inventory) Verify(ctx context.Context, scratch *blob.Store, reached func
 	if err := w.note(v.checkNewestAccess(ctx)); err != nil {
 		return w.Report, err
 	}
-	w.replay, err = v.Load(ctx, scratch, &checkpoint.Manifest{Oldest: 1})
-	for segments, snapshots := v.Segments, v.Snapshots; err == nil && len(segments)+len(snapshots) > 0; {
-		if len(segments) == 0 || len(snapshots) > 0 && snapshots[0].Position < segments[0].Last {
-			err, snapshots = w.note(w.checkSnapshot(ctx, snapshots[0])), snapshots[1:]
-		} else {
-			reached(segments[0].First - 1)
-			err, segments = w.note(w.checkSegment(ctx, segments[0])), segments[1:]
-		}
+	if err := w.checkMarkers(ctx); err != nil {
+		return w.Report, err
 	}
-	if err == nil {
-		err = w.checkInherited(ctx)
+	w.Inherited, err = v.Inheritances(ctx)
+	if err := w.note(err); err != nil {
+		return w.Report, err
+	}
+	w.replay, err = v.Load(ctx, scratch, &checkpoint.Manifest{Oldest: 1})
+	for steps := w.steps(); err == nil && len(steps) > 0; steps = steps[1:] {
+		err = w.note(steps[0].check(ctx))
+		reached(steps[0].through)
 	}
 	return w.Report, err
 }
 
-// checkInherited checks all that old reads take from the archives of earlier logs.
-func (w *verifier) checkInherited(ctx context.Context) (err error) {
-	w.Inherited, err = w.Inheritances(ctx)
-	if err := w.note(err); err != nil {
-		return err
-	}
-	for _, each := range w.Inherited {
-		for _, r := range each.From.Overlapping(each.Range) {
-			s, err := each.From.Segment(ctx, r)
-			if err == nil {
-				err = each.From.CheckBlob(ctx, s.Blob)
+// A step checks one segment or snapshot.
+type step struct {
+	through order.Position
+	check   func(context.Context) error
+}
+
+// steps lists what is inherited and what is the log's own, in the order of positions. A snapshot follows the segment that ends at its position.
+func (w *verifier) steps() []step {
+	var segments, snapshots []step
+	for _, part := range append(slices.Clone(w.Inherited), Inheritance{w.Inventory, Range{1, w.End()}}) {
+		from := part.From.Archive
+		for _, r := range part.From.Overlapping(part.Range) {
+			if r.Last <= part.Last { // a log does not inherit a segment that its restore has cut in two
+				segments = append(segments, step{r.Last, func(ctx context.Context) error { return w.checkSegment(ctx, from, r) }})
 			}
-			if err := w.note(err); err != nil {
-				return err
+		}
+		for _, at := range part.From.Snapshots {
+			if part.First-1 <= at.Position && at.Position <= part.Last {
+				snapshots = append(snapshots, step{at.Position, func(ctx context.Context) error { return w.checkSnapshot(ctx, from, at) }})
 			}
 		}
 	}
-	return nil
+	all := slices.Concat(segments, snapshots)
+	slices.SortStableFunc(all, func(a, b step) int { return cmp.Compare(a.through, b.through) })
+	return all
+}
+
+// checkMarkers reads the gaps and the ends of batches.
+func (w *verifier) checkMarkers(ctx context.Context) error {
+	var names []string
+	for _, gap := range w.Gaps {
+		names = append(names, w.gapName(gap))
+	}
+	for _, end := range w.batches {
+		names = append(names, w.momentName(batchesDir, end))
+	}
+	var mu sync.Mutex
+	return inParallel(ctx, names, func(ctx context.Context, name string) error {
+		_, err := readDescriptor[struct{}](ctx, w.Archive, name)
+		mu.Lock()
+		defer mu.Unlock()
+		return w.note(err)
+	})
 }
 
 // note records an error that is about the archive's contents, and returns any other.
@@ -112,15 +139,15 @@ func (w *verifier) note(err error) error {
 	return nil
 }
 
-func (w *verifier) checkSegment(ctx context.Context, r Range) error {
+func (w *verifier) checkSegment(ctx context.Context, from Archive, r Range) error {
 	replay := w.replayAt(r.First - 1)
 	w.replay = nil
-	s, err := w.Segment(ctx, r)
+	s, err := from.Segment(ctx, r)
 	if err != nil {
 		return err
 	}
-	w.read[w.BlobName(s.Blob)], w.blobAt[s.First] = true, s.Blob
-	err = w.Scan(ctx, s.Listing(), func(block []ledger.StoredRecord) error {
+	w.read[from.BlobName(s.Blob)], w.blobAt[s.First] = true, s.Blob
+	err = from.Scan(ctx, s.Listing(), func(block []ledger.StoredRecord) error {
 		if replay != nil {
 			if err := replay.Apply(block); err != nil {
 				return fmt.Errorf("%w: %w", errInconsistent, err)
@@ -146,12 +173,12 @@ func (w *verifier) replayAt(p order.Position) *statemachine.Replay {
 	return w.replay
 }
 
-func (w *verifier) checkSnapshot(ctx context.Context, at Moment) error {
-	_, m, err := w.ManifestAt(ctx, at)
+func (w *verifier) checkSnapshot(ctx context.Context, from Archive, at Moment) error {
+	_, m, err := from.ManifestAt(ctx, at)
 	if err != nil {
 		return err
 	}
-	for _, b := range append(w.State(m), w.Blobs(m.Held())...) {
+	for _, b := range append(from.State(m), from.Blobs(m.Held())...) {
 		if name := b.In.BlobName(b.Ref); !w.read[name] {
 			w.read[name] = true
 			if err := w.note(b.In.CheckBlob(ctx, b.Ref)); err != nil {
@@ -159,7 +186,7 @@ func (w *verifier) checkSnapshot(ctx context.Context, at Moment) error {
 			}
 		}
 	}
-	state, err := w.Load(ctx, w.scratch, m)
+	state, err := from.Load(ctx, w.scratch, m)
 	if err != nil {
 		return err
 	}

@@ -339,3 +339,25 @@ func TestALostEndOfTheArchiveIsNotExpired(t *testing.T) {
 		t.Errorf("the read gave %v", err)
 	}
 }
+
+func TestACheckNamesEveryListWithADamagedOrMissingPart(t *testing.T) {
+	f := newArchivedFixture(t, 1)
+	f.grow(150)
+	f.listArchive(1<<30, 0)
+	wantProblems := func(count int, after string) {
+		problems, err := archived.CheckLists(t.Context(), f.reader.Archive, archive.Range{First: 1, Last: f.through()})
+		if err != nil || len(problems) != count {
+			t.Fatalf("after %s, the problems are %v, %v", after, problems, err)
+		}
+	}
+	wantProblems(0, "no fault")
+	parts := f.objects("/lists/")
+	for _, name := range parts {
+		data := f.bucket.Object(name)
+		data[len(data)-9] ^= 1
+		wantProblems(1, "damage to "+name)
+		data[len(data)-9] ^= 1
+	}
+	f.must(f.bucket.Delete(t.Context(), parts[0]))
+	wantProblems(1, "the loss of "+parts[0])
+}

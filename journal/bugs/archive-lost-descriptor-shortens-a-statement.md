@@ -10,7 +10,7 @@ all lines up to that segment's end, and exited with 0. Other reads failed as `EX
 **Fix.** A hole counts as expired only if objects under `gaps/` cover it, which is the rule that `archive verify` and `restore` had. Otherwise the read fails as `NOT_READY`, and names the object.
 A gap is recorded before any later segment, and before a pruning deletes anything, so the rule has no race.
 
-Two losses still pass for expiry: that of the very newest descriptors, and, for a restored log, that of the last ones that it inherits.
+Two losses still passed for expiry, until [a later fix](../absence-in-the-archive.md): that of the very newest descriptors, and, for a restored log, that of the last ones that it inherits.
 
 **Test.** `TestALostDescriptorIsNamedAndNeverTakenForAGap` in `internal/history`, and the mutant `lost-descriptor-is-a-gap`.
 

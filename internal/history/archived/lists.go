@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sort"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
@@ -101,6 +102,30 @@ func (r Reader) Reject(list *postings.List) error {
 		r.Cache.rejected.Add(list.Descriptor, struct{}{})
 	}
 	return err
+}
+
+// CheckLists reads the lists that end within a range, and returns a problem for each that is damaged or lacks a part.
+func CheckLists(ctx context.Context, a archive.Archive, r archive.Range) (problems []error, _ error) {
+	for level := range postings.Levels {
+		dir := a.Dir(levelDir(level))
+		names, err := a.Bucket.List(ctx, dir, fmt.Sprintf("%020d", r.First), math.MaxInt)
+		if err != nil {
+			return problems, err
+		}
+		for _, name := range names {
+			d, ok := postings.ParseDescriptor(name)
+			if !ok || d.Last > r.Last {
+				continue
+			}
+			if err := openList(ctx, a, d).Check(partBytes / postings.PageBytes); errors.Is(err, postings.ErrDamaged) {
+				problems = append(problems, fmt.Errorf("%s/%s: this posting list is damaged, which only slows old statements: "+
+					"put its parts under %s back, or delete this object", dir, name, a.Dir(partsDir)))
+			} else if err != nil {
+				return problems, err
+			}
+		}
+	}
+	return problems, nil
 }
 
 // Prune deletes the lists that end before a position.

@@ -8,6 +8,7 @@
 // Its jobs touch the bucket only on [work.Archive], and nothing else waits for that lane.
 //
 // coordinator.go is the primary's part, worker.go runs a task, and batch.go has the two tasks themselves.
+// audit.go checks that the bucket still holds what the log says.
 package archiver
 
 import (

@@ -153,6 +153,16 @@ func TestANewArchiveOfALogThatRetainsNothingIsSound(t *testing.T) {
 	if problems := f.problems(); len(problems) > 0 {
 		t.Errorf("the new archive has %v", problems)
 	}
+
+	// Earlier builds wrote no gap here, and left the progress at position zero.
+	f.lose("/gaps/")
+	old := f.machine.State().Settings.Archive.Progress
+	old.Serial, old.From, old.Through = old.Serial+1, 0, 0
+	f.execute(vsr.Entry{Kind: vsr.KindArchive}, old.Encode())
+	f.backUp()
+	if problems := f.problems(); len(problems) > 0 {
+		t.Errorf("after an upgrade and a backup, the archive has %v", problems)
+	}
 }
 
 func TestAPredecessorThatIsGoneWithoutATraceIsALoss(t *testing.T) {

@@ -71,6 +71,17 @@ func (l *List) readPages(first, count int) ([]byte, error) {
 	return pages, nil
 }
 
+// Check reads every page, so many at a time. It returns [ErrDamaged] if one fails its checksum.
+func (l *List) Check(pagesAtOnce int) error {
+	total := int(l.Bytes() / PageBytes)
+	for first := 0; first < total; first += pagesAtOnce {
+		if _, err := l.readPages(first, min(pagesAtOnce, total-first)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // seek returns the last page of rows that begins at or before a posting, or else the first page.
 func (l *List) seek(key Key, p order.Position) (index int, _ error) {
 	starts, wanted := l.levelStarts(), appendEntry(nil, key, p-l.First)
