@@ -45,5 +45,4 @@ A token loses if any log had that token in its oldest snapshot, and has replaced
 
 `TestARestoreGivesTheStateAtItsPointInAnyHistory` makes chains of four logs, with outages, prunings, changes and revocations, and compares 48 restores in each chain with what the live log showed. It passed 300 seeds, and CI runs 12.
 
-It showed one limit that stays. A log whose archive does not begin at position 1 cannot be restored to a point before its first snapshot. That includes a restored log whose bucket was away at first.
-The restore refuses, and names the first position that it can reach. Starting from the predecessor's snapshot would remove that limit.
+It found one more bug: [a new log could not be restored to a point before its first snapshot](bugs/archive-new-log-cannot-be-restored-before-its-first-snapshot.md).

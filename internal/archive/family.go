@@ -62,3 +62,16 @@ func find(chain []Relative, log vsr.LogID) *Relative {
 	}
 	return nil
 }
+
+// Predecessors lists each earlier log, from the nearest on, with all the positions that this log shares with it.
+func (a Archive) Predecessors(ctx context.Context) (all []Inheritance, _ error) {
+	chain, err := a.predecessors(ctx)
+	for _, predecessor := range chain {
+		from, err := Archive{Bucket: a.Bucket, Log: predecessor.Log}.TakeInventory(ctx)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, Inheritance{From: from, Range: Range{1, predecessor.Shared}})
+	}
+	return all, err
+}

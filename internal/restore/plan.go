@@ -42,7 +42,8 @@ type Plan struct {
 	point   archive.Point
 	view    vsr.View // the highest that is archived
 	base    *checkpoint.Manifest
-	redone  []checkpoint.Segment  // from base through the one that holds Target
+	baseIn  archive.Archive       // which holds base
+	redone  []archive.Segment     // from base through the one that holds Target
 	changes statemachine.Timeline // from base through point
 }
 
@@ -73,7 +74,7 @@ func NewPlan(ctx context.Context, v archive.Inventory, to archive.Target, maxFro
 	if err := p.chooseSnapshot(ctx, snapshots, maxFrom); err != nil {
 		return nil, err
 	}
-	if err := p.findSegments(ctx, origin); err != nil {
+	if err := p.findSegments(ctx, origin, maxFrom); err != nil {
 		return nil, err
 	}
 	if err := p.scanLastSegment(ctx); err != nil {
@@ -106,16 +107,21 @@ func (p *Plan) chooseSnapshot(ctx context.Context, snapshots []archive.Moment, m
 		p.base = &checkpoint.Manifest{Base: p.base.Base, Settings: p.base.Settings, Oldest: 1}
 		p.base.Base.Time, p.base.Base.Age = 0, 0
 	}
-	p.From, p.Time = p.base.End()-1, p.base.Base.Time
+	p.baseIn, p.From, p.Time = p.Archive, p.base.End()-1, p.base.Base.Time
 	return nil
 }
 
-func (p *Plan) findSegments(ctx context.Context, origin archive.Origin) error {
+func (p *Plan) findSegments(ctx context.Context, origin archive.Origin, maxFrom ledger.Position) error {
 	needed := archive.Range{First: p.From + 1, Last: p.Target}
 	if lost := archive.Holes(needed, p.Segments, p.Gaps); len(lost) > 0 {
 		return errors.Join(p.Losses(archive.Range{First: needed.First, Last: p.End()})[:len(lost)]...)
 	}
 	if holes := archive.Holes(needed, p.Segments); len(holes) > 0 {
+		if p.From == 0 && p.Target >= origin.Shared {
+			if found, err := p.startFromPredecessor(ctx, maxFrom); found || err != nil {
+				return err
+			}
+		}
 		hole, advice := holes[len(holes)-1], ""
 		if i := len(p.SnapshotsThrough(hole.Last - 1)); i < len(p.Snapshots) {
 			advice = fmt.Sprintf("; the next position that can be restored is %d", p.Snapshots[i].Position)
@@ -130,10 +136,12 @@ func (p *Plan) findSegments(ctx context.Context, origin archive.Origin) error {
 		return fmt.Errorf("%s cannot be restored, because positions %d to %d were pruned or never archived%s", target, hole.First, hole.Last, advice)
 	}
 	segments, errs := p.Describe(ctx, p.Overlapping(needed))
-	for _, s := range segments {
-		p.redone, p.changes = append(p.redone, s.Listing()), append(p.changes, s.Changes...)
-	}
+	p.redone = segments
 	return cmp.Or(errs...)
+}
+
+func (p *Plan) holderOf(s archive.Segment) archive.Archive {
+	return archive.Archive{Bucket: p.Bucket, Log: s.Log}
 }
 
 // scanLastSegment finds the target's time.
@@ -141,7 +149,8 @@ func (p *Plan) scanLastSegment(ctx context.Context) error {
 	if len(p.redone) == 0 {
 		return nil
 	}
-	return p.Scan(ctx, p.redone[len(p.redone)-1], func(block []ledger.StoredRecord) error {
+	last := p.redone[len(p.redone)-1]
+	return p.holderOf(last).Scan(ctx, last.Listing(), func(block []ledger.StoredRecord) error {
 		for i := range block {
 			r := &block[i]
 			if r.Position == p.Target+1 && r.Op.Kind == ledger.HoldEnd {
@@ -157,6 +166,9 @@ func (p *Plan) scanLastSegment(ctx context.Context) error {
 
 // findTerms completes the changes of terms between the snapshot and the target.
 func (p *Plan) findTerms(ctx context.Context, snapshots []archive.Moment) error {
+	for _, s := range p.redone {
+		p.changes = append(p.changes, s.Changes...)
+	}
 	p.point.Position = p.Target
 	last, err := p.changesAtTarget(ctx, snapshots)
 	if archive.IsLost(err) && p.point.Time == 0 {
@@ -201,7 +213,7 @@ func (p *Plan) changesAtTarget(ctx context.Context, snapshots []archive.Moment) 
 func (p *Plan) Bytes() int64 {
 	total := p.base.Bytes()
 	for _, s := range p.redone {
-		total += s.Size
+		total += s.Blob.Size
 	}
 	return total
 }

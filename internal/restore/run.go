@@ -76,8 +76,8 @@ func (p *Plan) placeSnapshot(ctx context.Context, disk vfs.FS, o Options) error 
 		return err
 	}
 	defer blobs.Close()
-	state := p.base.State()
-	if err := download(ctx, p.StateAt(p.base.Base.Age), blobs, state, func(i int) { o.Advanced(state[i].Size) }); err != nil {
+	state := p.baseIn.State(p.base)
+	if err := download(ctx, blobs, state, func(i int) { o.Advanced(state[i].Size) }); err != nil {
 		return err
 	}
 	m := *p.base
@@ -90,12 +90,12 @@ func (p *Plan) placeSnapshot(ctx context.Context, disk vfs.FS, o Options) error 
 }
 
 // download fetches blobs side by side, beginning them in order, and reports the index of each that has arrived.
-func download(ctx context.Context, from archive.Archive, to *blob.Store, refs []blob.Ref, arrived func(i int)) error {
+func download(ctx context.Context, to *blob.Store, refs []archive.Blob, arrived func(i int)) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(archive.Parallelism)
 	for i, ref := range refs {
 		group.Go(func() error {
-			err := from.Download(ctx, to, ref)
+			err := ref.In.Download(ctx, to, ref.Ref)
 			if err == nil {
 				arrived(i)
 			}
@@ -107,10 +107,15 @@ func download(ctx context.Context, from archive.Archive, to *blob.Store, refs []
 
 // rollForward is a pipeline. It downloads segments, reads and redoes those after the snapshot, and indexes meanwhile.
 func (p *Plan) rollForward(ctx context.Context, machine *statemachine.Machine, o Options) error {
-	var refs []blob.Ref
-	var arrived []chan struct{}
-	for _, s := range slices.Concat(p.redone, p.base.Held()) { // the redo is sequential, so it starts first
-		refs, arrived = append(refs, s.Ref), append(arrived, make(chan struct{}))
+	var refs []archive.Blob
+	var redone []checkpoint.Segment
+	for _, s := range p.redone { // the redo is sequential, so it starts first
+		refs, redone = append(refs, archive.Blob{In: p.holderOf(s), Ref: s.Blob}), append(redone, s.Listing())
+	}
+	refs = append(refs, p.baseIn.Blobs(p.base.Held())...)
+	arrived := make([]chan struct{}, len(refs))
+	for i := range arrived {
+		arrived[i] = make(chan struct{})
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	var unfinished atomic.Int64 // segments that are yet to be downloaded or redone
@@ -120,7 +125,7 @@ func (p *Plan) rollForward(ctx context.Context, machine *statemachine.Machine, o
 		o.Advanced(bytes)
 	}
 	group.Go(func() error {
-		return download(ctx, p.Archive, machine.Blobs(), refs, func(i int) {
+		return download(ctx, machine.Blobs(), refs, func(i int) {
 			close(arrived[i])
 			if i >= len(p.redone) {
 				finish(refs[i].Size)
@@ -130,7 +135,7 @@ func (p *Plan) rollForward(ctx context.Context, machine *statemachine.Machine, o
 	contents := make(chan []byte)
 	group.Go(func() error { return readAhead(ctx, machine.Blobs(), refs[:len(p.redone)], arrived, contents) })
 	group.Go(func() error {
-		for _, s := range p.redone {
+		for _, s := range redone {
 			select {
 			case data := <-contents:
 				if err := machine.RollForward(s, bytes.NewReader(data), p.Target); err != nil {
@@ -147,11 +152,11 @@ func (p *Plan) rollForward(ctx context.Context, machine *statemachine.Machine, o
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return machine.RedoTerms(p.changes, slices.Concat(p.base.Held(), p.redone))
+	return machine.RedoTerms(p.changes, slices.Concat(p.base.Held(), redone))
 }
 
 // readAhead is double buffering. It sends each blob's contents, which are valid until the next are received.
-func readAhead(ctx context.Context, blobs *blob.Store, refs []blob.Ref, arrived []chan struct{}, contents chan<- []byte) (err error) {
+func readAhead(ctx context.Context, blobs *blob.Store, refs []archive.Blob, arrived []chan struct{}, contents chan<- []byte) (err error) {
 	var buffers [2][]byte
 	for i, ref := range refs {
 		select {
@@ -159,7 +164,7 @@ func readAhead(ctx context.Context, blobs *blob.Store, refs []blob.Ref, arrived 
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		buffers[i%2], err = blobs.ReadInto(buffers[i%2], ref)
+		buffers[i%2], err = blobs.ReadInto(buffers[i%2], ref.Ref)
 		if err != nil {
 			return err
 		}

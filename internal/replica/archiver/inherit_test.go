@@ -228,3 +228,20 @@ func TestAnUnfinishedBatchIsNotRestoredWithoutItsRevocations(t *testing.T) {
 		t.Errorf("at position %d, the revocations are %q", plan.Target, got)
 	}
 }
+
+func TestANewLogIsRestoredToAPointBeforeItsFirstSnapshot(t *testing.T) {
+	for _, fork := range []ledger.Position{202, 602, 655} {
+		first := archived(t)
+		first.set(func(s *statemachine.Settings) { s.MaxAccounts = 9 })
+		first.backUp()
+		second, _ := first.restoredAs(8, archive.Target{Position: fork}, first.clock())
+		second.pay(3)
+		second.backUp()
+		for _, target := range []ledger.Position{fork, fork + 15} {
+			third, _ := second.restoredAs(9, archive.Target{Position: target}, second.clock())
+			if got := third.machine.State().Settings; got.MaxAccounts != 0 || len(got.Predecessors()) != 2 {
+				t.Errorf("at position %d, the limit is %d, and the earlier logs are %v", target, got.MaxAccounts, got.Predecessors())
+			}
+		}
+	}
+}

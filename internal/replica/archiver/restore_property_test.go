@@ -75,6 +75,7 @@ type story struct {
 	random  *rand.Rand
 	logs    []*observedLog // the last is live
 	outage  bool
+	pruned  bool
 	ids     []ledger.ID
 	paidAt  []ledger.Position // for each id, where the payments of its second ended
 	revoked statemachine.Revocations
@@ -156,7 +157,7 @@ func TestARestoreGivesTheStateAtItsPointInAnyHistory(t *testing.T) {
 				l := &observedLog{fixture: next}
 				s.logs = append(s.logs, l)
 				l.execute(vsr.Entry{Kind: vsr.KindCheckpoint}, nil)
-				if l.machine.State().Oldest > 1 { // no restore can go before the first snapshot of such a log
+				if s.pruned { // a point before the log's first snapshot needs a snapshot of an earlier log
 					l.backUp()
 				}
 				for range 80 {
@@ -168,7 +169,7 @@ func TestARestoreGivesTheStateAtItsPointInAnyHistory(t *testing.T) {
 				if s.random.IntN(2) == 0 {
 					i, target := s.pickPoint(l)
 					l.pruneBefore(target)
-					l.seen = slices.Delete(l.seen, 0, i)
+					l.seen, s.pruned = slices.Delete(l.seen, 0, i), true
 				}
 				for range 12 {
 					next = s.checkRestore()
