@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,11 +16,12 @@ import (
 // checkArchive prints how the archive compares with the disk, and refuses a salvage that would lose what the archive holds.
 // It returns the revocations that the disk lacks. A bucket may be lost with the disks, so one that cannot be read stops nothing.
 func (v *salvageVerb) checkArchive(ctx context.Context, plan *salvage.Plan) (revoked statemachine.Revocations, _ error) {
-	url := plan.Archive.URL
+	url := cmp.Or(v.Archive, plan.ArchiveURL)
 	if url == "" {
+		fmt.Println("This disk knows of no archive. If the cluster got one later, name it with --archive.")
 		return revoked, nil
 	}
-	found, surplus, err := compareWithArchive(ctx, plan)
+	found, surplus, err := compareWithArchive(ctx, url, plan)
 	if ctx.Err() != nil {
 		return revoked, errInterrupted
 	}
@@ -41,15 +43,13 @@ func (v *salvageVerb) checkArchive(ctx context.Context, plan *salvage.Plan) (rev
 	return surplus.Revoked, nil
 }
 
-func compareWithArchive(ctx context.Context, plan *salvage.Plan) (found archive.Inventory, surplus restore.Surplus, err error) {
+func compareWithArchive(ctx context.Context, url string, plan *salvage.Plan) (found archive.Inventory, surplus restore.Surplus, err error) {
 	a := archive.Archive{Log: plan.Old}
-	if a.Bucket, err = bucket.Open(plan.Archive.URL); err != nil {
+	if a.Bucket, err = bucket.Open(url); err != nil {
 		return found, surplus, err
 	}
-	if plan.Archive.Progress.Mark != 0 { // the log has been archived, so an empty bucket proves nothing
-		if _, err := a.Origin(ctx); err != nil {
-			return found, surplus, err
-		}
+	if _, err := a.Origin(ctx); errors.Is(err, bucket.ErrMissing) { // an empty bucket may be the wrong one
+		return found, surplus, err
 	}
 	if found, err = a.TakeInventory(ctx); err == nil {
 		surplus, err = restore.FindSurplus(ctx, found, plan)

@@ -8,7 +8,7 @@
 
 **Cause.** The command compared the disk only with running replicas.
 
-**Fix.** It also reads the archive that the disk names. It refuses if the archive has an operation or a change of settings that the disk lacks, or a related log that ran later.
+**Fix.** It also reads the archive that the disk names, or the one that `--archive` names, since a lagging disk may not know. It refuses if the archive has an operation or a change of settings that the disk lacks, or a related log that ran later.
 It compares entries and not positions, because a deposed primary's log may be longer than the archive, and yet lack what the archive holds.
 `--behind-archive` overrides the refusal, and the new log then still gets the archive's revocations.
 
