@@ -26,6 +26,7 @@ const
   WATERMARKS: false;   -- one machine may be wiped, and still know its last commit
   HEARSAY: false;      -- a standing may take a primary's or a donor's word for a commit that the log does not hold yet
   FAILED_CALLS: false; -- a roll call may raise its caller's view and go no further
+  FORGETS: false;      -- a list leaves out a cold start that never committed, once another has followed it
   UPGRADE: false;      -- the log is founded at version 4, where a cold start begins no generation
   SALVAGE: false;      -- needs WIPES, for the blank replicas
 
@@ -41,6 +42,7 @@ const
   M_OPEN_ENDED: false;         -- G1: or whose log ends before its standing
   M_FORKED_VETOES: false;      -- G1: a better log stops a call although the caller does not admit its list
   M_CALLER_TESTS: false;       -- G1: an answer counts only if the caller admits the answerer's list too
+  M_FORGETS_COMMITS: false;    -- G1: a list leaves out such a cold start although it did commit
   M_LEAVES_PRIMARY: false;     -- G2: a voter with a working primary heeds another cold start
   M_KEEPS_CALL: false;         -- G2: a replica that joins another generation goes on with a roll call
   M_ANY_VIEW: false;           -- G2: a primary takes a higher view from any peer
@@ -109,7 +111,13 @@ end;
 
 function Previous(generation: Id): Id; begin return log[log[generation].parent].generation; end;
 
-function Lists(h: Id; generation: Id): boolean; begin return Within(generation, h); end;
+function Forgotten(h: Id; generation: Id): boolean; -- lineage/list.go Thinned
+begin
+  return FORGETS & log[generation].kind = ColdStart & (!log[generation].committed | M_FORGETS_COMMITS)
+    & exists e: Id do log[e].parent = generation & log[e].kind = ColdStart & Within(e, h) end;
+end;
+
+function Lists(h: Id; generation: Id): boolean; begin return Within(generation, h) & !Forgotten(h, generation); end;
 
 function Successor(h: Id; generation: Id): Id; -- the opening that ends a generation in log h, or 0
 var opening, successor: Id;
@@ -124,7 +132,7 @@ function Shared(a: Id; b: Id): Id; -- the last generation that both logs list
 var generation: Id;
 begin
   generation := log[a].generation;
-  while !Lists(b, generation) do generation := Previous(generation); end;
+  while !Lists(b, generation) | Forgotten(a, generation) do generation := Previous(generation); end;
   return generation;
 end;
 

@@ -1,6 +1,10 @@
 package lineage
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+)
 
 // founded is a log in its first generation. restarted left that generation after entry 100 of view 32.
 var (
@@ -46,6 +50,46 @@ func TestAFullListForgetsItsOldestGeneration(t *testing.T) {
 	}
 	if list.Admits(Standing{1, 6, 6}) || list.Admits(Standing{0, 1, 1}) {
 		t.Error("the list admits a generation whose end it has forgotten")
+	}
+}
+
+// afterFailedCalls returns the founded log after some cold starts, of which none is known to have committed.
+func afterFailedCalls(count uint64) List {
+	list := founded
+	for i := range count {
+		list = list.Thinned(100).Open(Opening{Generation(2 + i), 32 + i, 100 + i, 7})
+	}
+	return list
+}
+
+func TestFailedColdStartsPushOutNoCommittedGeneration(t *testing.T) {
+	list := afterFailedCalls(3000)
+	for standing, admitted := range map[Standing]bool{
+		{1, 32, 100}:       true,
+		{1, 32, 101}:       false,
+		{2, 33, 101}:       true, // the first may have committed unnoticed
+		{2, 33, 102}:       false,
+		{3000, 3031, 3099}: true, // and so may a recent one
+		{1500, 1531, 1600}: false,
+		// The last generation before the gap must not seem to have lasted through the gap.
+		{1 + keptFailures, 32 + keptFailures, 100 + keptFailures}: true,
+		{1 + keptFailures, 32 + keptFailures, 101 + keptFailures}: false,
+	} {
+		if got := list.Admits(standing); got != admitted {
+			t.Errorf("%v: admitted is %v", standing, got)
+		}
+	}
+}
+
+func TestAReplicaThatMissedManyColdStartsIsAdmitted(t *testing.T) {
+	knownbug.Open(t, "stall-replica-that-missed-1024-cold-starts")
+	list := founded
+	for i := range uint64(1024) {
+		end := 100 + 10*i
+		list = list.Thinned(end).Open(Opening{Generation(2 + i), 32 + i, end, 7})
+	}
+	if !list.Admits(Standing{1, 32, 100}) {
+		t.Error("a sound replica of the first generation looks forked")
 	}
 }
 

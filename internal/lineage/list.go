@@ -67,6 +67,22 @@ func (l List) Open(o Opening) List {
 	return l + o.encode()
 }
 
+// keptFailures is how many generations [List.Thinned] keeps at each end of a run of failed cold starts.
+const keptFailures = 16
+
+// Thinned bounds the run of openings at the end of the list that follow a committed index, so that failed cold starts
+// push out no generation on which a replica relies. It drops the generation in the middle of a long run, whose entry then
+// counts as part of the next generation. The ends are kept, because an opening there may have committed unnoticed.
+func (l List) Thinned(committed uint64) List {
+	victim := l.At(committed).len() + keptFailures
+	if victim+keptFailures >= l.len() {
+		return l
+	}
+	dropped, next := l.at(victim), l.at(victim+1)
+	next.AfterView, next.AfterIndex = dropped.AfterView, dropped.AfterIndex
+	return l[:victim*openingBytes] + next.encode() + l[(victim+2)*openingBytes:]
+}
+
 // Last returns the generation in which the log ends.
 func (l List) Last() Generation {
 	if l == "" {

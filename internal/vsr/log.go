@@ -190,7 +190,10 @@ func (w *logTail) truncate(last Index) {
 	clear(w.entries[keep:])
 	w.entries, w.ends = w.entries[:keep], w.ends[:keep]
 	w.rosters = slices.DeleteFunc(w.rosters, func(e *Entry) bool { return e.Index > last })
-	w.generations = w.generations.At(uint64(last))
+	w.generations = w.committed.Generations // the dropped entries may have thinned the list
+	for _, e := range w.rosters {
+		w.generations = generationsAfter(w.generations, w.pointAt(e.Index-1), e)
+	}
 	w.durable, w.writing = min(w.durable, last), min(w.writing, last)
 }
 

@@ -23,3 +23,5 @@ The specification lets a call wait, and lets any replica copy committed entries,
 **Cost.** Every listed member must still be up when such a copy ends.
 
 **What remains.** A late member cannot help after `ledgerlog resume`, or if a needed replica finds corruption only after the call has closed, or runs an earlier build.
+
+**In random runs.** A tenth of the seeds now demand a cold start after such absences. Without the fix, 48 of the first 1,000 seeds fail.

@@ -14,3 +14,5 @@ The specification allows a vacancy or a swap at any time, so it needs no change.
 **Test.** `TestAReelectedPrimaryGoesOnCountingASilence` and `TestElectionsDoNotPostponeTheSwapOfAMemberThatDoesNotVote`. `TestAPrimaryDoesNotCountItsOwnPauseAsSilence` guards against counting too much.
 
 **Cost.** Heartbeats have one more field while a member of a cluster with standbys does not vote.
+
+**In random runs.** A tenth of the seeds now demand a vacancy amid repeated elections. Without the fix, 1 of the first 1,000 seeds fails.

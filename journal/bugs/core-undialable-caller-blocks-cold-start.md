@@ -17,3 +17,5 @@ A caller whose entry has failed twice in a row waits twenty election timeouts, s
 **Test.** `TestAReplicaThatAQuorumCannotDialLeavesTheRollCallToAnother` and `TestACallerWhoseEntriesFailLetsAnotherCall`.
 
 **Cost.** Reports to non-voters are sent twice while there is no primary.
+
+**In random runs.** A tenth of the seeds now demand a cold start beside such links (`internal/testing/sim/coldstart_ends.go`). Without the rule for a failed caller, 5 of the first 1,000 seeds fail.

@@ -111,3 +111,29 @@ func TestAColdStartThatNeedsACopySaysSoAndEndsWithIt(t *testing.T) {
 	s.playAll(`lift copy
 		expect votes 0,1,2,4`)
 }
+
+// A list has room for 1,024 generations, and each call's entry opens one.
+func TestAColdStartEndsAfterMoreFailedCallsThanAListHolds(t *testing.T) {
+	t.Parallel()
+	if testing.Short() {
+		t.Skip("a thousand roll calls take long")
+	}
+	s := &script{t: t}
+	s.playAll(`
+		cluster 3
+		write a at 0
+		wait 1
+		power-cut all
+		hold entries Entries all -> all
+		hold copies LogEnd all -> all
+		start all`)
+	for range 1030 {
+		s.playAll(`await probe roll call closes
+			settle
+			kill 0
+			start 0`)
+	}
+	s.playAll(`lift entries copies
+		expect votes all
+		heal`)
+}

@@ -18,6 +18,7 @@
 //	space.go                   disks of finite size
 //	memory.go                  corrupt memory
 //	coldstart.go               watermarks, and starting without every machine
+//	coldstart_ends.go          checks that a cold start ends while faults last
 //	membership.go              standbys, and changes of members
 //	old_machines.go            former members and replaced machines that return
 //	replaced_disks.go          the one wait for an operator that P5 allows
@@ -96,6 +97,7 @@ func drawWholePlan(seed uint64, random *rand.Rand) plan {
 	p.drawUpgrade(seed)
 	p.drawColdStart(seed)
 	p.drawRollCallFaults(seed)
+	p.drawColdStartCheck(seed)
 	p.drawPayments(seed)
 	p.drawStatements(seed)
 	p.drawArchive(seed)
@@ -187,6 +189,11 @@ func (w *world) runSeed() {
 	}
 	if w.chance(0.2) {
 		w.requireProgressWithinBudget()
+		w.heal()
+		w.requireRecovery()
+	}
+	if w.plan.coldStartCheck != nil {
+		w.plan.coldStartCheck(w)
 		w.heal()
 		w.requireRecovery()
 	}
