@@ -264,6 +264,7 @@ func plants() []plant {
 		{"liveness", delay(10 * second)},
 		{"liveness", func(r *Record) { r.note(broken, "replica 2 is still recovering") }},
 		{"unseated", func(r *Record) { r.note(unseated, "") }},
+		{"replaced-awaited", func(r *Record) { operatorActs(r, 3*second) }},
 		{"standby-awaited", func(r *Record) { r.Notes[0].Kind = unaided; delay(10 * second)(r) }},
 		{"progress", delay(5 * second)},
 		{"spares", delay(5 * second)},

@@ -55,7 +55,7 @@ func (k *checker) checkNotes() {
 		case able:
 			k.checkResumption(note.At, "liveness", resumeLimit, k.next(i, awaited))
 		case awaited:
-			k.tested["waits for a replaced disk that the operator ended"]++
+			k.failAt(note.At, "replaced-awaited", "a cold start needed an operator: %s", note.Text)
 		case unhalted:
 			k.checkResumption(note.At, "copy-halts", promptLimit, never)
 		case unaided:
@@ -78,7 +78,8 @@ func (k *checker) checkNotes() {
 	}
 }
 
-// checkResumption checks that a new write is taken in time. If the operator ends a documented wait within that time, the time counts from then.
+// checkResumption checks that a new write is taken in time. A wait that the operator had to end is a violation
+// of its own, so the time then counts from the operator's step.
 func (k *checker) checkResumption(at time.Duration, check string, limit, operatorActs time.Duration) {
 	k.tested[check]++
 	later, took := k.answersAfter(at), never

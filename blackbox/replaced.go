@@ -51,7 +51,7 @@ func (c *cluster) namedAsReplaced() (slots []int) {
 }
 
 // endWait follows the runbook if a cold start waits for a slot whose disk the checker has put back: it empties that directory.
-// It reports whether it did. No other wait is excused.
+// It reports whether it did. The wait counts as a violation, and is ended only so that the run can go on.
 func (c *cluster) endWait() (ended bool) {
 	if !slices.ContainsFunc(c.all(), func(slot int) bool { return c.lineages[slot].restored }) {
 		return false
@@ -145,6 +145,7 @@ func (c *cluster) oldSnapshot([]int) {
 			continue
 		}
 		c.expectWait(slot)
+		c.note(awaited, "replica %d has a snapshot from before its wipe", slot)
 		if byResume {
 			c.resume([]int{slot})
 		} else {

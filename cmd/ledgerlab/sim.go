@@ -28,6 +28,7 @@ type simVerb struct {
 // A tally adds up the results of many seeds.
 type tally struct {
 	seeds, failed int
+	stalled       int // seeds with a known stall
 	sizes         map[int]int
 	simulated     time.Duration
 	hits, hitIn   map[string]int // by probe: times, and seeds
@@ -55,6 +56,9 @@ func (v *simVerb) Run(ctx context.Context) error {
 		if r.Violation != nil {
 			fmt.Printf("seed %d: %v\nTo see how: ledgerlab sim --seed %[1]d -v\n\n", r.Seed, r.Violation)
 		}
+		if r.KnownStall != nil && !v.Digests {
+			printKnownStall(r)
+		}
 		if time.Since(reported) > 30*time.Second {
 			reported = time.Now()
 			fmt.Fprintf(os.Stderr, "%d of %d seeds\n", t.seeds, v.Seeds)
@@ -81,12 +85,21 @@ func (v *simVerb) traceOne() error {
 	if r.Violation != nil {
 		return fmt.Errorf("seed %d: %w", r.Seed, r.Violation)
 	}
+	if r.KnownStall != nil {
+		printKnownStall(r)
+		return nil
+	}
 	fmt.Printf("Seed %d kept every promise. Its digest is %016x.\n", r.Seed, r.Digest)
 	return nil
 }
 
+func printKnownStall(r sim.Result) { fmt.Printf("known issue in seed %d: %v\n", r.Seed, r.KnownStall) }
+
 func (t *tally) add(r sim.Result) {
 	t.seeds++
+	if r.KnownStall != nil {
+		t.stalled++
+	}
 	if r.Violation != nil {
 		t.failed++
 	}
@@ -105,7 +118,7 @@ func (t *tally) print(took time.Duration) error {
 		_, _ = fmt.Fprintf(table, "%d\t%d\t  %s\n", t.hits[name], t.hitIn[name], name)
 	}
 	err := table.Flush()
-	fmt.Printf("\n%d seeds (%d, %d and %d with 3, 5 and 7 replicas), %v simulated in %v: %d failed.\n",
-		t.seeds, t.sizes[3], t.sizes[5], t.sizes[7], t.simulated.Round(time.Second), took.Round(time.Millisecond), t.failed)
+	fmt.Printf("\n%d seeds (%d, %d and %d with 3, 5 and 7 replicas), %v simulated in %v: %d failed, and %d broke P5 by a known issue.\n",
+		t.seeds, t.sizes[3], t.sizes[5], t.sizes[7], t.simulated.Round(time.Second), took.Round(time.Millisecond), t.failed, t.stalled)
 	return err
 }

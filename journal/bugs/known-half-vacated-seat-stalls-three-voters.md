@@ -21,6 +21,8 @@ The specification has that design as `EXCUSED`. It begins with every disk alread
 | Run | Assumes | Result |
 |---|---|---|
 | `excused-voter` | Two disks forget, and any number of replicas are silent, as the guarantees allow. | **A write is lost** in 15 steps: the excused replica and two others commit it, those two forget, and a call goes without the first. |
+| `waits-not-for-a-sleeper` | The same, and all four other members answer with history. | **A write is lost** in 15 steps. |
+| `waits-not-beside-one-image` | Only one disk goes back, and none is wiped. | It holds. |
 | `excused-voter-no-images` | No disk goes back unnoticed. | It holds. |
 | `excused-voter-is-faulty` | The silent replica is one of the two faults. | It holds. |
 

@@ -25,6 +25,7 @@ In the second, only two members are faulty, and going on starts a second cluster
 
 - *Go on if every member answers.* Three swaps make 0, 1, 5, 6 and 7 the members. Members 0 and 1 and the former member 2 are restored, and 3 and 4 return as they failed.
   All five old members answer, and only two present members are faulty. `TestFiveOldDisksAwaitThreeStandbysThatMayHaveBecomeMembers` elects a second primary if the rule is taken out.
+  The specification agrees, even if every member must answer with history: with three members and two standbys, `waits-not-for-standbys` loses a write in 15 steps.
 - *Ignore a standby that the log shows to be dead, or without a seat.* It may have been repaired, seated and swapped in after the snapshots were taken.
 - *Make a swap leave a trace first.* The snapshots can be older than any trace, and the member that is swapped out is down. Only never swapping out a dead member would help, and that is what standbys are for.
 

@@ -216,7 +216,7 @@ func (w *world) requireRestart() {
 }
 
 // require runs the simulation until a condition holds. Taking longer than livenessTimeout is a
-// violation of P5, unless a cold start must wait for an operator.
+// violation of P5, which ends the run unless it is a [Result.KnownStall].
 func (w *world) require(what string, holds func() bool) {
 	for deadline := w.now + livenessTimeout; !holds(); w.runFor(tick) {
 		if w.now >= deadline && w.hasOperator && w.emptyReplacedDisks() {

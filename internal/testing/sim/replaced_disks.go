@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"math"
 	"strings"
 
@@ -17,8 +18,9 @@ func (c *roll) succeeded(roster *vsr.Roster) slotSet {
 	return slotSet(vsr.SlotSet(c.answered &^ c.blank).Where(func(slot vsr.Slot) bool { return anotherDisk(roster, slot, c.disks[slot]) }))
 }
 
-// emptyReplacedDisks acts as the operator of a cold start that must wait, because replaced disks answer in place of their
-// successors. It reports whether there were any. Status must name the wait, and no such disk may be a sound one.
+// emptyReplacedDisks handles a cold start that waits because replaced disks answer in place of their successors. That
+// breaks P5: see journal/bugs/stall-snapshot-from-before-a-wipe.md. It records the breach, and empties the disks so that the
+// run can check the other promises. It reports whether there were any. Status must name the wait, and no such disk may be a sound one.
 func (w *world) emptyReplacedDisks() bool {
 	caller := w.holderOfBestLog()
 	if caller == nil || w.primary() != nil {
@@ -33,6 +35,7 @@ func (w *world) emptyReplacedDisks() bool {
 			violate(liveness, "%v takes the sound disk %d for a replaced one\n  %s", caller, slot, w.describeAll())
 		}
 		w.probes["sim: cold start waits for a replaced disk's successor"]++
+		w.knownStall = &Violation{liveness, fmt.Sprintf("a cold start waited until the replaced disk of replica %d was emptied", slot)}
 		w.wipe(w.machines[slot])
 		w.start(w.machines[slot], 0)
 	}

@@ -21,7 +21,7 @@
 //	coldstart_ends.go          checks that a cold start ends while faults last
 //	membership.go              standbys, and changes of members
 //	old_machines.go            former members and replaced machines that return
-//	replaced_disks.go          the one wait for an operator that P5 allows
+//	replaced_disks.go          the known stall that a run reports and then ends
 //	upgrade.go                 mixed builds, rollbacks, and the cluster version
 //	archive.go                 a bucket that fails, and the checks of backup and restore
 //	fault_budget.go            how many disks may forget while the promises still hold
@@ -52,12 +52,13 @@ import (
 
 // A Result is the result of one seed.
 type Result struct {
-	Seed      uint64
-	Replicas  int
-	Violation *Violation     // nil if every promise held
-	Probes    map[string]int // how often each rare path was reached
-	Simulated time.Duration
-	Digest    uint64 // of every frame that was sent
+	Seed       uint64
+	Replicas   int
+	Violation  *Violation     // what ended the run early, or nil
+	KnownStall *Violation     // the breach of P5 by a cold start that waited for a replaced disk's successor, or nil
+	Probes     map[string]int // how often each rare path was reached
+	Simulated  time.Duration
+	Digest     uint64 // of every frame that was sent
 }
 
 // Run simulates one seed. If trace is not nil, Run writes the events there.
@@ -75,7 +76,7 @@ func runAdjusted(seed uint64, adjust func(*plan), trace io.Writer, detail Detail
 	w.note("seed %d: %v", seed, &w.plan)
 	violation := w.catchViolation(w.runSeed)
 	violation = cmp.Or(violation, w.abandon())
-	return Result{Seed: seed, Replicas: w.plan.members, Violation: violation, Probes: w.probes, Simulated: w.now, Digest: w.digest.Sum64()}
+	return Result{Seed: seed, Replicas: w.plan.members, Violation: violation, KnownStall: w.knownStall, Probes: w.probes, Simulated: w.now, Digest: w.digest.Sum64()}
 }
 
 // abandon ends a world's coroutines, which would otherwise keep all its memory in use.
@@ -148,6 +149,11 @@ func (w *world) runSeed() {
 	}
 	w.requireRecovery()
 	w.requireBackup()
+	w.runLaterPhases()
+}
+
+// runLaterPhases runs some of the checks that begin with a healthy cluster.
+func (w *world) runLaterPhases() {
 	if w.chance(0.2) {
 		w.requireRestart()
 		w.heal()

@@ -32,10 +32,11 @@ type world struct {
 	amnesia      [vsr.MaxSlots]amnesia
 	net          network
 	triggers     []*trigger
-	incarnations int  // the number that have begun so far
-	supervised   bool // a supervisor restarts processes that stop by themselves
-	hasOperator  bool // see emptyReplacedDisks
-	faultsEnded  bool // the cluster is being healed, so no new fault may start
+	incarnations int        // the number that have begun so far
+	supervised   bool       // a supervisor restarts processes that stop by themselves
+	hasOperator  bool       // see emptyReplacedDisks
+	knownStall   *Violation // see Result.KnownStall
+	faultsEnded  bool       // the cluster is being healed, so no new fault may start
 
 	silenceIsBounded bool // the silent slots and the forgetful disks together number at most f
 
