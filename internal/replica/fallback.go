@@ -35,8 +35,6 @@ func (r *Replica) disownLostHistory(disk *vsr.Disk) error {
 		return err
 	}
 	r.probe("disk has lost its newest checkpoint")
-	state := &disk.HardState
-	state.EverSeated, state.Vouched = false, false
-	state.Disk, state.LastingID = 0, false // the id ends with the history
-	return r.log.Write(vsr.Write{HardState: *state})
+	disk.HardState = wal.WithoutHistory(disk.HardState)
+	return r.log.Write(vsr.Write{HardState: disk.HardState})
 }

@@ -288,12 +288,13 @@ func (l *Log) Trim(through vsr.Index) error {
 func (l *Log) Shrinkable() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return len(l.free) > 0
+	return len(l.free)+len(l.strandedFiles) > 0
 }
 
 // Shrink deletes one of the files that wait to be recycled, if there is any. Such a file holds no
-// entry of the log, and only adds speed.
+// entry of the log, and only adds speed. Stranded entries go too, or a full disk might never have room to fetch them again.
 func (l *Log) Shrink() error {
+	l.freeStranded()
 	name := l.popFree()
 	if name == "" {
 		return nil

@@ -65,6 +65,7 @@ type Log struct {
 	fs        vfs.FS
 	fileBytes int64 // see Options.FileBytes
 	stranded  int   // see Log.Stranded
+	forgot    bool  // see Log.Forgot
 	detached  bool  // see Report.Detached
 
 	// Only Write uses these fields.
@@ -85,6 +86,7 @@ type Log struct {
 	files          []*logFile // the files in use, oldest first
 	retired        []*logFile // files out of use that have not been renamed or deleted yet
 	free           []string   // names of files that wait to be recycled
+	strandedFiles  []string   // names of files that are kept until the disk is seated again, or is full
 	spare          *logFile   // a file that is ready to become current, or nil
 	highestNumber  uint64     // the highest number that any file has had
 	meanWriteBytes int64      // a moving average of the size of a write
@@ -149,6 +151,9 @@ func (l *Log) next() vsr.Index { return l.first + vsr.Index(len(l.locations)) }
 // corruption.
 func (l *Log) Stranded() int { return l.stranded }
 
+// Forgot reports whether [Open] found proof that a synced write is damaged or missing.
+func (l *Log) Forgot() bool { return l.forgot }
+
 // Write durably stores the hard state, applies any reset, and appends the entries. After a failure
 // the contents of the disk are unknown, so every later call fails too.
 func (l *Log) Write(w vsr.Write) error {
@@ -169,6 +174,9 @@ func (l *Log) write(w vsr.Write) error {
 	if state != l.control.state || w.Rewrite {
 		if err := l.control.store(state); err != nil {
 			return err
+		}
+		if state.hardState.EverSeated { // so it holds everything that was committed before its seat
+			l.freeStranded()
 		}
 	}
 	if w.Reset != nil {
@@ -228,7 +236,7 @@ func (l *Log) joins(entries []*vsr.Entry) bool {
 // append then stores the file's number and size in the control file. So no entry is acknowledged
 // beyond the size that the control file gives, and no power cut leaves the file smaller than that.
 func (l *Log) append(entries []*vsr.Entry) error {
-	size := 0
+	size := writeMarkBytes
 	for _, e := range entries {
 		size += frameBytes(len(e.Encoded()))
 	}
@@ -246,6 +254,7 @@ func (l *Log) append(entries []*vsr.Entry) error {
 	for _, e := range entries {
 		at += putFrame(blocks[at:], file.number, start+int64(at), e)
 	}
+	at += copy(blocks[at:], writeMark(file.number, start))
 	clear(blocks[at:])
 	if _, err := file.WriteAt(blocks, start); err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -173,6 +174,9 @@ func (p *process) probe(name string) {
 		p.w.probes["sim: compaction overtakes a copy"]++
 	}
 	p.drafting = p.drafting || name == "store: a bookmark's open segment was a draft"
+	if strings.HasPrefix(name, "disk has lost") && !p.disk.everDamaged && !p.w.amnesia[p.slot].forgot {
+		violate(durability, "%v has a sound disk, and says that its %s", p, name)
+	}
 	if name == "roll call begins" {
 		p.calledVouched = p.state.Vouched
 	}

@@ -1,0 +1,127 @@
+package wal
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// A frame is stranded if it is intact, but lies past a hole in the log. A power cut can leave a hole only in the
+// last write, which was never acknowledged. The first entry of every write attaches to the log. So if that entry is
+// stranded, an earlier write has been damaged since its sync, and the disk has forgotten what it may have acknowledged.
+
+const (
+	// writeMarkBytes is the size of the mark that follows the last frame of each write. Earlier releases skip it as padding.
+	writeMarkBytes = 8
+	// strandedSuffix ends the name of a file that is kept only for its stranded entries.
+	strandedSuffix = ".stranded"
+)
+
+// strandedFrames describes the frames that did not attach, since the last frame that did.
+type strandedFrames struct {
+	stranded      int  // their number
+	strandedFile  bool // one is the first of its file
+	strandedWrite bool // one lies past a hole, and is known to be the first of its write
+	// replacedBranch says that they follow no hole, but an entry that the checkpoint has replaced.
+	// A crash came between the checkpoint's install and the reset of the log.
+	replacedBranch bool
+}
+
+// writeMark says at which offset, of the file with this number, a write began.
+func writeMark(number uint64, start int64) []byte {
+	return binary.LittleEndian.AppendUint64(nil, mix(^mix(number)+uint64(start)))
+}
+
+// beginsWrite reports whether a frame is known to be the first of its write. data is the file's
+// contents, and previous is the file's last intact frame before this one, if there is any.
+func (f frame) beginsWrite(data []byte, number uint64, previous frame) bool {
+	switch {
+	case f.offset%vfs.BlockSize != 0:
+		return false
+	case f.offset == 0:
+		return true
+	case previous.entry != nil && f.entry.Follows(previous.entry.Point):
+		if padded := previous.offset+int64(frameBytes(len(previous.entry.Encoded()))) < f.offset; padded {
+			return true
+		}
+	}
+	return bytes.Contains(data[f.offset:], writeMark(number, f.offset))
+}
+
+// WithoutHistory returns the hard state of a disk that knows that it has forgotten. The disk counts as blank until it is seated again.
+func WithoutHistory(state vsr.HardState) vsr.HardState {
+	if state.EverSeated {
+		state.EverSeated, state.Vouched = false, false
+		state.Disk, state.LastingID = 0, false // the id ends with the history
+	}
+	return state
+}
+
+// admitLoss stores that the disk has no history, and then keeps the stranded entries, which may be the only copies.
+// It must precede makeConsistent, which removes the evidence.
+func (l *Log) admitLoss(found *replay) error {
+	found.disk.HardState = WithoutHistory(found.disk.HardState)
+	state := l.control.state
+	state.hardState = found.disk.HardState
+	if err := l.control.ensureTwoCopies(l.fs, state); err != nil || l.stranded == 0 {
+		return err
+	}
+	keep := l.filesOfLog()
+	if keep > 0 {
+		if err := l.copyAsStranded(l.files[keep-1]); err != nil {
+			return err
+		}
+	}
+	for len(l.files) > keep {
+		file := l.files[keep]
+		l.files = slices.Delete(l.files, keep, keep+1)
+		if err := errors.Join(file.close(), l.keepAsStranded(file.name, file.number)); err != nil {
+			return err
+		}
+	}
+	return l.fs.SyncDir(dir)
+}
+
+// keepAsStranded renames a closed file. The name begins with the number to which the frames are tied.
+// A fresh number follows, since one file may be damaged twice.
+func (l *Log) keepAsStranded(name string, number uint64) error {
+	kept := fileName(number, fmt.Sprintf("-%016d%s", l.takeNumber(), strandedSuffix))
+	l.strandedFiles = append(l.strandedFiles, kept)
+	return l.fs.Rename(name, kept)
+}
+
+// copyAsStranded copies the file that has the hole, unless the disk has no room.
+func (l *Log) copyAsStranded(file *logFile) error {
+	data, err := vfs.ReadFile(l.fs, file.name)
+	if err != nil {
+		return err
+	}
+	blocks := vfs.Aligned(vfs.RoundUp(len(data)))
+	copy(blocks, data)
+	// The copy is made as a free file, so that a crash or a full disk leaves nothing that is never reused.
+	copied, err := l.takeFree(l.takeNumber())
+	if err == nil {
+		_, err = copied.WriteAt(blocks, 0)
+		if err = errors.Join(err, copied.Sync(), copied.close()); err != nil {
+			l.free = append(l.free, copied.name)
+		}
+	}
+	if vfs.IsNoSpace(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return l.keepAsStranded(copied.name, file.number)
+}
+
+// freeStranded gives up the stranded entries, and lets their files be recycled.
+func (l *Log) freeStranded() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.free, l.strandedFiles = append(l.free, l.strandedFiles...), nil
+}
