@@ -55,6 +55,16 @@ func (k *checker) mayExpire(c *Call) bool {
 	return dated && !isOpening && k.Retention > 0 && k.latestTimeOfDay(c.End).Sub(date) >= k.Retention-dateAllowance
 }
 
+// mayBeForgotten reports whether a call is a look-up that cannot tell its id from those that expired before version 5.
+func (k *checker) mayBeForgotten(c *Call) bool {
+	_, dated := dateOf(c.Op.ID)
+	if c.Kind != lookup || k.KeepsIDs == 0 || k.Retention == 0 || dated && (c.Start >= k.KeepsIDs || !k.mayExpire(c)) {
+		return false
+	}
+	e, ran := k.byID[c.Op.ID]
+	return !ran || e.Position > k.known(c.Start) || k.writtenAt(e) <= min(c.End, k.KeepsIDs)-k.Retention
+}
+
 // checkExpiredIDs checks who was told "unknown, expired", and that such a write never ran afterwards.
 func (k *checker) checkExpiredIDs() {
 	type request struct {
@@ -75,6 +85,7 @@ func (k *checker) checkExpiredIDs() {
 		k.tested["expired"]++
 		e, ran := k.byID[c.Op.ID]
 		switch {
+		case k.mayBeForgotten(c):
 		case !k.mayExpire(c) && !excused[request{c.Via, c.Start, c.End}]:
 			k.failAt(c.End, "expired", "%+v has no UUIDv7 that is older than the retained history", *c)
 		case c.Error == idExpired && ran && k.notBefore[e.Position] > c.End:

@@ -13,7 +13,8 @@ import (
 )
 
 type lookupVerb struct {
-	IDs []client.ID `arg:"" name:"id" help:"An operation's id, or an account's, for the operation that opened it."`
+	IDs   []client.ID   `arg:"" name:"id" help:"An operation's id, or an account's, for the operation that opened it."`
+	After *positionFlag `placeholder:"POSITION" help:"A position that the log had reached before the ids were first sent. A cluster that has forgotten older ids needs it to say that an id has not run."`
 	format
 	target
 }
@@ -35,7 +36,7 @@ func (v *lookupVerb) Run(ctx context.Context) error {
 	out := bufio.NewWriter(os.Stdout)
 	var expired, missing []error
 	for ids := range slices.Chunk(v.IDs, client.MaxRead) {
-		records, position, err := c.Lookups(ctx, ids)
+		records, position, err := v.lookUp(ctx, c, ids)
 		if len(records) == 0 {
 			return err
 		}
@@ -58,4 +59,11 @@ func (v *lookupVerb) Run(ctx context.Context) error {
 		return exitError{errors.Join(missing...), exitDeclined}
 	}
 	return errors.Join(append(expired, missing...)...)
+}
+
+func (v *lookupVerb) lookUp(ctx context.Context, c *client.Client, ids []client.ID) ([]*client.Record, uint64, error) {
+	if v.After == nil {
+		return c.Lookups(ctx, ids)
+	}
+	return c.LookupsAfter(ctx, ids, uint64(*v.After))
 }

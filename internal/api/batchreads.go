@@ -30,7 +30,9 @@ func (s ledgerService) BatchGetBalance(ctx context.Context, r *connect.Request[p
 }
 
 func (s ledgerService) BatchLookup(ctx context.Context, r *connect.Request[pb.BatchLookupRequest]) (*connect.Response[pb.BatchLookupResponse], error) {
-	answer, err := s.readBatch(ctx, r.Msg, r.Msg.GetIds(), func(ids []ledger.ID) replica.Query { return replica.Query{Operations: ids} })
+	answer, err := s.readBatch(ctx, r.Msg, r.Msg.GetIds(), func(ids []ledger.ID) replica.Query {
+		return replica.Query{Operations: ids, Since: lookupSince(r.Msg.After)}
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -29,7 +29,7 @@ func (s *session) read(r reply, request *pb.StreamRequest, timeout time.Duration
 	r.ids = ids
 	query, each := replica.Query{Accounts: r.ids}, accountCost
 	if r.verb != pb.Verb_VERB_BALANCES {
-		query, each = replica.Query{Operations: r.ids, Holds: r.verb == pb.Verb_VERB_HOLDS}, recordCost
+		query, each = replica.Query{Operations: r.ids, Holds: r.verb == pb.Verb_VERB_HOLDS, Since: lookupSince(request.After)}, recordCost
 	}
 	query.Tenant, query.Timeout = s.memory.tenant.id, timeout
 	r.cost += len(ids) * each

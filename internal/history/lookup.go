@@ -71,7 +71,9 @@ func NewLookup(records []*ledger.Record) *Lookup {
 		switch {
 		case r == nil:
 		case r.Outcome == ledger.IDExpired:
-			l.sought[r.Op.ID] = append(l.sought[r.Op.ID], i)
+			if statemachine.Dated(r.Op.ID) { // the archive indexes no other id
+				l.sought[r.Op.ID] = append(l.sought[r.Op.ID], i)
+			}
 		case r.Expired():
 			l.receipts = append(l.receipts, i)
 		}
@@ -155,7 +157,7 @@ func (l *Lookup) beginAt(v *View, p ledger.Position) error {
 
 func (l *Lookup) conclude(v *View) {
 	for id, indexes := range l.sought {
-		if !l.coveredAfter.After(statemachine.ClosedAfter(id)) && !v.Retained.ForgetsIDs() {
+		if v.Retained.Closes(id) && !l.coveredAfter.After(statemachine.ClosedAfter(id)) && !v.Retained.ForgetsIDs() {
 			for _, i := range indexes {
 				l.Records[i] = nil
 			}

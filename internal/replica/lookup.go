@@ -98,19 +98,34 @@ func (s *reader) searchTogether(parts []partResult) {
 	for _, part := range parts {
 		ids = append(ids, part.Operations[part.from:part.to]...)
 	}
-	all, err := s.readWhole(&Query{Operations: ids})
+	all, err := s.readWhole(&Query{Operations: ids, Since: math.MaxUint64}) // each part has its own Since
 	for i := range parts {
 		part := &parts[i]
 		switch count := part.to - part.from; {
 		case err == nil:
 			part.found = Answer{Operations: all.Operations[:count], OperationsAt: all.OperationsAt, digests: all.digests[:count]}
 			all.Operations, all.digests = all.Operations[count:], all.digests[count:]
+			part.err = s.markForgotten(&part.found, part.Operations[part.from:part.to], part.Since)
 		case len(parts) > 1:
 			s.searchTogether(parts[i : i+1])
 		default:
 			part.err = err
 		}
 	}
+}
+
+// markForgotten replaces each absence that may be that of a forgotten id.
+func (s *reader) markForgotten(a *Answer, ids []ledger.ID, since ledger.Position) error {
+	if !slices.Contains(a.Operations, nil) {
+		return nil
+	}
+	forgotten, err := s.machine.Forgotten()
+	for i, id := range ids {
+		if a.Operations[i] == nil && forgotten.MayInclude(id, since) {
+			a.replaceRecord(i, &ledger.Record{Outcome: ledger.IDExpired, Op: ledger.Op{ID: id}})
+		}
+	}
+	return err
 }
 
 // readWhole answers a query that has operations. It runs in a job.
@@ -130,6 +145,9 @@ func (s *reader) readWhole(q *Query) (a Answer, err error) {
 	a.Seal()
 	if err == nil {
 		err = s.checkDeclines(q.Operations, a.Operations)
+	}
+	if err == nil && !q.Holds {
+		err = s.markForgotten(&a, q.Operations, q.Since)
 	}
 	return a, err
 }

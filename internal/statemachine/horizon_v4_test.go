@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -39,6 +40,15 @@ func TestFromVersion3AHorizonOutlastsARoundTripHoweverShortTheRetainedAge(t *tes
 		if got := horizonsOutlastARoundTrip(t, version, aging); got != want {
 			t.Errorf("in version %d, horizons outlast a round trip: %t", version, got)
 		}
+	}
+}
+
+func TestAHorizonOutlastsARoundTripHoweverSmallTheRetainedSize(t *testing.T) {
+	knownbug.Open(t, "client-distant-client-is-always-stale")
+	forgetful := small
+	forgetful.RetainBytes, forgetful.RetainAge = 16<<10, 0
+	if !horizonsOutlastARoundTrip(t, 4, forgetful) {
+		t.Error("a horizon expires on its way")
 	}
 }
 

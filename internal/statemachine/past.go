@@ -50,6 +50,9 @@ func (p Past) Archive() *Archive { return &p.snap.settings.Archive }
 // ForgetsIDs reports whether [Settings.RetainIDs] has dropped any kept receipt.
 func (p Past) ForgetsIDs() bool { return p.snap.spent.forgetsIDs() }
 
+// Closes reports whether an id is a UUIDv7 that will never run from now on.
+func (p Past) Closes(id ledger.ID) bool { return p.snap.spent.closes(id) }
+
 // DateOf returns the date of a UUIDv7.
 func DateOf(id ledger.ID) time.Time { return time.UnixMilli(millisOf(id)) }
 

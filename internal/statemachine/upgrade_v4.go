@@ -1,8 +1,6 @@
 package statemachine
 
 import (
-	"time"
-
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -26,9 +24,6 @@ func (s *replicatedState) noteUpgradeToKeptIDs(e *groupEntry, before *Rules) {
 	s.spent.forgottenThrough = history.Oldest() - 1
 	s.spent.upgrade = Upgrade{LostThrough: s.spent.forgottenThrough, Age: s.applied.Age}
 	if history.Oldest() > 1 {
-		// The lost ids are from before the oldest record, and new ids are from after this entry. If history is too short
-		// to allow for the usual lead of a clock, fast clocks and slow requests share the time between the two.
-		lead := min(int64(maxIDLead), (e.Time-e.oldestTime)/2)
-		s.spent.lostThroughMillis = (e.oldestTime + lead) / int64(time.Millisecond)
+		s.spent.lostThroughMillis = lastLostMillis(e.oldestTime, e.Time)
 	}
 }
