@@ -260,7 +260,8 @@ func (s *Statement) list(a accountReader) error {
 
 func (s *Statement) addLine(r *ledger.Record, sums postings.Sums) error {
 	change, b := balanceOf(sums), &s.Running
-	if rises := b.Balance+change.Balance > b.Balance; rises != (change.Balance > 0) { // only before cluster version 6
+	wraps := (b.Balance+change.Balance > b.Balance) != (change.Balance > 0)
+	if wraps && !r.NetFits(s.anchor.Account.ID) { // only before cluster version 6
 		return RangeError(fmt.Sprintf("the record at position %d changes the balance by more than 64 bits can show: ask for the statements on either side of it", r.Position))
 	}
 	*b = Balance{b.Balance + change.Balance, b.Held + change.Held, b.Open || change.Open}

@@ -65,3 +65,21 @@ func (f *EffectFinder) addNets(moved, reserved int64) {
 		f.effects = append(f.effects, effect)
 	}
 }
+
+// NetFits reports whether the net of an expanded record's legs for an account fits in 64 bits. If not, its [Effect] has wrapped.
+func (r *Record) NetFits(account ID) bool {
+	legs := r.HoldLegs
+	if r.Op.Kind == Transaction {
+		legs = r.Op.Transaction().Legs
+	}
+	var net int128
+	for _, leg := range legs {
+		switch account {
+		case leg.Debit:
+			net = net.minus(wide(leg.Amount))
+		case leg.Credit:
+			net = net.plus(wide(leg.Amount))
+		}
+	}
+	return net.fitsInt64()
+}

@@ -12,7 +12,7 @@ func init() {
 	mutants = append(mutants,
 		mutant{name: "kept-receipts-are-dropped", patches: []patch{{"statemachine/sieve.go", "} else {\n\t\t\tkeep(&r.Receipt)", "} else {"}}},
 		machine("closed-second-reopens", model,
-			patch{"statemachine/thinning.go", `&thinning{closed: s.closed}`, `&thinning{}`}),
+			patch{"statemachine/thinning.go", `&thinning{closed: s.closed, `, `&thinning{`}),
 		machine("stragglers-leave-no-receipt", model,
 			patch{"statemachine/sieve.go", ` || s.counts[secondOf(r.ID)] < minIDsToClose`, ``}),
 		machine("fast-clock-closes-the-future", model,
