@@ -1,6 +1,8 @@
 package api
 
 import (
+	"encoding/binary"
+
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
@@ -55,11 +57,11 @@ func corruptRequest() *pb.Failure {
 func checksumOfRequest(message proto.Message) (ledger.Checksum, bool) {
 	switch r := message.(type) {
 	case *pb.OpenAccountRequest:
-		return checksumOfOperations(openAccountOperation(r))
+		return checksumOfOperations(nil, openAccountOperation(r))
 	case *pb.TransferRequest:
-		return checksumOfOperations(transferOperation(r))
+		return checksumOfOperations(nil, transferOperation(r))
 	case *pb.SubmitRequest:
-		return checksumOfOperations(r.GetOperations()...)
+		return checksumOfOperations(r.After, r.GetOperations()...)
 	case *pb.GetBalanceRequest:
 		return checksumOfTexts(r.GetId())
 	case *pb.LookupRequest:
@@ -74,9 +76,18 @@ func checksumOfRequest(message proto.Message) (ledger.Checksum, bool) {
 	return 0, false
 }
 
-func checksumOfOperations(operations ...*pb.Operation) (ledger.Checksum, bool) {
+func checksumOfOperations(after *uint64, operations ...*pb.Operation) (ledger.Checksum, bool) {
 	ops, err := encodeOps(operations)
-	return ledger.ChecksumOf(ops), err == nil
+	least, most := rangeOfAfter(operations, after)
+	return withAfter(ledger.ChecksumOf(ops), least, most), err == nil
+}
+
+// withAfter extends the checksum of a write by the result of [rangeOfAfter].
+func withAfter(sum ledger.Checksum, least, most uint64) ledger.Checksum {
+	if least > most {
+		return sum
+	}
+	return sum.Extend(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(make([]byte, 0, 16), least), most))
 }
 
 func checksumOfTexts(texts ...string) (ledger.Checksum, bool) {

@@ -10,6 +10,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerlog/ledgerlog/internal/api"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
 // flipID flips one bit, which turns the id "rent" into "sent".
@@ -89,5 +91,35 @@ func TestAnIDThatFlipsBeforeItsFirstChecksumIsAnotherPayment(t *testing.T) {
 	d.post(service+"Transfer", payRent)
 	if status, answer := d.post(service+"Transfer", strings.Replace(payRent, "rent", "sent", 1)); !strings.Contains(answer, `"duplicate":true`) {
 		t.Errorf("got %d %s", status, answer)
+	}
+}
+
+// flipAtDecoding returns a server that changes a method's request after one of its decodings, counted from 1.
+func flipAtDecoding(t *testing.T, method string, decoding int, flip func(proto.Message)) *harness {
+	return open(t, api.Options{Plaintext: true}, func(s *api.Server) {
+		s.CorruptJSON(service+method, func(*http.Request) {}, func(_ []byte, message proto.Message) {
+			decoding--
+			if decoding == 0 {
+				flip(message)
+			}
+		})
+	})
+}
+
+func TestACallIsRefusedIfItsAfterFlipsAsItIsDecoded(t *testing.T) {
+	for decoding := 1; decoding <= 2; decoding++ {
+		d := flipAtDecoding(t, "Submit", decoding, func(m proto.Message) { *m.(*pb.SubmitRequest).After ^= 8 })
+		status, answer := d.post(service+"Submit", `{"after": 8, "operations": [{"transfer": `+payRent+`}]}`)
+		if status != http.StatusServiceUnavailable || !strings.Contains(answer, "corrupted") {
+			t.Errorf("after a flip in decoding %d, got %d %s", decoding, status, answer)
+		}
+	}
+}
+
+func TestAnIDThatFlipsInANetworkBufferPaysNothing(t *testing.T) {
+	knownbug.Open(t, "protocol-flipped-bit-gives-wrong-receipt")
+	d := openFlipping(t, "Transfer", "before it is read")
+	if _, answer := d.post(service+"Transfer", payRent); d.replica.Position() != 0 {
+		t.Errorf("another id than the client's was committed: %s", answer)
 	}
 }

@@ -258,8 +258,8 @@ A checksum protects bytes only from the moment at which it is computed until the
 - **The client's own memory.** An id that flips there is the client's choice, as far as anybody else can tell.
 - **A stock gRPC or JSON call before its first checksum, and its response.** Such a call brings no checksum but that of TLS, which ends inside the TLS library. Its bytes are bare in the buffers of TLS and HTTP, and in the RPC library's copy.
   Checksums in those buffers would shorten that time, but the first is always computed from bytes that may already have flipped, and those are then just what a client sends that means the other id.
-  So an id that flips there can still pay twice, or be called absent (`TestAnIDThatFlipsBeforeItsFirstChecksumIsAnotherPayment`). Only the caller can close this gap. The Go client and the command line send and verify checksums, and any gRPC client can, on the batch stream.
-- **Requests that are decoded only once:** those for statements, past balances, cuts and pages of the log, from any client, and the field `after`. An independent check found this by reading. A flip there answers another question than was asked, or changes when a write counts as stale.
+  So an id that flips there can still pay twice, or be called absent (`TestAnIDThatFlipsBeforeItsFirstChecksumIsAnotherPayment`, and the marked `TestAnIDThatFlipsInANetworkBufferPaysNothing`). Only the caller can close this gap. The Go client and the command line send and verify checksums, and any gRPC client can, on the batch stream.
+- **Requests that are decoded only once:** those for statements, past balances, cuts and pages of the log, from any client, and the field `after` on the batch stream. A stock call's `after` is decoded twice (`TestACallIsRefusedIfItsAfterFlipsAsItIsDecoded`). An independent check found this by reading. A flip there answers another question than was asked, or changes when a write counts as stale.
 - **A few words of bookkeeping for each call,** such as the flag by which a gateway remembers that an attempt is in doubt. They describe one process's own past, so no peer can compute them again, and a check of them would end in one more such flag.
   At worst a write that has committed is reported as refused. A retry with the same id still pays once, and a look-up still finds the payment.
 - **The microseconds between the check of an account or a block and the digest of its copy.** A flip there can give one wrong balance, or one wrong field of a record. It cannot make a look-up call a payment absent or declined.
