@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
-	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
 )
 
 func (s adminService) Resume(ctx context.Context, r *connect.Request[pb.ResumeRequest]) (*connect.Response[pb.ResumeResponse], error) {
@@ -48,35 +46,4 @@ func (s adminService) Resume(ctx context.Context, r *connect.Request[pb.ResumeRe
 		response.Disks = append(response.Disks, disk)
 	}
 	return respond(response, nil)
-}
-
-// guardLog refuses an admin call unless this replica holds the log that the call's header names.
-// A blank replica still reports its status, which changes nothing and shows that it holds no log.
-func (s *Server) guardLog(next connect.UnaryFunc) connect.UnaryFunc {
-	return func(ctx context.Context, r connect.AnyRequest) (connect.AnyResponse, error) {
-		named := strings.ToLower(r.Header().Get(pb.LogIDHeader))
-		statusOfBlank := r.Spec().Procedure == rpc.AdminServiceGetStatusProcedure && s.backend.LogID() == vsr.LogID{}
-		if named != "" && !statusOfBlank {
-			if _, err := s.checkLog(named); err != nil {
-				return nil, err
-			}
-		}
-		return next(ctx, r)
-	}
-}
-
-// checkLog refuses a caller that names another log than this replica's. It returns the id of this
-// replica's log.
-func (s *Server) checkLog(named string) (string, error) {
-	own := s.backend.LogID()
-	switch {
-	case own == vsr.LogID{}:
-		return "", rpcError(failf(pb.Reason_REASON_NOT_READY, "this replica does not know its log yet"))
-	case named == "" || named == own.String():
-		return own.String(), nil
-	}
-	if old := s.backend.Status().Predecessor; old != nil && old.LogID == named {
-		return "", rpcError(failf(pb.Reason_REASON_WRONG_LOG, "log %s was salvaged as log %v: the two are the same only through position %d", named, own, old.Position))
-	}
-	return "", rpcError(failf(pb.Reason_REASON_WRONG_LOG, "this replica holds log %v, not %.32s", own, named))
 }
