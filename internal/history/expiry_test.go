@@ -81,3 +81,18 @@ func TestAStatementWithTheDefaultStartOutlastsAnExpiryInItsFirstPage(t *testing.
 		t.Errorf("the statement is %+v: %v", statement.Cursor, err)
 	}
 }
+
+// The error is what sends a server on to the archive.
+func TestAStatementThroughTheLastExpiredPositionIsNotEmpty(t *testing.T) {
+	s := retainingAnHour(t)
+	s.payAfter(time.Second, 5)
+	s.checkpointAfter(2 * time.Hour)
+	statement := func(through Point) error {
+		return finish(NewStatement(s.anchor(payee), Point{}, through, PageLimits{10, 1 << 20}).Step, s.view)
+	}
+	s.must(statement(Point{}))
+	s.payAfter(time.Second, 7)
+	if _, expired := errors.AsType[*storage.ExpiredError](statement(AtPosition(3))); !expired {
+		t.Error("the statement has succeeded without its records")
+	}
+}

@@ -146,7 +146,15 @@ func (s *Statement) full() bool { return s.room.Lines <= 0 || s.room.Bytes <= 0 
 // mayStartAt reports whether a statement that has found history gone before a position can begin again from there.
 func (s *Statement) mayStartAt(p ledger.Position) bool {
 	free := s.from.kind == unset && !s.onlyBalance
-	return free && s.goneBefore < p && p <= s.Through+1
+	return free && s.goneBefore < p && p <= s.latestDefaultStart()
+}
+
+// latestDefaultStart lets the default start make a statement empty only if the end is the default too.
+func (s *Statement) latestDefaultStart() ledger.Position {
+	if s.through.kind == unset {
+		return s.Through + 1
+	}
+	return s.Through
 }
 
 // locate turns the two points into positions.
@@ -160,7 +168,7 @@ func (s *Statement) locate(v *View) (err error) {
 	switch {
 	case s.onlyBalance:
 		s.From = s.Through + 1
-	case s.from.kind == unset && oldest <= s.Through+1:
+	case s.from.kind == unset && oldest <= s.latestDefaultStart():
 		s.From = oldest
 	case s.from.kind == unset:
 		s.From = max(s.goneBefore, 1)

@@ -76,7 +76,7 @@ func (f *fixture) checkStatement(view func() *View, oldest ledger.Position) {
 	}
 	if f.IntN(3) == 0 {
 		from, first = Point{}, f.machine.State().Oldest
-		if last+1 < first {
+		if last < first && through != (Point{}) {
 			first = oldest
 		}
 	}

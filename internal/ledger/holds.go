@@ -125,6 +125,15 @@ func (a *Accounts) ExtraHoldLegs() int64 { return a.extraLegs }
 // IsOpenHold reports whether a hold with an id is open.
 func (a *Accounts) IsOpenHold(id ID) bool { return a.holds.link(&id) != nil }
 
+// IsOverdue reports whether a hold is open although a time has reached its deadline.
+func (a *Accounts) IsOverdue(id ID, time int64) bool {
+	if a.NextDeadline() > time {
+		return false
+	}
+	h, open := a.findHold(&id, new(StoredRecord), new([]byte))
+	return open && h.expires <= time
+}
+
 // OpenHold returns the record of an open hold, or nil if no hold with that id is open.
 func (a *Accounts) OpenHold(id ID) *Record {
 	var r StoredRecord

@@ -21,6 +21,8 @@ const (
 	// cutRowsPerMillisecond sets the least time from one cut to the next, by the accounts and the legs of open holds.
 	// BenchmarkCut shows several times that pace. So cuts can't keep other checkpoints from being written.
 	cutRowsPerMillisecond = 1000
+	// cutAgeSlack lets the time, which receipts show, decide the pause as long as clocks are sound.
+	cutAgeSlack = time.Second
 )
 
 // cuts is the replicated state of the latest cuts. The zero value stands for a log that has had none.
@@ -42,16 +44,29 @@ type cut struct {
 	source *ledger.CutSource // until a checkpoint takes it
 }
 
-// mayCut reports whether a cut may be made at a time. A leg takes about as long to hash as an account.
+// mayCut reports whether a cut may be made at a time and an age of the log. A leg takes about as long to hash as an account.
 //
 // The legs that count are those of the present holds. So a stored cut is the same at every
 // cluster version, and a [Replay], which knows no versions, can make it again.
-func (s *replicatedState) mayCut(now int64) bool {
-	allowed := s.cuts.nextAllowed()
-	if s.rules().CountsLegs && len(s.cuts.kept) > 0 {
-		allowed += s.accounts.ExtraHoldLegs() / cutRowsPerMillisecond * int64(time.Millisecond)
+func (s *replicatedState) mayCut(now int64, age time.Duration) bool {
+	if len(s.cuts.kept) == 0 {
+		return true
 	}
-	return now >= allowed
+	var forLegs time.Duration
+	if s.rules().CountsLegs {
+		forLegs = cutPause(int(s.accounts.ExtraHoldLegs()))
+	}
+	if now >= s.cuts.nextAllowed()+int64(forLegs) {
+		return true
+	}
+	// Wrong clocks can make the log's time stand still. A cut's entry ends its segment, so that segment has the cut's age.
+	history, last := s.history.Snapshot(), s.cuts.kept[len(s.cuts.kept)-1].position
+	pause := cutPause(s.accounts.Directory().Len()+s.accounts.OpenHolds()) + forLegs + cutAgeSlack
+	return s.rules().AgesCuts && last < max(history.EndByAge(age-pause), history.FirstID())
+}
+
+func cutPause(rows int) time.Duration {
+	return time.Duration(rows/cutRowsPerMillisecond) * time.Millisecond
 }
 
 func (c *cuts) nextAllowed() int64 {
@@ -62,7 +77,7 @@ func (c *cuts) nextAllowed() int64 {
 }
 
 func (c *cuts) add(id ledger.ID, at ledger.Position, now int64, source *ledger.CutSource) {
-	pause := time.Duration((source.Len()+source.OpenHolds())/cutRowsPerMillisecond) * time.Millisecond
+	pause := cutPause(source.Len() + source.OpenHolds())
 	added := &cut{id: id, position: at, nextAllowed: now + int64(pause), source: source}
 	if len(c.kept) == 0 {
 		c.hasher, c.stagedTo = &cutHasher{digest: ledger.NewDigest([32]byte{})}, at

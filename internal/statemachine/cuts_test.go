@@ -45,6 +45,19 @@ func TestOnlyANewCutThatIsNotTooSoonCostsACheckpoint(t *testing.T) {
 	}
 }
 
+func TestCutsGoOnWhileTheLogsTimeStandsStill(t *testing.T) {
+	s, log, disk := withWideHolds(t, DefaultSettings(), 20)
+	applyAll(t, s, log.operations(cutNamed(1)))
+	log.head.Age += 3 * time.Second
+	applyAll(t, s, log.next(vsr.KindCheckpoint, nil))
+	restarted, e := open(t, disk.Clone(), Options{}), log.operations(cutNamed(2), cutNamed(3))
+	for _, m := range []*Machine{s, restarted} {
+		if got := applyAll(t, m, e); got[0].Outcome != ledger.Applied || got[1].Outcome != ledger.TooManyCuts || m.State().CheckpointBegun != e.Index {
+			t.Errorf("the cuts are %v and %v", got[0].Outcome, got[1].Outcome)
+		}
+	}
+}
+
 func TestACutIsReadOnlyOnceAPeerHasConfirmedIt(t *testing.T) {
 	s, log := withAccounts(t, memfs.New(), confirming(), 2)
 	entry := log.operations(transfer(5, 0, 1), cutNamed(1), transfer(6, 0, 1))

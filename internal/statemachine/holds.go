@@ -18,19 +18,39 @@ const minExpiryBytes = 16 << 10
 func (s *replicatedState) expireHolds(out *results, c *ledger.Context, bodyBytes int) {
 	for len(out.endings)*ledger.MinRecordBytes+len(out.details) < minExpiryBytes+bodyBytes {
 		op, due := s.accounts.DueExpiry(c.Time)
-		if !due {
+		if !due || !s.expireHold(out, c, op) {
 			return
 		}
-		s.accounts.Decide(&s.decision, &op, nil, c)
-		if s.decision.Outcome != ledger.Applied {
-			s.history.Corruption().Report(errLostHold)
-			return
-		}
-		s.accounts.Apply(&s.decision)
-		out.details = s.decision.AppendDetails(out.details)
-		out.addEnding(op, ledger.HoldExpired, c)
-		c.Position++
 	}
+}
+
+// expireResolvedHolds follows expireHolds with the overdue holds that an entry's new resolves name, however many other
+// expiries are waiting. So a resolve is told that its hold has expired only once the money is free.
+func (s *replicatedState) expireResolvedHolds(out *results, c *ledger.Context, g *group, l *lookups, e *groupEntry) {
+	from, _ := slices.BinarySearch(g.resolves, e.from)
+	to, _ := slices.BinarySearch(g.resolves, e.to)
+	for _, i := range g.resolves[from:to] {
+		if l.receipts[i].Outcome != 0 || int(l.firstCopy[i]) != i {
+			continue
+		}
+		if hold := g.ops[i].Resolve().Hold; s.accounts.IsOverdue(hold, c.Time) {
+			s.expireHold(out, c, ledger.Op{Kind: ledger.Expiry, ID: hold})
+		}
+	}
+}
+
+// expireHold executes an expiry that is due. It reports false if memory is corrupt.
+func (s *replicatedState) expireHold(out *results, c *ledger.Context, op ledger.Op) bool {
+	s.accounts.Decide(&s.decision, &op, nil, c)
+	if s.decision.Outcome != ledger.Applied {
+		s.history.Corruption().Report(errLostHold)
+		return false
+	}
+	s.accounts.Apply(&s.decision)
+	out.details = s.decision.AppendDetails(out.details)
+	out.addEnding(op, ledger.HoldExpired, c)
+	c.Position++
+	return true
 }
 
 var errLostHold = errors.New("the table of open holds in memory lacks a hold that has not ended")

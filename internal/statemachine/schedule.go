@@ -134,7 +134,7 @@ func (s *replicatedState) checkpointDue(e *groupEntry) bool {
 	requested := e.Kind == s.rules().CheckpointKind || e.Kind == vsr.KindSettings || e.Kind == vsr.KindUpgrade
 	// History expires only at checkpoints, so a log with little traffic needs them too.
 	aged := s.settings.RetainAge > 0 && e.Age-s.checkpointAge >= s.settings.RetainAge
-	cut := e.newCut && s.mayCut(e.Time)
+	cut := e.newCut && s.mayCut(e.Time, e.Age)
 	return requested || aged || cut || s.entryBytes+s.entryCost(e) >= s.settings.CheckpointBytes
 }
 

@@ -24,10 +24,12 @@ type Books struct {
 	queue    deadlines // the open holds
 	ended    map[ID]Ending
 
-	unmarked     *Record // an applied Resolve whose HoldEnd must come next
-	overdueSince int64   // the time of the first record that was written while an expiry was due, or zero
-	cutTime      int64   // of the latest cut
-	cutRows      int     // its accounts and holds
+	unmarked     *Record     // an applied Resolve whose HoldEnd must come next
+	overdueSince int64       // the time of the first record that was written while an expiry was due, or zero
+	outOfTurn    map[ID]bool // the holds that have expired out of turn, and that no Resolve has named yet
+	outOfTurnAt  int64       // the time of those expiries
+	cutTime      int64       // of the latest cut
+	cutRows      int         // its accounts and holds
 
 	extraLegs     int // of the open holds, besides the first of each
 	mostExtraLegs int // since the latest cut
@@ -57,7 +59,7 @@ type Terms struct {
 
 // New returns the books of an empty ledger.
 func New() *Books {
-	return &Books{accounts: map[ID]*account{}, open: map[ID]*hold{}, ended: map[ID]Ending{}}
+	return &Books{accounts: map[ID]*account{}, open: map[ID]*hold{}, ended: map[ID]Ending{}, outOfTurn: map[ID]bool{}}
 }
 
 // Enter judges the log's next record, and makes its changes. After an error the books are as if the record had been declined.
@@ -100,7 +102,16 @@ func (b *Books) checkTurn(r *Record) error {
 		return fmt.Errorf("the record of kind %c for %x breaks the rule that a hold's end directly follows each applied resolve", r.Kind, r.ID)
 	}
 	due := len(b.queue) > 0 && b.queue[0].Expires <= r.Time
-	switch {
+	if len(b.outOfTurn) > 0 && r.Time != b.outOfTurnAt {
+		defer clear(b.outOfTurn)
+		return fmt.Errorf("%d holds have expired ahead of others that were due, and no resolve of that entry names them", len(b.outOfTurn))
+	}
+	if r.Kind == Resolve {
+		delete(b.outOfTurn, r.Hold)
+	}
+	switch h := b.open[r.ID]; {
+	case r.Kind == Expiry && h != nil && h.Expires <= r.Time && b.queue[0] != h:
+		b.outOfTurn[r.ID], b.outOfTurnAt = true, r.Time
 	case r.Kind == Expiry && (!due || b.queue[0].ID != r.ID):
 		return fmt.Errorf("hold %x expires, but is not the first open hold whose time has passed", r.ID)
 	case r.Kind == Expiry || !due:

@@ -117,7 +117,8 @@ func TestWrongEndsOfHoldsAreFound(t *testing.T) {
 		at     int
 		change func(log []Record)
 	}{
-		"out of order": {expiry, func(log []Record) { log[expiry].ID = id("second") }},
+		// Only the next entry shows that no resolve has named the hold.
+		"out of order": {expiry + 1, func(log []Record) { log[expiry].ID, log[expiry+1] = id("second"), event(log[expiry].Time+1) }},
 		"early":        {expiry, func(log []Record) { log[expiry].Time = 2*hour - 1 }},
 		"twice":        {expiry + 1, func(log []Record) { log[expiry+1] = log[expiry] }},
 		"never":        {expiry + 1, func(log []Record) { log[expiry], log[expiry+1] = event(3*hour), event(4*hour) }},

@@ -29,7 +29,7 @@ func init() {
 		rule("open-hold-runs-again", "statemachine/spent.go", `s.forgetsIDs() || s.closes(id)`, `s.closes(id)`),
 		rule("opening-takes-a-holds-id", "statemachine/spent.go", `s.forgetsIDs() || s.closes(id)`, `s.forgetsIDs()`),
 		rule("look-up-denies-an-open-hold", "statemachine/holds.go", `snap.history.Oldest() == 1`, `true`),
-		rule("cut-waits-for-a-checkpoint", "statemachine/schedule.go", `e.newCut && s.mayCut(e.Time)`, `false`),
+		rule("cut-waits-for-a-checkpoint", "statemachine/schedule.go", `e.newCut && s.mayCut(e.Time, e.Age)`, `false`),
 		rule("bookmark-skips-the-digest", "statemachine/bookmark.go", `hasher != nil && !hashRecords`, `false && !hashRecords`),
 		rule("checkpoint-drops-older-cuts", "storage/checkpoint/writer.go", `source.Frozen && source.Rows == 0`, `false`),
 		cluster("idle-holds-never-expire", "replica/expiry.go", `deadline != 0 &&`, `deadline < 0 &&`),
