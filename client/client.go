@@ -60,6 +60,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/client/internal/balancer"
 	"github.com/ledgerlog/ledgerlog/client/internal/timing"
+	"github.com/ledgerlog/ledgerlog/internal/pki"
 )
 
 // Options configure a [Client]. Only the addresses are required.
@@ -139,6 +140,7 @@ type Client struct {
 	http    func() *http.Client // for the admin service; made on first use
 	// archiveLookups is a semaphore of maxArchiveLookups.
 	archiveLookups *semaphore.Weighted
+	watchlist      pki.Watchlist // the replicas that the client has heard to be revoked
 
 	// One lock guards the batcher, the balancer and the timer that they share.
 	// No caller's callback runs under the lock.
@@ -167,7 +169,7 @@ func New(options Options) (*Client, error) {
 		MayDial:   options.mayDial,
 		KeepSpare: options.KeepSpare,
 		LogID:     logID,
-		Transport: options.transport(),
+		Transport: c.transport(),
 		Sender:    c.batcher,
 		Lock:      &c.mu,
 		Clock:     c.clock,
@@ -212,8 +214,8 @@ func (o *Options) mayDial(address string) bool {
 	return !o.FixedAddresses && o.checkAddress(address) == nil
 }
 
-func (o *Options) transport() balancer.Transport {
-	return balancer.Transport{TLS: o.TLS, Dial: o.Dial}
+func (c *Client) transport() balancer.Transport {
+	return balancer.Transport{TLS: c.options.TLS, Dial: c.options.Dial, Watchlist: &c.watchlist}
 }
 
 // Connect waits until the client is connected to a replica that is ready. It is optional,

@@ -21,7 +21,7 @@ The tests missed it because all their replicas shared one directory of certifica
 | A field of the settings | Chosen. Settings are already in every checkpoint, and change by compare-and-set. |
 
 The price is that each change of settings repeats the list and brings a checkpoint. The list is bounded at 64 KiB, which is 2,978 names of 16 bytes.
-Nothing drops off it by itself, since only a clock could say when. Go clients used to be able to read the file and refuse a revoked replica. They no longer can.
+Nothing drops off it by itself, since only a clock could say when. Go clients used to be able to read the file and refuse a revoked replica. They now [hear the list from the replicas](revocations-by-witness.md).
 
 ## Being in the log was not enough
 

@@ -125,7 +125,7 @@ func TestARevokedCertificateIsCutOffAndKeptOut(t *testing.T) {
 	d.must(pki.IssueClient(d.certs, "write", pki.RoleWrite))
 	latest, err := pki.ReadCertificate(d.certs, "write")
 	d.must(err)
-	d.own.Enforce(pki.Revocations{"write": {Cutoff: pki.CutoffAfter(latest)}})
+	d.own.Enforce(pki.Revocations{"write": {Cutoff: pki.CutoffAfter(latest)}}, 1)
 	d.replica.Log.Commit(transfers(1, 0))
 	if countAlive(theirs) > 0 || tail.Receive() || !alive(innocent) {
 		t.Error("the wrong connections are open")
@@ -177,7 +177,7 @@ func TestEnforcingARevocationDoesNotWaitForSocketsToClose(t *testing.T) {
 
 	var enforced atomic.Bool
 	go func() {
-		d.own.Enforce(pki.Revocations{"write": {Cutoff: time.Now().Add(time.Minute)}})
+		d.own.Enforce(pki.Revocations{"write": {Cutoff: time.Now().Add(time.Minute)}}, 1)
 		enforced.Store(true)
 	}()
 	d.eventually("the revocation was enforced", enforced.Load)

@@ -74,7 +74,7 @@ func TestASessionTicketDoesNotLockOutAHolderWithANewCertificate(t *testing.T) {
 	d.must(err)
 	cutoff := pki.CutoffAfter(old)
 	d.must(pki.IssueClient(d.certs, "read", pki.RoleRead))
-	d.own.Enforce(pki.Revocations{"read": {Cutoff: cutoff}})
+	d.own.Enforce(pki.Revocations{"read": {Cutoff: cutoff}}, 1)
 	if connect() || !connect() {
 		t.Error("the new certificate must begin a new session")
 	}

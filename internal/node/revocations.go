@@ -18,6 +18,8 @@ type revoker struct {
 	logger      *slog.Logger
 	enforced    statemachine.Revocations
 	index       vsr.Index // the latest entry after which enforced is known to have been in force
+	version     uint64    // of the settings from which enforced was taken
+	caughtUp    bool      // the replica has served clients, so it needs no list but its own
 }
 
 // follow enforces the state machine's revocation list, if the list has changed. It runs at the
@@ -29,11 +31,22 @@ func (r *revoker) follow(store *statemachine.Machine) {
 		return
 	}
 	r.index = known.Index
+	if known.List == r.enforced && known.SettingsVersion == r.version {
+		return
+	}
+	// Even a list that is the same gets its new index, because another may have been in force in between.
+	list := pki.DecodeRevocations(known.List)
+	r.credentials.Enforce(list, uint64(known.Index))
 	if known.List != r.enforced {
-		r.enforced = known.List
-		list := pki.DecodeRevocations(known.List)
-		r.credentials.Enforce(list)
 		r.logger.Info("refusing revoked certificates", "names", len(list), "settings_version", known.SettingsVersion)
+	}
+	r.enforced, r.version = known.List, known.SettingsVersion
+}
+
+func (r *revoker) markCaughtUp() {
+	if !r.caughtUp {
+		r.caughtUp = true
+		r.credentials.StopHearing()
 	}
 }
 

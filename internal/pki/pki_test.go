@@ -196,7 +196,7 @@ func TestRevocation(t *testing.T) {
 	revoke := func(at *Credentials, name string) {
 		latest, err := ReadCertificate(dir, name)
 		check(t, err)
-		at.Enforce(Revocations{name: {Cutoff: CutoffAfter(latest)}})
+		at.Enforce(Revocations{name: {Cutoff: CutoffAfter(latest)}}, 1)
 	}
 	revoke(server, "a shop")
 	guard("late", leaked)

@@ -12,6 +12,11 @@ func digestRevocations(s *statemachine.Settings) health.RevocationDigest {
 	return health.RevocationDigest{SettingsVersion: s.Version, ListHash: s.Revoked.Hash()}
 }
 
+// RevocationHashOf returns the hash of the list that a peer's latest beacon showed, or zero if there was no beacon.
+func (r *Replica) RevocationHashOf(slot vsr.Slot) uint64 {
+	return r.health.Peer(slot).Revocations.ListHash
+}
+
 // revocationLag bounds how long a replica serves clients with an old list of revocations.
 //
 // A replica enforces a revocation once it has executed it. But it can forward writes and

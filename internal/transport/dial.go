@@ -87,16 +87,17 @@ func (t *Transport) keepDialled(p *peer, class trafficClass) {
 	}
 }
 
+func (t *Transport) openSocket(ctx context.Context, address string) (net.Conn, error) {
+	if t.config.Dial != nil {
+		return t.config.Dial(ctx, address)
+	}
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
+}
+
 func (t *Transport) dial(p *peer, address string, class trafficClass, timeout time.Duration) (*connection, error) {
 	ctx, cancel := context.WithTimeout(t.ctx, timeout)
 	defer cancel()
-	var raw net.Conn
-	var err error
-	if t.config.Dial != nil {
-		raw, err = t.config.Dial(ctx, address)
-	} else {
-		raw, err = new(net.Dialer).DialContext(ctx, "tcp", address)
-	}
+	raw, err := t.openSocket(ctx, address)
 	if err != nil {
 		return nil, err
 	}

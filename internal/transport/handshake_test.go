@@ -214,7 +214,7 @@ func TestARevokedPeerIsCutOffBothWays(t *testing.T) {
 		a, b := n.pair()
 		latest, err := pki.ReadCertificate(n.certs, pki.ReplicaName(1))
 		check(t, err)
-		a.config.Credentials.Enforce(pki.Revocations{pki.ReplicaName(1): {Cutoff: pki.CutoffAfter(latest)}})
+		a.config.Credentials.Enforce(pki.Revocations{pki.ReplicaName(1): {Cutoff: pki.CutoffAfter(latest)}}, 1)
 		pass(5 * time.Second)
 		a.Send(1, []byte("secret"))
 		b.Send(0, []byte("forgery"))
@@ -246,7 +246,7 @@ func requireOnlyARemovedPeerIsTold(t *testing.T, serving bool) {
 		b := n.start(1, func(c *Config) { c.Removed = func(_ vsr.Slot, got vsr.Removal) { told.Store(&got) } })
 		latest, err := pki.ReadCertificate(n.certs, pki.ReplicaName(1))
 		check(t, err)
-		a.config.Credentials.Enforce(pki.Revocations{pki.ReplicaName(1): {Cutoff: pki.CutoffAfter(latest)}})
+		a.config.Credentials.Enforce(pki.Revocations{pki.ReplicaName(1): {Cutoff: pki.CutoffAfter(latest)}}, 1)
 		pass(5 * time.Second)
 		expect(t, "told of a removal, although it is only revoked", told.Load() != nil, false)
 

@@ -47,7 +47,9 @@ type Config struct {
 	Addresses   []string     // host:port by slot, or empty, until [Transport.SetAddresses] says otherwise
 	Listener    net.Listener // closed by [Transport.Close]
 	Credentials *pki.Credentials
-	Logger      *slog.Logger
+	// KnowsRevocations, if set, is closed once Credentials can tell who is revoked. No frame is delivered before then.
+	KnowsRevocations <-chan struct{}
+	Logger           *slog.Logger
 
 	// Deliver is called with each received frame, and then owns the frame. It is called from many
 	// goroutines. It may block, to apply backpressure to the sender, but must return once the
@@ -166,7 +168,7 @@ func newIdle(ctx context.Context, config Config) (*Transport, error) {
 	t := &Transport{
 		config:          config,
 		server:          tune(config.Credentials.PeerServerConfig()),
-		client:          tune(config.Credentials.ClientConfig()),
+		client:          tune(config.Credentials.PeerClientConfig()),
 		peers:           make([]*peer, vsr.MaxSlots),
 		log:             throttledLog{logger: config.Logger},
 		unauthenticated: preauth.New(preauth.Limits{Connections: maxUnauthenticated, Processors: 1, Lifetime: handshakeTimeout}, config.Logger),
@@ -270,7 +272,17 @@ func (t *Transport) serve(p *peer, c *connection) error {
 		t.countConnections(p, +1)
 		defer t.countConnections(p, -1)
 	}
-	defer t.config.Credentials.Guard(c.secure.ConnectionState().PeerCertificates[0], c.socket.close)()
+	if t.config.KnowsRevocations != nil {
+		select {
+		case <-t.config.KnowsRevocations:
+		case <-t.ctx.Done():
+		}
+	}
+	var revoked atomic.Bool // frames may have been buffered before the socket was closed
+	defer t.config.Credentials.Guard(c.secure.ConnectionState().PeerCertificates[0], func(why error) {
+		revoked.Store(true)
+		c.socket.close(why)
+	})()
 	reply, announced := c.send, c.class != protocolClass || t.config.Up == nil
 	announce := func() {
 		if !announced {
@@ -287,8 +299,10 @@ func (t *Transport) serve(p *peer, c *connection) error {
 		}
 	}
 	return c.run(t.ctx, func(frame []byte) {
-		announce()
-		t.config.Deliver(p.slot, frame, reply)
+		if !revoked.Load() {
+			announce()
+			t.config.Deliver(p.slot, frame, reply)
+		}
 	})
 }
 

@@ -57,7 +57,7 @@ func (f *fixture) sleep(d time.Duration) {
 // open offers the Balancer a link to a replica, as the dialer would.
 func (f *fixture) open(index int) *Link {
 	socket, _ := net.Pipe()
-	l := newLink(&connection{socket: socket, roundTrip: ms}, f.replicas[index])
+	l := newLink(&connection{socket: &guardedSocket{Conn: socket}, roundTrip: ms}, f.replicas[index])
 	f.mu.Unlock()
 	defer f.mu.Lock()
 	f.adoptSpare(l)

@@ -1,0 +1,75 @@
+package balancer
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"github.com/ledgerlog/ledgerlog/internal/pki"
+)
+
+// A guardedSocket is a socket to a replica, which is closed when the client learns that the replica's certificate is revoked.
+type guardedSocket struct {
+	net.Conn
+	watchlist   *pki.Watchlist
+	certificate *x509.Certificate // set by the TLS handshake
+	revoked     atomic.Pointer[error]
+
+	mu      sync.Mutex
+	release func() // takes the socket off the watchlist; nil if it is not there
+	closed  bool
+}
+
+// checkRevocations makes a handshake take in the replica's revocation list, and fail if the replica is revoked.
+func (s *guardedSocket) checkRevocations(config *tls.Config) {
+	config.NextProtos = append(config.NextProtos, pki.AskForStatement)
+	verify := config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if verify != nil {
+			if err := verify(state); err != nil {
+				return err
+			}
+		}
+		s.certificate = state.PeerCertificates[0]
+		if !state.DidResume { // a resumed session repeats an old statement
+			s.hear(state.OCSPResponse)
+		}
+		s.guard()
+		if why := s.revoked.Load(); why != nil {
+			return fmt.Errorf("%w: %w", pki.ErrUntrusted, *why)
+		}
+		return nil
+	}
+}
+
+// hear takes in the replica's statement of which replicas are revoked.
+func (s *guardedSocket) hear(statement []byte) {
+	if len(statement) > 0 && s.certificate != nil {
+		s.watchlist.Hear(s.certificate, statement)
+	}
+}
+
+func (s *guardedSocket) guard() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed {
+		return
+	}
+	s.release = s.watchlist.Guard(s.certificate, func(why error) {
+		s.revoked.Store(&why)
+		s.Conn.Close()
+	})
+}
+
+func (s *guardedSocket) Close() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closed = true
+	if s.release != nil {
+		s.release()
+	}
+	return s.Conn.Close()
+}

@@ -1,0 +1,133 @@
+package server
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+)
+
+func (c *cluster) eventually(what string, holds func() bool) {
+	c.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); !holds(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			c.Fatalf("it never happened that %s", what)
+		}
+	}
+}
+
+// revoke repeats a revocation until it is accepted, since on a slow machine a follower may not be keeping up at first.
+func (c *cluster) revoke(name string) {
+	c.Helper()
+	c.eventually(name+" was revoked", func() bool {
+		_, err := c.client.RevokeAll(c.Context(), name, nil)
+		return err == nil
+	})
+}
+
+func (c *cluster) clientOf(name string, slots ...int) *client.Client {
+	credentials, err := client.LoadTLS(c.config.Certs, name)
+	c.must(err)
+	options := client.Options{TLS: credentials, InOrder: true, Timeout: 2 * time.Minute}
+	for _, slot := range slots {
+		options.Addresses = append(options.Addresses, c.config.Replicas[slot].Client)
+	}
+	made, err := client.New(options)
+	c.must(err)
+	c.Cleanup(func() { made.Close() })
+	return made
+}
+
+// isDenied waits for the status at one of a client's addresses, and reports whether either end refused the other.
+func (c *cluster) isDenied(asker *client.Client, address int) (denied bool) {
+	c.eventually("the replica answered", func() bool {
+		err := asker.Status(c.Context())[address].Err
+		denied = errors.Is(err, client.ErrDenied)
+		return err == nil || denied
+	})
+	return denied
+}
+
+// withReplica2Revoked returns a cluster whose replica 2 is stopped, and does not know that it and the client "read" are revoked.
+func withReplica2Revoked(t *testing.T) *cluster {
+	c := found(t)
+	c.stops[2]()
+	c.revoke("replica-2")
+	c.revoke("read")
+	for slot := range 2 {
+		_, err := c.clientOf("admin", slot).Settings(t.Context()) // the replica has then executed both
+		c.must(err)
+	}
+	return c
+}
+
+func TestABlankReplicaRefusesWhatItsPeersHaveRevoked(t *testing.T) {
+	c := withReplica2Revoked(t)
+	// With no quorum left, replica 0 stays blank.
+	c.stops[0]()
+	c.dirs[0] = t.TempDir()
+	c.start(0)
+	if !c.isDenied(c.clientOf("read", 0), 0) {
+		t.Error("it shows its status to a revoked client")
+	}
+	if c.isDenied(c.clientOf("write", 0), 0) {
+		t.Error("it refuses a client that is not revoked")
+	}
+	conn, err := tls.Dial("tcp", c.config.Replicas[0].Peer, c.holding(c.config.Certs, "replica-2"))
+	c.must(err)
+	defer conn.Close()
+	_, err = conn.Write(make([]byte, 64))
+	c.must(err)
+	if answer, _ := io.ReadAll(conn); !strings.Contains(string(answer), "is revoked") {
+		t.Errorf("a revoked replica was told %q", answer)
+	}
+}
+
+func TestAClientRefusesAReplicaThatAnotherCallsRevoked(t *testing.T) {
+	c := withReplica2Revoked(t)
+	c.start(2)
+	payer := c.clientOf("write", 0, 1, 2)
+	c.must(payer.Connect(t.Context()))
+	if !c.isDenied(payer, 2) {
+		t.Fatal("the client takes an answer from the revoked key")
+	}
+	c.must(c.client.Unrevoke(t.Context(), "replica-2"))
+	c.eventually("the client accepted the unrevoked key", func() bool { return !c.isDenied(payer, 2) })
+}
+
+func TestAConnectedClientLearnsOfARevocationWithoutAHandshake(t *testing.T) {
+	c := found(t)
+	payer := c.clientOf("write", 0, 2)
+	c.must(payer.Connect(t.Context()))
+	if c.isDenied(payer, 1) {
+		t.Fatal("the key was never good")
+	}
+	c.revoke("replica-2")
+	c.eventually("the client left the revoked replica", func() bool { return c.isDenied(payer, 1) })
+}
+
+func TestAClientThatReachesOnlyARevokedReplicaRefusesIt(t *testing.T) {
+	knownbug.Open(t, "ports-revocation-needs-a-witness")
+	c := withReplica2Revoked(t)
+	c.start(2)
+	if !c.isDenied(c.clientOf("write", 2), 0) {
+		t.Error("the client takes an answer from the revoked key")
+	}
+}
+
+func TestABlankReplicaThatReachesNoPeerRefusesARevokedClient(t *testing.T) {
+	knownbug.Open(t, "ports-revocation-needs-a-witness")
+	c := withReplica2Revoked(t)
+	c.stops[0]()
+	c.stops[1]()
+	c.dirs[0] = t.TempDir()
+	c.start(0)
+	if !c.isDenied(c.clientOf("read", 0), 0) {
+		t.Error("it shows its status to a revoked client")
+	}
+}
