@@ -1,7 +1,10 @@
 package api
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
@@ -15,9 +18,17 @@ func writerOf(holder *pki.Holder) ledger.Writer {
 	if holder == nil {
 		return ledger.Writer{Admin: true}
 	}
-	// Another authority's certificate may have any name.
-	name := strings.ToValidUTF8(holder.Name[:min(len(holder.Name), ledger.MaxWriterBytes)], "?")
-	return ledger.Writer{Name: name, Admin: holder.Role.Allows(pki.RoleAdmin)}
+	return ledger.Writer{Name: writerName(holder.Name), Admin: holder.Role.Allows(pki.RoleAdmin)}
+}
+
+// writerName returns a certificate's name as a record holds it. A name that is too long, or is not
+// UTF-8, is shortened and ends with a hash of the whole. So no two names are recorded alike.
+func writerName(name string) string {
+	if len(name) <= ledger.MaxWriterBytes && utf8.ValidString(name) {
+		return name
+	}
+	suffix := fmt.Sprintf("/%.16x", sha256.Sum256([]byte(name)))
+	return strings.ToValidUTF8(name[:min(len(name), ledger.MaxWriterBytes-len(suffix))], "?") + suffix
 }
 
 // checkOps counts the operations of a write. It fails if one is malformed, or is one that the writer may not send.

@@ -3,8 +3,10 @@ package api
 import (
 	"strings"
 	"testing"
+	"unicode/utf8"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/pki"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
@@ -17,5 +19,23 @@ func TestNotEvenAnAdminMaySendARecordThatOnlyTheClusterWrites(t *testing.T) {
 		if failure.GetReason() != pb.Reason_REASON_INVALID || !strings.Contains(failure.GetMessage(), "operation 1: only the cluster writes") {
 			t.Errorf("a record of the kind %v got the failure %v", kind, failure)
 		}
+	}
+}
+
+func TestNoTwoNamesAreRecordedAsOneWriter(t *testing.T) {
+	longest := strings.Repeat("s", ledger.MaxWriterBytes)
+	owners := map[string]string{}
+	for _, name := range []string{longest, longest + "-payroll", longest + "-refunds", strings.Repeat("€", 50), "a?", "a\xff", "a\xfe"} {
+		recorded := writerOf(&pki.Holder{Identity: pki.Identity{Name: name}}).Name
+		if other, taken := owners[recorded]; taken {
+			t.Errorf("%q is recorded like %q", name, other)
+		}
+		if len(recorded) > ledger.MaxWriterBytes || !utf8.ValidString(recorded) {
+			t.Errorf("no record can hold %q", recorded)
+		}
+		owners[recorded] = name
+	}
+	if owners[longest] != longest {
+		t.Error("a name that fits was changed")
 	}
 }

@@ -39,7 +39,8 @@ func (n *Node) learnRevocations(timeout time.Duration) {
 func (n *Node) tickInquiries() {
 	for slot := range n.peers.Slots.All {
 		hash := n.replica.RevocationHashOf(slot)
-		if !n.revoker.caughtUp && hash != n.inquiries[slot].listHash {
+		hasNewList := !n.revoker.caughtUp && hash != n.inquiries[slot].listHash
+		if hasNewList || n.revoker.credentials.HasExpired(int(slot)) {
 			n.inquire(slot, hash)
 		}
 	}

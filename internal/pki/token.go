@@ -18,13 +18,18 @@ import (
 // A certificate does not say when it was issued: an authority may date it in the past or in the
 // future. So a revocation makes up a random token, which no earlier certificate can hold, and a
 // later certificate of that name holds the token as a second URI. A token is no secret.
+//
+// A replica that has missed a revocation still demands the token before it. So the next token of a
+// name repeats the earlier ones, and then adds a random part. A list demands only its token's last part.
 const (
 	tokenURIPrefix = "ledgerlog-token://identity/"
 	tokenSuffix    = ".token" // NAME.token has the token for the next certificates of NAME
-	tokenLength    = 10
+	tokenLength    = 10       // of one part
+	// maxTokenParts keeps a token short enough to copy. A replica may miss one revocation fewer than this, of each name.
+	maxTokenParts = 8
 )
 
-var tokenPattern = regexp.MustCompile(fmt.Sprintf("^[a-z2-7]{%d}$", tokenLength))
+var tokenPattern = regexp.MustCompile(fmt.Sprintf("^([a-z2-7]{%d})+$", tokenLength))
 
 // TokenURI returns the URI by which a certificate holds a token.
 func TokenURI(token string) string { return tokenURIPrefix + token }
@@ -45,8 +50,17 @@ func NewExemptions(spared *x509.Certificate) Exemptions {
 	return e
 }
 
+// After returns the exemptions with a token that the earlier exemptions of the same name accept too.
+func (e Exemptions) After(earlier Exemptions) Exemptions {
+	e.Token = lastParts(earlier.Token+e.Token, maxTokenParts)
+	return e
+}
+
+func lastParts(token string, count int) string { return token[max(len(token)-count*tokenLength, 0):] }
+
 func (e Exemptions) cover(h Holder) bool {
-	return e.Token == "" || slices.Contains(h.tokens, e.Token) || h.fingerprint == e.Spared
+	hasLastPart := func(token string) bool { return strings.Contains(token, lastParts(e.Token, 1)) }
+	return e.Token == "" || slices.ContainsFunc(h.tokens, hasLastPart) || h.fingerprint == e.Spared
 }
 
 // Encode returns the form that the log stores.

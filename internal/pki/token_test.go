@@ -51,3 +51,19 @@ func TestARevocationCoversEveryEarlierCertificateWhateverItsDate(t *testing.T) {
 		kept = read(dir)
 	}
 }
+
+func TestAListAcceptsTheTokensOfLaterRevocationsButNotOfEarlierOnes(t *testing.T) {
+	history := []Exemptions{NewExemptions(nil)}
+	for i := range 2 * maxTokenParts {
+		history = append(history, NewExemptions(nil).After(history[i]))
+	}
+	for issued, e := range history {
+		check(t, SaveToken(t.TempDir(), "write", e.Token))
+		for known, list := range history {
+			missed := issued - known
+			if got := list.cover(Holder{tokens: []string{e.Token}, fingerprint: "other"}); got != (missed >= 0 && missed < maxTokenParts) {
+				t.Errorf("whether list %d accepts token %d is %v", known, issued, got)
+			}
+		}
+	}
+}

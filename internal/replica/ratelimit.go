@@ -17,8 +17,14 @@ type rateOrder struct {
 	suspended      bool
 }
 
+// ConfiguredRate makes [Replica.SetRebuildMaxRate] return to the limit in the configuration.
+const ConfiguredRate = -1
+
 // SetRebuildMaxRate limits bulk copying at this end; zero lifts the limit. See [rateOrder].
 func (r *Replica) SetRebuildMaxRate(bytesPerSecond int64) {
+	if bytesPerSecond == ConfiguredRate {
+		bytesPerSecond = r.config.Rebuild.MaxRate
+	}
 	r.rateOrder = rateOrder{bytesPerSecond: bytesPerSecond, liftableAt: r.env.Now()}
 	r.agent.SetMaxRate(bytesPerSecond)
 }

@@ -1,9 +1,7 @@
 package server
 
 import (
-	"crypto/tls"
 	"errors"
-	"io"
 	"strings"
 	"testing"
 	"time"
@@ -78,12 +76,7 @@ func TestABlankReplicaRefusesWhatItsPeersHaveRevoked(t *testing.T) {
 	if c.isDenied(c.clientOf("write", 0), 0) {
 		t.Error("it refuses a client that is not revoked")
 	}
-	conn, err := tls.Dial("tcp", c.config.Replicas[0].Peer, c.holding(c.config.Certs, "replica-2"))
-	c.must(err)
-	defer conn.Close()
-	_, err = conn.Write(make([]byte, 64))
-	c.must(err)
-	if answer, _ := io.ReadAll(conn); !strings.Contains(string(answer), "is revoked") {
+	if answer := c.greetAsPeer("replica-2"); !strings.Contains(answer, "is revoked") {
 		t.Errorf("a revoked replica was told %q", answer)
 	}
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // MaxRevocationBytes bounds the encoded list, which every checkpoint and every change of
-// settings repeats. A name takes its own length and up to 50 bytes more.
+// settings repeats. A name takes its own length and up to 50 bytes more, or 120 if it is revoked often.
 const MaxRevocationBytes = 64 << 10
 
 // Revocations are a certificate revocation list. For each holder's name it has a cutoff and, from

@@ -17,7 +17,7 @@ The rate must also be at least 64 KiB a second, as in the configuration.
 
 **Cost.** The command is refused while the cluster has no primary. A replica that is being rebuilt refuses it if the list has changed since its checkpoint. Its donors still take the limit.
 
-**What remains.** A limit that was set before the key was revoked stays until an operator lifts it, or the replica restarts.
+A limit that was set before the key was revoked is [lifted by the revocation](ports-revoked-admins-limit-stays.md).
 
 **Review.** An independent review found that [a sound admin could no longer lift a limit](ports-limit-on-rebuilds-cannot-be-lifted.md).
 It also found that `Resume` took a slow replay of the log for a stalled one, and so checked the caller before it had read a revocation that was only on the disk.

@@ -43,7 +43,7 @@ func init() {
 			{"pki/cache.go", ` && now.Before(v.expires)`, ``},
 		}},
 		{name: "any-token-is-exempt", tests: []string{"./internal/pki", "-run=WhateverItsDate"}, patches: []patch{
-			{"pki/token.go", `slices.Contains(h.tokens, e.Token)`, `slices.Contains(h.tokens, e.Token) || len(h.tokens) > 0`},
+			{"pki/token.go", `slices.ContainsFunc(h.tokens, hasLastPart)`, `slices.ContainsFunc(h.tokens, hasLastPart) || len(h.tokens) > 0`},
 		}},
 		{name: "known-addresses-share-places", tests: []string{"./internal/preauth"}, patches: []patch{
 			{"preauth/preauth.go", `c.pool = &l.known`, `c.pool = &l.unknown`},

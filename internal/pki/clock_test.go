@@ -1,0 +1,64 @@
+package pki
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+)
+
+func presenting(c *Credentials) tls.ConnectionState {
+	return tls.ConnectionState{PeerCertificates: []*x509.Certificate{c.loaded.Load().pair.Leaf}}
+}
+
+func TestAReplicaWhoseClockHasGoneBackStartsAndAcceptsItsPeers(t *testing.T) {
+	dir := generate(t, "test")
+	peer, client := load(t, dir, ReplicaName(1)), load(t, dir, "write")
+	synctest.Test(t, func(t *testing.T) { // whose clock shows the year 2000
+		slow := load(t, dir, ReplicaName(0))
+		check(t, slow.PeerServerConfig().VerifyConnection(presenting(peer)))
+		check(t, slow.ClientConfig().VerifyConnection(presenting(peer)))
+		if slow.ServerConfig().VerifyConnection(presenting(client)) == nil {
+			t.Error("a client's certificate is accepted before its date")
+		}
+	})
+}
+
+// issueAhead replaces a holder's certificate with one that becomes valid in an hour.
+func issueAhead(t *testing.T, dir, name string) *x509.Certificate {
+	ca, err := loadAuthority(dir)
+	check(t, err)
+	old, err := ReadCertificate(dir, name)
+	check(t, err)
+	pair, err := sign(ca.root, 1, &x509.Certificate{NotBefore: time.Now().Add(time.Hour), Subject: old.Subject, URIs: old.URIs})
+	check(t, err)
+	check(t, save(dir, name, pair))
+	return pair.Leaf
+}
+
+func TestARenewalThatWasIssuedAheadIsUsedOnlyFromItsDate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := generate(t, "test")
+		replica := load(t, dir, ReplicaName(0))
+		ahead := issueAhead(t, dir, ReplicaName(0))
+		if replica.Reload() == nil || replica.current().pair.Leaf.Equal(ahead) {
+			t.Error("it is used before its date")
+		}
+		time.Sleep(time.Hour)
+		if !replica.current().pair.Leaf.Equal(ahead) {
+			t.Error("it is not used from its date")
+		}
+	})
+}
+
+func TestACutoffRevokesACertificateThatIsDatedInTheFuture(t *testing.T) {
+	knownbug.Open(t, "ports-revocation-by-date-misses-the-future")
+	dir := generate(t, "test")
+	ahead := issueAhead(t, dir, "write")
+	if list := (Revocations{"write": {Cutoff: CutoffAfter(ahead)}}); list.Check(ahead) == nil {
+		t.Error("the certificate is not revoked")
+	}
+}
