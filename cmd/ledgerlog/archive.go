@@ -166,6 +166,11 @@ func (s *clusterArchive) openWith(ctx context.Context, c *client.Client) (archiv
 		found.Expect(archive.Moment{Position: order.Position(o.Archive.Through)})
 		found.Expect(archive.Moment{Position: order.Position(o.Archive.SnapshotPosition), Entry: vsr.Index(o.Archive.SnapshotEntry)})
 		s.endConfirmed = true
+		err = found.CheckAdoptable(ctx, order.Position(o.Archive.Through), order.Position(o.Position))
+		if errors.Is(err, archive.ErrForked) { // the cluster may have moved on during the listing
+			end := max(o.Position, fetchOverview(ctx, c, s.Timeout).Position)
+			err = found.CheckAdoptable(ctx, order.Position(o.Archive.Through), order.Position(end))
+		}
 	}
 	return found, err
 }
@@ -184,7 +189,7 @@ func (s archiveSource) open(ctx context.Context) (archive.Inventory, error) {
 	}
 	for _, log := range logs {
 		if strings.EqualFold(s.Log, log.String()) || s.Log == "" && len(logs) == 1 {
-			return archive.Archive{Bucket: b, Log: log}.TakeInventory(ctx)
+			return takeInventory(ctx, archive.Archive{Bucket: b, Log: log})
 		}
 	}
 	var choices string
@@ -195,6 +200,17 @@ func (s archiveSource) open(ctx context.Context) (archive.Inventory, error) {
 		return archive.Inventory{}, fmt.Errorf("%s holds no log %s, but only these:%s", s.From, s.Log, choices)
 	}
 	return archive.Inventory{}, fmt.Errorf("choose one of the archive's logs with --log:%s", choices)
+}
+
+func takeInventory(ctx context.Context, a archive.Archive) (archive.Inventory, error) {
+	disputed, err := a.Disputes(ctx, 0)
+	if err != nil {
+		return archive.Inventory{}, err
+	}
+	if len(disputed) > 0 {
+		fmt.Fprintf(os.Stderr, "Warning: two branches of log %v have used this archive, and they differ by position %d. It holds the branch that uploaded first.\n", a.Log, disputed[0].Last)
+	}
+	return a.TakeInventory(ctx)
 }
 
 func describeLog(ctx context.Context, a archive.Archive) string {

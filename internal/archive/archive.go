@@ -7,6 +7,7 @@
 //	LOG/snapshots/POSITION-ENTRY   a [Snapshot]: which blob is the manifest of this checkpoint
 //	LOG/access/POSITION-ENTRY      the revocations and members, ahead of their snapshot; see access.go
 //	LOG/gaps/LAST-FIRST            a [Range] that was pruned, or expired unarchived; any other hole is a loss
+//	LOG/disputes/LAST-FIRST        a branch of the log has found that this segment is not its own; see branch.go
 //	LOG/batches/POSITION-ENTRY     a batch ended here, with a snapshot unless ENTRY is zero; so its descriptors must exist
 //
 // Everything under LOG is a function of the log alone, so any replica may write any object, and none needs a lease.

@@ -361,3 +361,21 @@ func TestACheckNamesEveryListWithADamagedOrMissingPart(t *testing.T) {
 	f.must(f.bucket.Delete(t.Context(), parts[0]))
 	wantProblems(1, "the loss of "+parts[0])
 }
+
+// Another branch of the log may have written such a segment.
+func TestNoSegmentIsReadThatTheLogHasNotVerified(t *testing.T) {
+	f := newArchivedFixture(t, 1)
+	f.grow(150)
+	f.listArchive(1<<30, 0)
+	v := f.view()
+	f.reader.Through, f.reader.Cache = f.uploaded[0].End()-1, archived.NewCache()
+	v.Archive = f.reader
+	_, _, err := v.Records(ledger.ID{}, 1, 0)
+	f.must(err)
+	if _, _, err := v.Records(ledger.ID{}, f.reader.Through+1, 0); err == nil {
+		t.Error("a record beyond the log's progress was read")
+	}
+	if list, err := f.reader.List(1); err != nil || list != nil && list.Last > f.reader.Through {
+		t.Errorf("the list is %v, %v", list, err)
+	}
+}

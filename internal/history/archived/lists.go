@@ -80,7 +80,9 @@ func (r Reader) cacheLists(level int, p order.Position) error {
 	}
 	var entries []rangeEntry[listName]
 	for _, d := range lists {
-		entries = append(entries, rangeEntry[listName]{d.Range, listName{d, segment.value}})
+		if r.isVerified(segment.value, d.Last) {
+			entries = append(entries, rangeEntry[listName]{d.Range, listName{d, segment.value}})
+		}
 	}
 	r.Cache.lists[level].add(entries)
 	return err

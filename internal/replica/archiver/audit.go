@@ -22,9 +22,12 @@ import (
 func (j *job) audit(ctx context.Context, own *checkpoint.Manifest, beforeSnapshot bool) (none statemachine.ArchiveProgress, _ error) {
 	p := j.order.Progress
 	if p.Mark == 0 {
-		return none, nil
+		return none, j.archive.CompareBranch(ctx, own, 0)
 	}
 	if err := j.checkMark(ctx, p.Mark); err != nil {
+		return none, err
+	}
+	if err := j.checkBranch(ctx, own); err != nil {
 		return none, err
 	}
 	next, err := j.firstLacking(ctx, own, beforeSnapshot)
@@ -40,6 +43,18 @@ func (j *job) audit(ctx context.Context, own *checkpoint.Manifest, beforeSnapsho
 		return none, err
 	}
 	return statemachine.ArchiveProgress{Serial: p.Serial + 1, Mark: p.Mark, From: p.From, Through: next - 1}, nil
+}
+
+// checkBranch fails if another branch of the log has written beyond the progress.
+func (j *job) checkBranch(ctx context.Context, own *checkpoint.Manifest) error {
+	p := j.order.Progress
+	if own.End() <= p.Through || own.Base.Index < p.Snapshot.Entry {
+		return nil // this replica's checkpoint is behind the progress, so it can neither tell nor move that progress
+	}
+	if err := j.archive.CheckUndisputed(ctx, p.Through, own.FirstRecord()); err != nil {
+		return err
+	}
+	return j.archive.CompareBranch(ctx, own, p.Through)
 }
 
 // firstLacking returns the first position that must be uploaded, or uploaded again.

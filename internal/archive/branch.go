@@ -1,0 +1,89 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"math"
+
+	"github.com/ledgerlog/ledgerlog/internal/order"
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
+)
+
+// Branches of a log share its id, and so its part of the bucket. A log vouches only for what it has verified, so
+// whatever lies beyond its progress is either its own unfinished batch, or another branch's. Only a comparison tells,
+// and none is possible once that history has expired. So a branch that finds a foreign segment records a dispute,
+// and never moves its progress past that segment. The branch that wrote the segment is past it, and goes on.
+
+const disputesDir = "disputes"
+
+// maxCompared is how many segments one comparison covers. That is one page of a listing, and far more than a batch.
+const maxCompared = 1000
+
+// CompareBranch returns an error unless all that the archive holds beyond a verified position is part of a checkpoint's history.
+func (a Archive) CompareBranch(ctx context.Context, own *checkpoint.Manifest, verified order.Position) error {
+	listed, err := a.Ranges(ctx, max(verified+1, own.FirstRecord()), maxCompared)
+	if err != nil {
+		return err
+	}
+	for i, r := range listed {
+		if r.First >= own.End() {
+			return beyondLog(a.SegmentName(r), own.End()-1)
+		}
+		ours := own.SealedFrom(r.First)[0]
+		same := r == Range{ours.First, ours.End() - 1}
+		if last := i == len(listed)-1 || listed[i+1].First >= own.End(); same && last { // branches never meet again
+			s, err := a.Segment(ctx, r)
+			if err != nil && !IsLost(err) {
+				return err
+			}
+			same = err != nil || s.Blob == ours.Ref
+		}
+		if !same {
+			return a.dispute(ctx, r)
+		}
+	}
+	at := Moment{own.End() - 1, own.Base.Index}
+	snapshots, err := a.listMoments(ctx, snapshotsDir, max(at.Position, verified))
+	if n := len(snapshots); n > 0 && snapshots[n-1].compare(at) > 0 {
+		return beyondLog(a.SnapshotName(snapshots[n-1]), at.Position)
+	}
+	return err
+}
+
+// beyondLog returns the error for an object that is later than all that a replica knows of its log.
+func beyondLog(name string, end order.Position) error {
+	return naming(name, fmt.Errorf("this is ahead of the log, which is at position %d; unless a replica only lags, %w", end, ErrForked))
+}
+
+func (a Archive) dispute(ctx context.Context, r Range) error {
+	if err := publish(ctx, a, a.Dir(disputesDir)+"/"+fmt.Sprintf(pairLayout, r.Last, r.First), r); err != nil {
+		return err
+	}
+	return naming(a.SegmentName(r), ErrForked)
+}
+
+// Disputes lists the segments beyond a position that some branch of the log has found to be foreign.
+func (a Archive) Disputes(ctx context.Context, after order.Position) ([]Range, error) {
+	return a.listRanges(ctx, disputesDir, after+1, math.MaxInt)
+}
+
+// CheckUndisputed returns [ErrForked] if a disputed segment lies beyond a verified position, and begins before another position.
+func (a Archive) CheckUndisputed(ctx context.Context, verified, before order.Position) error {
+	disputed, err := a.Disputes(ctx, verified)
+	if len(disputed) > 0 && disputed[0].First < before {
+		return naming(a.SegmentName(disputed[0]), ErrForked)
+	}
+	return err
+}
+
+// CheckAdoptable returns [ErrForked] if the archive shows signs of another branch than a log that has a given end.
+// A log that begins its archive afresh takes all expired history there for its own, so it must pass this check first.
+func (a Archive) CheckAdoptable(ctx context.Context, verified, end order.Position) error {
+	later, err := a.Ranges(ctx, end+1, 1)
+	if err != nil {
+		return err
+	} else if len(later) > 0 {
+		return beyondLog(a.SegmentName(later[0]), end)
+	}
+	return a.CheckUndisputed(ctx, verified, end+1)
+}

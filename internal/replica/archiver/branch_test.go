@@ -1,0 +1,71 @@
+package archiver
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/ledgerlog/ledgerlog/internal/archive"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+)
+
+// branches returns two copies of a log that share a bucket and two positions. The second has archived 40 more.
+func branches(t *testing.T) (live, other *fixture) {
+	live, other = newFixture(t, 1024), newFixture(t, 1024)
+	other.bucket = live.bucket
+	live.backUp()
+	other.backUp()
+	other.pay(4)
+	other.backUp()
+	return live, other
+}
+
+// skipAll lets all history expire unarchived.
+func (f *fixture) skipAll() {
+	f.configure(func(a *statemachine.Archive) { a.SkipThrough = f.machine.State().Position })
+	f.expireAll()
+}
+
+func TestNoBackupSucceedsBehindAnotherBranch(t *testing.T) {
+	live, _ := branches(t)
+	live.configure(func(*statemachine.Archive) {})
+	if live.catchUp() == nil {
+		t.Error("the backup has succeeded, although a restore would take the other branch")
+	}
+}
+
+func TestASkipDoesNotAdoptAnotherBranch(t *testing.T) {
+	live, other := branches(t)
+	live.pay(50)
+	for range 2 {
+		if err := live.catchUp(); !errors.Is(err, archive.ErrForked) {
+			t.Errorf("with history from position %d, archiving says %v", live.machine.State().Oldest, err)
+		}
+		live.skipAll()
+	}
+	for f, want := range map[*fixture]error{live: archive.ErrForked, other: nil} {
+		state := f.machine.State()
+		if err := f.inventory().CheckAdoptable(t.Context(), state.Settings.Archive.Progress.Through, state.Position); !errors.Is(err, want) {
+			t.Errorf("a repair or a verification gets %v, want %v", err, want)
+		}
+	}
+	// The branch that came first goes on.
+	other.pay(50)
+	other.backUp()
+	other.expireAll()
+	other.configure(func(a *statemachine.Archive) { a.Restarts++ })
+	other.must(other.catchUp())
+	if problems := other.problems(); len(problems) > 0 {
+		t.Errorf("the first branch's archive has %v", problems)
+	}
+}
+
+func TestASkipDuringAnOutageDoesNotAdoptAnotherBranch(t *testing.T) {
+	knownbug.Open(t, "archive-another-branch-is-served-and-verified")
+	live, _ := branches(t)
+	live.pay(50)
+	live.skipAll()
+	if err := live.catchUp(); err == nil {
+		t.Error("the archive goes on, with the other branch's segments in the skipped range")
+	}
+}
