@@ -95,3 +95,19 @@ func TestAReplicaThatFreezesInTheMiddleOfAResponseIsLeft(t *testing.T) {
 		}
 	})
 }
+
+func TestAResponseThatTakesHalfAMinuteIsAwaitedOnOneConnection(t *testing.T) {
+	inWorld(t, alone, func(w *world) {
+		c, _ := w.withTrickle(1)
+		var ids []client.ID
+		for range 700 {
+			transfer := payment()
+			transfer.Memo = make([]byte, 1000)
+			_, err := c.Transfer(w.Context(), transfer)
+			w.must(err)
+			ids = append(ids, transfer.ID)
+		}
+		_, _, err := c.Lookups(w.within(35*time.Second), ids)
+		w.must(err)
+	})
+}
