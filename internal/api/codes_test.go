@@ -10,6 +10,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/api"
 	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
+	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
@@ -28,6 +29,10 @@ func TestAnswersHaveTheCodesThatTheProtocolsPrescribe(t *testing.T) {
 		{service + "ReadLog", `{}`, "Content-Encoding", "gzip", http.StatusNotImplemented, "send it uncompressed"},
 		{service + "GetBalance", "\ufeff" + `{"id": "alice"}`, "A", "b", http.StatusOK, "position"},
 	} {
+		d.replica.Set(apitest.Healthy)
+		if c.status == http.StatusGatewayTimeout {
+			d.replica.Set(apitest.HungReads)
+		}
 		request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+d.address+c.path, strings.NewReader(c.body))
 		request.Header = http.Header{"Content-Type": {"application/json"}, c.header: {c.value}}
 		response, err := transport.RoundTrip(request)

@@ -46,8 +46,21 @@ type pageQuery struct {
 	understands uint32    // as in the request
 	// follow says that the reader never takes a page for the end of the log, so the page need not
 	// reflect the latest writes.
-	follow bool
-	seen   *pb.Seen // nil unless the reader has said
+	follow  bool
+	seen    *pb.Seen      // nil unless the reader has said
+	timeout time.Duration // of a reader whose context has no deadline; 0 for none
+}
+
+// idleWait returns how long to wait for more at the end of the log. It leaves half of the reader's time for the answer.
+func (q *pageQuery) idleWait(ctx context.Context) time.Duration {
+	left := q.timeout
+	if deadline, ok := ctx.Deadline(); ok {
+		left = time.Until(deadline)
+	}
+	if q.follow || left == 0 {
+		return pageWait
+	}
+	return min(pageWait, left/2)
 }
 
 // A logPage is the records that a reader gets from a range of positions.
@@ -88,7 +101,7 @@ func (s *Server) beginPage(ctx context.Context, memory *reservation, seen *pb.Se
 }
 
 // readPage returns a page of the log. Unless the query only follows the log, the read is linearizable.
-// At the end of the log readPage waits for pageWait, and then returns no records and no error. Without
+// At the end of the log readPage waits for up to pageWait, and then returns no records and no error. Without
 // a filter, it never returns an empty page for any other reason.
 func (s *Server) readPage(ctx context.Context, memory *reservation, q pageQuery) (logPage, error) {
 	ctx, done, err := s.beginPage(ctx, memory, q.seen)
@@ -104,7 +117,7 @@ func (s *Server) readPage(ctx context.Context, memory *reservation, q pageQuery)
 	}
 	for next := max(q.from, 1); ; {
 		last := min(end, next+q.span()-1)
-		if found, err := s.awaitPage(ctx, next, last, end); !found {
+		if found, err := s.awaitPage(ctx, next, last, end, q.idleWait(ctx)); !found {
 			return logPage{next: next, atEnd: !q.follow, idle: true}, err
 		}
 		page, err := inTurn(ctx, s.pages, memory.tenant, q.format, func() (logPage, int, error) {
@@ -184,10 +197,10 @@ func messagesIn(records []ledger.Record) int {
 
 // awaitPage waits until readers can see the records from first through last. If first is beyond the
 // log's end, it waits a while for that record, and returns false and no error if none comes.
-func (s *Server) awaitPage(ctx context.Context, first, last, end ledger.Position) (found bool, err error) {
+func (s *Server) awaitPage(ctx context.Context, first, last, end ledger.Position, idleWait time.Duration) (found bool, err error) {
 	patience, timedOut := confirmWait, errUnconfirmed
 	if first > end {
-		last, patience, timedOut = first, pageWait, nil
+		last, patience, timedOut = first, idleWait, nil
 	}
 	wait, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()

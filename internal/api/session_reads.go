@@ -79,12 +79,12 @@ func bytesOfRecords(records []*ledger.Record) (bytes int) {
 	return bytes
 }
 
-func (s *session) readLog(r reply, request *pb.StreamRequest) *pb.Failure {
+func (s *session) readLog(r reply, request *pb.StreamRequest, timeout time.Duration) *pb.Failure {
 	from, n := binary.Uvarint(request.GetPayload())
 	if n <= 0 || n != len(request.GetPayload()) {
 		return failf(pb.Reason_REASON_INVALID, "reading the log takes one position, as a varint")
 	}
-	query := pageQuery{from: ledger.Position(from), format: packedPages, follow: request.GetFollow(), seen: request.GetSeen(), understands: r.understands}
+	query := pageQuery{from: ledger.Position(from), format: packedPages, follow: request.GetFollow(), seen: request.GetSeen(), understands: r.understands, timeout: timeout}
 	if f := unpackFilter(&query.account, request.GetAccount()); f != nil {
 		return f
 	}

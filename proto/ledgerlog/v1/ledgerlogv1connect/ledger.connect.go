@@ -118,7 +118,8 @@ type LedgerServiceClient interface {
 	ReadCut(context.Context, *connect.Request[v1.ReadCutRequest]) (*connect.Response[v1.ReadCutResponse], error)
 	// Returns one page of committed history. The page is full, or has every write that was
 	// acknowledged before the call began. Without a filter, only an empty page means the end of the log:
-	// there the call first waits a second for more records. If the position has expired and is not
+	// there the call first waits for more records, for a second or for half of its deadline.
+	// If the position has expired and is not
 	// in the archive, the call fails with OUT_OF_RANGE and REASON_EXPIRED.
 	ReadLog(context.Context, *connect.Request[v1.ReadLogRequest]) (*connect.Response[v1.ReadLogResponse], error)
 	// Streams committed history, in order and without gaps, and keeps waiting for more. If the
@@ -343,7 +344,8 @@ type LedgerServiceHandler interface {
 	ReadCut(context.Context, *connect.Request[v1.ReadCutRequest]) (*connect.Response[v1.ReadCutResponse], error)
 	// Returns one page of committed history. The page is full, or has every write that was
 	// acknowledged before the call began. Without a filter, only an empty page means the end of the log:
-	// there the call first waits a second for more records. If the position has expired and is not
+	// there the call first waits for more records, for a second or for half of its deadline.
+	// If the position has expired and is not
 	// in the archive, the call fails with OUT_OF_RANGE and REASON_EXPIRED.
 	ReadLog(context.Context, *connect.Request[v1.ReadLogRequest]) (*connect.Response[v1.ReadLogResponse], error)
 	// Streams committed history, in order and without gaps, and keeps waiting for more. If the
