@@ -117,13 +117,22 @@ func (s *shared) revokedSlots() vsr.SlotSet {
 }
 
 // A banList has the replicas whose certificates were revoked while this process voted, until each connects with a valid one.
-// The primary vacates their seats, because a cold start would await them, and refuse their answers.
+// The primary gives them no seats, because a cold start would await them, and refuse their answers.
+//
+// The power may fail at any moment, so the primary vacates a seat before it proposes the revocation.
+// Every disk that holds the revocation then shows that the vacancy has committed.
 type banList struct {
 	list  statemachine.Revocations // the latest that was executed
 	slots vsr.SlotSet
-	// from is when the bans take effect. A replica that has a new certificate already may reconnect by then, and keep its seat.
-	from time.Duration
+	// ahead has the replicas whose revocation waits to be proposed. They stay banned until
+	// aheadUntil, so that a request which waited too long finds their seats still vacant when it is repeated.
+	// A primary that finds itself there hands over, and avoids being elected again.
+	ahead      vsr.SlotSet
+	aheadUntil time.Duration
 }
+
+// banAhead is for how many election timeouts a ban awaits its revocation. It outlasts an election and a client's retry.
+const banAhead = 5
 
 func (r *Replica) tickBans() {
 	certificates, list, bans := r.config.Certificates, r.machineState.Settings.Revoked, &r.bans
@@ -132,17 +141,37 @@ func (r *Replica) tickBans() {
 	}
 	// A replica that is catching up executes old revocations, of slots that may only be out of its reach.
 	if list != bans.list && r.state.Voter && r.applied() > r.seatedAt {
-		bans.slots |= certificates.Named(bans.list, list)
-		bans.from = r.now + 2*r.tuning.Heartbeat
+		named := certificates.Named(bans.list, list)
+		bans.slots |= named
+		bans.ahead &^= named
 	}
 	bans.list = list
 	bans.slots &= r.state.Membership.Slots()
 	if bans.slots != 0 {
 		bans.slots &= r.mayBeRevoked()
 	}
-	if r.now >= bans.from {
-		r.protocol.SetBanned(bans.slots)
+	if bans.ahead != 0 && r.now >= bans.aheadUntil && r.loggedSettings().Revoked == list {
+		bans.ahead = 0
 	}
+	r.protocol.SetBanned(bans.slots | bans.ahead)
+}
+
+// unseatRevoked bans the replicas that a change of settings would cut off, and reports whether they are known to have no seats.
+func (r *Replica) unseatRevoked(body []byte) bool {
+	named, spared := r.effectOnReplicas(body)
+	cutOff := named &^ spared
+	if cutOff == 0 {
+		return true
+	}
+	r.bans.ahead |= cutOff
+	r.bans.aheadUntil = r.now + banAhead*r.health.ElectionTimeout(r.now, &r.state)
+	if cutOff.Has(r.config.Slot) {
+		r.protocol.HandOver(r.health.BestSuccessor(r.now), "its certificate is being revoked")
+		return false
+	}
+	r.tickBans()
+	state := r.protocol.State()
+	return state.Roster.Seated()&cutOff == 0 && len(r.protocol.EntriesOfKind(vsr.KindSeat, state.Commit.Index)) == 0
 }
 
 // mayBeRevoked returns the replicas that the list in force names, and that are not known to use a certificate which it spares.
@@ -159,11 +188,17 @@ func (s *shared) mayBeRevoked() vsr.SlotSet {
 // A member that an earlier change revoked may have answered a moment ago. So the members that
 // remain are judged by their certificates, against the whole new list.
 func (s *shared) revokesQuorum(body []byte) bool {
+	named, spared := s.effectOnReplicas(body)
+	named &= s.state.Membership.Counted()
+	return named != 0 && !s.protocol.QuorumAmong(spared&^named)
+}
+
+// effectOnReplicas returns the replicas that a change of settings newly names, and those that its whole list is known to spare.
+func (s *shared) effectOnReplicas(body []byte) (named, spared vsr.SlotSet) {
 	next, err := statemachine.DecodeSettings(body)
 	current := s.loggedSettings()
 	if s.config.Certificates == nil || err != nil || next.Version != current.Version+1 {
-		return false // a change that does not build on the latest settings has no effect
+		return 0, 0 // a change that does not build on the latest settings has no effect
 	}
-	named := s.config.Certificates.Named(current.Revoked, next.Revoked) & s.state.Membership.Counted()
-	return named != 0 && !s.protocol.QuorumAmong(s.config.Certificates.Spared(next.Revoked)&^named)
+	return s.config.Certificates.Named(current.Revoked, next.Revoked), s.config.Certificates.Spared(next.Revoked)
 }

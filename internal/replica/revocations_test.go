@@ -157,7 +157,7 @@ func TestAChangeOfMembersDoesNotRelyOnRevokedReplicas(t *testing.T) {
 	}
 }
 
-// A revoked replica soon loses its seat. Until then it still seems to answer.
+// A primary of an older build revokes a replica without vacating its seat first. That replica still seems to answer.
 func TestAChangeOfMembersDoesNotRelyOnRevokedReplicasThatStillHaveSeats(t *testing.T) {
 	c := newClusterWithCertificates(t)
 	primary := c.primary()
@@ -167,7 +167,9 @@ func TestAChangeOfMembersDoesNotRelyOnRevokedReplicasThatStillHaveSeats(t *testi
 		cutoffs := next.Revoked.Cutoffs()
 		cutoffs["3"], cutoffs["4"] = time.Unix(1, 0), time.Unix(1, 0)
 		next.Revoked, _ = statemachine.NewRevocations(cutoffs)
+		primary.replica.config.Certificates = nil
 		primary.replica.Configure(next, func(error) {
+			primary.replica.config.Certificates = oldCertificates{}
 			primary.after(0, func() {
 				change := vsr.Change{Epoch: primary.replica.state.Roster.Epoch, Demote: vsr.SetOf(1) | vsr.SetOf(2)}
 				primary.replica.ChangeMembership(change, func(err error) { answer = err })
@@ -207,4 +209,33 @@ func TestASlowReplayHasNoLoggedRevocationsYet(t *testing.T) {
 	r.state.ReadableThrough = r.state.Commit.Index
 	r.executor.Step()
 	expect("while the log is being read", ErrNotReady)
+}
+
+// An election takes so long here that the primary which handed over could win it.
+func TestARepeatedRevocationSucceedsAmongDistantReplicas(t *testing.T) {
+	for _, slot := range []vsr.Slot{0, 3} { // the primary, and a follower
+		c := newClusterWithCertificates(t)
+		for _, m := range c.machines {
+			m.distance = 60 * ms
+		}
+		c.runFor(10 * time.Second)
+		gateway := c.machines[1]
+		next := gateway.replica.machineState.Settings.Successor(1)
+		next.Revoked, _ = statemachine.NewRevocations(map[string]time.Time{strconv.Itoa(int(slot)): time.Unix(1, 0)})
+		answer := errors.New("there was no answer")
+		var send func()
+		send = func() {
+			gateway.replica.Configure(next, func(err error) {
+				answer = err
+				if err != nil {
+					gateway.after(250*ms, send) // the client's longest pause
+				}
+			})
+		}
+		gateway.after(0, send)
+		c.runFor(10 * time.Second)
+		if answer != nil {
+			t.Errorf("revoking %d still gets %v", slot, answer)
+		}
+	}
 }

@@ -2,12 +2,12 @@ package replica
 
 import (
 	"errors"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -100,7 +100,6 @@ func TestAPowerCutDuringAnUnrevocationDoesNotStallTheRestart(t *testing.T) {
 }
 
 func TestAPowerCutJustAfterARevocationDoesNotStallTheRestart(t *testing.T) {
-	knownbug.Open(t, "stall-power-cut-just-after-a-revocation")
 	c := newRestartable(t)
 	primary := c.primary()
 	next := primary.replica.machineState.Settings.Successor(1)
@@ -114,5 +113,27 @@ func TestAPowerCutJustAfterARevocationDoesNotStallTheRestart(t *testing.T) {
 	c.restart(c.images(), 0)
 	if !c.within(30*time.Second, c.takesWrites) {
 		t.Error("four replicas are back, and await the one that they refuse")
+	}
+}
+
+// The power fails once a follower's disk holds the revocation, and before the command is answered.
+func TestAPowerCutDuringARevocationDoesNotStallTheRestart(t *testing.T) {
+	for _, revoked := range []vsr.Slot{0, 3} { // the primary, and a follower
+		c := newRestartable(t)
+		gateway := c.machines[1]
+		next := gateway.replica.machineState.Settings.Successor(1)
+		next.Revoked, _ = statemachine.NewRevocations(map[string]time.Time{strconv.Itoa(int(revoked)): time.Unix(1, 0)})
+		gateway.after(0, func() { gateway.replica.Configure(next, func(error) {}) })
+		follower := c.machines[2].replica
+		if !c.within(time.Second, func() bool {
+			return follower.loggedSettings().Revoked == next.Revoked && follower.log.Last() == follower.state.Head.Index
+		}) {
+			t.Fatalf("the revocation of %d was never logged", revoked)
+		}
+		c.cutOff = vsr.SetOf(revoked)
+		c.restart(c.images(), 0)
+		if !c.within(30*time.Second, c.takesWrites) {
+			t.Errorf("four replicas are back, and await replica %d, which they refuse", revoked)
+		}
 	}
 }

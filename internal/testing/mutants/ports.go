@@ -28,7 +28,7 @@ func init() {
 			{"pki/chain.go", `issuer.Verify(options); err == nil`, `issuer.Verify(options); err == nil || true`},
 		}},
 		{name: "revoked-replicas-count-toward-the-quorum", tests: []string{"./internal/replica", "-run=EarlierChangeRevoked"}, patches: []patch{
-			{"replica/revocations.go", `Spared(next.Revoked)&^named`, `Spared(statemachine.Revocations{})&^named`},
+			{"replica/revocations.go", `Spared(next.Revoked)`, `Spared(statemachine.Revocations{})`},
 		}},
 		{name: "members-change-relies-on-revoked-replicas", tests: []string{"./internal/replica", "-run=RelyOnRevoked"}, patches: []patch{
 			{"vsr/change.go", ` &^ r.revoked()`, ``},
