@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
 )
 
@@ -44,25 +43,20 @@ func (c legColumns) findsLegIn(row csvRow) bool {
 	return err == nil
 }
 
-var (
-	groupedNumber = regexp.MustCompile(`^[1-9]\d{0,2},\d{3}(\.\d+)?$`)
-	wholeNumber   = regexp.MustCompile(`^\d+$`)
-)
+// groupedNumber matches text that begins with a number in groups of thousands.
+var groupedNumber = regexp.MustCompile(`^\+?\d{1,3},\d{3}(\D|$)`)
 
 // checkSplitAmounts refuses an amount such as 1,000 whose second half would pass for the next column.
-// It allows such a row if another row shows that the next column holds numbers of its own.
 func (c legColumns) checkSplitAmounts(text string, rows []csvRow) error {
 	lines := strings.Split(text, "\n")
-	rows = slices.DeleteFunc(slices.Clone(rows), func(row csvRow) bool { return len(row.fields) <= c.amount+1 })
-	var split error
-	for _, row := range slices.Backward(rows) {
-		next := row.fields[c.amount+1]
-		joined := row.fields[c.amount] + "," + next
+	for _, row := range rows {
+		if len(row.fields) <= c.amount+1 {
+			continue
+		}
+		joined := row.fields[c.amount] + "," + row.fields[c.amount+1]
 		if groupedNumber.MatchString(joined) && strings.Contains(lines[row.line-1], joined) {
-			split = fmt.Errorf("line %d: %q may be one amount or two fields: write an amount in digits alone, or put the second field in quotation marks", row.line, joined)
-		} else if wholeNumber.MatchString(next) {
-			return nil
+			return fmt.Errorf("line %d: %q may be one amount or two fields: write an amount in digits alone, or put the second field in quotation marks", row.line, joined)
 		}
 	}
-	return split
+	return nil
 }

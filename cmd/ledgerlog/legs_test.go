@@ -18,7 +18,7 @@ func TestLegsAreReadAsSpreadsheetsSaveThem(t *testing.T) {
 		"sep=;\nCycle 1, Monday\n\n;Amount;To;From;Note\n0;1;b;a;\"one;\ntwo\"\n1;20;c;b;caf\xe9\n",
 		utf16,
 		"debit,credit,amount,note\na,b,1\nb,c,20,wages",
-		"debit,credit,amount,invoice\na,b,1,999\nb,c,20,1000",
+		"debit,credit,amount,invoice\na,b,1,\"999\"\nb,c,20,1000",
 	} {
 		if legs, err := readLegs(strings.NewReader(text)); err != nil || fmt.Sprint(legs) != "[{a b 1} {b c 20}]" {
 			t.Errorf("%q gives %v and %v", text, legs, err)
@@ -48,6 +48,8 @@ func TestNoRowOfLegsIsGuessedOrPassedOver(t *testing.T) {
 		"debit,credit,amount,note\na,b,1,\"\nb,c,2,\"":            "line 3 is a leg",
 		"debit,credit,amount,note\na,b,1,\"x\nb,c,2,y\nc,d,3,z\"": "line 3 is a leg",
 		"debit,credit,amount,note\na,b,1,000\nb,c,2,wages":        `line 2: "1,000" may be one amount`,
+		"debit,credit,amount,invoice\na,b,5,4711\nb,c,1,000":      `line 3: "1,000" may be one amount`,
+		"debit,credit,amount,note\na,b,1,000 EUR":                 `line 2: "1,000 EUR" may be one amount`,
 	} {
 		if legs, err := readLegs(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gives %v and %v, want an error with %q", text, legs, err, want)

@@ -6,8 +6,8 @@
 
 **Cause.** The parser kept the last value of any repeated flag. The reader of legs checked only the rows that it had found, under the one separator that it had chosen.
 
-**Fix.** Any repeated flag that takes one value is refused. Every line that is not read as a row is searched for a leg or a header, under each separator. An amount and its next field are refused if together they read as a grouped number, unless another row shows that the next column holds numbers. A decimal comma in a file with commas, such as `25,00` before an omitted last column, still reads as 25: nothing tells it from a code of two digits.
+**Fix.** Any repeated flag that takes one value is refused. Every line that is not read as a row is searched for a leg or a header, under each separator. An amount and its next field are refused if together they read as a grouped number. A first version excused them if another row had a number in that column, and an independent check showed that it still paid 1. A decimal comma in a file with commas, such as `25,00` before an omitted last column, still reads as 25: nothing tells it from a code of two digits.
 
 **Test.** `TestNoRowOfLegsIsGuessedOrPassedOver`, and `cmd/ledgerlog/testdata/typed.txtar`.
 
-**Cost.** A repeated flag is an error, and so is a file whose only numbers after the amount look like groups of thousands.
+**Cost.** A repeated flag is an error, and so is an unquoted field of three digits just after an amount under 1000.
