@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/testing/membucket"
 )
 
@@ -377,5 +378,24 @@ func TestNoSegmentIsReadThatTheLogHasNotVerified(t *testing.T) {
 	}
 	if list, err := f.reader.List(1); err != nil || list != nil && list.Last > f.reader.Through {
 		t.Errorf("the list is %v, %v", list, err)
+	}
+}
+
+func TestAPastBalanceOfAQuietLogDoesNotFetchEverySegment(t *testing.T) {
+	knownbug.Open(t, "client-statement-of-a-quiet-archived-ledger-never-ends")
+	f := newArchivedFixture(t, 1)
+	f.grow(400)
+	f.builder.Geometry.LeafWidth = 1 << 16 // as in a server, so that this history fills no list
+	f.listArchive(1<<30, 0)
+	requests := 0
+	f.bucket.Fail = func(name string) error {
+		if strings.Contains(name, "/blobs/") {
+			requests++
+		}
+		return nil
+	}
+	f.must(finish(NewPastBalance(f.anchor(f.accounts[0]), AtPosition(0)).Step, f.view))
+	if requests >= len(f.uploaded) {
+		t.Errorf("a past balance took %d requests, in %d segments", requests, len(f.uploaded))
 	}
 }

@@ -8,6 +8,6 @@
 
 **Fix.** Both return the error. A failed look-up still matches `ErrRefused`, but says that it tells nothing about the id. A paged read whose context ends gives the last refusal as its cause.
 
-**Test.** `archive_losses.txtar` in `cmd/ledgerlog`.
+**Test.** `archive_losses.txtar` in `cmd/ledgerlog`. `TestOldReadsFallThroughToTheArchive` had demanded the receipt, against the manual, and now forbids it.
 
 **Cost.** In an outage of the bucket, the look-up of a kept receipt fails, although a retry of the write still gets that receipt.

@@ -111,10 +111,14 @@ func TestOldReadsFallThroughToTheArchive(t *testing.T) {
 	if record, _, err := c.ledger.Lookup(c.Within(2*time.Second), c.unpaid); err == nil || !strings.Contains(err.Error(), "archive") {
 		t.Errorf("in an outage, the Go client's look-up gave %v and %v", record, err)
 	}
-	if kept, err := s.Lookup(ctx, connect.NewRequest(&pb.LookupRequest{Id: "bank"})); err != nil || kept.Msg.GetRecord().GetPosition() != 1 {
+	// The replica may have the whole record in its cache. The bare receipt would say that no archive has that record.
+	kept, err := s.Lookup(ctx, connect.NewRequest(&pb.LookupRequest{Id: "bank"}))
+	whole := err == nil && kept.Msg.GetRecord().GetPosition() == 1 && kept.Msg.GetRecord().GetOperation().GetOpenAccount() != nil
+	refused := connect.CodeOf(err) == connect.CodeUnavailable && strings.Contains(err.Error(), "archive")
+	if !whole && !refused {
 		t.Errorf("in an outage, the look-up of a kept receipt gave %v and %v", kept, err)
 	}
-	_, err := s.Statement(ctx, connect.NewRequest(&pb.StatementRequest{Account: "alice"}))
+	_, err = s.Statement(ctx, connect.NewRequest(&pb.StatementRequest{Account: "alice"}))
 	if err != nil {
 		t.Errorf("in an outage, a statement of retained history gave %v", err)
 	}
