@@ -19,7 +19,7 @@ func printRestorePlan(p *restore.Plan, storedURL string) {
 	if storedURL != p.ArchiveURL {
 		fmt.Printf("Changed: the archive was %s. If the replicas reach this bucket by another URL, run `ledgerlog set archive` after `init`.\n", storedURL)
 	}
-	fmt.Print(describeKeptAddresses(new(p.Directory.Locations())), describeKeptRevocations(p.Revoked))
+	fmt.Print(describeDroppedAddresses(new(p.Directory.Locations())), describeKeptRevocations(p.Revoked))
 	for _, err := range p.PassedOver {
 		fmt.Printf("Lost: any change of settings, revocations, members or addresses that only this object had: %v.\n", err)
 	}

@@ -289,9 +289,9 @@ func TestVerifyPassesAReplicaThatWasKilledBetweenTheCopiesOfItsHardState(t *test
 	}
 }
 
-func TestThePlanNamesTheAddressesThatTheLogKeeps(t *testing.T) {
-	got := describeKeptAddresses(&statemachine.Locations{2: {Removed: true}, 5: {Client: "old:7400", Peer: "old:7401"}})
-	if strings.Count(got, "\n") != 1 || !strings.Contains(got, "old:7400 and old:7401") || !strings.Contains(got, "member set 5`") {
+func TestThePlanNamesTheAddressesThatTheLogDrops(t *testing.T) {
+	got := describeDroppedAddresses(&statemachine.Locations{2: {Removed: true}, 5: {Client: "old:7400", Peer: "old:7401"}})
+	if strings.Count(got, "\n") != 1 || !strings.Contains(got, "old:7400 and old:7401") || !strings.Contains(got, "where replica 5 is") {
 		t.Errorf("got %q", got)
 	}
 }

@@ -56,6 +56,7 @@ type machine struct {
 	losesReports  bool // those that it sends
 	losesBulk     bool // the bulk frames that are sent to it
 	losesEntries  bool // those that it is sent; heartbeats still arrive
+	undialled     bool // it runs on, although another machine has its slot's address
 	hangs         bool // it executes no more entries
 }
 
@@ -120,7 +121,7 @@ func (m *machine) after(delay time.Duration, input func()) {
 	c, at := m.c, m.c.now+delay
 	i := sort.Search(len(c.events), func(i int) bool { return c.events[i].at > at })
 	c.events = slices.Insert(c.events, i, event{at, func() {
-		if m.replica.Err() != nil || c.machines[m.slot] != m {
+		if m.replica.Err() != nil || c.machines[m.slot] != m && !m.undialled {
 			return
 		}
 		input()

@@ -8,9 +8,9 @@ import (
 // Every new log on old history begins here, whether by a restore, a salvage or a migration. It inherits:
 //
 //	from the point where it forks   accounts, holds, cuts, history, kept receipts, and the [statemachine.Terms]
-//	from the [Present]              revocations, members, addresses and the archive's URL
+//	from the [Present]              revocations, members, removals and the archive's URL
 //	from the old log, plus that log the chain of predecessors
-//	nothing of                      the log's id, its seats, the version of its settings, and the archive's progress
+//	nothing of                      the log's id, its seats, its replicas' addresses, the version of its settings, and the archive's progress
 
 // The Present is the latest that is known of the cluster around a log. Going back in
 // history must not let a revoked key in, or look for machines that have been replaced.
@@ -26,6 +26,17 @@ func PresentOf(roster vsr.Roster, settings statemachine.Settings) Present {
 	return Present{roster.Members, roster.Standbys, settings.Directory, settings.Revoked, settings.Archive.URL}
 }
 
+// onlyRemovals strikes the addresses from a directory, so that the new log's replicas go by their cluster files.
+// The old cluster may still be running at those addresses, as in a restore drill.
+func onlyRemovals(directory statemachine.Directory) (removals statemachine.Directory) {
+	for slot, location := range directory.Locations() {
+		if location.Removed {
+			removals = removals.With(vsr.Slot(slot), location)
+		}
+	}
+	return removals
+}
+
 // BeginLog executes the entries that begin a new log on a machine's state.
 func BeginLog(machine *statemachine.Machine, id vsr.LogID, view vsr.View, predecessor statemachine.Predecessor, present Present) error {
 	state := machine.State()
@@ -34,7 +45,7 @@ func BeginLog(machine *statemachine.Machine, id vsr.LogID, view vsr.View, predec
 	}
 	rules := statemachine.ThisRelease().At(state.Applied.Roster.Version)
 	settings := state.Settings.Continuing(predecessor, rules)
-	settings.Directory, settings.Revoked, settings.Archive.URL = present.Directory, present.Revoked, present.ArchiveURL
+	settings.Directory, settings.Revoked, settings.Archive.URL = onlyRemovals(present.Directory), present.Revoked, present.ArchiveURL
 	roster := state.Applied.Roster.Vacated()
 	roster.Members, roster.Standbys = present.Members, present.Standbys
 	roster.Log = id

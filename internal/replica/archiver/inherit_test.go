@@ -106,13 +106,14 @@ func TestASecondRestoreTakesThePresentFromTheLaterLogAndNamesItsPayments(t *test
 	second, _ := first.restoredAs(8, archive.Target{Position: 655}, first.clock())
 	second.revoke("leaked", "token")
 	second.set(func(s *statemachine.Settings) {
-		s.Directory = s.Directory.With(1, statemachine.Location{Peer: "moved"})
+		s.Directory = s.Directory.With(1, statemachine.Location{Peer: "moved"}).With(7, statemachine.Location{Removed: true})
 	})
 	second.pay(3)
 	second.backUp()
 
 	third, plan := first.restoredAs(9, archive.Target{Position: 300}, second.clock())
-	if got, want := third.machine.State().Settings, second.machine.State().Settings; got.Revoked != want.Revoked || got.Directory != want.Directory {
+	removals := statemachine.Locations{7: {Removed: true}} // and no address, since the second log may still run there
+	if got, want := third.machine.State().Settings, second.machine.State().Settings; got.Revoked != want.Revoked || got.Directory.Locations() != removals {
 		t.Errorf("the third log has the revocations %v and the addresses %v", got.Revoked.Cutoffs(), got.Directory.Locations())
 	}
 	if len(plan.Later) != 1 || plan.Later[0].Log != (vsr.LogID{8}) || plan.Later[0].Payments != 30 {

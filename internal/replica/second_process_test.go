@@ -1,0 +1,121 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/health"
+	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// A dialling machine gets replies on its own connections, as a real one does.
+type dialling struct {
+	*machine
+	isolated map[*machine]bool
+}
+
+func (m dialling) SendUrgent(to vsr.Slot, parts ...[]byte) { m.Send(to, parts...) }
+func (m dialling) SendBulk(to vsr.Slot, parts ...[]byte)   { m.Send(to, parts...) }
+
+func (m dialling) Send(to vsr.Slot, parts ...[]byte) {
+	frame, peer := bytes.Join(parts, nil), m.c.machines[to]
+	if m.isolated[m.machine] != m.isolated[peer] {
+		return
+	}
+	back := func(parts ...[]byte) {
+		reply := bytes.Join(parts, nil)
+		m.after(2*ms, func() { m.replica.Receive(to, reply, nil) })
+	}
+	peer.after(2*ms, func() { peer.replica.Receive(m.slot, frame, back) })
+}
+
+func newDiallingCluster(t *testing.T) (c *restartable, isolated map[*machine]bool) {
+	isolated = map[*machine]bool{}
+	c = &restartable{cluster: cluster{t: t, now: time.Second, mayExit: true}, release: releaseFor(t)}
+	c.env = func(m *machine) Env { return dialling{m, isolated} }
+	return c.found(), isolated
+}
+
+// expectExitUnheard checks that a second process exits, and that no peer takes it for its slot's holder meanwhile.
+func (c *restartable) expectExitUnheard(second *machine) {
+	c.t.Helper()
+	view := c.primary().replica.state.View
+	c.within(20*time.Second, func() bool {
+		for _, m := range c.machines {
+			if role := m.replica.health.Peer(second.slot).Role; m.slot != second.slot && role != status.Follower && role != status.Primary {
+				c.t.Fatalf("replica %d takes replica %d to be %s", m.slot, second.slot, role)
+			}
+		}
+		return second.replica.Err() != nil
+	})
+	if err := second.replica.Err(); !errors.Is(err, vsr.ErrSlotTaken) {
+		c.t.Errorf("the second process has the error %v", err)
+	}
+	if now := c.primary().replica.state.View; now != view || c.serving() != vsr.FirstSlots(5) {
+		c.t.Errorf("the view went from %d to %d, and replicas %v serve", view, now, c.serving())
+	}
+}
+
+func TestAReplacedMachineThatWasOnlyCutOffExits(t *testing.T) {
+	t.Parallel()
+	for _, slot := range []vsr.Slot{0, 3} { // the primary, and a follower
+		t.Run(fmt.Sprint("slot ", slot), func(t *testing.T) {
+			t.Parallel()
+			c, isolated := newDiallingCluster(t)
+			old := c.machines[slot]
+			old.undialled, isolated[old] = true, true
+			c.start(slot, memfs.New())
+			c.runFor(15 * time.Second)
+			c.pay(1)
+			isolated[old] = false
+			c.expectExitUnheard(old)
+		})
+	}
+}
+
+func TestABlankSecondProcessDoesNotPassForTheHolder(t *testing.T) {
+	t.Parallel()
+	for _, slot := range []vsr.Slot{0, 3} {
+		c, _ := newDiallingCluster(t)
+		holder := c.machines[slot]
+		c.start(slot, memfs.New())
+		second := c.machines[slot]
+		second.undialled, c.machines[slot] = true, holder
+		c.expectExitUnheard(second)
+	}
+}
+
+func sendBeacon(from vsr.Sender, to *Replica, m health.Beacon) {
+	frame := timedFrame(beaconChannel, from, to.clock.Reading())
+	m.Walk(frame)
+	to.Receive(from.Slot, frame.Encoded(), nil)
+}
+
+// The slot's holder is silent, so only the log's id exposes the sender.
+func TestAProcessOfAnotherLogDoesNotPassForAPeer(t *testing.T) {
+	t.Parallel()
+	c := newRestartable(t)
+	c.cutOff = vsr.SetOf(4)
+	c.runFor(5 * time.Second)
+	r := c.machines[1].replica
+	sendBeacon(vsr.Sender{Slot: 4, Incarnation: 1, Log: vsr.LogID{1}, Versions: r.state.Versions}, r, health.Beacon{Role: status.Follower})
+	if r.health.Reachable(r.now, 4) {
+		t.Error("replica 4 is cut off, and counts as reachable")
+	}
+}
+
+func TestAnEchoOfAnotherProcessMeasuresNoRoundTrip(t *testing.T) {
+	t.Parallel()
+	c := newRestartable(t)
+	r := c.machines[1].replica
+	before := r.health.Peer(4).WorstRTT()
+	sendBeacon(c.machines[4].replica.state.Sender, r, health.Beacon{Echo: ms, EchoOf: health.FingerprintOf(r.state.Incarnation + 1)})
+	if after := r.health.Peer(4).WorstRTT(); after != before {
+		t.Errorf("the worst round trip went from %v to %v", before, after)
+	}
+}
