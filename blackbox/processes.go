@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -35,6 +36,12 @@ func (c *cluster) startArgs(p, slot int, config string) []string {
 func (c *cluster) launch(p, slot int, config string) {
 	if old := c.processes[p]; old != nil && old.Signal(syscall.SIGCONT) == nil {
 		return
+	}
+	// A run without watermarks is the worst case, in which the default watermark never outlives its process.
+	defaults, err := filepath.Glob(c.data(p) + ".*.watermark")
+	must(err)
+	for _, path := range defaults {
+		must(os.Remove(path))
 	}
 	log, err := os.OpenFile(c.log(p), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	must(err)

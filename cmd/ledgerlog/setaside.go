@@ -1,11 +1,15 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"path"
 	"path/filepath"
 
+	"github.com/ledgerlog/ledgerlog/internal/server"
 	"github.com/ledgerlog/ledgerlog/internal/storage/datadir"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 )
 
 type setAsideVerb struct {
@@ -26,6 +30,24 @@ func (v *setAsideVerb) Run() error {
 		return fmt.Errorf("set aside the data in %s: %w; run the command again, or start the replica, which finishes the move", v.Dir, err)
 	}
 	fmt.Printf("The data of replica %d is now in %s. Nothing was deleted: keep it until its payments have been reconciled.\n", dir.label.Slot, filepath.Join(v.Dir, kept))
-	fmt.Println("If the replica keeps a watermark, move that file there too. Then start the replica, which rebuilds from its peers.")
+	watermark := server.DefaultWatermark(v.Dir, dir.label.Cluster, dir.label.Slot)
+	if err := moveInto(dir.disk, kept, watermark); err != nil {
+		return fmt.Errorf("%w; move %s there yourself, and then start the replica", err, watermark)
+	}
+	fmt.Println("If the replica is started with --watermark, move that file there too. Then start the replica, which rebuilds from its peers.")
 	return nil
+}
+
+// moveInto moves a small file, if it exists, to a directory that may be on another device.
+func moveInto(disk vfs.FS, dir, file string) error {
+	data, err := os.ReadFile(file)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := vfs.WriteFileAtomic(disk, path.Join(dir, filepath.Base(file)), data); err != nil {
+		return err
+	}
+	return os.Remove(file)
 }

@@ -20,14 +20,13 @@ type startVerb struct {
 	Config string   `short:"c" env:"LEDGERLOG_CONFIG" default:"cluster.toml" placeholder:"FILE" help:"The cluster's description."`
 	Slot   vsr.Slot `required:"" env:"LEDGERLOG_SLOT" placeholder:"N" help:"Which [[replica]] this is, from 0."`
 	Dir    string   `required:"" env:"LEDGERLOG_DIR" placeholder:"DIR" help:"The data directory. A blank one is rebuilt from the other replicas."`
-	// Watermark is the path of the watermark. Empty keeps none.
-	// Gain: the replica notices a data disk that was restored from an image, unless the image is from its last
-	// second. That gain is in safety, and was not measured. The cost is two 4 KiB writes and one sync a second.
+	// Watermark is the path of the watermark. Empty means [server.DefaultWatermark], which never vouches for the disk.
+	// Gain: the watermark outlives the data's device, and exposes an image of that device, unless the image is from
+	// its last second. That gain is in safety, and was not measured.
 	// Off because it needs a path on a second device, which only the operator can name.
-	// Turn it on wherever there is such a device, as deploy/ledgerlog@.service does. A watermark alone only adds
-	// safety.
-	// Journal: journal/watermarks-and-the-short-call.md.
-	Watermark string `env:"LEDGERLOG_WATERMARK" placeholder:"FILE" help:"A small file on another device than the data, which shows when the data directory has gone back."`
+	// Turn it on wherever there is such a device, as deploy/ledgerlog@.service does.
+	// Journal: journal/watermarks-and-the-short-call.md and journal/a-watermark-by-default.md.
+	Watermark string `env:"LEDGERLOG_WATERMARK" placeholder:"FILE" help:"A small file on another device than the data, which shows when the data directory has gone back. By default it is DIR.CLUSTER-SLOT.watermark, and does not vouch for the disk."`
 	// OneDevice accepts a watermark on the data's device.
 	// Gain: watermarks can be tried on a machine with one device. The gain was not measured.
 	// Off because an image of that device holds the watermark too, so an old image would be vouched for.

@@ -55,11 +55,12 @@ type Config struct {
 	// Certificates, if set, says which replicas a list of revocations would cut off.
 	Certificates Certificates
 
-	// WatermarkFS and WatermarkName say where the watermark is kept. That must be on another
-	// device than FS. With a nil WatermarkFS there is no watermark, and the disk is never vouched for.
-	// The watermark is off by default: see startVerb in cmd/ledgerlog.
+	// WatermarkFS and WatermarkName say where the watermark is kept. That must be outside FS.
+	// With a nil WatermarkFS there is no watermark, and the disk is never vouched for.
 	WatermarkFS   vfs.FS
 	WatermarkName string
+	// WatermarkCannotVouch is [vsr.Config.WatermarkCannotVouch].
+	WatermarkCannotVouch bool
 	// ColdStartWaitIgnored is for status: see [status.ColdStart.WaitIgnored].
 	ColdStartWaitIgnored bool
 	// AwaitWatermark, if set, runs the first read of the watermark, and returns false if it has

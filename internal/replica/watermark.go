@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/storage/datadir"
 	"github.com/ledgerlog/ledgerlog/internal/storage/watermark"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/work"
@@ -14,6 +15,7 @@ type watermarkWriter struct {
 	*shared
 	file    *watermark.File // nil if the replica keeps no watermark
 	failing bool            // the last write failed, and that has been logged
+	paired  vsr.LogID       // the last log given to [datadir.RecordWatermarked]; only store uses it
 
 	wentBackAt time.Time // see [status.ColdStart.WentBackAt]
 }
@@ -56,7 +58,7 @@ func (w *watermarkWriter) step() {
 		return
 	}
 	w.env.Go(work.Watermark, func() func() {
-		err := w.file.Store(*mark)
+		err := w.store(*mark)
 		return func() {
 			w.readClock()
 			w.noteResult(err)
@@ -65,16 +67,31 @@ func (w *watermarkWriter) step() {
 	})
 }
 
+// store makes a watermark durable. The disk must then record that the watermark names its log, for [logCheck].
+// The hard state of a disk that is vouched for does so already.
+func (w *watermarkWriter) store(mark vsr.Watermark) error {
+	if err := w.file.Store(mark); err != nil {
+		return err
+	}
+	if w.config.WatermarkCannotVouch && w.paired != mark.Log {
+		if err := datadir.RecordWatermarked(w.config.FS, mark.Log); err != nil {
+			return err
+		}
+		w.paired = mark.Log
+	}
+	return nil
+}
+
 // writeLast brings the watermark up to date when the process stops. No job may be running.
 func (w *watermarkWriter) writeLast() {
 	if mark, due := w.protocol.Watermark(); due {
-		w.noteResult(w.file.Store(mark))
+		w.noteResult(w.store(mark))
 	}
 }
 
 func (w *watermarkWriter) noteResult(err error) {
 	if err != nil && !w.failing {
-		w.logger.Warn("cannot write the watermark, so this disk will not be vouched for; check the watermark's device", "error", err)
+		w.logger.Warn("cannot write the watermark, so this disk will not be vouched for; check the watermark's device, or give --watermark another path", "error", err)
 	}
 	w.failing = err != nil
 }

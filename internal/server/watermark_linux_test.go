@@ -58,7 +58,7 @@ type stuckHandler struct {
 }
 
 func (h stuckHandler) Handle(ctx context.Context, record slog.Record) error {
-	if strings.HasPrefix(record.Message, "keeping no watermark, because") && h.stuck.CompareAndSwap(false, true) {
+	if strings.HasPrefix(record.Message, "the watermark is on the same device") && h.stuck.CompareAndSwap(false, true) {
 		<-h.released
 		return nil
 	}

@@ -21,12 +21,12 @@ func TestAWatermarkMustNotGoBackWithTheData(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, c := range []struct {
-		path                     string
-		oneDevice, kept, refused bool
+		path                        string
+		oneDevice, vouches, refused bool
 	}{
 		{path: "marks/0"},
-		{path: "marks/0", oneDevice: true, kept: true},
-		{path: "data.watermark", oneDevice: true, kept: true},
+		{path: "marks/0", oneDevice: true, vouches: true},
+		{path: "data.watermark", oneDevice: true, vouches: true},
 		{path: "data/mark", oneDevice: true, refused: true},
 		{path: "link/below/mark", oneDevice: true, refused: true},
 		{path: "marks", oneDevice: true, refused: true},
@@ -35,8 +35,8 @@ func TestAWatermarkMustNotGoBackWithTheData(t *testing.T) {
 			Config: new(config.Cluster), Logger: slog.New(slog.DiscardHandler),
 			Dir: data, Watermark: filepath.Join(root, c.path), WatermarkOnDataDevice: c.oneDevice,
 		}
-		if dir, _, err := o.watermarkPlace(); (dir != nil) != c.kept || (err != nil) != c.refused {
-			t.Errorf("%+v: got %v, %v", c, dir, err)
+		if place, err := o.watermarkPlace(); place.vouches != c.vouches || (place.dir == nil) != c.refused || (err != nil) != c.refused {
+			t.Errorf("%+v: got %v, %v", c, place, err)
 		}
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/lineage"
 )
 
-// A Watermark records how far a disk has got. The host stores it on another device, so that a
+// A Watermark records how far a disk has got. The host stores it outside the data, so that a
 // data disk which is put back from an old image no longer reaches it. It is a rollback detector,
 // like a trusted monotonic counter, but it is written off the commit path. So it misses an image
 // that was taken after its last write, and an image that includes the watermark itself.
@@ -50,7 +50,7 @@ func (r *Replica) identifyDisk() {
 // This is asked once. At a later start the log's seat could be a successor's, copied from a peer.
 func (r *Replica) idFromEarlierBuild() DiskID {
 	stored := r.syncedHardState
-	if stored.Disk != 0 && (stored.Vouched || !r.watermark.kept) {
+	if stored.Disk != 0 && (stored.Vouched || !r.watermark.vouches) {
 		return stored.Disk
 	}
 	return cmp.Or(r.log.latestRoster().Disks[r.slot], r.log.committed.Roster.Disks[r.slot], stored.Disk)
@@ -93,6 +93,7 @@ const watermarkPatience = 4
 // watermark, and becomes false once the watermark cannot be kept up to date.
 type watermarkKeeper struct {
 	kept     bool   // the host has a place for a watermark
+	vouches  bool   // that place is not part of an image of the disk
 	wentBack bool   // see GoneBack
 	disk     DiskID // this disk's id
 
@@ -122,7 +123,7 @@ func (r *Replica) compareWithWatermark(found *Watermark) {
 		state.EverSeated = false
 		keeper.wentBack = true
 	}
-	state.Vouched = state.Vouched && state.EverSeated && ours
+	state.Vouched = state.Vouched && state.EverSeated && ours && keeper.vouches
 	if found != nil {
 		// A blank disk takes the view too. Otherwise it could vote in a lower view, lose power
 		// before its first watermark, and then seem to have gone back.
@@ -142,7 +143,13 @@ func (r *Replica) reaches(mark Watermark) bool {
 // with history has a standing that is as good. Any other disk would join a copy of the cluster, if it reached only that.
 func (r *Replica) contradictsWatermark(from Sender) bool {
 	mark := &r.watermark.stored
-	if r.hardState.EverSeated || mark.Generation == 0 || mark.Log != from.Log {
+	switch {
+	case r.hardState.EverSeated:
+		return false
+	case mark.Log != from.Log:
+		// A salvaged or restored log is founded with every slot, and its founding has then set logID.
+		return from.Voter && r.logID == LogID{} && mark.Stored.Index > 0
+	case mark.Generation == 0:
 		return false
 	}
 	list, known := r.generationsOf(from)
@@ -227,7 +234,7 @@ func (r *Replica) WatermarkWritten(durable bool) {
 	r.upstream.ackDue = r.upstream.ackDue || r.holdsOpening() // that acknowledgement may have been waiting
 	// After a slow write the watermark is already out of date, so it vouches for nothing yet.
 	_, movedOn := r.Watermark()
-	if r.voter && (!movedOn || r.now-k.began <= watermarkPatience*r.tuning.Watermark) {
+	if k.vouches && r.voter && (!movedOn || r.now-k.began <= watermarkPatience*r.tuning.Watermark) {
 		r.hardState.Vouched, r.hardState.Disk = true, k.disk
 	}
 }

@@ -12,9 +12,13 @@ In both cases `status` says that the cluster has had a log, and does not advise 
 A test of the exact limit later found two more cases, each with a link that works one way. A frame of version 5 may name a generation in place of its log, and a blank founder dropped such a survivor's polls.
 And a blank replica that a survivor had polled did not tell the founder. Both now count.
 
-**Test.** The script `init-beside-survivors`, and `TestInitFoundsBesideSurvivorsOnlyIfNoBlankReplicaHasHeardOne`, which has both sides of the limit below.
+Every replica now [keeps a watermark by default](../a-watermark-by-default.md), so that refusal needs no flag.
+
+**Test.** `default-watermark.txtar` in `cmd/ledgerlog`, the script `init-beside-survivors`, and `TestInitFoundsBesideSurvivorsOnlyIfNoBlankReplicaHasHeardOne`, which has both sides of the limit below.
 
 **Cost.** To discard a ledger on purpose, the watermarks must be deleted too. The cluster files of a new cluster must agree on its slots.
 
-**What remains.** Blank replicas with no watermarks, which no survivor has yet reached and whose files name none, hold exactly what a new cluster holds. `init` founds a log for them.
+**What remains.** Blank replicas that have lost their watermarks too, which no survivor has yet reached and whose files name none, hold exactly what a new cluster holds. `init` founds a log for them.
 `TestInitFoundsNoLogBesideSurvivorsThatItCannotReach` shows that, and is expected to fail: to refuse them would forbid every new cluster. The new log has its own id, and changes nothing on the survivors' disks.
+
+A record beside the operator's certificates was considered. It would miss any other operator's machine, and would refuse the documented way to discard a ledger, which keeps the certificates.

@@ -9,10 +9,11 @@
 **Fix.** Two checks come before the first write (`internal/replica/same_log.go`).
 
 - A disk is vouched for only once its watermark names its log. So if a vouched disk meets a watermark of another log, the two do not belong together.
+  [The default watermark](../a-watermark-by-default.md) vouches for nothing, so the directory's file `WATERMARKED` records the same fact.
 - Otherwise the replica asks the other members which log they run, and refuses the directory if a quorum of them vote in another. It stops waiting as soon as
   no such quorum is possible, and after one second at most. The question is an ordinary poll, so the wire format is unchanged.
 
-**Test.** `TestAWatermarkKeepsADiskOfAnotherLogUnchanged` and `TestADiskOfAnotherLogIsUnchangedEvenWithNoWatermark` in `internal/node`. Both compare every file.
+**Test.** `TestAWatermarkKeepsADiskOfAnotherLogUnchanged` and `TestADiskOfAnotherLogIsUnchangedEvenWithNoWatermark` in `internal/node`. Both compare every file, as does `default-watermark.txtar` in `cmd/ledgerlog`.
 
 **Cost.** If a watermark alone is put back to before a salvage, its replica does not start until an operator moves the watermark aside. A start on a directory that holds
 a log takes four more round trips, and up to a second if most peers are silent or are starting at the same moment. That second [lengthened every restart after a power cut](../cost-of-the-fixes.md#restarts),
@@ -20,7 +21,7 @@ so a replica that has a checkpoint now asks while it reads its log.
 
 **Review.** An independent review added the second check.
 
-**What remains.** A replica must start when its peers do not answer, or no cluster could restart after a power cut. If they answer only later, and no watermark has exposed
+**What remains.** The default watermark goes by the directory's path, so it exposes a wrong mount, but not a wrong `--dir`. A replica must start when its peers do not answer, or no cluster could restart after a power cut. If they answer only later, and no watermark has exposed
 the directory, the replica has opened the log for writing by the time that it exits. It loses no entry. `TestADiskOfAnotherLogIsUnchangedEvenIfThePeersAnswerLate` shows that,
 and is expected to fail. A whole fix must run the protocol on a read-only store until a peer of the same log is heard. That has not been tried: a lone replica would then execute nothing, and
 an operator relies on its position, and on the revocations in its log, to choose between `resume` and `salvage`.

@@ -12,7 +12,9 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/config"
 	"github.com/ledgerlog/ledgerlog/internal/storage/datadir"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/server"
 	"github.com/ledgerlog/ledgerlog/internal/testing/testcluster"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // A forkable is a cluster of three that a test puts back from images, which is beyond the fault budget.
@@ -40,6 +42,7 @@ func (c forkable) save(image string, slots ...int) {
 func (c forkable) restore(image string, slots ...int) {
 	for _, slot := range slots {
 		c.Must(os.RemoveAll(c.Path(slot, "")))
+		c.Must(os.RemoveAll(server.DefaultWatermark(c.Path(slot, ""), "test", vsr.Slot(slot)))) // it would expose the image
 		c.Must(os.CopyFS(c.Path(slot, ""), os.DirFS(c.Path(slot, image))))
 	}
 }

@@ -1,0 +1,100 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// watermarkLast gives the last replica a watermark like the default one.
+func watermarkLast(c *restartable) {
+	c.watermarks[4], c.watermarksCannotVouch = memfs.New(), true
+	c.start(4, c.disks[4].Clone())
+	c.pay(1)
+}
+
+// strayWith restarts the last member on a disk, where it reaches only the copy.
+func (c *copiedCluster) strayWith(disk *memfs.FS) *Replica {
+	c.strays, c.real.cutOff = vsr.SetOf(4), vsr.SetOf(4)
+	c.real.start(4, disk)
+	c.runFor(10 * time.Second)
+	return c.real.machines[4].replica
+}
+
+func TestAWatermarkThatCannotVouchKeepsAMemberFromACopy(t *testing.T) {
+	t.Parallel()
+	for _, disk := range []string{"blank", "snapshot"} {
+		c := newCopiedCluster(t, watermarkLast)
+		if c.real.machines[4].replica.state.Vouched {
+			t.Error("the disk is vouched for")
+		}
+		member := c.strayWith(map[string]*memfs.FS{"blank": memfs.New(), "snapshot": c.snapshots[4]}[disk])
+		if member.Ready() || !member.state.BarredByWatermark {
+			t.Errorf("%s disk: the member serves the copy: %v, and has the notice %q", disk, member.Ready(), member.Status().Notice)
+		}
+	}
+}
+
+func TestAWipedMemberJoinsNoOtherLogThanItsWatermarks(t *testing.T) {
+	t.Parallel()
+	live := newRestartable(t)
+	watermarkLast(live)
+	drill := newRestartableAt(t, 2*time.Second)
+	drill.watermarks[4] = live.watermarks[4]
+	drill.start(4, memfs.New())
+	drill.runFor(10 * time.Second)
+	if member := drill.machines[4].replica; member.Ready() || !member.state.BarredByWatermark {
+		t.Errorf("the member serves the drill: %v, and has the notice %q", member.Ready(), member.Status().Notice)
+	}
+}
+
+// Such a member holds what a wiped member of the copy holds, so this cannot pass while a new machine rejoins by itself.
+func TestAMemberThatHasLostItsWatermarkTooJoinsNoCopy(t *testing.T) {
+	knownbug.Open(t, "protocol-copy-with-real-certificates-takes-a-member")
+	t.Parallel()
+	c := newCopiedCluster(t, watermarkLast)
+	c.real.watermarks[4] = memfs.New()
+	if c.strayWith(memfs.New()).Ready() {
+		t.Error("the member serves the copy")
+	}
+}
+
+func TestARemovalInACopyStopsNoRealMember(t *testing.T) {
+	knownbug.Open(t, "protocol-copy-with-real-certificates-takes-a-member")
+	t.Parallel()
+	c := newCopiedCluster(t, watermarkLast)
+	member, roster := c.strayWith(c.real.disks[4].Clone()), c.copy.primary().replica.state.Roster
+	member.OnRemoval(0, vsr.Removal{Slot: 4, Log: roster.Log, Epoch: roster.Epoch + 1, Serving: true})
+	if err := member.protocol.Err(); err != nil {
+		t.Errorf("the member has stopped: %v", err)
+	}
+}
+
+// The real cluster sees what a copy sees whose original was upgraded, so this cannot pass while only one side may serve.
+func TestARehearsedUpgradeDoesNotHaltTheRealCluster(t *testing.T) {
+	knownbug.Open(t, "protocol-copy-with-real-certificates-takes-a-member")
+	t.Parallel()
+	original := &restartable{cluster: cluster{t: t, now: time.Second}, release: version4()}
+	original.found().release = statemachine.ThisRelease()
+	original.restart(original.images(), 0)
+	original.pay(1)
+	copied := &restartable{cluster: cluster{t: t, now: original.now}, release: original.release}
+	copied.env = func(m *machine) Env { return dialsOut{m, original} }
+	copied.restart(original.images(), 0)
+	copied.pay(1)
+	original.pay(1)
+	copied.finalize()
+	original.forgetColdStarts()
+
+	both := copiedCluster{real: original, copy: copied}
+	both.runFor(0)
+	original.bridges = vsr.FirstSlots(5)
+	both.runFor(2 * time.Second)
+	if original.serving() == 0 {
+		t.Error("the real cluster has halted")
+	}
+}
