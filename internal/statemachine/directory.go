@@ -22,12 +22,12 @@ type Location struct {
 // Locations holds a location for each slot.
 type Locations [vsr.MaxSlots]Location
 
-// Sites returns each slot's site.
+// Sites returns each slot's site, in one spelling for each site.
 func (l *Locations) Sites() (sites vsr.Sites) {
 	for slot := range l {
 		sites[slot] = l[slot].Site
 	}
-	return sites
+	return *sites.Unified()
 }
 
 // A Directory holds the locations that operators have set since the founding. For any other slot,
