@@ -14,6 +14,7 @@
 
 **Fix.** The roster decides. A process that it does not seat is answered on its own connection, and exits, voter or not, once its slot has been reported taken for some seconds.
 While the seated process is alive, the other's beacons, probes and clock are ignored. An echo of another process measures nothing.
+A first form also dropped echoes of the same process's previous incarnation. It lost true samples after each roll call, and failed two of the simulator's tests.
 
 **Test.** `second_process_test.go` in `internal/replica`.
 
