@@ -3,6 +3,7 @@ package endtoend
 import (
 	"bytes"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -10,8 +11,6 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/config"
-	"github.com/ledgerlog/ledgerlog/internal/storage/datadir"
-	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/server"
 	"github.com/ledgerlog/ledgerlog/internal/testing/testcluster"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -84,12 +83,10 @@ func (c forkable) hasSetAside(slot int) bool {
 	return len(found) > 0
 }
 
-// setAside does what `ledgerlog set-aside` does.
 func (c forkable) setAside(slot int) {
-	disk, err := vfs.OS(c.Path(slot, ""))
-	c.Must(err)
-	_, err = datadir.SetAside(disk, "the test asks")
-	c.Must(err)
+	if output, err := exec.Command(testcluster.Program, "set-aside", "--dir", c.Path(slot, "")).CombinedOutput(); err != nil {
+		c.Fatalf("set-aside: %v: %s", err, output)
+	}
 }
 
 func (c forkable) hasLogged(slot int, text string) bool {
