@@ -232,7 +232,7 @@ func (l *load) attemptAt(e endpoint, r request, via string, at int) []Call {
 	return calls
 }
 
-// understands returns what a reader says in that field. The earlier build refuses the field in JSON.
+// understands returns what a reader says in that field. A build from before version 5 refuses the field in JSON.
 func (l *load) understands(via string) uint32 {
 	if strings.HasPrefix(via, viaJSON) && time.Duration(l.keepsIDs.Load()) == never && !l.rolled.Load() {
 		return 0
@@ -254,7 +254,7 @@ func (l *load) exchange(e endpoint, r request, via string, at int) []Call {
 		via = pick(viaGRPC, pick(viaGRPC, viaWeb), viaJSON, viaStream, viaUpgrade)
 	}
 	r.calls = slices.Clone(r.calls)
-	r.acceptsExpired = r.acceptsExpired && time.Duration(l.keepsIDs.Load()) != never // the earlier build refuses that field in JSON
+	r.acceptsExpired = r.acceptsExpired && time.Duration(l.keepsIDs.Load()) != never // a build from before version 5 refuses that field in JSON
 	r.oldProgram = r.oldProgram || l.understands(via) == 0
 	start := l.now()
 	e.send(ctx, via, &r)

@@ -116,6 +116,7 @@ type cluster struct {
 	longPaid          []Op // payments from early in the run, for late retries
 	squeezed          bool
 	earlier           [machines]bool // which run the earlier build
+	founded           float64        // the cluster version at the founding
 }
 
 type process struct {
@@ -155,7 +156,7 @@ func local(ctx context.Context) (r *Record, v verdict, err error) {
 	}()
 	names := drillNames()
 	c.found()
-	if *archived && *earlierPath == "" {
+	if *archived && c.founded >= lastingIDsVersion {
 		c.archive()
 	}
 	var played bool
@@ -254,12 +255,12 @@ func (c *cluster) found() {
 	admins, err := dial(addresses, c.certs(), adminName)
 	must(err)
 	record := &Record{Began: time.Now(), Retention: c.retainAge}
-	if *earlierPath != "" {
-		record.KeepsIDs = never
-	}
 	c.load = &load{Record: record}
 	c.start(c.all()...)
 	run(c.binary(0), "init", "--config", c.config())
+	if c.founded = foundingVersion(endpoints[c.members[0]]); c.founded < lastingIDsVersion {
+		record.KeepsIDs = never
+	}
 	l, err := startLoad(record, endpoints, admins, c.all(), true)
 	must(err)
 	c.load = l

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os/exec"
 	"slices"
@@ -13,6 +14,20 @@ import (
 
 const upgradeEpisode = "upgrade"
 
+// lastingIDsVersion is the cluster version from which expiry frees no id. It also added the archive, and all operations
+// but openings and transfers. A cluster that is founded at this version or later is held to every rule from its first write.
+const lastingIDsVersion = 5
+
+// foundingVersion asks a member of a cluster that has just been founded for the cluster version.
+func foundingVersion(member endpoint) float64 {
+	for began := time.Now(); time.Since(began) < resumeLimit; time.Sleep(pause) {
+		if s := member.standing(); s.seated() && s.ClusterVersion > 0 {
+			return s.ClusterVersion
+		}
+	}
+	panic(trouble{errors.New("a founding member names no cluster version")})
+}
+
 // binary returns the build that a process runs at its next start.
 func (c *cluster) binary(p int) string {
 	if c.earlier[p] {
@@ -23,7 +38,7 @@ func (c *cluster) binary(p int) string {
 
 // upgrade follows the runbook: it upgrades, rolls back, upgrades again, and finalises.
 func (c *cluster) upgrade() {
-	c.note(episode, "%s of %v, with load %s", upgradeEpisode, c.all(), loadAverage())
+	c.note(episode, "%s of %v from version %v, with load %s", upgradeEpisode, c.all(), c.founded, loadAverage())
 	c.swappable = true
 	var early []Op
 	if c.retainAge > 0 {
@@ -36,17 +51,24 @@ func (c *cluster) upgrade() {
 	c.rolled.Store(true) // before the finalising, since a page rightly ends at a kind that its reader does not know
 	if c.retainAge > 0 {
 		c.outlive(early)
-		// An undated id that expires before the upgrade leaves no trace. A UUIDv7 of that time must still never run again.
-		c.longPaid = append(early[len(early)-4:], c.payEveryKind()...)
+		if c.founded < lastingIDsVersion {
+			// An undated id that has expired by now leaves no trace. A UUIDv7 of that time must still never run again.
+			early = early[len(early)-4:]
+		} else {
+			c.retryEveryWay(early, c.others()[0])
+		}
+		c.longPaid = slices.Concat(early, c.payEveryKind())
 	}
 	retained := c.now()
 	for s := c.endpoints[c.primary].standing(); s.ClusterVersion < s.Build.Newest; s = c.endpoints[c.primary].standing() {
 		c.finalize(s.ClusterVersion + 1)
 	}
-	c.KeepsIDs = c.now()
-	c.keepsIDs.Store(int64(c.KeepsIDs))
-	if c.KeepsIDs-retained > c.retainAge*2/3 && c.retainAge > 0 { // the later payments too may have expired in version 4
-		c.longPaid = c.longPaid[:4]
+	if c.founded < lastingIDsVersion {
+		c.KeepsIDs = c.now()
+		c.keepsIDs.Store(int64(c.KeepsIDs))
+		if c.KeepsIDs-retained > c.retainAge*2/3 { // the later payments too may have expired in version 4
+			c.longPaid = early
+		}
 	}
 	c.startTooLate(c.others()[0])
 	if c.retainAge > 0 {
