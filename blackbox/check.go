@@ -144,7 +144,7 @@ func (k *checker) checkRights(c *Call) {
 	case revoked:
 		k.tested["revoked"]++
 		if logged || c.Answer == answered {
-			k.failAt(c.End, "revoked", "a revoked certificate has written: %+v", *c)
+			k.failAt(c.End, "revoked", "a revoked certificate has read or written: %+v", *c)
 		}
 	}
 }
@@ -338,15 +338,22 @@ func (k *checker) checkBatches() {
 	k.tested["batch"] = len(previous)
 }
 
-// checkTimes checks that the log's time never goes back, and that no receipt is dated in the future.
+// checkTimes checks that the log's time never goes back, and that each write is dated between its first attempt and its receipt.
 func (k *checker) checkTimes() {
+	const tolerance = 100 * time.Millisecond
 	for i, e := range k.log {
 		if i > 0 && e.Time < k.log[i-1].Time {
 			k.fail("time", "%+v is dated before %+v", e, k.log[i-1])
 		}
+		if w := k.writes[e.Op.ID]; w != nil && w.doubtful != nil {
+			k.tested["time"]++
+			if lag := k.earliestTimeOfDay(w.doubtful.Start).Sub(time.Unix(0, e.Time)); lag > tolerance {
+				k.failAt(w.doubtful.Start, "time", "%+v is dated %v before it was sent", e, lag)
+			}
+		}
 	}
 	for _, c := range k.answers {
-		if lead := time.Unix(0, c.Entry.Time).Sub(k.latestTimeOfDay(c.End)); c.Kind == write && lead > 100*time.Millisecond {
+		if lead := time.Unix(0, c.Entry.Time).Sub(k.latestTimeOfDay(c.End)); c.Kind == write && lead > tolerance {
 			k.failAt(c.End, "time", "%+v is dated %v after it arrived", *c, lead)
 		}
 	}

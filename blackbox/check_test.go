@@ -180,6 +180,10 @@ func plants() []plant {
 		{"batch", func(r *Record) { r.Calls[8].Answer, r.Calls[8].Error = unknown, errMalformed.Error() }},
 		{"time", func(r *Record) { everyLog(r, func(l []Entry) []Entry { l[3].Time = 0; return l }) }},
 		{"time", func(r *Record) { r.Began = r.Began.Add(-second) }},
+		{"time", func(r *Record) { r.Began = r.Began.Add(second / 5) }},
+		{"time", func(r *Record) { r.Began, r.Steps = r.Began.Add(2*second), []Step{{-1, -second}} }},
+		{"served", func(r *Record) { amongManyServed(r, Call{Answer: unknown}) }},
+		{"served", func(r *Record) { amongManyServed(r, Call{Answer: refused, Error: pb.Reason_REASON_NOT_READY.String()}) }},
 		{"time", func(r *Record) { r.Began, r.Steps = r.Began.Add(-2*second), []Step{{-1, second}} }},
 		{"time", func(r *Record) { r.Began, r.Steps = r.Began.Add(-second), []Step{{3 * second, second}} }},
 		{"stale-read", stale},
@@ -331,6 +335,30 @@ func TestTheDocumentedAnswersToLateCallsPass(t *testing.T) {
 		if v := check(r); len(v.violations) > 0 {
 			t.Errorf("%s: %v", name, v.violations)
 		}
+	}
+}
+
+// amongManyServed adds a write that fails to the calm spell, and a hundred that are served.
+func amongManyServed(r *Record, failed Call) {
+	retry := r.Calls[0]
+	retry.Start, retry.End, retry.Duplicate = second, second, true
+	failed.Kind, failed.Op, failed.Start, failed.End = write, pay("s", 0, 1, 1), second, second
+	r.Calls = append(append(r.Calls, failed), slices.Repeat([]Call{retry}, 100)...)
+}
+
+func TestAReplicaMaySendItsClientsToOneThatServes(t *testing.T) {
+	r := sound()
+	amongManyServed(r, Call{Via: viaGRPC + "3", Answer: refused, Error: pb.Reason_REASON_NOT_READY.String()})
+	if v := check(r); len(v.violations) > 0 {
+		t.Error(v.violations)
+	}
+}
+
+func TestAStepBackOfTheTimeOfDayExplainsEarlyDates(t *testing.T) {
+	r := sound()
+	r.Began, r.Steps = r.Began.Add(20*second), []Step{{-1, -20 * second}}
+	if v := check(r); len(v.violations) > 0 {
+		t.Error(v.violations)
 	}
 }
 

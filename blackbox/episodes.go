@@ -70,6 +70,7 @@ var episodes = map[string]func(c *cluster, s []int){
 			time.Sleep(stopped)
 			c.signal(syscall.SIGCONT, s[0])
 		}
+		c.endCalm()
 	},
 	// Two members suffer one thing after another. Writes must go on, and one must come back while the other is still faulty.
 	"two-faulty": func(c *cluster, s []int) {

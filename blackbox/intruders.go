@@ -4,15 +4,15 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
 // This file has the callers that have no right to write. Each of their writes must fail, and commit nothing.
-
-// revocationDelay is how long a revoked certificate may go on working. The runbook says "within seconds".
-const revocationDelay = 3 * time.Second
+// A revoked certificate may not read either.
 
 // intruders returns callers at each address: with the role `read`, with a certificate that another authority
 // made for a cluster of the same name, with no certificate, and with no TLS.
@@ -52,12 +52,20 @@ func (c *cluster) leak(addresses []string) []endpoint {
 
 var intrusions = []string{viaGRPC, viaWeb, viaJSON, viaUpgrade}
 
-// intrude keeps trying to write, also at replicas that have been wiped since a revocation.
-func (l *load) intrude(kind string, delay time.Duration, callers ...[]endpoint) {
-	for sleep(l.ctx, delay); l.ctx.Err() == nil; sleep(l.ctx, 2*pause) {
-		r, at := single(kind, transferOf(l.run+"in.0", l.run+"in.1", 1)), l.anywhere()
-		r.patience = patience / 5
-		l.attemptAt(pick(callers...)[at], r, pick(intrusions...), at)
+// intrude keeps calling, from the moment of a revocation on, and also at replicas that have been wiped since.
+func (l *load) intrude(kind string, callers ...[]endpoint) {
+	for ; l.ctx.Err() == nil; sleep(l.ctx, 2*pause) {
+		requests, at := []request{single(kind, transferOf(l.run+"in.0", l.run+"in.1", 1))}, l.anywhere()
+		if kind == revoked {
+			read := pick(Call{Kind: balance, Op: Op{ID: l.run + "in.0"}}, Call{Kind: lookup, Op: Op{ID: randomID()}}, Call{Kind: page, From: l.highest.Load()})
+			requests = slices.Insert(requests, rand.N(2), request{calls: []Call{read}})
+		}
+		for _, r := range requests {
+			r.patience = patience / 5
+			call := l.exchange(pick(callers...)[at], r, pick(intrusions...), at)[0]
+			call.Kind = kind
+			add(l.Record, &l.Calls, call)
+		}
 	}
 }
 

@@ -2,11 +2,13 @@ package main
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"sort"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/ledgerlog/ledgerlog/blackbox/pb"
 )
@@ -161,19 +163,33 @@ func (k *checker) checkCramped(begin, end time.Duration) {
 	}
 }
 
-// checkCalm checks that nine in ten of the writes without a deadline are served. A replica may send its clients to the others.
+// checkCalm checks that every write without a deadline is served. A replica may send its clients to the others,
+// if some replica serves throughout the spell.
 func (k *checker) checkCalm(begin, end time.Duration) {
 	k.tested["served"]++
-	answers := map[string]int{}
+	failures, serves, redirects := map[string]int{}, map[string]bool{}, map[string]bool{}
 	var offered int
 	for _, c := range k.within(begin, end) {
-		if c.Kind == write && c.Deadline == 0 && !c.expired() && c.Error != pb.Reason_REASON_NOT_READY.String() {
-			offered++
-			answers[cmp.Or(c.Error, c.Answer)]++
+		if c.Kind != write || c.Deadline != 0 || c.expired() {
+			continue
+		}
+		offered++
+		switch replica := strings.TrimLeftFunc(c.Via, func(r rune) bool { return !unicode.IsDigit(r) }); {
+		case c.Error == pb.Reason_REASON_NOT_READY.String():
+			redirects[replica] = true
+		case c.Answer != answered:
+			failures[c.Via+": "+cmp.Or(c.Error, c.Answer)]++
+		case c.Via != viaCommands: // which chooses its own replica
+			serves[replica] = true
 		}
 	}
-	if offered == 0 || 10*answers[answered] < 9*offered {
-		k.failAt(begin, "served", "of %d writes, these were the answers: %v", offered, answers)
+	k.tested["writes that had to be served"] += offered
+	if len(failures) > 0 {
+		k.failAt(begin, "served", "of %d writes, these failed: %v", offered, failures)
+	}
+	maps.DeleteFunc(serves, func(replica string, _ bool) bool { return redirects[replica] })
+	if len(serves) == 0 {
+		k.failAt(begin, "served", "%d writes were offered, and no replica served throughout", offered)
 	}
 }
 

@@ -23,6 +23,8 @@ const (
 	overdraft = 100 // and the largest amount, so that outcomes depend on order
 	patience  = time.Second
 	pause     = 20 * time.Millisecond // after a failed attempt
+
+	paddedFactor = 3 // a padded write's patience is this many times the usual: longer than a replica may hold a write
 )
 
 // A load is a running workload.
@@ -105,8 +107,11 @@ func (l *load) finish(limit time.Duration) {
 	l.stop()
 	l.running.Wait()
 	l.note(able, "the load has ended")
+	watch, endWatch := context.WithCancel(context.Background())
+	l.running.Go(func() { l.watchClock(watch) })
 	l.mark("last")
 	l.expireWhileIdle()
+	endWatch()
 	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
 	replicas := *l.inUse.Load()
@@ -130,15 +135,13 @@ func (l *load) finish(limit time.Duration) {
 	for _, c := range l.Calls {
 		last = max(last, c.Position)
 	}
-	ctx, cancel = context.WithTimeout(context.Background(), limit)
-	defer cancel()
 	readers := slices.Clone(l.tails[:])
 	for _, at := range replicas {
 		readers = append(readers, reader{Log: Log{Name: fmt.Sprint("replica ", at), Final: true, Began: l.now()}, next: l.first, from: func() int { return at }})
 	}
 	for _, r := range readers {
 		l.running.Go(func() {
-			if err := l.read(ctx, &r, last); r.next <= last {
+			if err := l.readOn(&r, last, limit); r.next <= last {
 				r.Faults = append(r.Faults, fmt.Sprintf("it gave nothing from position %d to %d: %v", r.next, last, err))
 			}
 			add(l.Record, &l.Logs, r.Log)
@@ -244,7 +247,7 @@ func (l *load) understands(via string) uint32 {
 func (l *load) exchange(e endpoint, r request, via string, at int) []Call {
 	wait := cmp.Or(r.patience, patience)
 	if r.padding > 0 {
-		wait *= 3 // longer than a replica may hold a write
+		wait *= paddedFactor
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), wait)
 	defer cancel()

@@ -269,8 +269,8 @@ func (c *cluster) found() {
 	c.running.Go(c.pollStatus)
 	c.running.Go(c.commandLineClient)
 	intruders, leaked := c.intruders(addresses), c.leak(addresses)
-	l.running.Go(func() { l.intrude(intruder, 0, intruders...) })
-	l.running.Go(func() { l.intrude(revoked, revocationDelay, leaked) })
+	l.running.Go(func() { l.intrude(intruder, intruders...) })
+	l.running.Go(func() { l.intrude(revoked, leaked) })
 	if *drillList != "" {
 		l.running.Go(func() { l.callAtRate(*rate) })
 	}

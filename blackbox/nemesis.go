@@ -65,6 +65,9 @@ func wanted(name string) bool {
 	return (*only == "" && name != playedApart || slices.Contains(splitList(*only), name)) && !slices.Contains(splitList(*skip), name)
 }
 
+// selected reports whether to make a check that is expected to fail. The bug's name is that of its page in journal/bugs.
+func selected(bug string) bool { return os.Getenv("LEDGERLOG_KNOWN_BUG") == bug }
+
 // repertoire returns the episodes that are to be played under load.
 func (c *cluster) repertoire() []string {
 	for _, name := range splitList(*only + "," + *skip) {
@@ -334,14 +337,19 @@ func (c *cluster) spendSpares(hoped int, limit time.Duration, suspects []int) {
 	}
 }
 
-// expectCalm allows five seconds, and then expects nearly every write to be served, except at the slow replicas.
+// expectCalm allows five seconds, and then expects every write to be served, except at the slow replicas.
 func (c *cluster) expectCalm(slow ...int) {
 	c.use(c.others(slow...)...)
 	time.Sleep(*grace)
 	c.note(calm, "")
 	time.Sleep(2 * time.Second)
+	c.endCalm()
+}
+
+// endCalm ends a calm spell, and waits until its last writes have ended. Healing may reset connections, and must not be what fails them.
+func (c *cluster) endCalm() {
 	c.note(light, "")
-	time.Sleep(patience) // healing may reset connections, and must not be what fails the spell's last writes
+	time.Sleep(paddedFactor * patience)
 }
 
 func (c *cluster) awaitNoSpace() {

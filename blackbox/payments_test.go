@@ -43,6 +43,7 @@ func addPayments(r *Record) paymentReads {
 		c.End = c.Start + time.Millisecond
 		r.Calls = append(r.Calls, c)
 	}
+	r.Calls[first+1].Start = time.Duration(cut.Time)
 	r.Notes = append(r.Notes, Note{At: 20 * second, Kind: light})
 	reads := r.Calls[first+2:]
 	return paymentReads{&reads[0], &reads[1], &reads[2], &reads[3], &reads[4]}
@@ -63,7 +64,7 @@ func paymentPlants() []plant {
 		inReads("hold", func(p paymentReads) { p.open.Found, p.open.Entry = false, Entry{} }),
 		inReads("hold", func(p paymentReads) { p.open.Ending = p.ended.Ending }),
 		inReads("hold", func(p paymentReads) { p.ended.Ending = nil }),
-		inReads("hold", func(p paymentReads) { p.open.Answer, p.open.Error, p.open.End = unknown, idExpired, 31*second }),
+		inReads("hold", func(p paymentReads) { p.open.Answer, p.open.Error, p.open.End = unknown, idExpired, 30500*time.Millisecond }),
 		inReads("retention", func(p paymentReads) { p.ended.Found, p.ended.Entry, p.ended.Ending = false, Entry{}, nil }),
 		inReads("retention", func(p paymentReads) { p.ended.Found, p.ended.Entry = false, Entry{} }),
 		inReads("stale-read", func(p paymentReads) { p.open.Start, p.open.End = time.Minute, time.Minute }),

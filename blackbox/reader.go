@@ -22,6 +22,19 @@ type reader struct {
 	span         *span // since the latest cut, if this reader serves the auditor
 }
 
+// readOn reads up to last, unless a whole period brings nothing. A log with an archive has any length, so the total has no limit.
+func (l *load) readOn(r *reader, last uint64, period time.Duration) error {
+	for {
+		ctx, cancel := context.WithTimeout(context.Background(), period)
+		from := r.next
+		err := l.read(ctx, r, last)
+		cancel()
+		if r.next > last || r.next == from {
+			return err
+		}
+	}
+}
+
 // read goes on up to last. A replica's final log, and the slower reader of pages, begin again where a replica says that its history does.
 func (l *load) read(ctx context.Context, r *reader, last uint64) (err error) {
 	length := 3 * time.Second

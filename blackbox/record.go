@@ -256,10 +256,14 @@ type Step struct {
 	Offset time.Duration // from then on, of the time of day against the record's clock
 }
 
-// watchClock records the steps of the time of day, until the context ends.
+// watchClock records the steps of the time of day, until the context ends. Only one may run at a time.
 func (r *Record) watchClock(ctx context.Context) {
 	const noticed = 50 * time.Millisecond
-	var known, previous time.Duration
+	var known time.Duration
+	if len(r.Steps) > 0 {
+		known = r.Steps[len(r.Steps)-1].Offset
+	}
+	previous := r.now()
 	stepped := func() (time.Duration, bool) {
 		now := time.Now()
 		offset := now.Round(0).Sub(r.Began) - now.Sub(r.Began)
@@ -286,6 +290,15 @@ func (r *Record) latestTimeOfDay(at time.Duration) time.Time {
 		}
 	}
 	return r.Began.Round(0).Add(max(latest, at+offset))
+}
+
+// earliestTimeOfDay returns a time on the record's clock as a time of day, by the lowest setting that the machine's clock had in the run.
+func (r *Record) earliestTimeOfDay(at time.Duration) time.Time {
+	var offset time.Duration
+	for _, step := range r.Steps {
+		offset = min(offset, step.Offset)
+	}
+	return r.Began.Round(0).Add(at + offset)
 }
 
 // add appends to one of the record's lists.
