@@ -9,7 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/api"
@@ -49,10 +48,16 @@ func TestTheClientsOfAProcessShareTheirMeasurements(t *testing.T) {
 }
 
 // The figure includes the clients' own sockets, which are in this process too.
+// No handshake is under way. Stalled ones lose their places to others after two seconds, which would change the figure.
 func TestASocketThatWaitsForItsHandshakeHoldsLittleMemory(t *testing.T) {
 	const places, waiting, allowedBytes = 1024, 2000, 4 << 10
-	d := open(t, api.Options{})
+	if api.MaxHandshakes > places {
+		t.Errorf("sockets wait only beyond %d handshakes", api.MaxHandshakes)
+	}
+	var queued func() int
+	d := open(t, api.Options{}, func(s *api.Server) { queued = s.QueueEveryHandshake() })
 	stall := func(count int) int64 {
+		want := queued() + count
 		for range count {
 			conn, err := net.Dial("tcp", d.address)
 			d.must(err)
@@ -60,12 +65,14 @@ func TestASocketThatWaitsForItsHandshakeHoldsLittleMemory(t *testing.T) {
 			_, err = conn.Write([]byte{0x16})
 			d.must(err)
 		}
-		time.Sleep(100 * time.Millisecond)
-		return heldBytes() // once the server has taken them all in
+		d.eventually("the server has taken every socket in", func() bool { return queued() == want })
+		return heldBytes()
 	}
 	before := stall(places)
-	if each := (stall(waiting) - before) / waiting; each > allowedBytes {
-		t.Errorf("each waiting socket holds %d bytes", each)
+	each := (stall(waiting) - before) / waiting
+	t.Logf("each waiting socket holds %d bytes", each)
+	if each > allowedBytes {
+		t.Errorf("that is more than %d", allowedBytes)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/ledgerlog/ledgerlog/internal/preauth"
 	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
 )
 
@@ -14,6 +15,16 @@ import (
 // stay unread. It must be called before [Server.Serve].
 func (s *Server) ShortenTimeouts(arrival, unread time.Duration) {
 	s.bodyTimeout, s.unreadTimeout = arrival, unread
+}
+
+// MaxHandshakes is how many handshakes may be under way.
+const MaxHandshakes = maxUnauthenticated
+
+// QueueEveryHandshake makes each new socket wait for a place, as if all were taken for good. It returns a function
+// that counts those sockets. It must be called before [Server.Serve].
+func (s *Server) QueueEveryHandshake() (queued func() int) {
+	s.preauth = preauth.New(preauth.Limits{Queued: maxQueued, Lifetime: time.Hour}, s.options.Logger)
+	return s.preauth.Open
 }
 
 // CorruptJSON lets a test change the calls to one procedure: before the body is read, and after each decoding.
