@@ -41,7 +41,7 @@ func scriptParams() testscript.Params {
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"await": await, "exits": exits, "ports": ports, "addresses": addresses, "post": post, "killpid": killPID, "corrupt": corrupt,
-			"capture": capture, "knownbug": knownBug, "mute": mute, "dialled": dialled, "unpack": unpack,
+			"despite": despite, "capture": capture, "knownbug": knownBug, "mute": mute, "dialled": dialled, "unpack": unpack,
 		},
 	}
 }
@@ -64,6 +64,26 @@ func await(ts *testscript.TestScript, _ bool, args []string) {
 		}
 	}
 	ts.Fatalf("the output never matched %q", args[0])
+}
+
+// despite PATTERN CODE COMMAND... repeats a command only while it fails with an error that matches, which must be one
+// that a paused replica rightly causes. The first other result must have the exit code.
+func despite(ts *testscript.TestScript, _ bool, args []string) {
+	transient := regexp.MustCompile(args[0])
+	for deadline := time.Now().Add(2 * time.Minute); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		got := "exit status 0"
+		if err := ts.Exec(args[2], args[3:]...); err != nil {
+			got = err.Error()
+		}
+		if got == "exit status 1" && transient.MatchString(ts.ReadFile("stderr")) {
+			continue
+		}
+		if got != "exit status "+args[1] {
+			ts.Fatalf("got %s, want exit status %s", got, args[1])
+		}
+		return
+	}
+	ts.Fatalf("the error still matches %q", args[0])
 }
 
 // exits CODE COMMAND... runs a command that must fail in just this way.

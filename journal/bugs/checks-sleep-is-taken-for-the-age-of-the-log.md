@@ -8,7 +8,7 @@ In further such runs, `set rebuild-max-rate` was twice told by one replica to "t
 **Cause.** The test was wrong. [The log ages only while it has a primary](../../docs/guarantees.md#clocks), and a follower that misses its primary falls back to the age in the last entry. One pause of the primary was enough.
 A replica that is not sure of the latest revocations also rightly takes no orders.
 
-**Fix.** The script waits for the same output and exit status, in place of the sleep. It repeats the change of rate, as the error says to, and repeats the hurried command until a replica has answered it.
+**Fix.** The script waits for the same output and exit status, in place of the sleep. It repeats the change of rate, as the error says to, and repeats the hurried command until a replica has answered it. Each is repeated only for those errors, and any other result fails the script at once.
 
 **Test.** That script.
 
