@@ -3,6 +3,8 @@ package flow
 import (
 	"testing"
 	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // A path is an endless queue of batches, a window, and the stages that lead to a confirmation.
@@ -69,11 +71,21 @@ func TestAWindowThatIsConfirmedAllAtOnceShrinks(t *testing.T) {
 }
 
 func TestLatencyWithoutAQueueDoesNotShrinkTheWindow(t *testing.T) {
-	for _, latency := range []time.Duration{100 * ms, 700 * ms} {
-		p := path{Window: NewWindow(tuning, 0)}
-		if bytes, _ := p.runJobs(50, func(int) time.Duration { return latency }); bytes < 1<<20 {
-			t.Errorf("at a latency of %v the window is %d bytes", latency, bytes)
-		}
+	requireAWideWindow(t, 100*ms)
+	requireAWideWindow(t, 700*ms)
+}
+
+func TestJobsOfOverASecondDoNotShrinkTheWindow(t *testing.T) {
+	knownbug.Open(t, "stall-long-jobs-shrink-the-window")
+	requireAWideWindow(t, 1400*ms)
+}
+
+// requireAWideWindow runs jobs that take the same time whatever their size.
+func requireAWideWindow(t *testing.T, latency time.Duration) {
+	t.Helper()
+	p := path{Window: NewWindow(tuning, 0)}
+	if bytes, _ := p.runJobs(50, func(int) time.Duration { return latency }); bytes < 1<<20 {
+		t.Errorf("at a latency of %v the window is %d bytes", latency, bytes)
 	}
 }
 

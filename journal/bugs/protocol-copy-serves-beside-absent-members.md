@@ -1,0 +1,15 @@
+# A copy of the cluster goes on taking payments after it meets real members that hear no primary
+
+**Status: open.** A review of the tests found that the outside checker no longer asked about this case.
+
+**How it showed.** Two members are cut off, and a copy of the cluster starts from snapshots of the other three, with the real certificates. The two then reach only the copy.
+They refuse to serve, and report two branches. But the copy goes on, and so do the three real members. Seed 8101 failed `both-serve` in this way.
+
+**Cause.** The copy gets just the messages that a cluster gets after a `resume`, when the holders of the lost writes return. That cluster must go on.
+
+**What was tried.** A copy already stops if such a member [reports that it hears a primary](../no-replica-changes-branch.md#the-copy-must-still-stop). Here neither member hears one.
+Stopping without that report would let any replica of a lost branch halt a cluster that has resumed. Nothing further was built.
+
+**Test.** `TestOnlyOneSideServesOnceACopyMeetsMembersThatHearNoPrimary` is expected to fail. So is `blackbox/run -only copy-meets`, if `LEDGERLOG_KNOWN_BUG` names this page.
+
+**Cost.** None, since nothing has changed.
