@@ -258,7 +258,8 @@ func (c *cluster) found() {
 	c.load = &load{Record: record}
 	c.start(c.all()...)
 	run(c.binary(0), "init", "--config", c.config())
-	if c.founded = foundingVersion(endpoints[c.members[0]]); c.founded < lastingIDsVersion {
+	c.founded = foundingVersion(endpoints[c.members[0]])
+	if c.founded < lastingIDsVersion {
 		record.KeepsIDs = never
 	}
 	l, err := startLoad(record, endpoints, admins, c.all(), true)
