@@ -10,7 +10,6 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/rebuild/rate"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -142,9 +141,25 @@ func TestTwoCopiesEndOnLinksBarelyFasterThanTheLog(t *testing.T) {
 
 // All of history lasts two round trips, and the link is ten times as fast as the log.
 func TestACopyEndsThoughSegmentsExpireBeforeTheyCanBeFetched(t *testing.T) {
-	knownbug.Open(t, "stall-segments-expire-before-they-are-copied")
 	s := shape{entryBytes: 1000, segmentEntries: 4, retained: 4, stateParts: 12, linkRate: 1_000_000, distance: 40 * time.Millisecond}
 	newWorld(t, 1, s, 25).rebuildAll(30*time.Second, 2)
+}
+
+func TestALeaseKeepsSegmentsOnlyBrieflyAndOnlyOnADiskWithRoom(t *testing.T) {
+	for diskShort, wait := range map[bool]time.Duration{false: 3 * time.Second, true: 2 * tick} {
+		w := newWorld(t, 1, usual, 2)
+		donor := w.nodes[1]
+		leased := donor.checkpoint
+		w.must(donor.agent.Receive(w.now, donor.local(), vsr.Sender{Slot: 3}, encode(inventoryRequest{Lease: leased})))
+		if donor.lent != leased {
+			t.Fatal("a new lease keeps no segments")
+		}
+		donor.diskShort = diskShort
+		w.runFor(wait)
+		if donor.lent != noCheckpoint || donor.pinned != leased {
+			t.Errorf("after %v, the donor keeps the segments of %v and the state of %v", wait, donor.lent.Base.Point, donor.pinned.Base.Point)
+		}
+	}
 }
 
 // rebuildAll wipes some nodes, a little after each other, and waits until each has rejoined.

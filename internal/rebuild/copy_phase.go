@@ -73,7 +73,8 @@ var copyTransitions = [...][]copyPhase{
 // checkpoints. It asks the donors for a lease, so that they keep the target's files, and copies
 // the balances (the plan's State). Meanwhile the [logPull] stages the log that follows the
 // target, so donors are free to trim that log. If the target or its log becomes unavailable all
-// the same, the copy goes back to following the latest checkpoint.
+// the same, the copy goes back to following the latest checkpoint. A copy may also pin its target while
+// it still lacks kept receipts: see [receiptGrowth].
 //
 // Invariants: in copyingSegments, pinned is false. In copyingState and installing, pinned is
 // true. In those three phases, planned equals target.
@@ -87,6 +88,7 @@ type checkpointCopy struct {
 	plan    copyPlan           // the blobs of the planned checkpoint
 	planned storage.Checkpoint // the latest target whose manifest has been read, or noCheckpoint
 	trail   trail              // how far the copy was behind, a short while ago
+	growth  receiptGrowth
 
 	lostTarget     bool // a target has become unavailable since the plan was made
 	everLostTarget bool // that has happened during this copy, so even a target that isn't pinned is leased
@@ -132,6 +134,9 @@ func (c *checkpointCopy) hasPlan() bool { return c.planned != noCheckpoint }
 
 // hasSegments reports whether all the plan's segments are known to be on the disk.
 func (c *checkpointCopy) hasSegments() bool { return len(c.plan.missing) == 0 }
+
+// hasRecords is like hasSegments, but leaves out the kept receipts, which a lease keeps on the donors.
+func (c *checkpointCopy) hasRecords() bool { return len(c.plan.missing) <= c.plan.missingKept }
 
 // lease returns the checkpoint that donors are asked to keep, or noCheckpoint.
 func (c *checkpointCopy) lease() storage.Checkpoint {

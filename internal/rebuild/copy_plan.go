@@ -26,22 +26,37 @@ type copyPlan struct {
 	// overdue is those of missing that the earlier plan had too. The others are new, though
 	// they need not be the newest: each checkpoint may have new files of kept receipts.
 	overdue []blob.Ref
+
+	// These are as of when the plan was made.
+	missingBytes int64 // the size of missing
+	missingKept  int   // how many of missing, from the last, are files of kept receipts
+	newKeptBytes int64 // the size of those that are not overdue
+	reachedKept  bool  // the oldest whole segment, which is copied last, is on the disk
 }
 
 // newCopyPlan compares a checkpoint's segments with the disk. earlier is the last plan's segments.
 func newCopyPlan(listed storage.Plan, earlier map[blob.Ref]bool, blobs *blob.Store) copyPlan {
 	p := copyPlan{Plan: listed, segments: make(map[blob.Ref]bool, len(listed.Segments))}
-	for _, ref := range listed.Segments {
+	whole := len(listed.Segments) - listed.Kept
+	p.reachedKept = whole == 0 || blobs.Has(listed.Segments[whole-1])
+	for i, ref := range listed.Segments {
 		p.segments[ref] = true
 		if blobs.Has(ref) {
 			continue
 		}
 		p.missing = append(p.missing, ref)
 		p.unqueuedBytes += ref.Size
+		kept := i >= whole
+		if kept {
+			p.missingKept++
+		}
 		if earlier[ref] {
 			p.overdue = append(p.overdue, ref)
+		} else if kept {
+			p.newKeptBytes += ref.Size
 		}
 	}
+	p.missingBytes = p.unqueuedBytes
 	p.queueMore(0)
 	return p
 }

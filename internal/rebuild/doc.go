@@ -21,7 +21,7 @@
 //
 //   - peers.go: which peer holds what, and which to ask;
 //   - archive.go: the archive as one more donor;
-//   - copy_phase.go, copy_plan.go and copy.go: copying a checkpoint;
+//   - copy_phase.go, copy_plan.go, receipt_growth.go and copy.go: copying a checkpoint;
 //   - download.go, download_queue.go, chunks.go, small_blobs.go and repair_list.go: fetching blobs, for a copy or a repair;
 //   - pull.go, range_queue.go and staging_queue.go: fetching log entries;
 //   - disk_space.go: staying within the disk's free space, and making more;

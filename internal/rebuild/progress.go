@@ -108,7 +108,7 @@ func (r *Receiver) report() status.Rebuild {
 	}
 	report.BytesLeft = r.bytesLeft()
 	report.BytesPerSecond = int64(p.throughput.Rate())
-	report.FallingBehind = p.throughput.FallingBehind()
+	report.FallingBehind = p.throughput.FallingBehind() || !r.copy.pinned && r.copy.growth.outrunsTheCopy(r.now)
 	report.AllowedRate = int64(r.scheduler.Paced.Rate())
 	for _, donor := range r.peers.all {
 		allowed, backingOff := donor.flow.State()

@@ -21,7 +21,6 @@ type stagingQueue struct {
 	blobs          *blob.Store
 	repairs        *repair.Recorder
 	maxMemoryBytes int64 // Config.StageMemoryBytes
-	maxFileBytes   int64 // Config.StageBytes
 
 	list        []*stagedRange // in the log's order
 	memoryBytes int64          // the size of the ranges that are in memory
@@ -46,7 +45,7 @@ type stagedRange struct {
 func newStagingQueue(config Config, host Host, blobs *blob.Store) stagingQueue {
 	return stagingQueue{
 		host: host, blobs: blobs, repairs: config.Repairs,
-		maxMemoryBytes: config.StageMemoryBytes, maxFileBytes: config.StageBytes,
+		maxMemoryBytes: config.StageMemoryBytes,
 	}
 }
 
@@ -60,7 +59,7 @@ func (q *stagingQueue) hasRoom(awaitsInstall bool, unwrittenBytes int) bool {
 		return true
 	}
 	maySpill := awaitsInstall || q.spilled > 0
-	return maySpill && q.fileBytes < q.maxFileBytes && unwrittenBytes < maxUnwrittenBytes
+	return maySpill && unwrittenBytes < maxUnwrittenBytes
 }
 
 // push adds a range whose entries have come. If memory is full, the range goes to the spill file.

@@ -56,6 +56,9 @@ func (m *Machine) Pin(c storage.Checkpoint) bool { return m.store.Pin(c) }
 // Unpin undoes one Pin.
 func (m *Machine) Unpin(c storage.Checkpoint) { m.store.Unpin(c) }
 
+// KeepSegmentsOf keeps a pinned checkpoint's segments too. See [storage.Store.KeepSegmentsOf].
+func (m *Machine) KeepSegmentsOf(c storage.Checkpoint) { m.store.KeepSegmentsOf(c) }
+
 // IndexCopied processes blobs that have arrived for an install. See [storage.Store.IndexCopied].
 func (m *Machine) IndexCopied(fresh storage.InMemorySegments) (waiting int, err error) {
 	return m.store.IndexCopied(fresh)

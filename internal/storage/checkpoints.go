@@ -102,6 +102,7 @@ type checkpointSet struct {
 	previous *OpenCheckpoint   // a restart may fall back on this one if the newest is corrupt
 	target   *OpenCheckpoint   // is being copied from peers, to be installed
 	pinned   []*OpenCheckpoint // are being copied by peers; listed once for each Pin
+	lent     *OpenCheckpoint   // the element of pinned that keeps its whole segments too
 
 	// passedOver is a damaged checkpoint that is later than newest, and that execution is making again.
 	// Until then, its intact files may be the only copies.
@@ -180,6 +181,18 @@ func (s *Store) Unpin(c Checkpoint) {
 		unpinned := set.pinned[i]
 		set.pinned = slices.Delete(set.pinned, i, i+1)
 		set.needsGC = set.needsGC || !slices.Contains(set.complete(), unpinned)
+	}
+}
+
+// KeepSegmentsOf keeps the whole segments of one pinned checkpoint too, until the next call. The zero Checkpoint keeps none.
+func (s *Store) KeepSegmentsOf(c Checkpoint) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	set := &s.checkpoints
+	set.needsGC = set.needsGC || set.lent != nil && set.lent != set.newest
+	set.lent = nil
+	if i := slices.IndexFunc(set.pinned, func(each *OpenCheckpoint) bool { return each.Checkpoint == c }); i >= 0 {
+		set.lent = set.pinned[i]
 	}
 }
 
@@ -288,7 +301,7 @@ func (s *Store) neededSegments(set *checkpointSet) (needed map[blob.Hash]bool, r
 			}
 		}
 	}
-	for _, c := range append([]*OpenCheckpoint{set.newest, set.passedOver, set.target}, set.unconfirmed...) {
+	for _, c := range append([]*OpenCheckpoint{set.newest, set.passedOver, set.lent, set.target}, set.unconfirmed...) {
 		if c != nil {
 			add(c.held)
 		}
