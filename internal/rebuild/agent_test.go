@@ -3,6 +3,7 @@ package rebuild
 import (
 	"bytes"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/rebuild/rate"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/storage/repair"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -159,6 +161,19 @@ func TestALeaseKeepsSegmentsOnlyBrieflyAndOnlyOnADiskWithRoom(t *testing.T) {
 		if donor.lent != noCheckpoint || donor.pinned != leased {
 			t.Errorf("after %v, the donor keeps the segments of %v and the state of %v", wait, donor.lent.Base.Point, donor.pinned.Base.Point)
 		}
+	}
+}
+
+func TestAReleasedSegmentIsFetchedAgainButIsNoSignOfABadDisk(t *testing.T) {
+	w := newWorld(t, 1, usual, 5)
+	n := w.nodes[3]
+	var logged bytes.Buffer
+	n.agent.receiver.repairs.recorder = repair.NewRecorder(slog.New(slog.NewTextHandler(&logged, nil)))
+	ref := w.plans[n.checkpoint.Manifest].Segments[0]
+	n.blobs.MarkReleased(ref)
+	w.runFor(time.Second)
+	if repaired := n.agent.Progress().Repaired; !n.blobs.Has(ref) || repaired > 0 || logged.Len() > 0 {
+		t.Errorf("it is held: %t; %d repairs are counted, and the log has %q", n.blobs.Has(ref), repaired, logged.String())
 	}
 }
 

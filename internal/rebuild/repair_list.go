@@ -9,10 +9,12 @@ import (
 
 // A repairList holds the replica's own blobs that are corrupt or missing. Each is repaired by an
 // ordinary download. The list tells the recorder when a blob is added, and when it is repaired.
+// A blob that was released for an abandoned copy is fetched too, but is neither reported nor counted.
 type repairList struct {
 	recorder *repair.Recorder
 	refs     []blob.Ref
-	repaired int64 // the number of blobs repaired since the process started
+	marks    blob.Marks // as of when refs was set
+	repaired int64      // the number of blobs repaired since the process started
 }
 
 func (l *repairList) empty() bool { return len(l.refs) == 0 }
@@ -20,7 +22,7 @@ func (l *repairList) empty() bool { return len(l.refs) == 0 }
 func (l *repairList) contains(ref blob.Ref) bool { return slices.Contains(l.refs, ref) }
 
 // replace sets the list to the store's damaged blobs, and reports whether that changed the list.
-func (l *repairList) replace(damaged []blob.Ref) (changed bool) {
+func (l *repairList) replace(damaged []blob.Ref, marks blob.Marks) (changed bool) {
 	if slices.Equal(damaged, l.refs) {
 		return false
 	}
@@ -29,11 +31,11 @@ func (l *repairList) replace(damaged []blob.Ref) (changed bool) {
 		known[ref] = true
 	}
 	for _, ref := range damaged {
-		if !known[ref] {
+		if !known[ref] && !marks.Released(ref) {
 			l.recorder.Awaiting(ref.Path())
 		}
 	}
-	l.refs = damaged
+	l.refs, l.marks = damaged, marks
 	return true
 }
 
@@ -41,6 +43,9 @@ func (l *repairList) replace(damaged []blob.Ref) (changed bool) {
 func (l *repairList) markRepaired(ref blob.Ref) {
 	i := slices.Index(l.refs, ref)
 	l.refs = slices.Delete(l.refs, i, i+1)
+	if l.marks.Released(ref) {
+		return
+	}
 	l.repaired++
 	l.recorder.Record(ref.Path(), "fetched its bad chunks from peers")
 }

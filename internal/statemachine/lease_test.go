@@ -21,3 +21,27 @@ func TestALeaseCanKeepSegmentsThatHaveBeenThinned(t *testing.T) {
 		t.Errorf("the segment was held during the lease: %t, and afterwards: %t", kept, l.Blobs().Has(segment))
 	}
 }
+
+func TestSegmentsThatAnAbandonedCopyReleasedAreNotTakenForDamage(t *testing.T) {
+	own, peer := newExpiringLog(t, tiny), newExpiringLog(t, tiny)
+	for _, l := range []*expiringLog{own, peer} {
+		l.pay(300, false)
+		l.checkpointAfter(0)
+	}
+	peer.thinAll()
+	check(t, copyCheckpoint(t, peer.Machine, own.Machine))
+	own.ReleaseBefore(peer.State().Oldest)
+	settle(t, own.Machine)
+	for when, m := range map[string]*Machine{"at once": own.Machine, "after a restart": open(t, own.fs.Clone(), tiny)} {
+		m.AbortInstall()
+		settle(t, m)
+		if len(m.Damaged()) == 0 {
+			t.Fatalf("%s: nothing is to be fetched again", when)
+		}
+		for _, ref := range m.Damaged() {
+			if !m.Blobs().Marks().Released(ref) {
+				t.Errorf("%s: %v counts as damage", when, ref)
+			}
+		}
+	}
+}

@@ -38,6 +38,9 @@ func (m *Machine) ResumeScrub() (roundEndedAt time.Time, err error) { return m.s
 // Damaged lists the blobs that await repair. See [storage.Store.Damaged].
 func (m *Machine) Damaged() []blob.Ref { return m.store.Damaged() }
 
+// DamagedFallback lists the bad blobs of the checkpoint before the newest. See [storage.Store.DamagedFallback].
+func (m *Machine) DamagedFallback() []blob.Ref { return m.store.DamagedFallback() }
+
 // Segments returns the number of sealed segments that are retained.
 func (m *Machine) Segments() int { return m.snapshot.Load().history.SealedCount() }
 

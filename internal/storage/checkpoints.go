@@ -225,7 +225,7 @@ func (s *Store) collect() error {
 	if err := s.forgetUnprovable(&set, released); err != nil {
 		return err
 	}
-	s.blobs.MarkDamaged(released...)
+	s.blobs.MarkReleased(released...)
 	for _, c := range [...]*OpenCheckpoint{set.passedOver, set.target} {
 		if c != nil {
 			roots = append(roots, c)

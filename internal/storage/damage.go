@@ -92,8 +92,15 @@ func markedSegments(marks blob.Marks, newest *OpenCheckpoint, h *History) (found
 // markMissing marks each blob of a checkpoint that is not on the disk.
 func (s *Store) markMissing(c *OpenCheckpoint) {
 	refs := slices.Clone(c.StateBlobs)
+	_, target := s.newestAndTarget()
+	var released []blob.Ref
 	for _, each := range c.held {
-		refs = append(refs, each.Ref)
+		if target.dropped(each) {
+			released = append(released, each.Ref)
+		} else {
+			refs = append(refs, each.Ref)
+		}
 	}
+	s.blobs.MarkReleased(slices.DeleteFunc(released, s.blobs.Has)...)
 	s.blobs.MarkDamaged(slices.DeleteFunc(refs, s.blobs.Has)...)
 }

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"hash/crc32"
 	iofs "io/fs"
+	"slices"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/wire"
@@ -16,13 +18,13 @@ import (
 // scrubFile holds the scrubber's place, so that a restart does not begin the round again.
 const scrubFile = "scrub"
 
-// A scrubber is a cursor in a round over the newest checkpoint, then the segments, and then the
+// A scrubber is a cursor in a round over the last two checkpoints, then the segments, and then the
 // index. All three change during a round, so the cursor holds no lists.
 //
 // The segments are read from the newest to the oldest. So a round covers only the history that
 // existed when it began, and ends however fast the log grows. No time goes to segments that are about to expire.
 type scrubber struct {
-	part   int      // index of the checkpoint's next blob
+	part   int      // index of the checkpoints' next blob
 	before Position // the next segment starts before this; zero while the round is in the checkpoint
 	index  bool     // the round has reached the id index
 
@@ -50,7 +52,7 @@ func (s *Store) Scrub(budgetBytes int64) (wrapped bool, err error) {
 			return false, nil
 		}
 		_, length := c.blob.Chunk(c.chunk)
-		if _, err := s.blobs.ReadChunk(c.blob, c.chunk); errors.Is(err, blob.ErrDamaged) {
+		if err := s.scrubChunk(c.blob, c.chunk); errors.Is(err, blob.ErrDamaged) {
 			s.options.Probe("store: the scrubber found corruption")
 		} else if err != nil && !IsDamage(err) {
 			return false, err
@@ -65,17 +67,71 @@ func (s *Store) Scrub(budgetBytes int64) (wrapped bool, err error) {
 	}
 	if wrapped {
 		*c = scrubber{}
+		err = errors.Join(err, s.scrubMarker())
 	}
 	return wrapped, err
+}
+
+func (s *Store) scrubChunk(ref blob.Ref, chunk int) error {
+	if chunk == 0 {
+		if err := s.blobs.Reopen(ref); err != nil {
+			return err
+		}
+	}
+	_, err := s.blobs.ReadChunk(ref, chunk)
+	return err
+}
+
+// scrubMarker makes the newest checkpoint's marker again if it is missing or corrupt.
+func (s *Store) scrubMarker() error {
+	newest := s.Newest()
+	markers, err := checkpoint.Markers(s.fs)
+	if err != nil || newest == nil || newest != s.Newest() { // a later checkpoint may have swept the marker
+		return err
+	}
+	if marker := newest.marker(false); !slices.Contains(markers, marker) {
+		if err := s.blobs.Reopen(newest.Manifest); err != nil {
+			return nil //nolint:nilerr // the whole directory may have been emptied, and must stay so
+		}
+		if err := errors.Join(s.fs.MkdirAll(checkpoint.Dir), checkpoint.Mark(s.fs, marker)); err != nil {
+			return err
+		}
+		s.options.Repairs.Record(marker.Path(), "made this marker again")
+	}
+	return s.repairManifest(newest)
+}
+
+// fallbackBlobs lists the blobs that only the checkpoint before the newest has.
+func (s *Store) fallbackBlobs() []blob.Ref {
+	s.mu.Lock()
+	newest, previous := s.checkpoints.newest, s.checkpoints.previous
+	s.mu.Unlock()
+	if previous == nil {
+		return nil
+	}
+	shared := make(map[blob.Ref]bool, len(newest.StateBlobs))
+	for _, ref := range newest.StateBlobs {
+		shared[ref] = true
+	}
+	return slices.DeleteFunc(slices.Clone(previous.StateBlobs), func(ref blob.Ref) bool { return shared[ref] })
+}
+
+// DamagedFallback lists the blobs that are known to be corrupt or missing, and that only the checkpoint before the newest has.
+// Peers need not have them, so they are not repaired. The next checkpoint makes them needless.
+func (s *Store) DamagedFallback() []blob.Ref {
+	marks := s.blobs.Marks()
+	return slices.DeleteFunc(s.fallbackBlobs(), func(ref blob.Ref) bool { return !marks.Has(ref) })
 }
 
 // nextToScrub moves the scrubber to the next blob, and reports false if there is none.
 func (s *Store) nextToScrub() bool {
 	c := &s.scrubber
-	if newest := s.Newest(); c.before == 0 && newest != nil && c.part < len(newest.StateBlobs) {
-		c.blob, c.chunk = newest.StateBlobs[c.part], 0
-		c.part++
-		return true
+	if newest := s.Newest(); c.before == 0 && newest != nil {
+		if parts := slices.Concat(newest.StateBlobs, s.fallbackBlobs()); c.part < len(parts) {
+			c.blob, c.chunk = parts[c.part], 0
+			c.part++
+			return true
+		}
 	}
 	h := s.history.Load()
 	count := len(onDisk(h.held))

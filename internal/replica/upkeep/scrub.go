@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/flow"
 	"github.com/ledgerlog/ledgerlog/internal/replica/loop"
 	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/repair"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
@@ -23,7 +24,7 @@ const (
 )
 
 // The Scrubber rereads stored data, to find corruption before the data is needed. Each round covers the
-// store, and then the log since the newest checkpoint. Its rate is what a round in [ScrubConfig.Period]
+// store, the hard state, and the log since the newest checkpoint. Its rate is what a round in [ScrubConfig.Period]
 // takes. The store keeps a list of what is corrupt in it, which the rebuild agent repairs from peers.
 type Scrubber struct {
 	host   Host
@@ -47,6 +48,7 @@ type Scrubber struct {
 type ScrubbedStore interface {
 	Scrub(budgetBytes int64) (wrapped bool, err error)
 	ScrubRoundBytes() int64
+	DamagedFallback() []blob.Ref
 	SaveScrub(roundEndedAt time.Time) error
 	ResumeScrub() (roundEndedAt time.Time, err error)
 }
@@ -124,12 +126,32 @@ func (s *Scrubber) scrubStore(stepBytes int64) {
 	s.running = true
 	s.host.GoBackground(flow.ScrubIO, work.Scrub, func() func() {
 		finished, err := s.store.Scrub(stepBytes)
+		suspect := finished && !s.log.HardStateLooksIntact()
 		return s.host.Then("scrub the store", err, func() {
 			s.running = false
 			if finished {
 				s.nextEntry, s.lastEntry = 1, s.host.State().ReadableThrough
+				s.replaceDamagedFallback()
+			}
+			if suspect {
+				s.scrubHardState()
 			}
 		})
+	})
+}
+
+func (s *Scrubber) replaceDamagedFallback() {
+	if damaged := s.store.DamagedFallback(); len(damaged) > 0 {
+		s.config.Repairs.Record(damaged[0].Path(), "this file of the previous checkpoint is damaged; the next checkpoint will supersede it")
+		s.host.AskForCheckpoint()
+	}
+}
+
+// scrubHardState runs on the lane that writes the hard state. Commits wait for that lane, so this runs only on suspicion.
+func (s *Scrubber) scrubHardState() {
+	s.running = true
+	s.host.Go(work.Log, func() func() {
+		return s.host.Then("scrub the hard state", s.log.ScrubHardState(s.config.Repairs), func() { s.running = false })
 	})
 }
 

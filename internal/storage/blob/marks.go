@@ -7,8 +7,8 @@ import (
 
 // Marks is an immutable set of the blobs that are known to be corrupt or missing.
 type Marks struct {
-	Version uint64 // rises with every change to a store's set
-	refs    map[Ref]struct{}
+	Version uint64       // rises with every change to a store's set
+	refs    map[Ref]bool // true if the blob was released
 }
 
 // Has reports whether a blob is marked.
@@ -16,6 +16,9 @@ func (m Marks) Has(ref Ref) bool {
 	_, marked := m.refs[ref]
 	return marked
 }
+
+// Released reports whether a blob is marked only because it was deleted on purpose.
+func (m Marks) Released(ref Ref) bool { return m.refs[ref] }
 
 // All yields the marked blobs, in no fixed order.
 func (m Marks) All() iter.Seq[Ref] { return maps.Keys(m.refs) }
@@ -32,13 +35,18 @@ func (s *Store) Marks() Marks {
 // The mark is only in memory: a later process must find the corruption again.
 //
 // A blob need not have a file to be marked, and keeps its mark if its file is deleted.
-func (s *Store) MarkDamaged(refs ...Ref) {
+func (s *Store) MarkDamaged(refs ...Ref) { s.mark(refs, false) }
+
+// MarkReleased is MarkDamaged for sound blobs that are deleted to make room. They may have to be fetched again, but say nothing about the disk.
+func (s *Store) MarkReleased(refs ...Ref) { s.mark(refs, true) }
+
+func (s *Store) mark(refs []Ref, released bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	added := map[Ref]struct{}{}
+	added := map[Ref]bool{}
 	for _, ref := range refs {
 		if !s.marks.Has(ref) {
-			added[ref] = struct{}{}
+			added[ref] = released
 		}
 	}
 	if len(added) > 0 {
@@ -57,7 +65,7 @@ func (s *Store) ForgetMarks(keep func(Hash) bool) {
 // unmark drops the marks that match. The caller holds s.mu.
 func (s *Store) unmark(match func(Ref) bool) {
 	kept := maps.Clone(s.marks.refs)
-	maps.DeleteFunc(kept, func(ref Ref, _ struct{}) bool { return match(ref) })
+	maps.DeleteFunc(kept, func(ref Ref, _ bool) bool { return match(ref) })
 	if len(kept) < len(s.marks.refs) {
 		s.marks = Marks{s.marks.Version + 1, kept}
 	}

@@ -2,6 +2,8 @@ package blob
 
 import (
 	"container/list"
+	"errors"
+	iofs "io/fs"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -93,6 +95,20 @@ func (s *Store) openReader(ref Ref, mode vfs.Mode) (*reader, error) {
 		evicted.done()
 	}
 	return r, nil
+}
+
+// Reopen makes the next read use the file that has the blob's name now. If no file has, Reopen marks the blob and
+// returns [ErrMissing]. A deleted file then stays open, since it may be the last copy.
+func (s *Store) Reopen(ref Ref) error {
+	file, err := s.fs.Open(ref.Path(), vfs.Direct)
+	if errors.Is(err, iofs.ErrNotExist) {
+		s.MarkDamaged(ref)
+		return ErrMissing
+	} else if err != nil {
+		return err
+	}
+	s.dropReaders(func(*readerCache) []Ref { return []Ref{ref} })
+	return file.Close()
 }
 
 // CloseFiles closes the files that earlier reads have left open.
