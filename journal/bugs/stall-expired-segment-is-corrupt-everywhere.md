@@ -1,0 +1,18 @@
+# A segment that is corrupt in the same chunk on every replica stops all writes once it expires
+
+**Status: open.**
+
+**Who found it.** It was [a known limit](../kept-receipts-are-thinned-segments.md#what-is-left) of kept receipts.
+
+**How it shows.** Without an archive to repair the segment, execution stops at the checkpoint that would end its thinning.
+
+**Cause.** The ids of that chunk exist nowhere, so no replica can keep their receipts.
+
+**What was tried.** A prototype let the thinning skip a damaged segment. The simulator rejected it at the first such checkpoint, which was no longer a function of the log.
+A replica cannot know that every other copy is bad too, and the skipped ids would pay again. A safe way on needs a new kind of entry, with which an operator gives up those ids.
+
+**The test** is `TestWritesGoOnPastASegmentThatIsCorruptEverywhere` in the simulator. It is expected to fail.
+
+**What to do.** Keep an archive, or put the segment's file back from any copy of a data directory and restart that replica.
+
+**Cost.** None.

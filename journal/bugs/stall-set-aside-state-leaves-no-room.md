@@ -1,0 +1,18 @@
+# A replica that missed version 5 and a whole retention period cannot rebuild on a disk that is over half full
+
+**Status: open.**
+
+**Who found it.** [An independent check](../checks/check-of-old-disks-and-spares.md) of old disks.
+
+**How it shows.** The replica sets its state aside, and the new copy does not fit beside it. If not even a copy of its write-ahead log fits, its start fails for want of space.
+
+**Cause.** Before cluster version 5, a disk has nothing that shows whether the cluster's log continues its own, once retention has passed it. So its state may hold the only copy of confirmed writes.
+
+**What was tried.** A prototype deleted that state like any expired history. It passes the test below, but fails `TestADiskFromBeforeTheUpgradeKeepsALogThatNothingCanCompare`, in which the disk does hold the only copy.
+The two cases look the same to the replica, so the wait stays.
+
+**The test** is `TestAReplicaThatMissedVersion5RebuildsOnADiskThatFitsOneHistory` in the simulator. It is expected to fail.
+
+**What to do.** Add space, or move the subdirectory that status names to another disk.
+
+**Cost.** None.
