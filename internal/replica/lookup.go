@@ -146,7 +146,7 @@ func (s *reader) readWhole(q *Query) (a Answer, err error) {
 	if err == nil {
 		err = s.checkDeclines(q.Operations, a.Operations)
 	}
-	if err == nil && !q.Holds {
+	if err == nil {
 		err = s.markForgotten(&a, q.Operations, q.Since)
 	}
 	return a, err
