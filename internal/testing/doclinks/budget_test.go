@@ -2,6 +2,7 @@ package doclinks
 
 import (
 	"regexp"
+	"strings"
 	"testing"
 )
 
@@ -12,7 +13,8 @@ func TestTheManualStaysShort(t *testing.T) {
 	for root, budget := range map[string]int{"README.md": 1000, "docs": 30_000} {
 		words := 0
 		for _, page := range files(t, root, ".md") {
-			words += len(word.FindAllString(read(t, page), -1))
+			manual, _, _ := strings.Cut(read(t, page), "\n## Known issues\n") // no bug may go unlisted for lack of room
+			words += len(word.FindAllString(manual, -1))
 		}
 		t.Logf("%s has %d words", root, words)
 		if words >= budget {

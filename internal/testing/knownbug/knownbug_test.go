@@ -21,7 +21,7 @@ func TestMarksPagesAndKnownIssuesAgree(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	knownIssues := read(t, "docs/known-issues.md")
+	knownIssues := read(t, "README.md")
 	index := read(t, "journal/bugs/README.md")
 	pages, _ := fs.Glob(repository, "journal/bugs/*-*.md")
 	for _, mark := range marks {
@@ -43,7 +43,7 @@ func TestMarksPagesAndKnownIssuesAgree(t *testing.T) {
 		case match[1] == "open" && !marked:
 			t.Errorf("%s is open, but no test is marked with it", bug)
 		case match[1] != "fixed" && !strings.Contains(knownIssues, page):
-			t.Errorf("docs/known-issues.md does not link to %s", page)
+			t.Errorf("README.md does not link to %s", page)
 		}
 	}
 }
