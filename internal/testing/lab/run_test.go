@@ -15,9 +15,8 @@ import (
 	"time"
 )
 
-// These tests run real processes. They assert on promises, never on speed.
-func TestRuns(t *testing.T) {
-	var base Options
+// buildPrograms returns options with the programs that a run needs.
+func buildPrograms(t *testing.T) (base Options) {
 	var errs [2]error
 	base.WorkDir = t.TempDir()
 	base.Binary, errs[0] = Build(t.Context(), "ledgerlog", base.WorkDir)
@@ -25,6 +24,12 @@ func TestRuns(t *testing.T) {
 	if err := errors.Join(errs[:]...); err != nil {
 		t.Fatal(err)
 	}
+	return base
+}
+
+// These tests run real processes. They assert on promises, never on speed.
+func TestRuns(t *testing.T) {
+	base := buildPrograms(t)
 	// A small run mostly waits, so more of them fit than t.Parallel would allow.
 	var runs sync.WaitGroup
 	room := make(chan struct{}, min(2*runtime.GOMAXPROCS(0), 6))
@@ -73,6 +78,8 @@ var smallOverrides = map[string][]string{
 	// History must be expiring before the wipe. At a small size that begins after about 16 s,
 	// and shrinking would cut the wait before the wipe to 3 s.
 	"moving-target": {"step.2.after=320s"},
+	// Every kind of record must be applied, and a small run would have only about two amendments.
+	"payments": {"load.payments.amendments=0.05"},
 }
 
 func testPasses(t *testing.T, name string, options Options) {
