@@ -82,7 +82,7 @@ linters:
             - github.com/ledgerlog/ledgerlog/internal/wire
             - github.com/ledgerlog/ledgerlog/internal/work
         flow: # pure controllers: samples and a time in, a limit out
-          files: ["**/internal/flow/*.go"]
+          files: ["**/internal/flow/*.go", "!$test"]
           list-mode: strict
           allow: [$gostd]
         health: # only judges; the replica sends and acts
