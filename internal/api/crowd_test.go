@@ -56,6 +56,7 @@ func TestASocketThatWaitsForItsHandshakeHoldsLittleMemory(t *testing.T) {
 	}
 	var queued func() int
 	d := open(t, api.Options{}, func(s *api.Server) { queued = s.QueueEveryHandshake() })
+	t.Cleanup(d.server.ClosePending)
 	stall := func(count int) int64 {
 		want := queued() + count
 		for range count {

@@ -27,6 +27,21 @@ func (s *Server) QueueEveryHandshake() (queued func() int) {
 	return s.preauth.Open
 }
 
+// ClosePending closes the connections that have not been admitted.
+func (s *Server) ClosePending() {
+	var pending []*clientConn
+	s.connections.mu.Lock()
+	for _, conns := range s.connections.pending.byTenant {
+		for e := conns.Front(); e != nil; e = e.Next() {
+			pending = append(pending, e.Value.(*clientConn))
+		}
+	}
+	s.connections.mu.Unlock()
+	for _, c := range pending {
+		c.Close()
+	}
+}
+
 // CorruptJSON lets a test change the calls to one procedure: before the body is read, and after each decoding.
 // It must be called before [Server.Serve].
 func (s *Server) CorruptJSON(procedure string, arriving func(*http.Request), decoded func([]byte, proto.Message)) {
