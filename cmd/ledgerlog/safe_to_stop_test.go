@@ -1,0 +1,64 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/structpb"
+
+	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
+)
+
+// A peerOfFrozen is replica 0 or 1 of three, while replica 2 is frozen.
+type peerOfFrozen struct {
+	fakeAdmin
+	slot      int
+	noticesAt func() time.Time // when its failure detector gives replica 2 up
+}
+
+func (a *peerOfFrozen) GetStatus(context.Context, *connect.Request[pb.GetStatusRequest]) (*connect.Response[pb.GetStatusResponse], error) {
+	peers := []status.Peer{
+		{Slot: 0, Role: status.Primary, Reachable: true},
+		{Slot: 1, Role: status.Follower, Reachable: true},
+		{Slot: 2, Role: status.Follower, Reachable: time.Until(a.noticesAt()) > 0},
+	}
+	text, err := json.Marshal(status.Replica{Cluster: "test", LogID: "01", Slot: a.slot, Role: peers[a.slot].Role, History: true, Ready: true, Quorum: 2, Peers: peers})
+	if err != nil {
+		return nil, err
+	}
+	report := new(structpb.Struct)
+	return connect.NewResponse(&pb.GetStatusResponse{Status: report}), report.UnmarshalJSON(text)
+}
+
+func TestNoReplicaIsSafeToStopBesideOneThatHasJustFrozen(t *testing.T) {
+	knownbug.Open(t, "operator-safe-to-stop-counts-a-frozen-replica")
+	for _, unnoticedFor := range []time.Duration{0, 500 * time.Millisecond} {
+		noticesAt := sync.OnceValue(func() time.Time { return time.Now().Add(unnoticedFor) })
+		var addresses []string
+		for slot := range 2 {
+			mux := http.NewServeMux()
+			mux.Handle(rpc.NewAdminServiceHandler(&peerOfFrozen{slot: slot, noticesAt: noticesAt}))
+			server := httptest.NewServer(mux)
+			defer server.Close()
+			addresses = append(addresses, server.Listener.Addr().String())
+		}
+		frozen, err := net.Listen("tcp", "127.0.0.1:0")
+		must(t, err)
+		defer frozen.Close()
+		cluster := target{access: access{Address: append(addresses, frozen.Addr().String()), Timeout: 20 * time.Second}}
+		if err := (&statusVerb{SafeToStop: new(1), target: cluster}).Run(t.Context()); err == nil || !strings.Contains(err.Error(), "do not stop") {
+			t.Errorf("if the peers notice the freeze after %v, the command's error is %v", unnoticedFor, err)
+		}
+	}
+}

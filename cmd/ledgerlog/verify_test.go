@@ -1,0 +1,71 @@
+package main
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+func TestVerifyFailsADirectoryThatLacksItsLogAndItsCheckpoints(t *testing.T) {
+	knownbug.Open(t, "operator-verify-passes-without-log-and-checkpoints")
+	dir := stoppedReplica(t)
+	for _, lost := range []string{"wal", "checkpoints"} {
+		must(t, os.RemoveAll(filesIn(t, dir, lost)[0]))
+	}
+	if blobs := filesIn(t, dir, "blobs/*"); (&verifyVerb{Dir: dir}).Run(t.Context()) == nil {
+		t.Errorf("verify passes, although %d blobs show that the directory had history", len(blobs))
+	}
+}
+
+func TestVerifyCreatesNoDirectory(t *testing.T) {
+	knownbug.Open(t, "operator-verify-creates-a-directory")
+	dir := stoppedReplica(t)
+	blobs := filepath.Join(dir, "blobs")
+	must(t, os.RemoveAll(blobs))
+	verdict := (&verifyVerb{Dir: dir}).Run(t.Context())
+	if _, err := os.Stat(blobs); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("verify has created blobs/, and says %v", verdict)
+	}
+}
+
+// tearLastWrite appends three entries in one write, and then undoes that write's first block, as a power cut may.
+func tearLastWrite(t *testing.T, dir string) {
+	disk, err := vfs.OS(dir)
+	must(t, err)
+	log, found, err := wal.Open(disk, vsr.Base{}, wal.Options{FileBytes: 1 << 20}) // each start begins a new file
+	must(t, err)
+	var entries []*vsr.Entry
+	for head := found.Head(); len(entries) < 4; head = entries[len(entries)-1].Point {
+		next := vsr.Entry{Point: vsr.Point{Index: head.Index + 1, View: head.View}, Parent: head.Hash, Kind: vsr.KindNoop, Commit: found.Head().Index}
+		entries = append(entries, next.Seal(make([]byte, vfs.BlockSize)))
+	}
+	must(t, log.Write(vsr.Write{HardState: found.HardState, Entries: entries[:1]}))
+	name := filesIn(t, dir, "wal/*.log")[1]
+	before, err := os.ReadFile(name)
+	must(t, err)
+	must(t, errors.Join(log.Write(vsr.Write{HardState: found.HardState, Entries: entries[1:]}), log.Close()))
+	after, err := os.ReadFile(name)
+	must(t, err)
+	before = append(before, make([]byte, len(after)-len(before))...)
+	changed := 0
+	for before[changed] == after[changed] {
+		changed++
+	}
+	block := changed - changed%vfs.BlockSize
+	copy(after[block:][:vfs.BlockSize], before[block:])
+	must(t, os.WriteFile(name, after, 0o644))
+}
+
+func TestVerifyPassesADirectoryWhoseLastWriteWasTorn(t *testing.T) {
+	knownbug.Open(t, "operator-verify-fails-after-a-torn-write")
+	dir := stoppedReplica(t)
+	tearLastWrite(t, dir)
+	must(t, (&verifyVerb{Dir: dir}).Run(t.Context()))
+}
