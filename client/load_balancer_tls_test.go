@@ -1,0 +1,62 @@
+package client_test
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"io"
+	"net"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/api"
+	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+)
+
+// The load balancer sends the first connection to a replica that lacks the client's authority, and all later ones to a sound replica.
+func TestAClientBehindALoadBalancerOutlastsOneRefusedHandshake(t *testing.T) {
+	knownbug.Open(t, "client-one-bad-replica-behind-a-balancer-denies-all")
+	w := &world{T: t}
+	certs, credentials := apitest.Certificates(t, "test")
+	sound, err := net.Listen("tcp", "127.0.0.1:0")
+	w.must(err)
+	server := api.New(api.Options{Credentials: credentials, Backend: &apitest.Replica{Log: apitest.NewLog(1)}})
+	go func() { _ = server.Serve(sound) }()
+	defer server.Close(t.Context())
+
+	name := filepath.Join(certs, pki.ReplicaName(1))
+	pair, err := tls.LoadX509KeyPair(name+".crt", name+".key")
+	w.must(err)
+	outdated, err := net.Listen("tcp", "127.0.0.1:0")
+	w.must(err)
+	defer outdated.Close()
+	go func() {
+		if conn, err := outdated.Accept(); err == nil {
+			defer conn.Close()
+			_ = tls.Server(conn, &tls.Config{Certificates: []tls.Certificate{pair}, ClientAuth: tls.RequireAndVerifyClientCert, ClientCAs: x509.NewCertPool()}).Handshake()
+			_, _ = io.Copy(io.Discard, conn) // a reset could overtake the alert
+		}
+	}()
+
+	config, err := client.LoadTLS(certs, "write")
+	w.must(err)
+	var dials atomic.Int32
+	c, err := client.New(client.Options{
+		Addresses: []string{sound.Addr().String()}, FixedAddresses: true, TLS: config,
+		Dial: func(_ context.Context, address string) (net.Conn, error) {
+			if dials.Add(1) == 1 {
+				address = outdated.Addr().String()
+			}
+			return net.Dial("tcp", address)
+		},
+	})
+	w.must(err)
+	defer c.Close()
+	if _, err := c.Transfer(t.Context(), payment()); err != nil {
+		t.Errorf("after %d dials: %v", dials.Load(), err)
+	}
+}

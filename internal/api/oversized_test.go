@@ -1,0 +1,45 @@
+package api_test
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"net"
+	"net/http"
+	"testing"
+
+	"github.com/ledgerlog/ledgerlog/internal/api"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+)
+
+// oversizedBytes is over every limit, and more than the sockets' buffers hold.
+const oversizedBytes = 32 << 20
+
+// Like Python's http.client, the client here sends its whole request before it reads.
+func TestAnOversizedJSONBodyIsAnsweredAsInvalid(t *testing.T) {
+	knownbug.Open(t, "client-oversized-request-gets-a-closed-connection")
+	d := open(t, api.Options{Plaintext: true})
+	conn, err := net.Dial("tcp", d.address)
+	d.must(err)
+	defer conn.Close()
+	request, err := http.NewRequest(http.MethodPost, "http://"+d.address+service+"Submit", bytes.NewReader(bytes.Repeat([]byte(" "), oversizedBytes)))
+	d.must(err)
+	request.Header.Set("Content-Type", "application/json")
+	d.must(request.Write(conn))
+	response, err := http.ReadResponse(bufio.NewReader(conn), request)
+	d.must(err)
+	defer response.Body.Close()
+	if answer, err := io.ReadAll(response.Body); !bytes.Contains(answer, []byte("invalid_argument")) {
+		t.Errorf("got %s, %v", answer, err)
+	}
+}
+
+func TestAnOversizedStreamFrameIsAnsweredAsInvalid(t *testing.T) {
+	knownbug.Open(t, "client-oversized-request-gets-a-closed-connection")
+	d := open(t, api.Options{Plaintext: true})
+	answer := d.ask(d.bare(), &pb.StreamRequest{Tag: 1, Verb: pb.Verb_VERB_SUBMIT, Payload: make([]byte, oversizedBytes)})
+	if answer.GetFailure().GetReason() != pb.Reason_REASON_INVALID {
+		t.Errorf("got %v", answer)
+	}
+}

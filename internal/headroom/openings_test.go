@@ -1,0 +1,51 @@
+package headroom
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/salvage"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+func TestOpeningTheAccountsOfANewLedgerForecastsNoFullDisk(t *testing.T) {
+	knownbug.Open(t, "operator-forecast-takes-openings-for-the-pace")
+	machine, err := statemachine.Open(memfs.New(), statemachine.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer machine.Close()
+	execute := func(e vsr.Entry, body []byte, after time.Duration) {
+		last := machine.State().Applied
+		e.Index, e.View, e.Parent, e.Commit = last.Index+1, 1, last.Hash, last.Index
+		e.Time, e.Age = last.Time+int64(after), last.Age+after
+		if err := salvage.Execute(machine, []*vsr.Entry{e.Seal(body)}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	settings := statemachine.DefaultSettings()
+	settings.RetainAge = 24 * time.Hour
+	roster := vsr.Roster{Log: vsr.LogID{1}, Members: vsr.FirstSlots(3), Version: statemachine.ThisRelease().Versions().Newest}
+	execute(vsr.Entry{Kind: vsr.KindFounding, Roster: &roster}, settings.Encode(), time.Second)
+	random := rand.NewChaCha8([32]byte{})
+	for range 100 {
+		var body []byte
+		for range 1000 {
+			opening := ledger.Op{Kind: ledger.OpenAccount, Currency: ledger.Currency{'E', 'U', 'R'}}
+			_, _ = random.Read(opening.ID[:])
+			body = opening.Append(body)
+		}
+		execute(vsr.Entry{Kind: vsr.KindOperations}, body, 10*time.Millisecond)
+	}
+	execute(vsr.Entry{Kind: vsr.KindCheckpoint}, nil, 5*time.Minute)
+
+	const warnsWithin = 90 * 24 * time.Hour
+	if disk := Forecast(machine.Growth(), 20<<30).Kept.Disk; disk.Expected && disk.In < warnsWithin {
+		t.Errorf("after one second of openings and five idle minutes, kept receipts are to fill 20 GiB in %.0f days", disk.In.Hours()/24)
+	}
+}

@@ -1,0 +1,56 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/flow"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+)
+
+func TestStatusBlamesNoRightClockBesideASlowOne(t *testing.T) {
+	knownbug.Open(t, "core-status-blames-the-right-clocks")
+	s := &script{t: t}
+	s.playAll(`
+		cluster 5
+		write w at 0
+		wait 3
+		power-cut all
+		skew 2 -36000
+		start 0,1,2
+		wait 2
+		plan-resume 0 without 3,4
+		confirm-resume 0 without 3,4
+		await votes 0,1,2
+		wait 10`)
+	advice := strings.Join(s.askStatus().Advice, "\n")
+	if strings.Contains(advice, "The clock of replica 0") || strings.Contains(advice, "The clock of replica 1") {
+		t.Errorf("only the clock of replica 2 is wrong, and status says:\n%s", advice)
+	}
+}
+
+func TestStatusCountsNoSpareBehindAShaperWithALargeBurst(t *testing.T) {
+	knownbug.Open(t, "operator-status-counts-a-spare-that-is-too-slow")
+	c := newCreditCluster(t, 5, flow.DefaultMaxFollowerLag)
+	primary, slow := only(c.primary().slot), only(c.follower(3).slot)|only(c.follower(4).slot)
+	for slot := range slow.each {
+		c.thinLink(route{primary, only(slot), allClasses}, linkBytes*8/10)
+		c.shapeLink(route{c.everyone() &^ primary, only(slot), allClasses}, linkBytes/8, 256<<10)
+	}
+	c.offer(2*linkCapacity, 20*time.Second)
+	c.failAsStatusAllows(t, 2*linkCapacity, false)
+}
+
+func TestStatusDoesNotBlameASoundNetworkAfterInit(t *testing.T) {
+	knownbug.Open(t, "operator-status-blames-the-network-after-init")
+	s := &script{t: t}
+	s.playLines("cluster 5 blank", "init 0")
+	var advice string
+	if s.runUntil(10*election, func() bool {
+		advice = strings.Join(s.askStatus().Advice, "\n")
+		return strings.Contains(advice, "network")
+	}) {
+		t.Errorf("init has returned, and status says:\n%s", advice)
+	}
+}
