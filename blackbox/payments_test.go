@@ -64,7 +64,9 @@ func paymentPlants() []plant {
 		inReads("hold", func(p paymentReads) { p.open.Found, p.open.Entry = false, Entry{} }),
 		inReads("hold", func(p paymentReads) { p.open.Ending = p.ended.Ending }),
 		inReads("hold", func(p paymentReads) { p.ended.Ending = nil }),
-		inReads("hold", func(p paymentReads) { p.open.Answer, p.open.Error, p.open.End = unknown, idExpired, 30500*time.Millisecond }),
+		inReads("hold", func(p paymentReads) {
+			p.open.Answer, p.open.Error, p.open.End = unknown, idExpired, 30500*time.Millisecond
+		}),
 		inReads("retention", func(p paymentReads) { p.ended.Found, p.ended.Entry, p.ended.Ending = false, Entry{}, nil }),
 		inReads("retention", func(p paymentReads) { p.ended.Found, p.ended.Entry = false, Entry{} }),
 		inReads("stale-read", func(p paymentReads) { p.open.Start, p.open.End = time.Minute, time.Minute }),
