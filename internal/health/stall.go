@@ -1,6 +1,11 @@
 package health
 
-import "time"
+import (
+	"cmp"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
 
 // A contactCheck tells whether a follower has only old news of its primary. On a very thin link a
 // heartbeat arrives now and then, seconds late, and is no sign that a write would be answered. So a
@@ -18,38 +23,47 @@ func (c *contactCheck) update(s *Sample, exchangesBeacons bool) {
 	c.doubtful = c.lapsed && !current
 }
 
-// A stallCheck tells whether this replica's writes are being answered.
+// A stallCheck tells whether this replica's writes are being answered. Operations and other entries have
+// separate waits: a checkpoint that commits neither ends nor prolongs a wait of operations.
 type stallCheck struct {
-	answeredAt   time.Duration // when a write was last answered; zero if none has been
-	waitingSince time.Duration // when the first write after that answer came; zero if none has
-	waitingAt    time.Duration // when a write was last seen waiting
-	operations   bool          // some write since waitingSince has had operations, or was refused
+	answeredAt time.Duration // when a write was last answered; zero if none has been
+	applied    vsr.Index     // as of the last sample
+	operations waitSpan
+	others     waitSpan // changes of settings, checkpoints and the archive's progress
 
 	answering  bool // a write has been answered within Tuning.Stall
 	unanswered bool // writes have waited for that long, and none has been answered
+}
+
+// A waitSpan is the time for which requests have waited without progress.
+type waitSpan struct {
+	first time.Duration // when a request was first seen waiting; zero if none has been
+	last  time.Duration // when a request was last seen waiting
+}
+
+// update reports whether the span has reached limit. Requests that fail are soon sent again, so only a pause of limit ends the span.
+func (w *waitSpan) update(now, limit time.Duration, waiting, progressed bool) bool {
+	if progressed || now-w.last > limit {
+		w.first = 0
+	}
+	if waiting {
+		w.first, w.last = cmp.Or(w.first, now), now
+	}
+	return w.first != 0 && w.last-w.first >= limit
 }
 
 func (c *stallCheck) update(now time.Duration, tuning Tuning, s *Sample, refusing bool) {
 	if s.Answered {
 		c.answeredAt = now
 	}
-	// Writes that fail are soon sent again, so a short time without any does not end the wait.
-	if s.Answered || now-c.waitingAt > tuning.Stall {
-		c.waitingSince = 0
-	}
 	// The primary's entries outlast their callers, so a stall still shows after all callers have given up.
 	unexecuted := s.HeldFor > 0 && s.Applied < s.State.Head.Index
+	waiting := s.GatewayWait > 0 || unexecuted
 	// A write that is refused because it would wait too long counts as waiting.
-	if s.GatewayWait > 0 || unexecuted || s.RefusesLate {
-		c.waitingAt = now
-		if c.waitingSince == 0 {
-			c.waitingSince, c.operations = now, false
-		}
-		c.operations = c.operations || !s.OnlySettingsWait || s.RefusesLate
-	} else if brief := c.waitingAt-c.waitingSince < tuning.Stall/2; brief && !c.operations {
-		c.waitingSince = 0 // the answer to a change of settings does not count as Answered, so its wait must not add to the next
-	}
+	operationsStalled := c.operations.update(now, tuning.Stall, waiting && !s.OnlySettingsWait || s.RefusesLate, s.Answered)
+	othersStalled := c.others.update(now, tuning.Stall, waiting, s.Answered || s.Applied > c.applied)
+	c.applied = s.Applied
 	c.answering = c.answeredAt != 0 && now-c.answeredAt < tuning.Stall
 	// A replica that turns clients away doubts its own link, so its wait is no evidence about the cluster.
-	c.unanswered = !refusing && c.waitingSince != 0 && c.waitingAt-c.waitingSince >= tuning.Stall
+	c.unanswered = !refusing && (operationsStalled || othersStalled)
 }

@@ -40,7 +40,30 @@ func TestWaitsAddUpToAStallUnlessEachIsABriefChangeOfSettings(t *testing.T) {
 			if now%period < test.each {
 				sample = Sample{GatewayWait: tick + now%period, OnlySettingsWait: test.onlySettings}
 			}
+			if !test.stalled {
+				sample.Applied = vsr.Index((now + time.Second) / period) // each change is executed as its wait ends
+			}
 			check.update(now, tuning, &sample, false)
+		}
+		if check.unanswered != test.stalled {
+			t.Errorf("%s: stalled is %t", name, check.unanswered)
+		}
+	}
+}
+
+func TestEntriesThatAreExecutedNeitherMakeNorEndAStallOfOperations(t *testing.T) {
+	for name, test := range map[string]struct {
+		operationsUntil time.Duration
+		stalled         bool
+	}{
+		"one checkpoint after another":                       {0, false},
+		"the same after writes that other gateways answered": {3 * time.Second, false},
+		"the same beside operations that wait":               {time.Minute, true},
+	} {
+		var check stallCheck
+		for now := tick; now < 10*time.Second; now += tick {
+			sample := Sample{GatewayWait: tick, OnlySettingsWait: now > test.operationsUntil, Applied: vsr.Index(now / (300 * ms))}
+			check.update(now, TuningFor(time.Second), &sample, false)
 		}
 		if check.unanswered != test.stalled {
 			t.Errorf("%s: stalled is %t", name, check.unanswered)
