@@ -7,13 +7,11 @@ import (
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/config"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // The primary refuses a change for which [vsr.SiteGain] names any member, unless the command allows that.
 func TestTheManualsDemotionSuitsTheSampleLayout(t *testing.T) {
-	knownbug.Open(t, "operator-manuals-demotion-is-refused")
 	page, err := os.ReadFile("../../docs/membership.md")
 	must(t, err)
 	command := regexp.MustCompile("`ledgerlog member demote ([0-4]) ([0-4])[^`]*`").FindStringSubmatch(string(page))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/flow"
 	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
 func TestStatusBlamesNoRightClockBesideASlowOne(t *testing.T) {
@@ -52,5 +53,20 @@ func TestStatusDoesNotBlameASoundNetworkAfterInit(t *testing.T) {
 		return strings.Contains(advice, "network")
 	}) {
 		t.Errorf("init has returned, and status says:\n%s", advice)
+	}
+}
+
+// The last write goes through a follower, so the primary sees that write wait, and not its answer.
+func TestStatusReportsNoStallWhileAQuietClusterFreesHistory(t *testing.T) {
+	c := newFiniteCluster(t, 0)
+	c.offer(fillRate, 8*time.Second)
+	c.runFor(12 * time.Second)
+	c.plan.jobTime[work.Apply] = 120 * time.Millisecond // busy processors
+	c.retain(mebibyte)
+	must(c.answer(c.write(c.follower(1).process, c.next())))
+	if c.runUntil(8*time.Second, func() bool { return c.overview().Stalled }) {
+		began := c.now
+		err := c.answer(c.write(c.primary(), c.next()))
+		t.Errorf("status says that writes are not committing, and a write ends after %v with the error %v", c.now-began, err)
 	}
 }
