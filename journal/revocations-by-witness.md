@@ -19,8 +19,29 @@ They must ask a replica, and the one that they ask may be the thief, who can ans
 
 ## The vote
 
-The hearer keeps one statement for each slot. It drops the witness that the most others call revoked, until no witness accuses another. In a tie the one that was heard first stays. The newest list of those that remain is in force.
-So forged lists lose as long as they come from fewer slots than the honest ones. An old key cannot take the vote of a replacement that has been heard.
+The hearer keeps each slot's latest statement, even from a replica that it refuses. A replica that states nothing accuses nobody. The vote is held for each certificate, which is refused if both of these hold:
+
+1. At least half of the witnesses call it revoked. So a minority loses once the others have been dialled, whatever it states.
+2. The accusers are not merely behind. Either one of them has a newer list than every defender, or one of them is *current*: it serves clients, and the hearer has an open connection on which it would announce a change.
+
+A stale replica does not serve, and a remembered statement has no connection. So neither counts against a replica with a newer list, however many they are. The thief can state any index, but loses to a current witness.
+A key that a current witness calls revoked cannot take that witness's slot, and accuses nobody.
+
+When a replica that is not refused announces a new list, the hearer forgets the older statements, or else what it heard last week would outvote today's revocation. A witness that then repeats its older list keeps its vote, so a faulty replica cannot erase the majority again and again.
+
+### The first vote was wrong
+
+It chose one list for all: it dropped the most accused witness until none was accused, and took the newest list that remained. It assumed that an old list accuses only revoked keys. But after an `unrevoke`, or a second revocation at version 5, an old list accuses sound ones.
+A sound replica does not accuse a stale one in return, so [one stale replica removed every other witness](bugs/ports-one-stale-replica-locks-every-client-out.md). And a refused certificate could not replace its slot's statement, so [an old memory could never be corrected](bugs/ports-client-that-missed-a-change-of-keys-is-locked-out.md).
+
+| Repair | Verdict |
+|---|---|
+| The newest list wins | The thief states the largest index. |
+| A plain majority of the statements | Remembered statements would outvote the one replica that a client still reaches. |
+| Statements expire | It needs a tuned time. A client is locked out until then, and accepts a revoked key afterwards. |
+| An older list counts only while its witness is current | Chosen. Without a current witness, a forged newer list looks exactly like a missed `unrevoke`, and is accepted. |
+
+### Replicas as hearers
 
 A replica never hears a key that its own list revokes. It stops hearing once it has served clients, so a replica of another log cannot make it refuse anyone from then on.
 

@@ -19,6 +19,7 @@ type revoker struct {
 	enforced    statemachine.Revocations
 	index       vsr.Index // the latest entry after which enforced is known to have been in force
 	version     uint64    // of the settings from which enforced was taken
+	serving     bool      // as the credentials were last told
 	caughtUp    bool      // the replica has served clients, so it needs no list but its own
 }
 
@@ -43,8 +44,14 @@ func (r *revoker) follow(store *statemachine.Machine) {
 	r.enforced, r.version = known.List, known.SettingsVersion
 }
 
-func (r *revoker) markCaughtUp() {
-	if !r.caughtUp {
+// setServing tells the credentials whether the replica is ready for clients.
+func (r *revoker) setServing(serving bool) {
+	if serving == r.serving {
+		return
+	}
+	r.serving = serving
+	r.credentials.SetServing(serving)
+	if serving {
 		r.caughtUp = true
 		r.credentials.StopHearing()
 	}

@@ -23,10 +23,17 @@ type Statement struct {
 	// Index is an entry of the log after which the list was in force. It says which of two lists is
 	// newer, and is zero if the replica knows no list.
 	Index uint64
+	// Serving says that the replica is ready for clients, and so is in touch with a quorum.
+	Serving bool
+}
+
+func (s Statement) supersedes(other Statement) bool {
+	return s.Index > other.Index && !maps.Equal(s.List, other.List)
 }
 
 type encodedStatement struct {
 	Index   int64
+	Serving bool
 	Entries []asn1.RawValue // each is an encodedRevocation
 }
 
@@ -39,7 +46,7 @@ func isReplicaName(name string) bool { return strings.HasPrefix(name, "replica-"
 
 // encode returns the statement with only the replicas' names, and also with as many clients' names as fit.
 func (s Statement) encode() (ofReplicas, whole []byte) {
-	encoded, size := encodedStatement{Index: int64(s.Index)}, 0
+	encoded, size := encodedStatement{Index: int64(s.Index), Serving: s.Serving}, 0
 	names := slices.Sorted(maps.Keys(s.List))
 	extend := func(withReplicas bool) []byte {
 		for _, name := range names {
@@ -62,12 +69,13 @@ func (s Statement) encode() (ofReplicas, whole []byte) {
 func decodeStatement(b []byte) (Statement, error) {
 	var encoded struct {
 		Index   int64
+		Serving bool
 		Entries []encodedRevocation
 	}
 	if _, err := asn1.Unmarshal(b, &encoded); err != nil {
 		return Statement{}, err
 	}
-	s := Statement{List: Revocations{}, Index: uint64(encoded.Index)}
+	s := Statement{List: Revocations{}, Index: uint64(encoded.Index), Serving: encoded.Serving}
 	for _, e := range encoded.Entries {
 		s.List[string(e.Name)] = Revocation{time.Unix(e.Cutoff, 0).UTC(), decodeExemptions(string(e.Exemptions))}
 	}

@@ -3,7 +3,6 @@ package pki
 import (
 	"cmp"
 	"crypto/x509"
-	"maps"
 	"slices"
 	"sync"
 )
@@ -21,8 +20,7 @@ type Watchlist struct {
 	ofReplicas, whole []byte // own, encoded
 
 	witnesses witnesses
-	heard     Revocations // nil unless the witnesses' list is newer than own
-	deaf      bool        // StopHearing has been called
+	deaf      bool // StopHearing has been called
 }
 
 // A guard is one open connection on the watchlist.
@@ -35,6 +33,8 @@ type guard struct {
 // Guard watches the certificate of an open connection until release is called. If the certificate
 // is revoked before then, Guard calls cut, once. If it is revoked already, Guard calls cut before
 // it returns. cut must not block.
+//
+// If the holder is a replica, the caller must pass each change of its list to [Watchlist.Hear] meanwhile.
 func (w *Watchlist) Guard(cert *x509.Certificate, cut func(why error)) (release func()) {
 	holder, _ := HolderOf(cert)
 	if holder.Role != RoleReplica {
@@ -43,7 +43,7 @@ func (w *Watchlist) Guard(cert *x509.Certificate, cut func(why error)) (release 
 	return w.add(&guard{holder: holder, der: cert.Raw, cut: cut})
 }
 
-// GuardHolder is like Guard, for a client's certificate that has been read already.
+// GuardHolder is like Guard, for a certificate that has been read already, on a connection that shows no changes of a list.
 func (w *Watchlist) GuardHolder(holder Holder, cut func(why error)) (release func()) {
 	return w.add(&guard{holder: holder, cut: cut})
 }
@@ -51,21 +51,37 @@ func (w *Watchlist) GuardHolder(holder Holder, cut func(why error)) (release fun
 func (w *Watchlist) add(g *guard) (release func()) {
 	w.mu.Lock()
 	if w.guards == nil {
-		w.guards = map[*guard]struct{}{}
+		w.guards, w.witnesses.followed = map[*guard]struct{}{}, map[string]int{}
 	}
 	err := w.check(g.holder)
 	if err == nil {
 		w.guards[g] = struct{}{}
+		if g.der != nil {
+			w.witnesses.followed[g.holder.fingerprint]++
+		}
 	}
 	w.mu.Unlock()
 	if err != nil {
 		g.cut(err)
+	} else if g.der != nil {
+		w.update(func() bool { return !w.deaf }) // a witness may have become current
 	}
 	return func() {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		delete(w.guards, g)
+		w.remove(g)
 	}
+}
+
+func (w *Watchlist) remove(g *guard) {
+	if _, isOpen := w.guards[g]; isOpen && g.der != nil {
+		followed, key := w.witnesses.followed, g.holder.fingerprint
+		followed[key]--
+		if followed[key] == 0 {
+			delete(followed, key)
+		}
+	}
+	delete(w.guards, g)
 }
 
 // CheckRevocation returns an error if the revocations in force cover a certificate.
@@ -77,55 +93,62 @@ func (w *Watchlist) CheckRevocation(cert *x509.Certificate) error {
 }
 
 func (w *Watchlist) check(h Holder) error {
-	return cmp.Or(w.heard.CheckHolder(h), w.own.List.CheckHolder(h))
+	return cmp.Or(w.witnesses.check(h, w.own.Index), w.own.List.CheckHolder(h))
 }
 
 // Enforce replaces the list that comes from this replica's log, as of an entry. It closes the guarded
 // connections whose certificates the list revokes, and later handshakes refuse those certificates.
 // The caller must not modify the list afterwards.
 func (w *Watchlist) Enforce(list Revocations, index uint64) {
-	w.update(func() {
-		w.own = Statement{list, index}
+	w.update(func() bool {
+		w.own.List, w.own.Index = list, index
 		w.ofReplicas, w.whole = w.own.encode()
-		w.witnesses = slices.DeleteFunc(w.witnesses, func(x witness) bool { return list.revokes(x.holder) })
+		w.witnesses.heard = slices.DeleteFunc(w.witnesses.heard, func(x witness) bool { return list.revokes(x.holder) })
+		return true
 	})
 }
 
+// SetServing sets [Statement.Serving] in this replica's statements.
+func (w *Watchlist) SetServing(serving bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.own.Serving = serving
+	w.ofReplicas, w.whole = w.own.encode()
+}
+
 // Hear takes in the statement that a replica has made on a connection, whose certificate must have been
-// verified. It ignores a statement that is missing, as an older build's is, or that is malformed.
+// verified. A statement that is missing, as an older build's is, or malformed counts as the oldest list, which is empty.
 func (w *Watchlist) Hear(from *x509.Certificate, statement []byte) {
 	holder, _ := HolderOf(from)
-	s, _ := decodeStatement(statement)
-	if holder.Role != RoleReplica || s.Index == 0 {
+	if holder.Role != RoleReplica {
 		return
 	}
-	w.update(func() {
-		if !w.deaf && !w.own.List.revokes(holder) {
-			w.witnesses = w.witnesses.with(witness{holder, s})
+	s, _ := decodeStatement(statement)
+	w.update(func() bool {
+		if w.deaf || w.own.List.revokes(holder) {
+			return false
 		}
+		w.witnesses.add(witness{holder: holder, Statement: s})
+		return true
 	})
 }
 
 // StopHearing leaves only the log's list in force. It is for a replica that has caught up with the log.
 func (w *Watchlist) StopHearing() {
-	w.update(func() { w.deaf, w.witnesses = true, nil })
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.deaf, w.witnesses.heard = true, nil
 }
 
-// update makes a change under the lock, and then closes the connections that are revoked after it.
-func (w *Watchlist) update(change func()) {
+// update makes a change under the lock. If the change may revoke a certificate, update then closes the revoked connections.
+func (w *Watchlist) update(change func() (mayRevoke bool)) {
 	w.mu.Lock()
-	ownBefore, heardBefore := w.own.List, w.heard
-	change()
-	w.heard = nil
-	if believed := w.witnesses.believed(); believed.Index > w.own.Index {
-		w.heard = believed.List
-	}
 	covered := map[*guard]error{}
-	if !maps.Equal(ownBefore, w.own.List) || !maps.Equal(heardBefore, w.heard) {
+	if change() {
 		for g := range w.guards {
 			if err := w.check(g.holder); err != nil {
 				covered[g] = err
-				delete(w.guards, g)
+				w.remove(g)
 			}
 		}
 	}

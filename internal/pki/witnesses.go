@@ -5,66 +5,80 @@ import (
 	"slices"
 )
 
-// A witness is a replica that has stated its revocation list.
+// A witness is a replica that has been asked for its revocation list.
 type witness struct {
 	holder Holder
 	Statement
+	dissents bool // it stated its list although a different and newer one had been heard
 }
 
-// witnesses decide by vote which list to believe, for a party that cannot read the log. They hold at
-// most one witness for each slot, in the order in which the slots were first heard.
-//
-// The holder of a revoked key can state any list, and a replica that is behind states an old one. So the
-// newest list counts, but only among the witnesses that the others have not voted out as revoked.
-type witnesses []witness
-
-// with adds a witness, or replaces the one of its slot. A certificate that the believed list
-// revokes does not take the slot from one that it spares.
-func (all witnesses) with(w witness) witnesses {
-	i := slices.IndexFunc(all, func(other witness) bool { return other.holder.Slot == w.holder.Slot })
-	if i < 0 {
-		all = append(all, w)
-	} else if list := all.believed().List; !list.revokes(w.holder) || list.revokes(all[i].holder) {
-		all[i] = w
-	}
-	// A list that has been superseded must not vote against the certificates that are issued later.
-	believed := all.believed()
-	for i, w := range all {
-		if w.Index < believed.Index && !maps.Equal(w.List, believed.List) && !believed.List.revokes(w.holder) {
-			all[i].Statement = Statement{}
-		}
-	}
-	return all
+// witnesses decide by vote whether a certificate is revoked, for a party that cannot read the log.
+// Each slot has one vote: its latest statement. A replica that is refused votes too, or else a wrong
+// refusal would silence the replicas that can correct it. See journal/revocations-by-witness.md.
+type witnesses struct {
+	heard    []witness
+	followed map[string]int // by a certificate's fingerprint, the open connections that show changes of its holder's list
 }
 
-// believed returns the newest statement of a witness that is not voted out.
-func (all witnesses) believed() (newest Statement) {
-	credible := slices.Clone(all)
-	for i := credible.mostAccused(); i >= 0; i = credible.mostAccused() {
-		credible = slices.Delete(credible, i, i+1)
-	}
-	for _, w := range credible {
-		if w.Index > newest.Index {
-			newest = w.Statement
-		}
-	}
-	return newest
+// isCurrent reports whether a witness's list is up to date, whatever index others state:
+// the witness serves clients, and the hearer would have learned of a change.
+func (all *witnesses) isCurrent(w witness) bool {
+	return w.Serving && all.followed[w.holder.fingerprint] > 0
 }
 
-// mostAccused returns the witness that the most others call revoked, or -1 if there is none.
-// In a tie that is the one that was heard last.
-func (all witnesses) mostAccused() int {
-	accused, most := -1, 1
-	for i, w := range all {
-		accusers := 0
-		for j, other := range all {
-			if i != j && other.List.revokes(w.holder) {
-				accusers++
-			}
+// isDiscredited reports whether a witness that is not current is called revoked by one that is. It may then defend, but not accuse.
+func (all *witnesses) isDiscredited(w witness) bool {
+	accuses := func(x witness) bool { return all.isCurrent(x) && x.List.revokes(w.holder) }
+	return !all.isCurrent(w) && slices.ContainsFunc(all.heard, accuses)
+}
+
+// add replaces the witness of a slot, unless that witness is current and calls the new certificate revoked.
+func (all *witnesses) add(w witness) {
+	isNews := true
+	if i := slices.IndexFunc(all.heard, func(x witness) bool { return x.holder.Slot == w.holder.Slot }); i >= 0 {
+		old := all.heard[i]
+		if old.holder.fingerprint != w.holder.fingerprint && all.isCurrent(old) && old.List.revokes(w.holder) {
+			return
 		}
-		if accusers >= most {
-			accused, most = i, accusers
+		isNews = !maps.Equal(old.List, w.List)
+		w.dissents = old.dissents && !isNews
+		all.heard = slices.Delete(all.heard, i, i+1)
+	}
+	w.dissents = w.dissents || slices.ContainsFunc(all.heard, func(x witness) bool { return x.supersedes(w.Statement) })
+	all.heard = append(all.heard, w)
+	if isNews && all.check(w.holder, 0) == nil {
+		// What the others said before this change is no vote against the change. They vote when they are heard again.
+		all.heard = slices.DeleteFunc(all.heard, func(x witness) bool {
+			return w.supersedes(x.Statement) && !x.dissents && !all.isCurrent(x)
+		})
+	}
+}
+
+// check returns an error if at least half of the witnesses call a certificate revoked, unless they may all be
+// out of date. The hearer's own log is known through the entry ownIndex.
+func (all *witnesses) check(h Holder, ownIndex uint64) (why error) {
+	var accusers, defenders int
+	var newestAccuser, newestDefender uint64
+	var hasCurrentAccuser bool
+	for _, w := range all.heard {
+		err := w.List.CheckHolder(h)
+		if err == nil {
+			defenders++
+			newestDefender = max(newestDefender, w.Index)
+			continue
+		}
+		if all.isDiscredited(w) {
+			continue
+		}
+		accusers++
+		hasCurrentAccuser = hasCurrentAccuser || all.isCurrent(w)
+		if w.Index > newestAccuser {
+			newestAccuser, why = w.Index, err
 		}
 	}
-	return accused
+	isUpToDate := newestAccuser > ownIndex && (hasCurrentAccuser || newestAccuser > newestDefender)
+	if !isUpToDate || accusers < defenders {
+		return nil
+	}
+	return why
 }

@@ -40,8 +40,15 @@ func revoking(slots ...int) Revocations {
 }
 
 func (h *hearing) state(from *x509.Certificate, index uint64, list Revocations) {
-	encoded, _ := Statement{list, index}.encode()
+	encoded, _ := Statement{List: list, Index: index}.encode()
 	h.Hear(from, encoded)
+}
+
+// connect opens a connection to a replica that says that it serves clients.
+func (h *hearing) connect(to *x509.Certificate, index uint64, list Revocations) (disconnect func()) {
+	encoded, _ := Statement{List: list, Index: index, Serving: true}.encode()
+	h.Hear(to, encoded)
+	return h.Guard(to, func(error) {})
 }
 
 func (h *hearing) expectRefused(when, want string) {
@@ -62,9 +69,9 @@ func TestARevokedReplicaIsOutvotedInWhateverOrderItIsHeard(t *testing.T) {
 		h := newHearing(t)
 		for _, slot := range order {
 			if slot == 2 {
-				h.state(h.certs[slot], math.MaxInt64, revoking(0, 1))
+				h.connect(h.certs[slot], math.MaxInt64, revoking(0, 1))
 			} else {
-				h.state(h.certs[slot], 5, revoking(2))
+				h.connect(h.certs[slot], 5, revoking(2))
 			}
 		}
 		h.expectRefused(fmt.Sprint("in the order ", order), "2")
@@ -75,7 +82,7 @@ func TestRevokedKeysDoNotTakeTheVotesOfTheirReplacements(t *testing.T) {
 	h := newHearing(t)
 	for slot := range h.certs {
 		check(t, SaveToken(h.dir, ReplicaName(slot), "abcdefghij"))
-		h.state(h.renew(slot), 5, revoking(0, 1, 2))
+		h.connect(h.renew(slot), 5, revoking(0, 1, 2))
 	}
 	for _, old := range h.certs {
 		h.state(old, 6, nil)
@@ -109,7 +116,7 @@ func TestAStatementThatIsTooLongKeepsTheReplicas(t *testing.T) {
 	for i := range 300 {
 		list[fmt.Sprint(strings.Repeat("a", 250), i)] = list[ReplicaName(1)]
 	}
-	_, whole := Statement{list, 1}.encode()
+	_, whole := Statement{List: list, Index: 1}.encode()
 	s, err := decodeStatement(whole)
 	if err != nil || len(whole) > math.MaxUint16-16 || s.List[ReplicaName(1)].Token == "" {
 		t.Errorf("got %d bytes with %d names, %v", len(whole), len(s.List), err)

@@ -76,10 +76,7 @@ func TestAReplicaThatMissedASecondRevocationAcceptsTheNewKeys(t *testing.T) {
 	c := found(t)
 	replaceKey := func() {
 		c.revoke("replica-2")
-		settings, err := c.clientOf("admin", 0).Settings(t.Context())
-		c.must(err)
-		c.must(pki.SaveToken(c.config.Certs, "replica-2", settings.Tokens["replica-2"]))
-		c.must(pki.IssueReplica(c.config.Certs, 2, pki.Host{}))
+		c.renewReplica2()
 	}
 	c.stops[2]()
 	replaceKey()

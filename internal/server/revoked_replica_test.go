@@ -1,12 +1,22 @@
 package server
 
 import (
+	"context"
+	"crypto/tls"
 	"errors"
+	"math"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/pki"
 	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
@@ -64,6 +74,14 @@ func withReplica2Revoked(t *testing.T) *cluster {
 	return c
 }
 
+// renewReplica2 gives replica 2 a certificate that its latest revocation spares.
+func (c *cluster) renewReplica2() {
+	settings, err := c.clientOf("admin", 0).Settings(c.Context())
+	c.must(err)
+	c.must(pki.SaveToken(c.config.Certs, "replica-2", settings.Tokens["replica-2"]))
+	c.must(pki.IssueReplica(c.config.Certs, 2, pki.Host{}))
+}
+
 func TestABlankReplicaRefusesWhatItsPeersHaveRevoked(t *testing.T) {
 	c := withReplica2Revoked(t)
 	// With no quorum left, replica 0 stays blank.
@@ -102,6 +120,58 @@ func TestAConnectedClientLearnsOfARevocationWithoutAHandshake(t *testing.T) {
 	}
 	c.revoke("replica-2")
 	c.eventually("the client left the revoked replica", func() bool { return c.isDenied(payer, 1) })
+}
+
+func TestAConnectedClientRefusesARevokedKeyThatStatesANewerList(t *testing.T) {
+	c := withReplica2Revoked(t)
+	leaked, err := pki.Load(c.config.Certs, "replica-2")
+	c.must(err)
+	leaked.Enforce(pki.Revocations{"replica-0": {Exemptions: pki.Exemptions{Token: "abcdefghij"}}}, math.MaxInt64)
+	leaked.SetServing(true)
+	impostor := httptest.NewUnstartedServer(http.NotFoundHandler())
+	impostor.Listener = tls.NewListener(impostor.Listener, leaked.PeerServerConfig())
+	impostor.Start()
+	defer impostor.Close()
+
+	// The client cannot reach the impostor until it is connected to replica 0.
+	var isConnected atomic.Bool
+	addresses := []string{c.config.Replicas[0].Client, impostor.Listener.Addr().String()}
+	credentials, err := client.LoadTLS(c.config.Certs, "write")
+	c.must(err)
+	payer, err := client.New(client.Options{
+		Addresses: addresses, FixedAddresses: true, TLS: credentials, Timeout: 2 * time.Minute,
+		Dial: func(ctx context.Context, address string) (net.Conn, error) {
+			if address == addresses[1] && !isConnected.Load() {
+				return nil, net.ErrClosed
+			}
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		},
+	})
+	c.must(err)
+	defer payer.Close()
+	c.must(payer.Connect(t.Context()))
+	isConnected.Store(true)
+	if !c.isDenied(payer, 1) || c.isDenied(payer, 0) {
+		t.Error("the client believes the revoked key")
+	}
+}
+
+func TestAClientThatMissedAnUnrevokeAcceptsTheReplica(t *testing.T) {
+	c := withReplica2Revoked(t)
+	c.renewReplica2()
+	c.start(2)
+	credentials, err := client.LoadTLS(c.config.Certs, "write")
+	c.must(err)
+	payer, err := client.New(client.Options{Addresses: c.config.ClientAddresses()[2:], FixedAddresses: true, TLS: credentials, Timeout: 2 * time.Minute})
+	c.must(err)
+	defer payer.Close()
+	c.must(payer.Connect(t.Context()))
+	c.stops[2]()
+	c.must(c.client.Unrevoke(t.Context(), "replica-2"))
+	c.must(os.Remove(filepath.Join(c.config.Certs, "replica-2.token")))
+	c.must(pki.IssueReplica(c.config.Certs, 2, pki.Host{}))
+	c.start(2)
+	c.eventually("the client accepted the certificate without a token", func() bool { return !c.isDenied(payer, 0) })
 }
 
 func TestAClientThatReachesOnlyARevokedReplicaRefusesIt(t *testing.T) {

@@ -16,6 +16,7 @@ type guardedSocket struct {
 	net.Conn
 	watchlist   *pki.Watchlist
 	certificate *x509.Certificate // set by the TLS handshake
+	isStream    bool              // it carries a batch stream, on which the replica announces changes of its list
 	revoked     atomic.Pointer[error]
 
 	mu      sync.Mutex
@@ -35,7 +36,7 @@ func (s *guardedSocket) checkRevocations(config *tls.Config) {
 		}
 		s.certificate = state.PeerCertificates[0]
 		if !state.DidResume { // a resumed session repeats an old statement
-			s.hear(state.OCSPResponse)
+			s.watchlist.Hear(s.certificate, state.OCSPResponse)
 		}
 		s.guard()
 		if why := s.revoked.Load(); why != nil {
@@ -58,10 +59,16 @@ func (s *guardedSocket) guard() {
 	if s.closed {
 		return
 	}
-	s.release = s.watchlist.Guard(s.certificate, func(why error) {
+	cut := func(why error) {
 		s.revoked.Store(&why)
 		s.Conn.Close()
-	})
+	}
+	if s.isStream {
+		s.release = s.watchlist.Guard(s.certificate, cut)
+		return
+	}
+	holder, _ := pki.HolderOf(s.certificate)
+	s.release = s.watchlist.GuardHolder(holder, cut)
 }
 
 func (s *guardedSocket) Close() error {
