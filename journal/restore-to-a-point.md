@@ -43,6 +43,7 @@ A token loses if any log had that token in its oldest snapshot, and has replaced
 
 ## The test
 
-`TestARestoreGivesTheStateAtItsPointInAnyHistory` makes chains of four logs, with outages, prunings, changes and revocations, and compares 48 restores in each chain with what the live log showed. It passed 300 seeds, and CI runs 12.
+`TestARestoreGivesTheStateAtItsPointInAnyHistory` makes chains of four logs, with outages, prunings, upgrades, changes and revocations, and compares 48 restores in each chain with what the live log showed. It also checks that each undone payment is counted and exported once. CI runs 24 seeds, of which 12 begin at version 5.
+It once made a `backup` at the start of each log after a pruning, which hid [a bug](bugs/archive-upgraded-log-cannot-be-restored-before-its-first-snapshot.md).
 
 It found one more bug: [a new log could not be restored to a point before its first snapshot](bugs/archive-new-log-cannot-be-restored-before-its-first-snapshot.md).

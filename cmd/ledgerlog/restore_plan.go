@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/config"
@@ -36,6 +37,13 @@ func printRestorePlan(p *restore.Plan, storedURL string) {
 		if restored != latest[i] {
 			fmt.Printf("Undone: `set %s`. The new log has `%s`.\n", latest[i], restored)
 		}
+	}
+	if p.LimitsUnknown {
+		fmt.Printf("Unknown: the limits at the target, which cluster version %d did not archive. Check those of the new log: %s.\n",
+			p.Version, strings.Join(describeLimits(p.Settings), ", "))
+	}
+	if p.Version < p.LatestVersion {
+		fmt.Printf("Undone: `upgrade finalize --to %d`. The new log has cluster version %d.\n", p.LatestVersion, p.Version)
 	}
 	fmt.Printf("Lost: any write after position %d, where the archive ends, even if it was acknowledged.\n", p.End())
 	fmt.Println("Refused from then on: the old disks, and every client or reader that names the old log.")

@@ -48,6 +48,14 @@ func (p Point) Includes(position order.Position, time int64) bool {
 	return position < p.Position || position == p.Position && (p.Time == 0 || time <= p.Time)
 }
 
+// Earlier returns the earlier of two points.
+func (p Point) Earlier(other Point) Point {
+	if p.Includes(other.Position, cmp.Or(other.Time, math.MaxInt64)) {
+		return other
+	}
+	return p
+}
+
 // SnapshotsUpTo returns the snapshots that a point includes. A restore to the point starts from the last of them, so a pruning keeps that one.
 func (v Inventory) SnapshotsUpTo(ctx context.Context, p Point) (_ []Moment, err error) {
 	count := sort.Search(len(v.Snapshots), func(i int) bool {

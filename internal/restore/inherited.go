@@ -7,8 +7,6 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
-	"github.com/ledgerlog/ledgerlog/internal/statemachine"
-	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 )
 
 // startFromPredecessor plans the way to a point before the log's first snapshot, and reports whether there is one.
@@ -18,51 +16,67 @@ func (p *Plan) startFromPredecessor(ctx context.Context, maxFrom ledger.Position
 	if err != nil {
 		return false, err
 	}
-	var redone []archive.Segment
-	lacking := archive.Range{First: 1, Last: p.Target}
-	for i, each := range append([]archive.Inheritance{{From: p.Inventory}}, chain...) {
-		// A snapshot at the last shared position may be from after the fork.
-		usable := each.From.SnapshotsThrough(min(max(each.Last, 1)-1, lacking.Last, maxFrom))
-		found := i > 0 && len(usable) > 0
-		if found {
-			lacking.First = usable[len(usable)-1].Position + 1
-		}
-		ranges := each.From.Overlapping(lacking)
-		if n := len(ranges); i > 0 && n > 0 && ranges[n-1].Last > min(each.Last, lacking.Last) {
-			return false, nil // the logs end that segment at different positions
-		}
-		segments, errs := each.From.Describe(ctx, ranges)
-		if err := cmp.Or(errs...); err != nil {
+	way := route{lacking: p.Target}
+	if err := way.extend(ctx, p.Inventory, archive.Range{First: 1, Last: p.End()}); err != nil {
+		return false, err
+	}
+	limit, successor := p.latestStart(maxFrom), p.Inventory
+	for _, each := range chain {
+		fork, err := successor.ForkPoint(ctx, each.Last)
+		if err != nil {
 			return false, err
 		}
-		redone = slices.Concat(segments, redone)
-		switch holes := archive.Holes(lacking, ranges); {
-		case len(holes) == 0 && found:
-			_, base, err := each.From.ManifestAt(ctx, usable[len(usable)-1])
-			if err != nil {
-				return false, err
-			}
-			return p.adopt(each.From.Archive, base, redone)
-		case len(holes) == 0:
-			return p.adopt(p.Archive, p.base, redone)
-		case found || len(holes) > 1 || holes[0].First > 1:
-			return false, nil
-		default:
-			lacking = holes[0]
+		limit, successor = limit.Earlier(fork), each.From
+		usable, err := each.From.SnapshotsUpTo(ctx, limit)
+		if err != nil {
+			return false, err
 		}
+		if len(usable) > 0 {
+			each.First = usable[len(usable)-1].Position + 1
+		}
+		if err := way.extend(ctx, each.From, each.Range); err != nil {
+			return false, err
+		}
+		if way.lacking >= each.First {
+			continue
+		}
+		p.redone = slices.DeleteFunc(way.segments, func(s archive.Segment) bool { return s.Last < each.First })
+		if len(usable) == 0 {
+			return true, nil
+		}
+		return true, p.adopt(ctx, each.From.Archive, usable[len(usable)-1])
 	}
 	return false, nil
 }
 
-// adopt makes an earlier log's snapshot the base, unless that snapshot is too old to have a timeline.
-func (p *Plan) adopt(from archive.Archive, base *checkpoint.Manifest, redone []archive.Segment) (bool, error) {
-	timeline, timelineErr := statemachine.TimelineOf(base)
-	own, ownErr := statemachine.DecodeSettings(p.base.Settings)
-	earlier, earlierErr := statemachine.DecodeSettings(base.Settings)
-	if err := cmp.Or(timelineErr, ownErr, earlierErr); err != nil || len(timeline)+len(redone[0].Changes) == 0 {
-		return false, err
+// A route is the consecutive segments that lead to a target. It grows backwards.
+type route struct {
+	segments []archive.Segment
+	lacking  ledger.Position // the last position before those segments
+}
+
+// extend adds as many of an archive's segments as adjoin the route, and lie within a range.
+func (r *route) extend(ctx context.Context, from archive.Inventory, within archive.Range) error {
+	var ranges []archive.Range
+	for _, s := range slices.Backward(from.Overlapping(archive.Range{First: within.First, Last: r.lacking})) {
+		if s.Last < r.lacking || s.Last > within.Last {
+			break
+		}
+		ranges, r.lacking = append(ranges, s), s.First-1
 	}
-	base.Settings = own.WithLimits(earlier).Encode()
-	p.baseIn, p.base, p.redone, p.From = from, base, redone, base.End()-1
-	return true, nil
+	slices.Reverse(ranges)
+	segments, errs := from.Describe(ctx, ranges)
+	r.segments = append(segments, r.segments...)
+	return cmp.Or(errs...)
+}
+
+// adopt makes an earlier log's snapshot the base.
+func (p *Plan) adopt(ctx context.Context, from archive.Archive, at archive.Moment) error {
+	_, base, err := from.ManifestAt(ctx, at)
+	if err != nil {
+		return err
+	}
+	base.Settings, err = withLimits(p.base.Settings, base.Settings)
+	p.baseIn, p.base, p.From, p.Time = from, base, base.End()-1, base.Base.Time
+	return err
 }

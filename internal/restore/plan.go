@@ -11,7 +11,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
@@ -31,6 +30,10 @@ type Plan struct {
 
 	// Settings has the [statemachine.Settings.Limits] at the target, and Latest has those that the cluster had last.
 	Settings, Latest statemachine.Settings
+	// LimitsUnknown says that neither a timeline nor an earlier snapshot of this log has the limits. Settings then has the nearest that are known.
+	LimitsUnknown bool
+	// Version is the cluster version at the target, and LatestVersion is the one that the cluster had last.
+	Version, LatestVersion vsr.Version
 	// Present is what the new log takes from the end of the archive.
 	salvage.Present
 	// PassedOver names the lost objects that may have held a later Present, or a change of settings just after Target.
@@ -45,6 +48,9 @@ type Plan struct {
 	baseIn  archive.Archive       // which holds base
 	redone  []archive.Segment     // from base through the one that holds Target
 	changes statemachine.Timeline // from base through point
+	closure statemachine.ClosureBound
+
+	baseIsOwn bool // base is a snapshot of this log, and neither an earlier log's nor the empty log
 }
 
 // NewPlan reads an archive, and changes nothing. It uses no snapshot after maxFrom.
@@ -70,6 +76,7 @@ func NewPlan(ctx context.Context, v archive.Inventory, to archive.Target, maxFro
 		return nil, s.lost[0]
 	}
 	p.Cluster, p.Present, p.Latest, p.PassedOver, p.view = origin.Cluster, s.present, s.limits, s.lost, s.own.base.View
+	p.LatestVersion = s.version
 	snapshots := s.own.intactSnapshots()
 	if err := p.chooseSnapshot(ctx, snapshots, maxFrom); err != nil {
 		return nil, err
@@ -83,6 +90,9 @@ func NewPlan(ctx context.Context, v archive.Inventory, to archive.Target, maxFro
 	if err := p.findTerms(ctx, snapshots); err != nil {
 		return nil, err
 	}
+	if err := p.boundUnrecorded(ctx, snapshots); err != nil {
+		return nil, err
+	}
 	if p.Undone, err = s.own.undoneAfter(ctx, p.Target); err != nil {
 		return nil, err
 	}
@@ -90,22 +100,30 @@ func NewPlan(ctx context.Context, v archive.Inventory, to archive.Target, maxFro
 	return p, err
 }
 
-func (p *Plan) chooseSnapshot(ctx context.Context, snapshots []archive.Moment, maxFrom ledger.Position) error {
-	start, intact := p.point, p.Inventory
-	if maxFrom < start.Position {
-		start = archive.Point{Position: maxFrom}
-	}
+// latestStart returns the last point whose snapshot may be the base.
+func (p *Plan) latestStart(maxFrom ledger.Position) archive.Point {
+	return p.point.Earlier(archive.Point{Position: maxFrom})
+}
+
+func (p *Plan) snapshotsUpTo(ctx context.Context, snapshots []archive.Moment, at archive.Point) ([]archive.Moment, error) {
+	intact := p.Inventory
 	intact.Snapshots = snapshots
-	usable, err := intact.SnapshotsUpTo(ctx, start)
+	return intact.SnapshotsUpTo(ctx, at)
+}
+
+func (p *Plan) chooseSnapshot(ctx context.Context, snapshots []archive.Moment, maxFrom ledger.Position) error {
+	usable, err := p.snapshotsUpTo(ctx, snapshots, p.latestStart(maxFrom))
 	if err != nil {
 		return err
 	}
 	if _, p.base, err = p.ManifestAt(ctx, snapshots[max(len(usable)-1, 0)]); err != nil {
 		return err
 	}
-	if len(usable) == 0 {
-		p.base = &checkpoint.Manifest{Base: p.base.Base, Settings: p.base.Settings, Oldest: 1}
-		p.base.Base.Time, p.base.Base.Age = 0, 0
+	p.baseIsOwn = len(usable) > 0
+	if !p.baseIsOwn {
+		if p.base, err = emptyLog(p.base); err != nil {
+			return err
+		}
 	}
 	p.baseIn, p.From, p.Time = p.Archive, p.base.End()-1, p.base.Base.Time
 	return nil
@@ -162,51 +180,6 @@ func (p *Plan) scanLastSegment(ctx context.Context) error {
 		}
 		return nil
 	})
-}
-
-// findTerms completes the changes of terms between the snapshot and the target.
-func (p *Plan) findTerms(ctx context.Context, snapshots []archive.Moment) error {
-	for _, s := range p.redone {
-		p.changes = append(p.changes, s.Changes...)
-	}
-	p.point.Position = p.Target
-	last, err := p.changesAtTarget(ctx, snapshots)
-	if archive.IsLost(err) && p.point.Time == 0 {
-		p.PassedOver = append(p.PassedOver, err) // the log also ended at this position before those changes
-	} else if err != nil {
-		return err
-	}
-	p.changes = slices.DeleteFunc(append(p.changes, last...), func(t statemachine.Terms) bool {
-		inSnapshot := p.base.Base.Time != 0 && t.Time <= p.base.Base.Time
-		return inSnapshot || !p.point.Includes(t.Position, t.Time)
-	})
-	encoded := p.base.Settings
-	if n := len(p.changes); n > 0 {
-		encoded, p.Time = p.changes[n-1].Limits, max(p.Time, p.changes[n-1].Time)
-	}
-	settings, err := statemachine.DecodeSettings(encoded)
-	p.Settings = settings.Limits()
-	return err
-}
-
-// changesAtTarget returns the changes that followed the target's record. The next segment has all of them, and a snapshot has those so far.
-func (p *Plan) changesAtTarget(ctx context.Context, snapshots []archive.Moment) (statemachine.Timeline, error) {
-	if i := slices.IndexFunc(p.Segments, func(r archive.Range) bool { return r.First == p.Target+1 }); i >= 0 {
-		next, err := p.Segment(ctx, p.Segments[i])
-		return next.Changes, err
-	}
-	for _, at := range slices.Backward(snapshots) {
-		if at.Position != p.Target {
-			continue
-		}
-		_, m, err := p.ManifestAt(ctx, at)
-		if err != nil {
-			return nil, err
-		}
-		timeline, err := statemachine.TimelineOf(m)
-		return timeline.At(p.Target), err
-	}
-	return nil, nil
 }
 
 // Bytes returns how much the restore downloads.

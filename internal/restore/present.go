@@ -87,16 +87,17 @@ type survey struct {
 	later   []*tip // the branches that ran after the surveyed log, in order of time
 	present salvage.Present
 	limits  statemachine.Settings // of the log that ran last
+	version vsr.Version           // likewise
 	lost    []error               // objects that may hold later news
 }
 
 // takeSurvey is also told a time until which the log is known to have run, or zero.
 func takeSurvey(ctx context.Context, v archive.Inventory, ranUntil int64) (*survey, error) {
-	own, err := readTip(ctx, archive.Branch{Inventory: v})
+	self, branches, lost, err := v.Branches(ctx)
 	if err != nil {
 		return nil, err
 	}
-	branches, lost, err := v.Branches(ctx)
+	own, err := readTip(ctx, self)
 	if err != nil {
 		return nil, err
 	}
@@ -107,18 +108,18 @@ func takeSurvey(ctx context.Context, v archive.Inventory, ranUntil int64) (*surv
 		}
 	}
 	slices.SortStableFunc(tips, func(a, b *tip) int { return cmp.Compare(a.time(), b.time()) })
-	s := &survey{own: own, present: own.present, limits: own.limits, lost: slices.Concat(own.lost, lost)}
+	s := &survey{own: own, present: own.present, limits: own.limits, version: own.base.Roster.Version, lost: slices.Concat(own.lost, lost)}
 	var successors []*tip // whose revocations count even though their clocks say that they ran earlier
 	for _, t := range tips {
 		if t.time() <= max(own.time(), ranUntil) {
-			if t.Continues != nil {
+			if t.Continues(v.Log) {
 				successors, s.lost = append(successors, t), append(s.lost, t.lost...)
 			}
 			continue
 		}
 		s.later, s.lost = append(s.later, t), append(s.lost, t.lost...)
 		if t.base.Index != 0 {
-			s.present, s.limits = t.present, t.limits
+			s.present, s.limits, s.version = t.present, t.limits, t.base.Roster.Version
 		}
 	}
 	s.present.Revoked, err = s.mergeRevocations(ctx, slices.Concat(successors, []*tip{own}, s.later), append(tips, own))
@@ -159,10 +160,7 @@ func (s *survey) mergeRevocations(ctx context.Context, logs, family []*tip) (mer
 
 // newsIn returns a branch's revocations, without those that the surveyed log has had too, and may have lifted or renewed.
 func (s *survey) newsIn(ctx context.Context, t *tip) (statemachine.Revocations, error) {
-	news, fork := t.present.Revoked.Minus(s.own.present.Revoked), t.Fork
-	if t.Continues != nil {
-		fork = t.Continues.Shared
-	}
+	news, fork := t.present.Revoked.Minus(s.own.present.Revoked), t.SharedWith(s.own.Branch)
 	for _, at := range s.own.Snapshots[max(len(s.own.SnapshotsThrough(max(fork, 1)-1))-1, 0):] {
 		if news == (statemachine.Revocations{}) {
 			break

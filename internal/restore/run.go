@@ -152,7 +152,7 @@ func (p *Plan) rollForward(ctx context.Context, machine *statemachine.Machine, o
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return machine.RedoTerms(p.changes, slices.Concat(p.base.Held(), redone))
+	return machine.RedoTerms(p.changes, slices.Concat(p.base.Held(), redone), p.closure)
 }
 
 // readAhead is double buffering. It sends each blob's contents, which are valid until the next are received.

@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
 // Undone describes the archived records of one log that a new log will lack. The range may be empty.
@@ -25,35 +26,70 @@ type Undone struct {
 	Uncounted []error
 
 	from *tip
+	// parts are the archived pieces of the log's whole history, in order. Earlier logs hold what had expired before the fork.
+	parts []part
 }
 
-// undoneAfter counts a log's payments after a position.
-func (t *tip) undoneAfter(ctx context.Context, kept ledger.Position) (Undone, error) {
-	u := Undone{Log: t.Log, Range: archive.Range{First: kept + 1, Last: t.End()}, from: t}
-	segments, errs := t.Describe(ctx, t.Overlapping(u.Range))
-	for i, err := range errs {
-		payments := segments[i].Payments
-		if err == nil && segments[i].First <= kept {
-			payments, err = t.paymentsAfter(ctx, segments[i], kept)
-		}
-		if archive.IsLost(err) {
-			u.Uncounted = append(u.Uncounted, err)
-		} else if err != nil {
-			return u, err
-		}
-		u.Payments += payments
-	}
-	for _, hole := range archive.Holes(u.Range, t.Segments) {
-		given := fmt.Errorf("positions %d to %d are %w", hole.First, hole.Last, archive.ErrNotArchived)
-		u.Uncounted = append(u.Uncounted, cmp.Or(errors.Join(t.Losses(hole)...), given))
-	}
-	return u, nil
+// A part is the positions of one segment that belong to a log's history.
+type part struct {
+	archive.Range
+	segment archive.Range
+	in      archive.Archive
 }
 
-func (t *tip) paymentsAfter(ctx context.Context, s archive.Segment, kept ledger.Position) (count int64, err error) {
-	err = t.Scan(ctx, s.Listing(), func(block []ledger.StoredRecord) error {
+// findParts passes over a lost origin, since the positions that it would lead to are named as uncounted.
+func (u *Undone) findParts(ctx context.Context) error {
+	inherited, err := u.from.Inheritances(ctx)
+	if err != nil && !archive.IsLost(err) {
+		return err
+	}
+	for _, each := range append(inherited, archive.Inheritance{From: u.from.Inventory, Range: archive.Range{First: 1, Last: u.Last}}) {
+		for _, r := range each.From.Overlapping(each.Range) {
+			u.parts = append(u.parts, part{overlap(r, each.Range), r, each.From.Archive})
+		}
+	}
+	slices.SortFunc(u.parts, func(a, b part) int { return cmp.Compare(a.First, b.First) })
+	return nil
+}
+
+func overlap(a, b archive.Range) archive.Range {
+	return archive.Range{First: max(a.First, b.First), Last: min(a.Last, b.Last)}
+}
+
+// partsOf returns the parts of a range that are archived, and the holes between them.
+func (u *Undone) partsOf(r archive.Range) (parts []part, holes []archive.Range) {
+	var covered []archive.Range
+	for _, p := range u.parts {
+		if p.Range = overlap(p.Range, r); p.First <= p.Last {
+			parts, covered = append(parts, p), append(covered, p.Range)
+		}
+	}
+	return parts, archive.Holes(r, covered)
+}
+
+// scan passes visit the part's records, in blocks that are not empty.
+func (p part) scan(ctx context.Context, visit func([]ledger.StoredRecord) error) error {
+	s, err := p.in.Segment(ctx, p.segment)
+	if err != nil {
+		return err
+	}
+	return p.in.Scan(ctx, s.Listing(), func(block []ledger.StoredRecord) error {
+		first := block[0].Position
+		if r := overlap(p.Range, archive.Range{First: first, Last: block[len(block)-1].Position}); r.First <= r.Last {
+			return visit(block[r.First-first : r.Last-first+1])
+		}
+		return nil
+	})
+}
+
+func (p part) payments(ctx context.Context) (count int64, err error) {
+	if p.Range == p.segment {
+		s, err := p.in.Segment(ctx, p.segment)
+		return s.Payments, err
+	}
+	err = p.scan(ctx, func(block []ledger.StoredRecord) error {
 		for i := range block {
-			if r := &block[i].Record; r.Position > kept && archive.IsPayment(r) {
+			if archive.IsPayment(&block[i].Record) {
 				count++
 			}
 		}
@@ -62,10 +98,39 @@ func (t *tip) paymentsAfter(ctx context.Context, s archive.Segment, kept ledger.
 	return count, err
 }
 
-// undoneLater counts the payments of each log that ran later.
+// undoneAfter counts a log's payments after a position.
+func (t *tip) undoneAfter(ctx context.Context, kept ledger.Position) (Undone, error) {
+	u := Undone{Log: t.Log, Range: archive.Range{First: kept + 1, Last: t.End()}, from: t}
+	if err := u.findParts(ctx); err != nil {
+		return u, err
+	}
+	parts, holes := u.partsOf(u.Range)
+	payments, errs := make([]int64, len(parts)), make([]error, len(parts))
+	work.Parallel(archive.Parallelism, len(parts), func(_, i int) { payments[i], errs[i] = parts[i].payments(ctx) })
+	for i, err := range errs {
+		if archive.IsLost(err) {
+			u.Uncounted = append(u.Uncounted, err)
+		} else if err != nil {
+			return u, err
+		}
+		u.Payments += payments[i]
+	}
+	for _, hole := range holes {
+		given := fmt.Errorf("positions %d to %d are %w", hole.First, hole.Last, archive.ErrNotArchived)
+		u.Uncounted = append(u.Uncounted, cmp.Or(errors.Join(t.Losses(hole)...), given))
+	}
+	return u, nil
+}
+
+// undoneLater counts the payments of each log that ran later, whichever log first executed them.
+// It leaves out only those that the surveyed log, or a later log that is already counted, has archived too.
 func (s *survey) undoneLater(ctx context.Context) (all []Undone, _ error) {
-	for _, t := range s.later {
-		u, err := t.undoneAfter(ctx, t.Fork)
+	for i, t := range s.later {
+		var covered ledger.Position
+		for _, counted := range append([]*tip{s.own}, s.later[:i]...) {
+			covered = max(covered, min(t.SharedWith(counted.Branch), counted.End()))
+		}
+		u, err := t.undoneAfter(ctx, covered)
 		if err != nil {
 			return nil, err
 		}
@@ -85,7 +150,8 @@ func (u *Undone) Export(ctx context.Context, scratch *blob.Store, visit func(*le
 	newest := cmp.Or(u.from.snapshot, &checkpoint.Manifest{Oldest: 1})
 	// Records name accounts by their ordinals, and an account may have been opened after the newest snapshot.
 	needed := archive.Range{First: min(u.First, newest.End()), Last: u.Last}
-	if holes := archive.Holes(needed, u.from.Segments); len(holes) > 0 {
+	parts, holes := u.partsOf(needed)
+	if len(holes) > 0 {
 		return fmt.Errorf("the accounts of log %v are not known, because positions %d to %d are %w", u.Log, holes[0].First, holes[0].Last, archive.ErrNotArchived)
 	}
 	replay, err := u.from.Load(ctx, scratch, newest)
@@ -100,12 +166,8 @@ func (u *Undone) Export(ctx context.Context, scratch *blob.Store, visit func(*le
 		}
 		return u.exportBlock(replay, block, visit)
 	}
-	for _, r := range u.from.Overlapping(needed) {
-		s, err := u.from.Segment(ctx, r)
-		if err != nil {
-			return err
-		}
-		if err := u.from.Scan(ctx, s.Listing(), export); err != nil {
+	for _, p := range parts {
+		if err := p.scan(ctx, export); err != nil {
 			return err
 		}
 	}

@@ -44,7 +44,11 @@ func BeginLog(machine *statemachine.Machine, id vsr.LogID, view vsr.View, predec
 		return ErrNoLog
 	}
 	rules := statemachine.ThisRelease().At(state.Applied.Roster.Version)
-	settings := state.Settings.Continuing(predecessor, rules)
+	var forkedAt int64
+	if state.Position == predecessor.Position {
+		forkedAt = state.Applied.Time
+	}
+	settings := state.Settings.Continuing(predecessor, forkedAt, rules)
 	settings.Directory, settings.Revoked, settings.Archive.URL = onlyRemovals(present.Directory), present.Revoked, present.ArchiveURL
 	roster := state.Applied.Roster.Vacated()
 	roster.Members, roster.Standbys = present.Members, present.Standbys

@@ -35,15 +35,16 @@ func (s Settings) Predecessors() (chain []Predecessor) {
 	return chain
 }
 
-// Continuing returns the settings of a log that continues the log whose settings are s.
-func (s Settings) Continuing(old Predecessor, rules *Rules) Settings {
-	// A salvage that is run again finds its predecessor in place.
-	if rules.KeepsPredecessors && old.Log != s.Predecessor.Log {
+// Continuing returns the settings of a log that continues the log whose settings are s. See [Settings.ForkedAt].
+func (s Settings) Continuing(old Predecessor, forkedAt int64, rules *Rules) Settings {
+	if !rules.KeepsPredecessors {
+		s.earlier, s.ForkedAt = "", 0 // a restore may have undone an upgrade
+	} else if old.Log != s.Predecessor.Log { // a salvage that is run again finds its predecessor in place
 		var b []byte
 		for _, p := range s.Predecessors() {
 			b = p.append(b)
 		}
-		s.earlier = string(b)
+		s.earlier, s.ForkedAt = string(b), forkedAt
 	}
 	s.Predecessor = old
 	return s

@@ -50,6 +50,9 @@ type Settings struct {
 	Predecessor Predecessor
 	// earlier encodes the rest of [Settings.Predecessors].
 	earlier string
+	// ForkedAt is the time, in Unix nanoseconds, of the predecessor's state on which this log began.
+	// It is zero before [Rules.KeepsPredecessors], and if that state had records that the predecessor may lack.
+	ForkedAt int64
 	// Archive must be zero before cluster version 5.
 	Archive Archive
 	// hold is set by execution, whatever a change proposes.
@@ -126,7 +129,7 @@ func (s Settings) Encode() []byte {
 		b = binary.AppendUvarint(b, uint64(id))
 	}
 	// The remaining fields were added later. Each is left out if it and all that follow it are zero.
-	hasEarlier := s.earlier != ""
+	hasEarlier := s.ForkedAt != 0 || s.earlier != ""
 	hasArchive := hasEarlier || s.Archive != Archive{}
 	hasMaxHolds := hasArchive || s.MaxHolds != 0
 	hasRetainIDs := hasMaxHolds || s.RetainIDs != 0
@@ -148,6 +151,9 @@ func (s Settings) Encode() []byte {
 	}
 	if hasEarlier {
 		b = wire.AppendBytes(b, []byte(s.earlier))
+	}
+	if s.ForkedAt != 0 {
+		b = binary.AppendVarint(b, s.ForkedAt)
 	}
 	return b
 }
@@ -183,6 +189,9 @@ func DecodeSettings(b []byte) (Settings, error) {
 	}
 	if r.Len() > 0 {
 		s.earlier = string(r.Bytes())
+	}
+	if r.Len() > 0 {
+		s.ForkedAt = r.Varint()
 	}
 	if err := r.Finish(); err != nil {
 		return Settings{}, fmt.Errorf("settings: %w", err)

@@ -18,9 +18,10 @@ type Terms struct {
 	Position ledger.Position `json:"position"` // the last that was assigned before these terms took effect
 	Time     int64           `json:"time"`     // of the entry at which they did, in Unix nanoseconds
 
-	Version       vsr.Version     `json:"version"`        // of the cluster
-	Limits        []byte          `json:"limits"`         // the encoding of [Settings.Limits]
-	ClosedThrough ledger.Position `json:"closed_through"` // the segments through this position have closed their seconds
+	Version       vsr.Version     `json:"version"`                 // of the cluster
+	Limits        []byte          `json:"limits"`                  // the encoding of [Settings.Limits]
+	ClosedThrough ledger.Position `json:"closed_through"`          // the segments through this position have closed their seconds
+	ClosesSparse  bool            `json:"closes_sparse,omitempty"` // even the seconds with few ids; see [spentIDs]
 }
 
 // A Timeline is a change log of the terms, oldest first. With the records, it lets a restore reach any point between two snapshots.
@@ -28,6 +29,9 @@ type Terms struct {
 // The state's timeline has the terms in force, and every change since the last thinned record. So each replica that
 // holds a segment describes that segment alike. It is empty without [Rules.KeepsTimeline], and its elements never change.
 type Timeline []Terms
+
+// BeforeTimelines is the last cluster version without [Rules.KeepsTimeline].
+const BeforeTimelines vsr.Version = 5
 
 // maxTermsAtPosition keeps the changes between two segments within one descriptor of the archive. Any further change replaces the last.
 const maxTermsAtPosition = 4096
@@ -38,7 +42,7 @@ func (s Settings) Limits() Settings { return Settings{}.WithLimits(s) }
 // WithLimits returns s with the [Settings.Limits] of other settings.
 func (s Settings) WithLimits(other Settings) Settings {
 	other.Revoked, other.Directory, other.Archive = s.Revoked, s.Directory, s.Archive
-	other.Predecessor, other.earlier = s.Predecessor, s.earlier
+	other.Predecessor, other.earlier, other.ForkedAt = s.Predecessor, s.earlier, s.ForkedAt
 	other.hold, other.Version, other.changes = s.hold, s.Version, s.changes
 	return other
 }
@@ -59,7 +63,9 @@ func (t Timeline) last() Terms {
 
 // with returns a timeline that ends in some terms.
 func (t Timeline) with(next Terms) Timeline {
-	if last := t.last(); last.Version == next.Version && last.ClosedThrough == next.ClosedThrough && bytes.Equal(last.Limits, next.Limits) {
+	last := t.last()
+	closesAlike := last.ClosedThrough == next.ClosedThrough && last.ClosesSparse == next.ClosesSparse
+	if closesAlike && last.Version == next.Version && bytes.Equal(last.Limits, next.Limits) {
 		return t
 	}
 	if len(t.At(next.Position)) == maxTermsAtPosition {
@@ -77,6 +83,7 @@ func (s *replicatedState) noteTerms(after ledger.Position, time int64) {
 	t := s.timeline.with(Terms{
 		Position: after, Time: time, Version: s.applied.Roster.Version, Limits: s.settings.Limits().Encode(),
 		ClosedThrough: max(s.timeline.last().ClosedThrough, history.FirstRecord()-1), // a restored log holds records whose seconds are closed
+		ClosesSparse:  s.timeline.last().ClosesSparse || s.spent.forgetsIDs(),
 	})
 	s.timeline = t[min(t.countBefore(history.FirstRecord()-1), len(t)-1):]
 }
@@ -85,7 +92,11 @@ func (t Timeline) append(b []byte) []byte {
 	b = binary.AppendUvarint(b, uint64(len(t)))
 	for _, terms := range t {
 		b = wire.AppendUvarints(b, uint64(terms.Position), uint64(terms.Time), uint64(terms.Version), uint64(terms.ClosedThrough))
-		b = wire.AppendBytes(b, terms.Limits)
+		var sparse byte
+		if terms.ClosesSparse {
+			sparse = 1
+		}
+		b = append(wire.AppendBytes(b, terms.Limits), sparse)
 	}
 	return b
 }
@@ -100,7 +111,7 @@ func TimelineOf(m *checkpoint.Manifest) (t Timeline, _ error) {
 	for range in.Count(5) {
 		t = append(t, Terms{
 			Position: ledger.Position(in.Uvarint()), Time: int64(in.Uvarint()), Version: vsr.Version(in.Uvarint()),
-			ClosedThrough: ledger.Position(in.Uvarint()), Limits: slices.Clone(in.Bytes()),
+			ClosedThrough: ledger.Position(in.Uvarint()), Limits: slices.Clone(in.Bytes()), ClosesSparse: in.Byte() != 0,
 		})
 	}
 	if err := in.Err(); err != nil {

@@ -8,7 +8,7 @@
 
 **Cause.** A restore started only from a snapshot of its own log, or from the empty log.
 
-**Fix.** It may also start from an earlier log's snapshot from before the fork, and redo the records of both logs. That needs [the timeline](../restore-to-a-point.md) of cluster version 6. Older history is still refused, since its settings would be a guess. So is a point whose earlier log has been pruned up to the fork.
+**Fix.** It may also start from an earlier log's snapshot from before the fork, and redo the records of both logs. This first fix [failed after an upgrade or a pruning](archive-upgraded-log-cannot-be-restored-before-its-first-snapshot.md).
 
 **Test.** `TestANewLogIsRestoredToAPointBeforeItsFirstSnapshot` and `TestARestoreGivesTheStateAtItsPointInAnyHistory`.
 

@@ -7,7 +7,8 @@
 **How it shows.**
 
 - A restore to a point in an outage or a backlog of the bucket [lacks the changes of settings](archive-restore-undoes-settings-from-before-its-target.md) since the snapshot before that point.
-  If such a change shortened retention, ids that had expired only through that change can run.
+  If such a change shortened retention, ids that had expired only through that change can run, unless a later snapshot is archived.
+- A point before a log's first snapshot gets the nearest known limits, which the plan calls unknown.
 - A log that is salvaged before its first upload [cannot find the history of earlier logs](archive-salvage-before-a-first-upload-hides-old-history.md).
 
 **Cause.** Version 5 stores neither the position of a change nor the chain of earlier logs. Its format is released, and replicas of that release must be able to read it.

@@ -54,7 +54,7 @@ func (j *job) run(ctx context.Context, buckets *buckets, result *Message) (err e
 		result.Progress, err = j.verify(ctx, own)
 		return err
 	}
-	batch, segments, err := j.choose(own)
+	batch, segments, err := j.choose(ctx, own)
 	if err != nil {
 		return err
 	}
@@ -85,7 +85,7 @@ func withSegments(p statemachine.ArchiveProgress, segments []checkpoint.Segment)
 }
 
 // choose returns the next batch and its segments, or the zero Batch if there is nothing to do.
-func (j *job) choose(own *checkpoint.Manifest) (batch Batch, segments []checkpoint.Segment, err error) {
+func (j *job) choose(ctx context.Context, own *checkpoint.Manifest) (batch Batch, segments []checkpoint.Segment, err error) {
 	backlog := own.SealedFrom(max(j.order.Progress.Through+1, own.Oldest))
 	for bytes := int64(0); len(segments) < min(len(backlog), maxBatchSegments) && bytes < maxBatchBytes; {
 		next := backlog[len(segments)]
@@ -95,7 +95,7 @@ func (j *job) choose(own *checkpoint.Manifest) (batch Batch, segments []checkpoi
 	batch.Hurried = len(segments) < len(backlog)
 	after := withSegments(j.order.Progress, segments)
 	settings, err := statemachine.DecodeSettings(own.Settings)
-	if !batch.Hurried && j.config.snapshotDue(&after, own.Base, settings.Version) {
+	if !batch.Hurried && (j.config.snapshotDue(&after, own.Base, settings.Version) || j.membersHaveChanged(ctx, own.Base)) {
 		batch.Manifest = j.checkpoint.Manifest
 	}
 	return batch, segments, err
@@ -254,12 +254,18 @@ func (j *job) publishSegments(ctx context.Context, own *checkpoint.Manifest, seg
 	if err := cmp.Or(settingsErr, timelineErr); err != nil {
 		return err
 	}
-	if j.accessHasChanged(ctx, settings) {
+	if j.accessHasChanged(ctx, settings) || j.membersHaveChanged(ctx, own.Base) {
 		if err := j.archive.PublishAccess(ctx, own); err != nil {
 			return err
 		}
 	}
 	return j.archive.PublishSegments(ctx, segments, j.streams(j.order.Batch), timeline...)
+}
+
+// membersHaveChanged reports whether the previous snapshot lacks a change of members or standbys.
+// Only the bucket has that snapshot's roster, so on a quiet log it is the periodic audit that notices.
+func (j *job) membersHaveChanged(ctx context.Context, now vsr.Base) bool {
+	return now.RosterAt.Index > j.order.Progress.Snapshot.Entry && now.Roster.Epoch != j.previousSnapshot(ctx).Base.Roster.Epoch
 }
 
 // accessHasChanged reports whether the previous snapshot lacks some revocations or addresses.

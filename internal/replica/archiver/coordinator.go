@@ -84,7 +84,8 @@ func (c *coordinator) proceed() {
 // sealQuietLog bounds the archive's lag on a log whose checkpoints are far apart.
 func (c *coordinator) sealQuietLog() {
 	stored := c.host.Stored()
-	if stored.Checkpoint.Last >= stored.Position || stored.CheckpointBegun != c.sealed {
+	covered := stored.Checkpoint.Last >= stored.Position && stored.Checkpoint.Base.Roster.Epoch == stored.Applied.Roster.Epoch
+	if covered || stored.CheckpointBegun != c.sealed {
 		c.sealedAt, c.sealed = c.host.Now(), stored.CheckpointBegun
 	} else if c.host.Now()-c.sealedAt >= c.config.CheckpointAfter {
 		c.sealedAt = c.host.Now()

@@ -7,7 +7,7 @@ func init() {
 	}
 	mutants = append(mutants,
 		restore("restore-reopens-closed-seconds", "InAnyHistory",
-			patch{"statemachine/timeline_redo.go", `return s.timeline.last().ClosedThrough`, `return 0`}),
+			patch{"statemachine/timeline_redo.go", `after, now.ClosedThrough)`, `after, 0)`}),
 		restore("restore-of-version-5-reopens-closed-seconds", "ExpiredBetweenSnapshots",
 			patch{"statemachine/timeline_redo.go", `through = each.End() - 1`, `through = 0`}),
 		restore("thinning-after-a-restore-reopens-closed-seconds", "InAnyHistory",
@@ -25,6 +25,6 @@ func init() {
 		restore("drill-revives-an-old-token", "NeitherRevives",
 			patch{"restore/present.go", `news = news.Minus(had)`, `_ = had`}),
 		restore("new-log-forgets-earlier-logs", "NeverArchived",
-			patch{"statemachine/predecessors.go", `s.earlier = string(b)`, `_ = b`}),
+			patch{"statemachine/predecessors.go", `= string(b), forkedAt`, `= string(b[:0]), forkedAt`}),
 	)
 }
