@@ -60,7 +60,8 @@ func overlap(a, b archive.Range) archive.Range {
 func (u *Undone) partsOf(r archive.Range) (parts []part, holes []archive.Range) {
 	var covered []archive.Range
 	for _, p := range u.parts {
-		if p.Range = overlap(p.Range, r); p.First <= p.Last {
+		p.Range = overlap(p.Range, r)
+		if p.First <= p.Last {
 			parts, covered = append(parts, p), append(covered, p.Range)
 		}
 	}
