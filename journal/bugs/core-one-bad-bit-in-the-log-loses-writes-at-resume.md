@@ -23,4 +23,6 @@ The first version also took the uncommitted entries that an installed checkpoint
 if the other holders are absent. `TestDamageInTheLastWriteCostsTheHistory` is expected to fail. Taking every torn write for damage would stall a cluster after an ordinary power cut,
 and a second sync before each acknowledgement would double the disk's share of every commit.
 
+The same holds for damage that erases every trace of the later writes. [Two other gaps](core-damage-before-the-last-write-still-passes-for-a-torn-write.md) have been closed.
+
 Nothing joins the stranded entries of several disks into one log. That would need a new step in the roll call.

@@ -35,6 +35,13 @@ func mix(x uint64) uint64 {
 	return x ^ x>>31
 }
 
+// unmix is the inverse of mix.
+func unmix(x uint64) uint64 {
+	x = (x ^ x>>31 ^ x>>62) * 0x319642b2d24d8ec3
+	x = (x ^ x>>27 ^ x>>54) * 0x96de1b173f119089
+	return x ^ x>>30 ^ x>>60
+}
+
 // tag returns the marker that starts each frame in the file with this number. Its first byte is not
 // zero, so a search passes over zeros at full speed.
 func tag(number uint64) uint64 { return mix(number)<<8 | 0xd7 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
@@ -12,8 +13,9 @@ import (
 )
 
 // A frame is stranded if it is intact, but lies past a hole in the log. A power cut can leave a hole only in the
-// last write, which was never acknowledged. The first entry of every write attaches to the log. So if that entry is
-// stranded, an earlier write has been damaged since its sync, and the disk has forgotten what it may have acknowledged.
+// last write, which was never acknowledged. So if the write with the hole is known to have been synced, the disk has
+// forgotten what it may have acknowledged. A write was synced if a start has recovered it, or if a later write began.
+// A later write shows by its first frame or by its mark, either of which may survive without the other.
 
 const (
 	// writeMarkBytes is the size of the mark that follows the last frame of each write. Earlier releases skip it as padding.
@@ -22,14 +24,48 @@ const (
 	strandedSuffix = ".stranded"
 )
 
-// strandedFrames describes the frames that did not attach, since the last frame that did.
-type strandedFrames struct {
-	stranded      int  // their number
-	strandedFile  bool // one is the first of its file
-	strandedWrite bool // one lies past a hole, and is known to be the first of its write
-	// replacedBranch says that they follow no hole, but an entry that the checkpoint has replaced.
+// remains describes what the files hold after the last frame that attached to the log.
+type remains struct {
+	stranded     int  // the number of intact frames
+	strandedFile bool // one of those frames is the first of its file
+	marks        int  // the number of write marks, each of which ends a write that the log lacks in whole or in part
+	synced       bool // some write that the log lacks is known to have been synced
+	// replacedBranch says that the frames follow no hole, but an entry that the checkpoint has replaced.
 	// A crash came between the checkpoint's install and the reset of the log.
 	replacedBranch bool
+}
+
+// lostSyncedWrite reports whether the log provably ends before a synced write does.
+func (r remains) lostSyncedWrite() bool { return r.synced && !r.replacedBranch }
+
+// examineRest looks for proof of a synced write in the part of a file that adds nothing to the log.
+// data is the whole file, and end is where its last attached frame ends, or its start if no frame attached.
+func (r *replay) examineRest(data []byte, end filePosition) {
+	if end.number == r.recovered.number && end.offset < r.recovered.offset {
+		r.synced = true
+	}
+	var rest, nextWrite int64
+	if end.offset > 0 { // skip the mark of a write that is whole
+		rest = end.offset + frameAlignment
+		nextWrite = vfs.RoundUp(rest)
+	}
+	for start := range markedWrites(data, end.number, rest) {
+		r.marks++
+		r.synced = r.synced || r.marks > 1 || start > nextWrite
+	}
+}
+
+// markedWrites yields where each write began whose mark lies at or after an offset, which must be aligned as a frame is.
+func markedWrites(data []byte, number uint64, from int64) iter.Seq[int64] {
+	return func(yield func(int64) bool) {
+		origin := unmix(binary.LittleEndian.Uint64(writeMark(number, 0)))
+		for at := from; at+writeMarkBytes <= int64(len(data)); at += frameAlignment {
+			start := unmix(binary.LittleEndian.Uint64(data[at:])) - origin
+			if start < uint64(at) && start%vfs.BlockSize == 0 && !yield(int64(start)) {
+				return
+			}
+		}
+	}
 }
 
 // writeMark says at which offset, of the file with this number, a write began.

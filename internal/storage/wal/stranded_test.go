@@ -28,10 +28,22 @@ func damagedAt(t *testing.T, i int) (*memfs.FS, []*vsr.Entry) {
 	disk, entries := memfs.New(), chain(vsr.Point{View: 1}, 12, 100)
 	l, err := writeInPairs(disk, entries)
 	check(t, err)
-	p := l.locations[i]
-	flip(t, disk, p.file.name, p.offset+int64(p.size))
-	check(t, p.file.Sync())
-	return disk.Clone(), entries
+	return withBadBits(t, disk, l.locations[i]), entries
+}
+
+// withBadBits flips one bit in each of these entries, and returns a copy of the disk.
+func withBadBits(t *testing.T, disk *memfs.FS, damaged ...location) *memfs.FS {
+	for _, p := range damaged {
+		flip(t, disk, p.file.name, p.offset+int64(p.size))
+		check(t, p.file.Sync())
+	}
+	return disk.Clone()
+}
+
+// claimsHistoryWithout damages these entries, and reports whether the next start claims history.
+func claimsHistoryWithout(t *testing.T, disk *memfs.FS, damaged ...location) bool {
+	_, found := open(t, withBadBits(t, disk, damaged...), vsr.Base{}, 0)
+	return found.EverSeated
 }
 
 // keptStranded returns the contents of all files of stranded entries.
@@ -119,5 +131,46 @@ func TestStrandedEntriesAreKeptUntilTheDiskIsSeatedAgain(t *testing.T) {
 	}
 	if kept := keptStranded(t, disk); len(kept) > 0 {
 		t.Errorf("%d bytes have not been recycled", len(kept))
+	}
+}
+
+// A start syncs the log that it finds, so no later power cut can tear even the last write.
+func TestDamageToWhatAStartHasFoundCostsTheHistory(t *testing.T) {
+	for i := range 12 {
+		disk := memfs.New()
+		_, err := writeInPairs(disk, chain(vsr.Point{View: 1}, 12, 100))
+		check(t, err)
+		disk = disk.Clone()
+		l, _ := open(t, disk, vsr.Base{}, 0)
+		if claimsHistoryWithout(t, disk, l.locations[i]) {
+			t.Errorf("the disk claims history without entry %d", i+1)
+		}
+	}
+}
+
+func TestDamageToSeveralLastWritesCostsTheHistory(t *testing.T) {
+	entries := chain(vsr.Point{View: 1}, 12, 100)
+	for count := 4; count <= len(entries); count += 2 {
+		for first := range count - 2 {
+			disk := memfs.New()
+			l, err := writeInPairs(disk, entries[:count])
+			check(t, err)
+			if claimsHistoryWithout(t, disk, l.locations[first:]...) {
+				t.Errorf("the disk claims history without entries %d to %d", first+1, count)
+			}
+		}
+	}
+}
+
+func TestABlankedWriteBeforeATornOneCostsTheHistory(t *testing.T) {
+	for _, count := range []int{4, 6} {
+		disk := memfs.New()
+		l, err := writeInPairs(disk, chain(vsr.Point{View: 1}, count, 100))
+		check(t, err)
+		_, err = l.current.WriteAt(vfs.Aligned(vfs.BlockSize), l.locations[count-4].offset)
+		check(t, err)
+		if claimsHistoryWithout(t, disk, l.locations[count-2]) {
+			t.Errorf("the disk claims history without entry %d", count-3)
+		}
 	}
 }
