@@ -14,8 +14,10 @@ func init() {
 			patch{"statemachine/archive.go", `next.Serial == a.Progress.Serial+1`, `true`}),
 		archiver("archive-is-scattered", "OwnDirectory",
 			patch{"replica/archiver/batch.go", `origin.Mark != mark`, `origin.Mark == 0`}),
-		archiver("overlapping-branch-is-archived", "AnotherBranch",
-			patch{"archive/write.go", `other != s.Range &&`, `false &&`}),
+		mutant{
+			name: "overlapping-branch-is-archived", tests: []string{"./internal/archive", "-run=OverlapsAnotherBranch"},
+			patches: []patch{{"archive/write.go", `other != s.Range &&`, `false &&`}},
+		},
 		archiver("pruning-takes-retained-segments", "Pruning",
 			patch{"archive/prune.go", `spared[s.Ref] = true`, `spared[s.Ref] = false`}),
 		archiver("pruning-takes-a-day-that-is-kept", "RacesASnapshot",
