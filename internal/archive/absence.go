@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
 	"github.com/ledgerlog/ledgerlog/internal/order"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 )
 
 // History that the bucket lacks counts as given up only where a gap says so. Two rules say who must have that gap:
@@ -34,6 +35,42 @@ func (a Archive) lossesOf(holes []Range) (losses []Loss) {
 		losses = append(losses, Loss{a, hole})
 	}
 	return losses
+}
+
+// impliedGap returns the positions at the archive's end, from one on, that expired unarchived and have no gap's object.
+// Builds before cluster version 6 wrote that object only with the next segment. So a snapshot that retains
+// no record shows no more to have been archived than the progress in that snapshot's own settings.
+func (v Inventory) impliedGap(ctx context.Context, first order.Position) ([]Range, error) {
+	if n := len(v.Segments); n > 0 {
+		first = max(first, v.Segments[n-1].Last+1)
+	}
+	for _, end := range v.batches {
+		if end.Entry == 0 {
+			first = max(first, end.Position+1)
+		}
+	}
+	unexplained := func() []Range { return Holes(Range{first, v.End()}, v.Gaps) }
+	for i, at := range slices.Backward(v.Snapshots) {
+		if at.Position < first || len(unexplained()) == 0 {
+			break
+		}
+		if i > 0 && v.Snapshots[i-1].Position == at.Position {
+			continue // the first snapshot at a position retains the most
+		}
+		_, m, err := v.ManifestAt(ctx, at)
+		if IsLost(err) || err == nil && m.Oldest <= at.Position {
+			first = at.Position + 1
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		settings, err := statemachine.DecodeSettings(m.Settings)
+		if err != nil {
+			return nil, err
+		}
+		first = max(first, settings.Archive.Progress.Through+1)
+	}
+	return unexplained(), nil
 }
 
 // CheckGivenUp is given positions for which [Archive.SegmentFrom] finds no segment. It returns nil if none of them is lost, and otherwise

@@ -26,6 +26,7 @@ type Inventory struct {
 
 	batches []Moment       // the ends of batches
 	reached order.Position // the last that is known to have been archived
+	implied []Range        // those of Gaps that have no object; see [Inventory.impliedGap]
 }
 
 // TakeInventory lists the archive. It may run beside an upload: it lists the kinds of descriptor
@@ -49,7 +50,11 @@ func (a Archive) inventoryFrom(ctx context.Context, p order.Position) (v Invento
 	for _, end := range v.batches {
 		v.Expect(end)
 	}
-	v.Gaps, err = a.listRanges(ctx, gapsDir, p, math.MaxInt)
+	if v.Gaps, err = a.listRanges(ctx, gapsDir, p, math.MaxInt); err != nil {
+		return v, err
+	}
+	v.implied, err = v.impliedGap(ctx, max(p, 1))
+	v.Gaps = append(v.Gaps, v.implied...)
 	return v, err
 }
 

@@ -114,7 +114,9 @@ func (w *verifier) steps() []step {
 func (w *verifier) checkMarkers(ctx context.Context) error {
 	var names []string
 	for _, gap := range w.Gaps {
-		names = append(names, w.gapName(gap))
+		if !slices.Contains(w.implied, gap) {
+			names = append(names, w.gapName(gap))
+		}
 	}
 	for _, end := range w.batches {
 		names = append(names, w.momentName(batchesDir, end))

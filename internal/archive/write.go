@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
@@ -187,14 +186,23 @@ func (a Archive) RecordEnd(ctx context.Context, through order.Position) error {
 }
 
 // PublishGap records that the positions between two others have expired, apart from any at the start that are archived.
+// It first writes any gap that the archive's end only implies, since that end is about to move.
 func (a Archive) PublishGap(ctx context.Context, after, before order.Position) error {
-	published, err := a.Ranges(ctx, after+1, math.MaxInt)
-	for _, r := range published {
-		if r.First < before {
-			after = r.Last
+	found, err := a.TakeInventory(ctx)
+	if err != nil {
+		return err
+	}
+	for _, gap := range found.implied {
+		if err := publish(ctx, a, a.gapName(gap), gap); err != nil {
+			return err
 		}
 	}
-	if err != nil || after+1 >= before {
+	for _, r := range found.Segments {
+		if r.First < before {
+			after = max(after, r.Last)
+		}
+	}
+	if after+1 >= before {
 		return err
 	}
 	gap := Range{after + 1, before - 1}
