@@ -112,8 +112,7 @@ func (a Archive) inheritedLosses(ctx context.Context, absent Range) (losses []Lo
 		if err != nil {
 			return nil, err
 		}
-		// A segment that a restore has cut in two is not lost, although the heir cannot use it.
-		given := append(from.Overlapping(Range{predecessor.Shared + 1, predecessor.Shared + 1}), from.Gaps...)
+		given := append(from.cutAt(predecessor.Shared), from.Gaps...)
 		last := min(absent.Last, predecessor.Shared)
 		lost := Holes(Range{absent.First, min(last, from.End())}, given)
 		lost = append(lost, Holes(Range{absent.First, min(last, inherits)}, explained, given, lost)...)

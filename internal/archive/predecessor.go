@@ -75,11 +75,17 @@ func (v Inventory) Inheritances(ctx context.Context) (inherited []Inheritance, _
 		if err != nil {
 			return nil, err
 		}
-		for _, r := range Holes(Range{1, min(predecessor.Shared, from.End())}, covered, from.Gaps) {
+		for _, r := range Holes(Range{1, min(predecessor.Shared, from.End())}, covered, from.Gaps, from.cutAt(predecessor.Shared)) {
 			inherited, covered = append(inherited, Inheritance{from, r}), append(covered, r)
 		}
 	}
 	return inherited, chainErr
+}
+
+// cutAt returns the segment, if any, that follows the last position shared with an heir. A restore may
+// have cut that segment in two. Its shared part is then not lost, although the heir cannot use it.
+func (v Inventory) cutAt(shared order.Position) []Range {
+	return v.Overlapping(Range{shared + 1, shared + 1})
 }
 
 // Inheritable returns the last position of a new log that the archives of its predecessors account for, or zero.
