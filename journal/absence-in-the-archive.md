@@ -19,7 +19,7 @@ None of this changes an entry's format or its execution, so it holds at cluster 
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
-| What a batch checks | The archive's end. Before a snapshot, also each retained descriptor, and the last byte of each blob. | Only the previous batch's marker: one lost blob would still spoil every later snapshot. Listing the blobs: that grows with the years archived, not with what is retained. Reading them whole: terabytes an hour. |
+| What a batch checks | The archive's end. Before a snapshot, also each retained descriptor, the last byte of the newest 1,000 blobs, and a listing for the rest. | Only the previous batch's marker: one lost blob would still spoil every later snapshot. A request for each blob, the first choice: a quiet log seals 525,000 segments a year. Reading them whole: terabytes an hour. |
 | What follows a loss | A lower progress | Failing until an operator repairs: the missing history would expire meanwhile. Mending within the task: expiry would race that too, and it would be a second path for writing. |
 | Where a repair remembers the old end | A marker in the bucket | A field in the settings, which version 5 and `verify --from` would lack. |
 | An earlier log that is absent | Lost, as far as the origin says that it was there | Always lost: a restored log that an operator moves to a new bucket would never verify. |
@@ -28,7 +28,7 @@ None of this changes an entry's format or its execution, so it holds at cluster 
 
 - History can expire between a loss and the audit that finds it: up to a minute for the archive's end, and until the next snapshot for an object in its middle.
 - A bucket without the right origin stops archiving, but does not lower the progress, because one replica's lost mount looks the same. Until `archive repair`, history that was archived still expires.
-- The audit does not see changed bytes in an old blob. `archive verify` does.
+- The audit does not see changed or missing bytes in an old blob. `archive verify` does.
 - If the bucket goes back again between a repair and that repair's first batch, the marker is lost, and a gap may cover the loss.
 - After a lower progress, new history waits until all that follows the loss has been read again.
-- The audit's time was not measured at scale. Two terabytes are about 32,000 requests, sixteen at a time.
+- The audit's time was not measured at scale. It lists 1,000 blobs a request, over all the years archived.

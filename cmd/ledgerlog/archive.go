@@ -166,10 +166,11 @@ func (s *clusterArchive) openWith(ctx context.Context, c *client.Client) (archiv
 		found.Expect(archive.Moment{Position: order.Position(o.Archive.Through)})
 		found.Expect(archive.Moment{Position: order.Position(o.Archive.SnapshotPosition), Entry: vsr.Index(o.Archive.SnapshotEntry)})
 		s.endConfirmed = true
-		err = found.CheckAdoptable(ctx, order.Position(o.Archive.Through), order.Position(o.Position))
+		verified := order.Position(max(o.Archive.Through, o.Archive.OwnThrough))
+		err = found.CheckAdoptable(ctx, verified, order.Position(o.Position))
 		if errors.Is(err, archive.ErrForked) { // the cluster may have moved on during the listing
 			end := max(o.Position, fetchOverview(ctx, c, s.Timeout).Position)
-			err = found.CheckAdoptable(ctx, order.Position(o.Archive.Through), order.Position(end))
+			err = found.CheckAdoptable(ctx, verified, order.Position(end))
 		}
 	}
 	return found, err

@@ -13,11 +13,12 @@ import (
 // whatever lies beyond its progress is either its own unfinished batch, or another branch's. Only a comparison tells,
 // and none is possible once that history has expired. So a branch that finds a foreign segment records a dispute,
 // and never moves its progress past that segment. The branch that wrote the segment is past it, and goes on.
+// That branch remembers having been past it when its progress is reset: see statemachine.Archive.VerifiedIn.
 
 const disputesDir = "disputes"
 
 // maxCompared is how many segments one comparison covers. That is one page of a listing, and far more than a batch.
-const maxCompared = 1000
+const maxCompared = ListingPage
 
 // CompareBranch returns an error unless all that the archive holds beyond a verified position is part of a checkpoint's history.
 func (a Archive) CompareBranch(ctx context.Context, own *checkpoint.Manifest, verified order.Position) error {

@@ -21,6 +21,8 @@ type Archive struct {
 	SkipThrough ledger.Position
 	// Progress is changed by entries of [vsr.KindArchive], whatever a change of settings proposes.
 	Progress ArchiveProgress
+	// former is zero before [Rules.KeepsFormerArchives].
+	former formerArchives
 }
 
 // ArchiveProgress says what one replica has uploaded and another has read back. It is also the body of an

@@ -129,7 +129,9 @@ func (s Settings) Encode() []byte {
 		b = binary.AppendUvarint(b, uint64(id))
 	}
 	// The remaining fields were added later. Each is left out if it and all that follow it are zero.
-	hasEarlier := s.ForkedAt != 0 || s.earlier != ""
+	hasFormer := s.Archive.former != formerArchives{}
+	hasForkedAt := hasFormer || s.ForkedAt != 0
+	hasEarlier := hasForkedAt || s.earlier != ""
 	hasArchive := hasEarlier || s.Archive != Archive{}
 	hasMaxHolds := hasArchive || s.MaxHolds != 0
 	hasRetainIDs := hasMaxHolds || s.RetainIDs != 0
@@ -152,8 +154,11 @@ func (s Settings) Encode() []byte {
 	if hasEarlier {
 		b = wire.AppendBytes(b, []byte(s.earlier))
 	}
-	if s.ForkedAt != 0 {
+	if hasForkedAt {
 		b = binary.AppendVarint(b, s.ForkedAt)
+	}
+	if hasFormer {
+		b = s.Archive.former.append(b)
 	}
 	return b
 }
@@ -192,6 +197,9 @@ func DecodeSettings(b []byte) (Settings, error) {
 	}
 	if r.Len() > 0 {
 		s.ForkedAt = r.Varint()
+	}
+	if r.Len() > 0 {
+		s.Archive.former = readFormerArchives(r)
 	}
 	if err := r.Finish(); err != nil {
 		return Settings{}, fmt.Errorf("settings: %w", err)

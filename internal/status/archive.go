@@ -13,6 +13,8 @@ type Archive struct {
 	URL         string `json:"url"`          // which never holds credentials
 	Through     uint64 `json:"through"`      // the last position that is uploaded and verified
 	SkipThrough uint64 `json:"skip_through"` // the last position that may expire unarchived
+	// OwnThrough is the furthest that Through is known to have been. It is the greater of the two during a repair.
+	OwnThrough uint64 `json:"own_through,omitempty"`
 	// Restorable says that the archive has a snapshot, which every restore needs.
 	Restorable       bool   `json:"restorable"`
 	SnapshotPosition uint64 `json:"snapshot_position"` // of the latest snapshot

@@ -51,7 +51,7 @@ func (j *job) checkBranch(ctx context.Context, own *checkpoint.Manifest) error {
 	if own.End() <= p.Through || own.Base.Index < p.Snapshot.Entry {
 		return nil // this replica's checkpoint is behind the progress, so it can neither tell nor move that progress
 	}
-	if err := j.archive.CheckUndisputed(ctx, p.Through, own.FirstRecord()); err != nil {
+	if err := j.archive.CheckUndisputed(ctx, j.settings.Archive.VerifiedIn(p.Mark), own.FirstRecord()); err != nil {
 		return err
 	}
 	return j.archive.CompareBranch(ctx, own, p.Through)
@@ -96,14 +96,23 @@ func (j *job) holdsSnapshot(ctx context.Context, thorough bool) (bool, error) {
 	return missing == 0, err
 }
 
-// firstMissingBlob returns the position of the first segment whose blob is absent or too short, or zero.
+// firstMissingBlob returns the position of the first segment whose blob is absent, or zero. It asks for the newest
+// blobs one by one, which also finds those that are too short. A listing covers the rest.
 func (j *job) firstMissingBlob(ctx context.Context, segments []checkpoint.Segment) (order.Position, error) {
+	older := max(len(segments)-archive.ListingPage, 0)
+	unlisted, err := j.archive.Unlisted(ctx, segments[:older])
+	if err != nil {
+		return 0, err
+	}
+	segments = append(unlisted, segments[older:]...)
 	errs := make([]error, len(segments))
 	requests := 1
 	if j.config.Streams > 1 {
 		requests = archive.Parallelism // each moves one byte
 	}
-	work.Parallel(requests, len(segments), func(_, i int) { errs[i] = j.archive.CheckBlobExists(ctx, segments[i].Ref) })
+	work.Parallel(requests, len(segments), func(_, i int) {
+		errs[i] = retry(ctx, func() error { return j.archive.CheckBlobExists(ctx, segments[i].Ref) })
+	})
 	for i, err := range errs {
 		if archive.IsLost(err) {
 			return segments[i].First, nil

@@ -69,3 +69,29 @@ func TestASkipDuringAnOutageDoesNotAdoptAnotherBranch(t *testing.T) {
 		t.Error("the archive goes on, with the other branch's segments in the skipped range")
 	}
 }
+
+func TestOnlyTheOwnerGetsPastADisputeOnceTheArchiveIsOnAgain(t *testing.T) {
+	late, owner := branches(t)
+	late.pay(60)
+	if err := late.catchUp(); !errors.Is(err, archive.ErrForked) {
+		t.Fatalf("the second branch gets %v", err)
+	}
+	owner.pay(50)
+	owner.backUp()
+	for f, want := range map[*fixture]error{late: archive.ErrForked, owner: nil} {
+		f.skipAll()
+		f.configure(func(a *statemachine.Archive) { a.RememberProgress(); a.URL = "" })
+		state := f.machine.State()
+		origin, err := f.inventory().Origin(t.Context())
+		f.must(err)
+		if err := f.inventory().CheckAdoptable(t.Context(), state.Settings.Archive.VerifiedIn(origin.Mark), state.Position); !errors.Is(err, want) {
+			t.Errorf("turning the archive on gets %v, want %v", err, want)
+		}
+		f.configure(func(a *statemachine.Archive) { a.RememberProgress(); a.URL = "test:" })
+	}
+	owner.pay(1)
+	owner.backUp()
+	if problems := owner.problems(); len(problems) > 0 {
+		t.Errorf("the owner's archive has %v", problems)
+	}
+}

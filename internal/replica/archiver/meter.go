@@ -64,8 +64,11 @@ func (m *meter) Read(ctx context.Context, name string, offset, length int64) (io
 	return meteredBody{body, ctx, m}, nil
 }
 
-func (m *meter) List(ctx context.Context, dir, after string, limit int) ([]string, error) {
-	names, err := m.Bucket.List(ctx, dir, after, limit)
+func (m *meter) List(ctx context.Context, dir, after string, limit int) (names []string, err error) {
+	err = retry(ctx, func() error {
+		names, err = m.Bucket.List(ctx, dir, after, limit)
+		return err
+	})
 	m.done.Add(int64(len(names))) // so that a long listing does not look like a stall
 	return names, err
 }

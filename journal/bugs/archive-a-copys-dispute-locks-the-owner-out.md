@@ -1,0 +1,18 @@
+# After a test copy had recorded a dispute, a cluster was refused its own sound archive
+
+**Status: fixed.**
+
+**How it showed.** An independent check of the archive let a test copy dispute a segment of the real cluster. It then turned the real cluster's archive off and on, or moved that archive to another URL.
+`set archive` said that the archive held another branch, and expired history became unreadable.
+
+**Cause.** A dispute binds every branch that has not verified the disputed segment. Only the progress said what a branch had verified, and a new URL or a repair resets the progress.
+
+**Fix.** From cluster version 6, the settings remember how far the log had verified each of its last 16 archives, by the mark in the archive's origin. `set archive`, repairs, audits, verification and pruning all judge a dispute by that position.
+Before version 6 is finalised, only a direct move to another URL is recognised.
+
+Comparing a later segment or snapshot was rejected, because none may be retained. So was a claim in the bucket, because an archive is often turned off while its bucket is down.
+Copies of a bucket share its mark. If another branch has written to a stale copy, and the owner then moves there, that is one more way into [the open part of an earlier bug](archive-another-branch-is-served-and-verified.md).
+
+**Test.** `TestOnlyTheOwnerGetsPastADisputeOnceTheArchiveIsOnAgain` in `internal/replica/archiver`.
+
+**Cost.** The settings grow by about 50 bytes once an archive has been left or repaired.
