@@ -22,14 +22,14 @@ type reader struct {
 	span         *span // since the latest cut, if this reader serves the auditor
 }
 
-// readOn reads up to last, unless a whole period brings nothing. A log with an archive has any length, so the total has no limit.
+// readOn reads up to last within one period. A log with an archive has any length, so it gets further periods until one brings nothing.
 func (l *load) readOn(r *reader, last uint64, period time.Duration) error {
 	for {
 		ctx, cancel := context.WithTimeout(context.Background(), period)
 		from := r.next
 		err := l.read(ctx, r, last)
 		cancel()
-		if r.next > last || r.next == from {
+		if r.next > last || r.next == from || !l.Archived {
 			return err
 		}
 	}

@@ -10,6 +10,6 @@
 
 The breaker stays off. It backs off exponentially, so large writes can stay refused after the stall's cause has gone, which `TestLargeBatchesAreAnsweredSoonAfterAStallOfLargeBatches` forbids. Its tests, which demand that the log stops growing, stay at version 4.
 
-**Tests.** `TestAWriteRunsOnceHoweverLongItGoesUnanswered` now demands that the record is still retained. `TestAnIdleLogAgesAgainOnceItsWritesAreConfirmed` and `TestTheLogDoesNotAgeWhileThePrimaryCannotFinishARepair` run at the newest version too.
+**Tests.** `TestAWritesRecordOutlastsTheStallThatLeavesItUnanswered` demands that the record is still retained. `TestAnIdleLogAgesAgainOnceItsWritesAreConfirmed` and `TestTheLogDoesNotAgeWhileThePrimaryCannotFinishARepair` run at the newest version too.
 
 **Cost.** Writes that commit during a stall may take history beyond `retain_size` until ten seconds after the stall.

@@ -30,6 +30,7 @@ type Books struct {
 	outOfTurnAt  int64       // the time of those expiries
 	cutTime      int64       // of the latest cut
 	cutRows      int         // its accounts and holds
+	cutsAtOnce   int         // the cuts that were made at cutTime
 
 	extraLegs     int // of the open holds, besides the first of each
 	mostExtraLegs int // since the latest cut
@@ -55,7 +56,12 @@ type Terms struct {
 	Admin                 bool   // the writer has the admin role
 	MaxAccounts, MaxHolds int    // zero is no limit
 	Oldest                uint64 // records before this position may have expired
+	Version               int    // of the cluster; zero allows the results of any version
 }
+
+// Cluster version 6 bounds net changes and the cuts of one entry, counts legs toward the pause between cuts, and lets a resolve hasten an expiry.
+func (t Terms) isFromVersion6() bool    { return t.Version >= 6 }
+func (t Terms) mayBeFromVersion6() bool { return t.Version == 0 || t.isFromVersion6() }
 
 // New returns the books of an empty ledger.
 func New() *Books {
@@ -64,7 +70,7 @@ func New() *Books {
 
 // Enter judges the log's next record, and makes its changes. After an error the books are as if the record had been declined.
 func (b *Books) Enter(r *Record, terms Terms) error {
-	if err := b.checkTurn(r); err != nil {
+	if err := b.checkTurn(r, terms); err != nil {
 		return fmt.Errorf("record %d: %w", r.Position, err)
 	}
 	if allowed := b.Results(r, terms); !slices.Contains(allowed, r.Result) {
@@ -95,7 +101,7 @@ func (b *Books) Enter(r *Record, terms Terms) error {
 const expiryLimit = 5 * time.Second
 
 // checkTurn checks that the cluster writes its own records when they are due, and only then.
-func (b *Books) checkTurn(r *Record) error {
+func (b *Books) checkTurn(r *Record, terms Terms) error {
 	resolve := b.unmarked
 	b.unmarked = nil
 	if (resolve != nil) != (r.Kind == HoldEnd) || resolve != nil && (r.ID != resolve.Hold || r.Position != resolve.Position+1) {
@@ -109,8 +115,10 @@ func (b *Books) checkTurn(r *Record) error {
 	if r.Kind == Resolve {
 		delete(b.outOfTurn, r.Hold)
 	}
-	switch h := b.open[r.ID]; {
-	case r.Kind == Expiry && h != nil && h.Expires <= r.Time && b.queue[0] != h:
+	h := b.open[r.ID]
+	dueBehindAnother := h != nil && h.Expires <= r.Time && b.queue[0] != h
+	switch {
+	case r.Kind == Expiry && dueBehindAnother && terms.mayBeFromVersion6():
 		b.outOfTurn[r.ID], b.outOfTurnAt = true, r.Time
 	case r.Kind == Expiry && (!due || b.queue[0].ID != r.ID):
 		return fmt.Errorf("hold %x expires, but is not the first open hold whose time has passed", r.ID)
@@ -138,6 +146,10 @@ func (b *Books) apply(r *Record) {
 		set(&a.DebitsBlocked, r.DebitsBlocked)
 		set(&a.CreditsBlocked, r.CreditsBlocked)
 	case r.Kind == Cut:
+		if r.Time != b.cutTime {
+			b.cutsAtOnce = 0
+		}
+		b.cutsAtOnce++
 		b.cutTime, b.cutRows = r.Time, len(b.opened)+len(b.open)
 		b.mostExtraLegs = b.extraLegs
 	case r.Expires != 0:

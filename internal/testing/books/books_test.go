@@ -69,11 +69,13 @@ func day() (log []Record) {
 }
 
 // replay returns the position of the first record that breaks a rule, or zero.
-func replay(log []Record) (*Books, uint64) {
+func replay(log []Record) (*Books, uint64) { return replayAt(0, log) }
+
+func replayAt(version int, log []Record) (*Books, uint64) {
 	b := New()
 	for i := range log {
 		log[i].Position = uint64(i + 1)
-		if b.Enter(&log[i], Terms{MaxAccounts: 3, MaxHolds: 3}) != nil {
+		if b.Enter(&log[i], Terms{MaxAccounts: 3, MaxHolds: 3, Version: version}) != nil {
 			return b, log[i].Position
 		}
 	}
@@ -104,6 +106,33 @@ func TestEveryOtherResultIsFound(t *testing.T) {
 				if _, wrong := replay(log); log[i].Result != right.Result && wrong != right.Position {
 					t.Errorf("record %d passes with %v", right.Position, log[i].Result)
 				}
+			}
+		}
+	}
+}
+
+func TestNoHoldExpiresOutOfTurnAtVersion5(t *testing.T) {
+	log := day()
+	expiry := slices.IndexFunc(log, func(r Record) bool { return r.Kind == Expiry })
+	log[expiry].ID, log[expiry+2].ID = id("second"), id("first")
+	for version, want := range map[int]uint64{0: 0, 5: uint64(expiry + 1), 6: 0} {
+		if _, wrong := replayAt(version, log); wrong != want {
+			t.Errorf("at version %d, record %d is said to be wrong", version, wrong)
+		}
+	}
+}
+
+func TestTheVersionDecidesWhetherAWideNetChangeIsDeclined(t *testing.T) {
+	out, back := leg("bank", "ann", math.MaxInt64), leg("ann", "bank", math.MaxInt64)
+	for rightAt, result := range map[int]Result{5: {Outcome: Applied}, 6: {Overflow, id("ann")}} {
+		var log []Record
+		for _, op := range []Op{opening("bank", Unlimited), opening("ann", Unlimited), paying(out)} {
+			log = append(log, Record{Op: op, Result: Result{Outcome: Applied}})
+		}
+		log = append(log, Record{Op: paying(back, back), Result: result})
+		for _, version := range []int{0, 5, 6} {
+			if _, wrong := replayAt(version, log); (wrong == 0) != (version == 0 || version == rightAt) {
+				t.Errorf("with %v at version %d, record %d is said to be wrong", result, version, wrong)
 			}
 		}
 	}

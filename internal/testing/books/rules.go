@@ -6,6 +6,9 @@ import (
 	"time"
 )
 
+// maxCutsAtOnce is how many cuts one entry may make. Records show their entry only by its time.
+const maxCutsAtOnce = 4
+
 var applied = []Result{{Outcome: Applied}}
 
 // reasons are the declines that an operation may get.
@@ -41,7 +44,7 @@ func (b *Books) Results(r *Record, terms Terms) []Result {
 	case Transfer, Transaction:
 		must = b.declineLegs(r.Legs, terms)
 		if must == nil {
-			must, may = b.declineNetChanges(r.Legs, r.Expires != 0)
+			must, may = b.declineNetChanges(r.Legs, r.Expires != 0, terms)
 		}
 		if r.Kind == Transfer && must != nil {
 			return []Result{{Outcome: must[0].Outcome}}
@@ -63,7 +66,11 @@ func (b *Books) Results(r *Record, terms Terms) []Result {
 	case Cut: // the documents don't say whether the previous cut's rows count, or this one's
 		rows, gap := len(b.opened)+len(b.open), int(time.Duration(r.Time-b.cutTime).Microseconds())
 		must.add(gap < min(rows, b.cutRows)/1000*1000, TooManyCuts, ID{})
-		may.add(gap < max(rows, b.cutRows)+b.mostExtraLegs || r.Time == b.cutTime || b.Partial, TooManyCuts, ID{})
+		may.add(gap < max(rows, b.cutRows) || b.Partial, TooManyCuts, ID{})
+		if terms.mayBeFromVersion6() {
+			entryIsFull := r.Time == b.cutTime && b.cutsAtOnce >= maxCutsAtOnce
+			may.add(gap < max(rows, b.cutRows)+b.mostExtraLegs || entryIsFull, TooManyCuts, ID{})
+		}
 	case Expiry, HoldEnd:
 	}
 	return must.orApplied(may)
@@ -97,7 +104,7 @@ func (b *Books) declineLegs(legs []Leg, terms Terms) reasons {
 
 // declineNetChanges finds the first account whose balance would overflow, or else the first that lacks funds. A hold must also
 // leave each account's `held` within 64 bits. No read shows what holds will pay to an account, so a ledger is free to bound that too.
-func (b *Books) declineNetChanges(legs []Leg, reserves bool) (must, may reasons) {
+func (b *Books) declineNetChanges(legs []Leg, reserves bool, terms Terms) (must, may reasons) {
 	changes := b.netChanges(legs)
 	if i := slices.IndexFunc(changes, change.overflows); i >= 0 {
 		must = reasons{{Overflow, changes[i].ID}}
@@ -106,8 +113,11 @@ func (b *Books) declineNetChanges(legs []Leg, reserves bool) (must, may reasons)
 	}
 	for _, c := range changes {
 		must.add(reserves && c.net.negative() && !sumOf(c.Held).minus(c.net).fits(), Overflow, c.ID)
-		may.add(!c.net.fits(), Overflow, c.ID) // from cluster version 6
 		may.add(reserves && !c.net.negative() && !c.incoming.plus(c.net).fits(), Overflow, c.ID)
+	}
+	if i := slices.IndexFunc(changes, func(c change) bool { return !c.net.fits() }); i >= 0 && must == nil {
+		must.add(terms.isFromVersion6(), Overflow, changes[i].ID)
+		may.add(terms.mayBeFromVersion6(), Overflow, changes[i].ID)
 	}
 	return must, may
 }
