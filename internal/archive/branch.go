@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"github.com/ledgerlog/ledgerlog/internal/order"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 )
 
@@ -20,8 +21,9 @@ const disputesDir = "disputes"
 // maxCompared is how many segments one comparison covers. That is one page of a listing, and far more than a batch.
 const maxCompared = ListingPage
 
-// CompareBranch returns an error unless all that the archive holds beyond a verified position is part of a checkpoint's history.
-func (a Archive) CompareBranch(ctx context.Context, own *checkpoint.Manifest, verified order.Position) error {
+// CompareBranch returns an error unless all that the archive holds beyond a log's progress is part of a checkpoint's history.
+func (a Archive) CompareBranch(ctx context.Context, own *checkpoint.Manifest, log statemachine.Archive) error {
+	verified := log.Progress.Through
 	listed, err := a.Ranges(ctx, max(verified+1, own.FirstRecord()), maxCompared)
 	if err != nil {
 		return err
@@ -40,7 +42,7 @@ func (a Archive) CompareBranch(ctx context.Context, own *checkpoint.Manifest, ve
 			same = err != nil || s.Blob == ours.Ref
 		}
 		if !same {
-			return a.dispute(ctx, r)
+			return a.dispute(ctx, r, log)
 		}
 	}
 	at := Moment{own.End() - 1, own.Base.Index}
@@ -56,11 +58,27 @@ func beyondLog(name string, end order.Position) error {
 	return naming(name, fmt.Errorf("this is ahead of the log, which is at position %d; unless a replica only lags, %w", end, ErrForked))
 }
 
-func (a Archive) dispute(ctx context.Context, r Range) error {
-	if err := publish(ctx, a, a.Dir(disputesDir)+"/"+fmt.Sprintf(pairLayout, r.Last, r.First), r); err != nil {
+// dispute records that a segment is foreign. The record must bind the log that makes it. So it ends beyond
+// all that this log has verified under the same mark, which may have been in another copy of the bucket.
+func (a Archive) dispute(ctx context.Context, r Range, log statemachine.Archive) error {
+	verified, err := a.VerifiedBy(ctx, log)
+	if err != nil {
+		return err
+	}
+	foreign := Range{r.First, max(r.Last, verified+1)}
+	if err := publish(ctx, a, a.Dir(disputesDir)+"/"+fmt.Sprintf(pairLayout, foreign.Last, foreign.First), foreign); err != nil {
 		return err
 	}
 	return naming(a.SegmentName(r), ErrForked)
+}
+
+// VerifiedBy returns the last position that a branch of the log has ever verified in this archive.
+func (a Archive) VerifiedBy(ctx context.Context, log statemachine.Archive) (order.Position, error) {
+	origin, err := a.Origin(ctx)
+	if IsLost(err) {
+		return 0, nil
+	}
+	return log.VerifiedIn(origin.Mark), err
 }
 
 // Disputes lists the segments beyond a position that some branch of the log has found to be foreign.

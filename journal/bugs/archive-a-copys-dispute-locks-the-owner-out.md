@@ -11,8 +11,8 @@
 Before version 6 is finalised, only a direct move to another URL is recognised.
 
 Comparing a later segment or snapshot was rejected, because none may be retained. So was a claim in the bucket, because an archive is often turned off while its bucket is down.
-Copies of a bucket share its mark. If another branch has written to a stale copy, and the owner then moves there, that is one more way into [the open part of an earlier bug](archive-another-branch-is-served-and-verified.md).
+Copies of a bucket share its mark, so a branch may dispute a position that it has verified in another copy. Its dispute then ends beyond all that it has verified, and so still binds it.
 
-**Test.** `TestOnlyTheOwnerGetsPastADisputeOnceTheArchiveIsOnAgain` in `internal/replica/archiver`.
+**Test.** `TestOnlyTheOwnerGetsPastADisputeOnceTheArchiveIsOnAgain` and `TestACopyOfTheBucketWithAnotherBranchIsNotAdopted` in `internal/replica/archiver`.
 
 **Cost.** The settings grow by about 50 bytes once an archive has been left or repaired.

@@ -22,7 +22,7 @@ import (
 func (j *job) audit(ctx context.Context, own *checkpoint.Manifest, beforeSnapshot bool) (none statemachine.ArchiveProgress, _ error) {
 	p := j.order.Progress
 	if p.Mark == 0 {
-		return none, j.archive.CompareBranch(ctx, own, 0)
+		return none, j.checkBranch(ctx, own)
 	}
 	if err := j.checkMark(ctx, p.Mark); err != nil {
 		return none, err
@@ -51,10 +51,17 @@ func (j *job) checkBranch(ctx context.Context, own *checkpoint.Manifest) error {
 	if own.End() <= p.Through || own.Base.Index < p.Snapshot.Entry {
 		return nil // this replica's checkpoint is behind the progress, so it can neither tell nor move that progress
 	}
-	if err := j.archive.CheckUndisputed(ctx, j.settings.Archive.VerifiedIn(p.Mark), own.FirstRecord()); err != nil {
+	verified, err := j.archive.VerifiedBy(ctx, j.settings.Archive)
+	if err != nil {
 		return err
 	}
-	return j.archive.CompareBranch(ctx, own, p.Through)
+	if verified == 0 && p.Mark == 0 { // before cluster version 6, only the request that resets the progress can judge disputes
+		return j.archive.CompareBranch(ctx, own, j.settings.Archive)
+	}
+	if err := j.archive.CheckUndisputed(ctx, verified, own.FirstRecord()); err != nil {
+		return err
+	}
+	return j.archive.CompareBranch(ctx, own, j.settings.Archive)
 }
 
 // firstLacking returns the first position that must be uploaded, or uploaded again.

@@ -95,3 +95,23 @@ func TestOnlyTheOwnerGetsPastADisputeOnceTheArchiveIsOnAgain(t *testing.T) {
 		t.Errorf("the owner's archive has %v", problems)
 	}
 }
+
+func TestACopyOfTheBucketWithAnotherBranchIsNotAdopted(t *testing.T) {
+	live, other := newFixture(t, 1024), newFixture(t, 1024)
+	live.backUp()
+	other.bucket = live.mirror()
+	other.backUp()
+	other.pay(50)
+	other.backUp()
+	live.pay(50)
+	live.must(live.catchUp())
+
+	live.bucket = other.bucket
+	live.configure(func(a *statemachine.Archive) { a.RememberProgress(); a.URL = "other:" })
+	for range 2 {
+		if err := live.catchUp(); !errors.Is(err, archive.ErrForked) {
+			t.Errorf("with history from position %d, archiving says %v", live.machine.State().Oldest, err)
+		}
+		live.skipAll()
+	}
+}
