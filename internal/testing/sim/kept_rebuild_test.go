@@ -8,18 +8,20 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // A receiptsRace is a wiped replica whose copy is limited to a multiple of the log's rate. The ids are random
 // and there are no memos, so each record leaves a kept receipt of about its own size.
 type receiptsRace struct {
 	*overloadCluster
-	wiped *machine
+	wiped     *machine
+	perSecond int // transfers
 }
 
-func newReceiptsRace(t *testing.T, timesTheLog float64) receiptsRace {
-	c := receiptsRace{overloadCluster: newOverloadCluster(t, func(p *plan) {
-		p.settings = statemachine.Settings{SegmentBytes: 32 << 10, CheckpointBytes: 32 << 10, ChunkBytes: 4 << 10, RetainBytes: 64 << 10}
+func newReceiptsRace(t *testing.T, timesTheLog float64, perSecond int, beforeWipe time.Duration, settings statemachine.Settings) receiptsRace {
+	c := receiptsRace{perSecond: perSecond, overloadCluster: newOverloadCluster(t, func(p *plan) {
+		p.settings = settings
 		p.replica = replica.Config{Cluster: "sim", Sites: p.replica.Sites}
 		p.replica.Log.FileBytes, p.replica.Protocol.WindowBytes = 32<<10, 32<<10
 	})}
@@ -31,10 +33,9 @@ func newReceiptsRace(t *testing.T, timesTheLog float64) receiptsRace {
 	c.next = func() *operation {
 		return c.clients.operation(ledger.Op{Kind: ledger.Transfer, ID: c.newID(), Debit: debit.ID, Credit: credit.ID, Amount: 1})
 	}
-	const seconds = 12
 	before := c.primary().state.AppendedBytes
-	c.payUntil(seconds*time.Second, func() bool { return false })
-	logRate := float64(c.primary().state.AppendedBytes-before) / seconds
+	c.payUntil(beforeWipe, func() bool { return false })
+	logRate := float64(c.primary().state.AppendedBytes-before) / beforeWipe.Seconds()
 
 	c.wiped = c.machines[(c.primary().slot+1)%3]
 	c.wipe(c.wiped)
@@ -45,7 +46,7 @@ func newReceiptsRace(t *testing.T, timesTheLog float64) receiptsRace {
 
 func (c receiptsRace) payUntil(limit time.Duration, holds func() bool) bool {
 	for deadline := c.now + limit; c.now < deadline && !holds(); c.runFor(100 * time.Millisecond) {
-		ops := make([]*operation, 100)
+		ops := make([]*operation, c.perSecond/10)
 		for i := range ops {
 			ops[i] = c.next()
 		}
@@ -59,12 +60,24 @@ func TestARebuildEndsAlthoughEveryRecordLeavesAReceipt(t *testing.T) {
 	for _, timesTheLog := range []float64{1.3, 1.6, 2.2} {
 		t.Run(fmt.Sprint(timesTheLog), func(t *testing.T) {
 			t.Parallel()
-			c := newReceiptsRace(t, timesTheLog)
+			c := newReceiptsRace(t, timesTheLog, 1000, 12*time.Second,
+				statemachine.Settings{SegmentBytes: 32 << 10, CheckpointBytes: 32 << 10, ChunkBytes: 4 << 10, RetainBytes: 64 << 10})
 			began := c.now
 			if !c.payUntil(2*time.Minute, func() bool { return c.seated(c.wiped.slot) }) {
 				t.Fatalf("the replica has no vote: %+v", c.wiped.process.replica.Status().Rebuild)
 			}
 			t.Logf("it voted after %v", c.now-began)
 		})
+	}
+}
+
+// Without retention, the same rebuild ends in about a minute.
+func TestARebuildEndsAlthoughManySegmentsAreRetained(t *testing.T) {
+	knownbug.Open(t, "storage-early-pin-is-lost-and-the-rebuild-never-ends")
+	t.Parallel()
+	c := newReceiptsRace(t, 1.4, 3000, 25*time.Second,
+		statemachine.Settings{SegmentBytes: 64 << 10, CheckpointBytes: 256 << 10, ChunkBytes: 16 << 10, RetainAge: 15 * time.Second})
+	if !c.payUntil(150*time.Second, func() bool { return c.seated(c.wiped.slot) }) {
+		t.Fatalf("the replica has no vote: %+v", c.wiped.process.replica.Status().Rebuild)
 	}
 }
