@@ -98,6 +98,9 @@ func (r *Receiver) checkComparable(oldest storage.Position) error {
 	if local.OutnumbersUpgrade && r.mustKeepOldState(oldest) {
 		return fmt.Errorf("%w, %w: a quorum of the disks lack the upgrade that the cluster's checkpoint follows", storage.ErrReplaced, ErrUncertainLoss)
 	}
+	if r.targetFollowsUpgrade() {
+		return nil // peers at version 5 no longer copy the starts of eras, so mustKeepOldState is the precaution
+	}
 	if local.UnprovenFrom == 0 || c.Base.View.Era() < local.UnprovenFrom || oldest <= max(local.Store.Last, 1) {
 		return nil
 	}
@@ -110,5 +113,10 @@ func (r *Receiver) mustKeepOldState(oldest storage.Position) bool {
 	own, target := &r.local, &r.copy.target.Base
 	hasRecords := own.Store.HasHistory || own.Replaying
 	comparable := oldest <= max(own.Store.Last, 1) || target.Roster.Has(r.config.Self, own.Voter)
-	return own.MeetsGenerations && target.Generations != "" && hasRecords && !comparable
+	return r.targetFollowsUpgrade() && hasRecords && !comparable
+}
+
+// targetFollowsUpgrade reports whether this replica's log is from before version 5, and the copy's target is not.
+func (r *Receiver) targetFollowsUpgrade() bool {
+	return r.local.MeetsGenerations && r.copy.target.Base.Generations != ""
 }

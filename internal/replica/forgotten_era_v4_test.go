@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -15,7 +14,6 @@ func TestASoundDiskFromVersion4ReportsNoLossIfOnePeerRemembersItsEra(t *testing.
 }
 
 func TestASoundDiskFromVersion4ReportsNoLossAfterEveryPeerWasRebuilt(t *testing.T) {
-	knownbug.Open(t, "storage-rebuilt-peers-forget-the-eras")
 	t.Parallel()
 	returnFromAnEarlierEra(t, vsr.SetOf(0, 1, 2, 3))
 }

@@ -98,6 +98,7 @@ func (s *reader) searchTogether(parts []partResult) {
 	for _, part := range parts {
 		ids = append(ids, part.Operations[part.from:part.to]...)
 	}
+	forgottenBefore := s.machine.LastUntraced()
 	all, err := s.readWhole(&Query{Operations: ids, Since: math.MaxUint64}) // each part has its own Since
 	for i := range parts {
 		part := &parts[i]
@@ -106,6 +107,9 @@ func (s *reader) searchTogether(parts []partResult) {
 			part.found = Answer{Operations: all.Operations[:count], OperationsAt: all.OperationsAt, digests: all.digests[:count]}
 			all.Operations, all.digests = all.Operations[count:], all.digests[count:]
 			part.err = s.markForgotten(&part.found, part.Operations[part.from:part.to], part.Since)
+			if s.forgotMeanwhile(forgottenBefore, part.Since) {
+				s.searchTogether(parts[i : i+1])
+			}
 		case len(parts) > 1:
 			s.searchTogether(parts[i : i+1])
 		default:
@@ -128,8 +132,16 @@ func (s *reader) markForgotten(a *Answer, ids []ledger.ID, since ledger.Position
 	return err
 }
 
+// forgotMeanwhile reports whether the first id at or after since was forgotten during a search. The search is
+// then repeated, or its answer would call an id expired as of a position at which none was.
+func (s *reader) forgotMeanwhile(forgottenBefore, since ledger.Position) bool {
+	since = max(since, 1)
+	return forgottenBefore < since && since <= s.machine.LastUntraced()
+}
+
 // readWhole answers a query that has operations. It runs in a job.
 func (s *reader) readWhole(q *Query) (a Answer, err error) {
+	forgottenBefore := s.machine.LastUntraced()
 	if len(q.Accounts) > 0 {
 		a.Accounts, a.AccountsAt, a.accountsOpened, err = s.machine.AccountsAndCount(q.Accounts)
 	}
@@ -148,6 +160,9 @@ func (s *reader) readWhole(q *Query) (a Answer, err error) {
 	}
 	if err == nil {
 		err = s.markForgotten(&a, q.Operations, q.Since)
+	}
+	if s.forgotMeanwhile(forgottenBefore, q.Since) {
+		return s.readWhole(q)
 	}
 	return a, err
 }

@@ -11,3 +11,5 @@
 **Test.** `TestWhatAnyReadHasShownExposesALogThatGrewAgain`.
 
 **Cost.** Protocol: three optional fields in the batch stream, and up to one more read of history when a client changes replica.
+
+The original script passed with this fix. It no longer runs as written, because [the default watermark](../a-watermark-by-default.md) now keeps its old directories from restarting the cluster.

@@ -1,6 +1,6 @@
-# A sound disk from version 4 may report lost writes once all its peers have been rebuilt
+# A sound disk from version 4 could report lost writes once all its peers have been rebuilt
 
-**Status: open.** The alarm is false. Nothing is lost, and the replica rebuilds by itself.
+**Status: fixed.** The alarm was false. Nothing was lost, and the replica rebuilt by itself.
 
 **How it showed.** In seed 972 at 0dc8963d, a replica stopped with "no peer remembers the first cold start". [Real processes do the same.](../checks/check-of-cold-starts-deltas-and-hedges.md)
 
@@ -15,7 +15,10 @@
 With no copy left, the old disk takes [the precaution for a gap in the eras](../eras.md): it logs that writes may have been lost, and sets all its data aside.
 If a peer does remember, the replica still restarts and sets its state aside, because it has missed the finalising and a retention period. But it then reports no loss.
 
-**Why it is not fixed.** Replicas at version 5 would have to keep copying and storing the starts of eras, which [generations](../generations.md) replaced. A wrong start has [excluded sound replicas](storage-undone-resume-excludes-a-sound-replica.md) before.
-The simulator still counts the stop as needless, so a rare seed can fail with that message.
+**Fix.** A disk from version 4 that copies a later checkpoint no longer takes a gap in the eras for a sign of loss, since peers at version 5 do not keep the eras.
+It sets its state aside as it does when a peer remembers. Copying the starts of eras for ever was the other choice, but a wrong start has [excluded sound replicas](storage-undone-resume-excludes-a-sound-replica.md) before.
+Seeds 1417 and 1000000824 had failed in this way at d0511150, and pass with the fix.
 
-**Tests.** `TestASoundDiskFromVersion4ReportsNoLossAfterEveryPeerWasRebuilt` is expected to fail. `TestASoundDiskFromVersion4ReportsNoLossIfOnePeerRemembersItsEra` is the control.
+**Cost.** If such a disk really is of a lost branch, it keeps its state aside with a milder warning.
+
+**Tests.** `TestASoundDiskFromVersion4ReportsNoLossAfterEveryPeerWasRebuilt` fails without the fix. `TestASoundDiskFromVersion4ReportsNoLossIfOnePeerRemembersItsEra` is the control.
