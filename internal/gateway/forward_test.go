@@ -37,3 +37,21 @@ func TestAnOvertakenBatchIsSentAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestALostCopyIsSentAgainWithoutAnotherWrite(t *testing.T) {
+	f := newFixture(t)
+	f.submit(prepare(1))
+	f.forward()
+	f.now += 200 * time.Millisecond
+	f.submit(prepare(1))
+	f.OnResult(f.now, &f.state, Result{Attempt: f.forward().Attempt, Receipts: receiptsAt(101)})
+	f.sent = nil
+	for range tuning.BatchLifetime / tuning.Tick {
+		f.now += tuning.Tick
+		f.Tick(f.now, &f.state, Route{})
+		f.SendDue(f.now, &f.state, true)
+	}
+	if len(f.sent) != 3 {
+		t.Errorf("the gateway sent %d copies, want one at once and two after waits that double", len(f.sent))
+	}
+}
