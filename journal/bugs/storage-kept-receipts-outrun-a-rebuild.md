@@ -1,6 +1,6 @@
 # A rebuild never ended although it copied 1.6 times as fast as the log grew
 
-**Status: fixed.**
+**Status: partly fixed.** The original script passed three times after the fix, and then showed the bug again on a busy machine. [What remains](storage-early-pin-is-lost-and-the-rebuild-never-ends.md) has a marked test.
 
 **Who found it.** An independent check of storage.
 
