@@ -38,20 +38,20 @@ func TestAnOvertakenBatchIsSentAgain(t *testing.T) {
 	}
 }
 
-func TestALostCopyIsSentAgainWithoutAnotherWrite(t *testing.T) {
+func TestResendingALostBatchDoesNotHideItsWait(t *testing.T) {
 	f := newFixture(t)
 	f.submit(prepare(1))
 	f.forward()
 	f.now += 200 * time.Millisecond
 	f.submit(prepare(1))
 	f.OnResult(f.now, &f.state, Result{Attempt: f.forward().Attempt, Receipts: receiptsAt(101)})
-	f.sent = nil
-	for range tuning.BatchLifetime / tuning.Tick {
-		f.now += tuning.Tick
-		f.Tick(f.now, &f.state, Route{})
-		f.SendDue(f.now, &f.state, true)
+	f.Tick(f.now, &f.state, Route{})
+	f.forward()
+	if wait := f.OldestWait(f.now); wait != 200*time.Millisecond {
+		t.Errorf("after the copy, the wait is %v", wait)
 	}
-	if len(f.sent) != 3 {
-		t.Errorf("the gateway sent %d copies, want one at once and two after waits that double", len(f.sent))
+	f.OnNewView()
+	if wait := f.OldestWait(f.now); wait > time.Millisecond {
+		t.Errorf("a new primary is blamed for a wait of %v", wait)
 	}
 }

@@ -11,9 +11,17 @@ Nor is the primary soon replaced. A primary counts as failing only while most fo
 
 **When it can happen.** TCP mends lost packets, so a lossy link does not cause it. A frame is lost only if its send queue is full, or if its connection ends, and a new connection sends every batch again.
 
-**Attempt.** A timer alone cannot tell a lost batch from one that waits on a full link, and eager resending once cut a flood's worst second to 36% of capacity. So only a batch that has once seemed lost now goes again on a timer, with exponential back-off (`TestALostCopyIsSentAgainWithoutAnotherWrite`).
-That gives it one or two more attempts. Seed 2091, which failed in this way at c9701ecb, passes with it, although three of its writes still fail within the first 5 s.
-The first loss still shows only when a later batch is answered, and the primary is replaced no sooner, so the bug stays open and a rare seed can still fail.
-Seed 482 at 21238136 had the same resends and the same violation. Seed 1000000206 at 8930a7f8 had the same violation, and was not traced.
+**Attempt.** Each resend restarted the wait that a gateway reports, and so hid the primary's fault. The wait now runs from the first lost attempt (`TestResendingALostBatchDoesNotHideItsWait`).
+We also tried a retransmission timer for batches that have once seemed lost. It made seed 2091 pass and seed 1795 fail, and the table shows that it gains nothing, so it was taken out again.
+These are 60 simulated runs of 3, 5 and 7 replicas, with 12 writes a second, and 30% of the frames lost into the primary, out of it, or both. They count writes sent 15 to 25 s after the fault began.
+
+| | Runs with a failed write | Failed writes |
+|---|---|---|
+| Before | 30 | 97 |
+| The timer | 32 | 92 |
+| The true wait, which was kept | 20 | 39 |
+| Both | 18 | 50 |
+
+So the bug stays open, and a rare seed can still fail by it. Seed 2091 did at c9701ecb, and probably seed 482 at 21238136. Seed 1000000206 had the same violation at 8930a7f8, and was not traced.
 
 **Test.** `TestNoLateWriteFailsBesideAPrimaryThatMissesManyForwardedWrites` is expected to fail. With the default timeouts and 12 writes a second, the primary led for 21 s, and 5 of 312 late writes failed. With 100 calls a second, none failed.
