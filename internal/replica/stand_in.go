@@ -49,11 +49,11 @@ func (r *Replica) quorumAwaitsThisFollower() bool {
 }
 
 // standInIsFull reports whether this follower should take no more of a tenant's writes now. It takes few if it has lately
-// held up the quorum. It also takes few of a flood while it lags: the other gateways keep the
+// held up the quorum. It also takes few of a flood while it has a backlog: the other gateways keep the
 // cluster busy, and forwarding would use the processor time that this follower needs to catch up.
 func (r *Replica) standInIsFull(t flow.Tenant) bool {
 	if r.state.Leading || r.gateway.UnansweredBytes() < standInBytes {
 		return false
 	}
-	return r.now < r.standIn.waryUntil || r.flowControl.lagging() && r.gateway.Floods(t, r.state.Membership.Members.Len())
+	return r.now < r.standIn.waryUntil || r.flowControl.behind(r.state.Slot) && r.gateway.Floods(t, r.state.Membership.Members.Len())
 }

@@ -45,3 +45,8 @@ So status allows no failure in 16 answers of 50, which errs on the safe side. Th
 **That kind of failure was traced later,** at processors of 35%. The slower follower went on forwarding its share of the flood, which lengthened its loop's turns, and so it fell ever further behind.
 A follower that lags now takes only 64 KiB of the largest certificate's writes while most other gateways are busy (`standInIsFull`). Six timings of six then keep their spare, against five.
 Seven replicas with processors at 25% pass too. The other three points with slow processors still fail.
+
+**That rule began too late.** Credit holds a spare just short of lagging, so the spare that set the pace still forwarded the flood, and the rate fell whenever it did.
+Seven replicas with processors at 35% failed in 6 of 24 random streams, at e27a0155 and at c9701ecb alike, and 6c785d1d made the sweep's own stream one of them.
+The rule now holds for any follower with a backlog. Two streams of the 24 still fail, with commits down to 18 and 20% where 21% is required.
+The cost is that such a follower refuses a flood's writes sooner.
