@@ -38,14 +38,18 @@ func (r *Replica) tickStandIn() {
 // that keep up are too few for a quorum.
 func (r *Replica) quorumAwaitsThisFollower() bool {
 	s, behind := &r.state, r.flowControl.behind
-	lacksEntries := s.Head.Index < r.health.Peer(s.Primary).Applied
-	if !s.Voter || s.Leading || !lacksEntries || !behind(s.Slot) {
+	if !s.Voter || s.Leading || !r.lacksEntries() || !behind(s.Slot) {
 		return false
 	}
 	level := s.Membership.Members.Where(func(slot vsr.Slot) bool {
 		return r.health.Reachable(r.now, slot) && r.health.Peer(slot).Role.Votes() && !behind(slot)
 	})
 	return !s.Membership.HasQuorum(level)
+}
+
+// lacksEntries reports whether the primary has executed entries that this follower has yet to receive.
+func (r *Replica) lacksEntries() bool {
+	return r.state.Head.Index < r.health.Peer(r.state.Primary).Applied
 }
 
 // standInIsFull reports whether this follower should take no more of a tenant's writes now. It takes few if it has lately
@@ -55,5 +59,6 @@ func (r *Replica) standInIsFull(t flow.Tenant) bool {
 	if r.state.Leading || r.gateway.UnansweredBytes() < standInBytes {
 		return false
 	}
-	return r.now < r.standIn.waryUntil || r.flowControl.behind(r.state.Slot) && r.gateway.Floods(t, r.state.Membership.Members.Len())
+	backlog := r.flowControl.lagging() || r.flowControl.behind(r.state.Slot) && r.lacksEntries()
+	return r.now < r.standIn.waryUntil || backlog && r.gateway.Floods(t, r.state.Membership.Members.Len())
 }

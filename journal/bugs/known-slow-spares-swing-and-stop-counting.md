@@ -48,5 +48,6 @@ Seven replicas with processors at 25% pass too. The other three points with slow
 
 **That rule began too late.** Credit holds a spare just short of lagging, so the spare that set the pace still forwarded the flood, and the rate fell whenever it did.
 Seven replicas with processors at 35% failed in 6 of 24 random streams, at e27a0155 and at c9701ecb alike, and 6c785d1d made the sweep's own stream one of them.
-The rule now holds for any follower with a backlog. Two streams of the 24 still fail, with commits down to 18 and 20% where 21% is required.
+Applied to any follower with a backlog, the rule left two streams of the 24 failing, and two points with slow execution failed.
+It now holds for a follower with a backlog that also lacks entries. The sweep passes with that, but other streams were not tried.
 The cost is that such a follower refuses a flood's writes sooner.
