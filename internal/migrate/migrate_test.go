@@ -139,6 +139,7 @@ func checkMigrated(t *testing.T, disk vfs.FS, files fstest.MapFS, name string) {
 	got := report.Settings
 	want := fixtures[name]
 	want.Version, want.Predecessor = 1, statemachine.Predecessor{Log: mustOpen(t, files, 1).dir.Log, Position: last}
+	want.ForkedAt = max(got.ForkedAt, history[len(history)-1].Time.UnixNano()) // the new log begins no earlier than the last record
 	if len(report.Problems) > 0 || report.Position != last || got != want {
 		t.Fatalf("got %+v\nwant position %d and %+v", report, last, want)
 	}
