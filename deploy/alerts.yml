@@ -19,7 +19,7 @@ groups:
           summary: "No replica answers Prometheus."
 
       - alert: LedgerlogNoSpareReplica
-        expr: max by (cluster) (ledgerlog_spare_replicas and ledgerlog_ready == 1 unless ledgerlog_no_space == 1) == 0
+        expr: min by (cluster) (ledgerlog_spare_replicas and ledgerlog_ready == 1 unless ledgerlog_no_space == 1) == 0
         for: 1m
         labels: { severity: page }
         annotations:
@@ -105,7 +105,7 @@ groups:
 
       # A swap uses up a standby, so this also fires while the replica that it replaced is rebuilt.
       - alert: LedgerlogStandbyNotReady
-        expr: min by (cluster) ((ledgerlog_standbys - ledgerlog_ready_standbys) and ledgerlog_ready == 1) > 0
+        expr: max by (cluster) ((ledgerlog_standbys - ledgerlog_ready_standbys) and ledgerlog_ready == 1) > 0
         for: 15m
         labels: { severity: ticket }
         annotations:

@@ -301,6 +301,24 @@ tests:
         exp_samples:
           - { labels: '{alertname="LedgerlogStandbyNotReady"}', value: 1 }
 
+  - name: one replica is more hopeful than another
+    interval: 1m
+    input_series:
+      - *up
+      - *ready
+      - { series: 'ledgerlog_ready{cluster="c",slot="1"}', values: 1x20 }
+      - { series: 'ledgerlog_spare_replicas{cluster="c",slot="0"}', values: 0x20 }
+      - { series: 'ledgerlog_spare_replicas{cluster="c",slot="1"}', values: 1x20 }
+      - { series: 'ledgerlog_standbys{cluster="c",slot="0"}', values: 1x20 }
+      - { series: 'ledgerlog_standbys{cluster="c",slot="1"}', values: 1x20 }
+      - { series: 'ledgerlog_ready_standbys{cluster="c",slot="0"}', values: 0x20 }
+      - { series: 'ledgerlog_ready_standbys{cluster="c",slot="1"}', values: 1x20 }
+    promql_expr_test:
+      - <<: *firing
+        exp_samples:
+          - { labels: '{alertname="LedgerlogNoSpareReplica"}', value: 1 }
+          - { labels: '{alertname="LedgerlogStandbyNotReady"}', value: 1 }
+
   - name: the bucket is down
     interval: 1m
     input_series:

@@ -93,6 +93,16 @@ func (v *devWipeVerb) Run(ctx context.Context, parent *devVerb) error {
 		return err
 	}
 	defer c.Close()
+	epoch := fetchOverview(ctx, c, watchPeriod).Epoch
+	if err := dev.Wipe(ctx, parent.Dir, v.Slot, func() error { return v.checkQuorum(ctx, c) }); err != nil {
+		return err
+	}
+	fmt.Printf("Killed replica %d and destroyed its disk. It starts again, blank.\n", v.Slot)
+	return v.watch(ctx, c, epoch)
+}
+
+// checkQuorum fails unless the other replicas, by their own answers, are a quorum of voters.
+func (v *devWipeVerb) checkQuorum(ctx context.Context, c *client.Client) error {
 	reports := c.Status(ctx)
 	if int(v.Slot) >= len(reports) {
 		return fmt.Errorf("there is no replica %d: choose one from 0 to %d", v.Slot, len(reports)-1)
@@ -107,12 +117,7 @@ func (v *devWipeVerb) Run(ctx context.Context, parent *devVerb) error {
 	if others < quorum {
 		return fmt.Errorf("only %d other replicas vote, which is no quorum: is `ledgerlog dev` running, and has the last rebuild ended?", others)
 	}
-	epoch := fetchOverview(ctx, c, watchPeriod).Epoch
-	if err := dev.Wipe(ctx, parent.Dir, v.Slot); err != nil {
-		return err
-	}
-	fmt.Printf("Killed replica %d and destroyed its disk. It starts again, blank.\n", v.Slot)
-	return v.watch(ctx, c, epoch)
+	return nil
 }
 
 // watch shows the rebuild until it ends, and any swap that follows a given epoch.

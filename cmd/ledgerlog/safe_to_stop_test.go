@@ -15,7 +15,6 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 
 	"github.com/ledgerlog/ledgerlog/internal/status"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
 )
@@ -42,7 +41,6 @@ func (a *peerOfFrozen) GetStatus(context.Context, *connect.Request[pb.GetStatusR
 }
 
 func TestNoReplicaIsSafeToStopBesideOneThatHasJustFrozen(t *testing.T) {
-	knownbug.Open(t, "operator-safe-to-stop-counts-a-frozen-replica")
 	for _, unnoticedFor := range []time.Duration{0, 500 * time.Millisecond} {
 		noticesAt := sync.OnceValue(func() time.Time { return time.Now().Add(unnoticedFor) })
 		var addresses []string

@@ -55,12 +55,35 @@ func (v *statusVerb) Run(ctx context.Context) error {
 		return errInterrupted
 	}
 	if v.SafeToStop != nil {
-		return checkSafeToStop(&o, *v.SafeToStop)
+		return v.judgeStop(ctx, o)
 	}
 	if err := v.print(os.Stdout, overview(o)); err != nil || o.Available {
 		return err
 	}
 	return errors.New("the cluster is not taking writes")
+}
+
+// judgeStop answers --safe-to-stop. Only a replica's own answer counts for that, so if the overview shows
+// members that were not asked, as behind a load balancer, all are asked again.
+func (v *statusVerb) judgeStop(ctx context.Context, o status.Overview) error {
+	all := v.target
+	all.Address = slices.Clone(v.Address)
+	for _, m := range o.Members {
+		if m.Counts && m.Address == "" && m.ClientAddress != "" && !slices.Contains(all.Address, m.ClientAddress) {
+			all.Address = append(all.Address, m.ClientAddress)
+		}
+	}
+	if len(all.Address) > len(v.Address) {
+		c, err := all.connect(pki.RoleRead)
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		if o = fetchOverview(ctx, c, v.Timeout); ctx.Err() != nil {
+			return errInterrupted
+		}
+	}
+	return checkSafeToStop(&o, *v.SafeToStop)
 }
 
 // fetchOverview asks every replica for its status, and combines the reports.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -33,8 +35,16 @@ func exists(path string) bool {
 }
 
 // Wipe asks the cluster that runs in dir to kill a replica and destroy its data,
-// and waits until it has.
-func Wipe(ctx context.Context, dir string, slot vsr.Slot) error {
+// and waits until it has. It first calls allow, which may refuse. Wipes take turns, so allow sees the effect of every earlier wipe.
+func Wipe(ctx context.Context, dir string, slot vsr.Slot, allow func() error) error {
+	turn, err := awaitTurn(ctx, dir)
+	if err != nil {
+		return err
+	}
+	defer turn.Close()
+	if err := allow(); err != nil {
+		return err
+	}
 	request := pathOf(dir, slot, ".wipe")
 	if err := os.WriteFile(request, nil, 0o644); err != nil {
 		return err
@@ -45,6 +55,20 @@ func Wipe(ctx context.Context, dir string, slot vsr.Slot) error {
 		}
 	}
 	return nil
+}
+
+// awaitTurn takes the lock that is held during a wipe.
+func awaitTurn(ctx context.Context, dir string) (io.Closer, error) {
+	turns, err := vfs.OS(filepath.Join(dir, "wipe.lock"))
+	if err != nil {
+		return nil, err
+	}
+	for ; ctx.Err() == nil; time.Sleep(pollPeriod) {
+		if lock, err := turns.Lock(); !errors.Is(err, vfs.ErrLocked) {
+			return lock, err
+		}
+	}
+	return nil, ctx.Err()
 }
 
 // supervise keeps one replica running until ctx ends.

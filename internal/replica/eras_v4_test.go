@@ -276,7 +276,7 @@ func TestAnUpgradeToGenerationsCostsNoVoterItsSeat(t *testing.T) {
 	primary := c.primary()
 	before := primary.replica.state
 	c.cutOff = vsr.SetOf(4) // this voter learns of the upgrade late
-	primary.after(0, func() { primary.replica.ChangeMembership(vsr.Change{Version: 5}, func(error) {}) })
+	primary.after(0, func() { primary.replica.ChangeMembership(vsr.Change{Version: 5, AllowAbsent: true}, func(error) {}) })
 	c.pay(1)
 	c.cutOff = 0
 	c.pay(1)

@@ -184,13 +184,14 @@ func (s *shared) mayBeRevoked() vsr.SlotSet {
 }
 
 // revokesQuorum reports whether a change of settings revokes a member that this primary cannot do without.
+// It relies only on the members that have answered since a given time.
 //
 // A member that an earlier change revoked may have answered a moment ago. So the members that
 // remain are judged by their certificates, against the whole new list.
-func (s *shared) revokesQuorum(body []byte) bool {
+func (s *shared) revokesQuorum(body []byte, since time.Duration) bool {
 	named, spared := s.effectOnReplicas(body)
 	named &= s.state.Membership.Counted()
-	return named != 0 && !s.protocol.QuorumAmong(spared&^named)
+	return named != 0 && !s.protocol.QuorumAmong(spared&^named, since)
 }
 
 // effectOnReplicas returns the replicas that a change of settings newly names, and those that its whole list is known to spare.

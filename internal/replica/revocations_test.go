@@ -140,6 +140,17 @@ func TestThePrimaryRefusesToRevokeAVoterThatItNeeds(t *testing.T) {
 	}
 }
 
+func TestThePrimaryRefusesToRevokeAVoterJustAfterTwoOthersHaveFailed(t *testing.T) {
+	c := newClusterWithCertificates(t)
+	c.machines[3].distance, c.machines[4].distance = time.Hour, time.Hour
+	err := c.machines[1].revoke(2)
+	c.runFor(2 * time.Second)
+	r := c.machines[1].replica
+	if revoked := r.machineState.Settings.Revoked.Cutoffs(); err == nil || len(revoked) > 0 || !r.Ready() || !r.state.Roster.Seated().Has(2) {
+		t.Errorf("the request got %v; %v are revoked, %v are seated, and the cluster serves: %t", err, revoked, r.state.Roster.Seated(), r.Ready())
+	}
+}
+
 func TestAChangeOfMembersDoesNotRelyOnRevokedReplicas(t *testing.T) {
 	c := newClusterWithCertificates(t)
 	primary := c.primary()

@@ -14,6 +14,13 @@ type changeRequest struct {
 	done     func(error)   // reports the outcome to the operator
 }
 
+// A heldChange is a request at the primary, which holds the request for at most an election timeout.
+type heldChange struct {
+	ChangeRequest
+	from    Slot          // the replica that the operator asked
+	arrived time.Duration // when the request reached the primary
+}
+
 // changeTimeouts is how many election timeouts a request waits for its outcome.
 const changeTimeouts = 4
 
@@ -31,29 +38,62 @@ func (r *Replica) ChangeMembership(c Change, done func(error)) {
 	r.change = &changeRequest{Change: c, nonce: r.nonce(), deadline: r.now + changeTimeouts*r.tuning.Election, done: done}
 	request := ChangeRequest{View: r.hardState.View, Nonce: r.change.nonce, Change: c}
 	if r.lead != nil {
-		r.onChangeReply(ChangeReply{Nonce: request.Nonce, Refusal: r.decideChange(request)})
+		r.onChangeRequest(r.Self(), request)
 	} else {
 		r.send(r.primaryOf(r.hardState.View), request)
 	}
 }
 
 func (r *Replica) onChangeRequest(from Sender, m ChangeRequest) {
-	r.send(from.Slot, ChangeReply{Nonce: m.Nonce, Refusal: r.decideChange(m)})
+	r.held = append(r.held, heldChange{m, from.Slot, r.now})
+	r.answerHeldChanges()
+	if len(r.held) > 0 {
+		r.lead.nextHeartbeat = r.now
+	}
 }
 
-// decideChange appends a requested change, or returns why this replica does not.
-func (r *Replica) decideChange(m ChangeRequest) Refusal {
+// answerHeldChanges replies to each held request that can now be decided.
+func (r *Replica) answerHeldChanges() {
+	held := r.held
+	r.held = nil
+	for _, m := range held {
+		switch refusal, decided := r.decideChange(m); {
+		case !decided:
+			r.held = append(r.held, m)
+		case m.from == r.slot:
+			r.onChangeReply(ChangeReply{Nonce: m.Nonce, Refusal: refusal})
+		default:
+			r.send(m.from, ChangeReply{Nonce: m.Nonce, Refusal: refusal})
+		}
+	}
+}
+
+// decideChange makes a requested change, or returns why this replica does not.
+//
+// A replica may have died just before the request, so a change is allowed only by answers to messages that were
+// sent since. The wait for those answers ends within an election timeout, when the older answers expire.
+func (r *Replica) decideChange(m heldChange) (refusal Refusal, decided bool) {
 	if r.lead == nil || m.View != r.hardState.View {
-		return Refusal{Reason: Busy}
+		return Refusal{Reason: Busy}, true
 	}
 	if m.madeIn(r.log.roster()) {
 		r.probe("repeated change of membership is recognised")
-		return Refusal{}
+		return Refusal{}, true
 	}
-	refusal := r.checkChange(m.Change)
+	if refusal := r.checkChange(m.Change, r.answeringLately()); refusal.Reason != 0 {
+		return refusal, true
+	}
+	if r.checkChange(m.Change, r.answeringSince(m.arrived)).Reason != 0 {
+		return Refusal{}, false
+	}
+	return r.makeChange(m.Change), true
+}
+
+// makeChange carries out a change that checkChange has allowed.
+func (r *Replica) makeChange(m Change) Refusal {
 	switch {
-	case refusal.Reason != 0 || m.DryRun:
-		return refusal
+	case m.DryRun:
+		return Refusal{}
 	case m.Version != 0:
 		r.appendUpgrade(m.Version)
 		return Refusal{}
@@ -62,7 +102,7 @@ func (r *Replica) decideChange(m ChangeRequest) Refusal {
 		r.HandOver(r.longestLog(r.log.roster().Members&^m.Demote), "it is to be demoted")
 		return Refusal{Reason: HandingOver}
 	}
-	r.appendChange(m.Change)
+	r.appendChange(m)
 	return Refusal{}
 }
 
@@ -80,6 +120,7 @@ func (r *Replica) onChangeReply(m ChangeReply) {
 
 // tickChange ends a request once its change has committed, or the request has timed out.
 func (r *Replica) tickChange() {
+	r.answerHeldChanges()
 	c, committed := r.change, &r.log.committed.Roster
 	switch {
 	case c == nil:

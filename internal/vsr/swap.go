@@ -53,7 +53,7 @@ func (r *Replica) bestSwap(member Slot) (best Change, ok bool) {
 		if r.sites[standby] != r.sites[member] {
 			cost++
 		}
-		if (!ok || cost < bestCost) && r.checkChange(swap).Reason == 0 {
+		if (!ok || cost < bestCost) && r.checkChange(swap, r.answeringLately()).Reason == 0 {
 			best, bestCost, ok = swap, cost, true
 		}
 	}

@@ -80,7 +80,7 @@ func (r *Replica) foundingVersion(answers *peerReports) Version {
 }
 
 // checkUpgrade returns why this primary must not raise the cluster version now, or the zero Refusal.
-func (r *Replica) checkUpgrade(c Change) Refusal {
+func (r *Replica) checkUpgrade(c Change, answering SlotSet) Refusal {
 	roster := r.log.roster()
 	if c.Version != roster.Version+1 {
 		return Refusal{Reason: NotNextVersion}
@@ -105,7 +105,7 @@ func (r *Replica) checkUpgrade(c Change) Refusal {
 		return Refusal{UnknownBuild, unknown}
 	}
 	// No safety rests on this last check. But an absent replica may come back with an old build.
-	if absent := roster.Slots() &^ roster.Slots().Where(r.answersAsVoter); absent != 0 && !c.AllowAbsent {
+	if absent := roster.Slots() &^ answering; absent != 0 && !c.AllowAbsent {
 		return Refusal{NotVoting, absent}
 	}
 	return Refusal{}

@@ -1,13 +1,13 @@
-# `status --safe-to-stop` counts a replica that froze just before the command
+# `status --safe-to-stop` counted a replica that froze just before the command
 
-**Status: open.**
+**Status: fixed.**
 
 **How it showed.** An independent check of the operator's tools paused one follower, and at once asked about another. The command waited 3 s, and printed "safe to stop". In a cluster of three, following that advice stopped writes.
 
-**Cause.** `fetchOverview` asks each replica once. The sound replicas answer before they notice the freeze, and `applyOwnReports` keeps their word although the frozen replica has timed out.
+**Cause.** The sound replicas answered before they had noticed the freeze, and status kept their word although the frozen replica had timed out.
 
-**Fix to try.** After any timeout, ask the other replicas again. Until then, run the command twice.
+**Fix.** A stop is safe only by the members that have answered the command themselves, since only that evidence is newer than the request. If the command was given only some addresses, it also asks those that the cluster names. Asking the peers again after a timeout would have missed a replica that was never asked.
 
-**Test.** `TestNoReplicaIsSafeToStopBesideOneThatHasJustFrozen`, in `cmd/ledgerlog`, is marked as expected to fail. It runs the command against two fake replicas and a silent port.
+**Test.** `TestNoReplicaIsSafeToStopBesideOneThatHasJustFrozen`, in `cmd/ledgerlog`. The script `members` asks through one address.
 
-**Cost.** None yet.
+**Cost.** The command must be able to reach the members' client addresses. Plain `status` through one address shows no member as safe to stop.

@@ -3,12 +3,10 @@ package sim
 import (
 	"testing"
 
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 func TestFinalizeIsRefusedJustAfterAReplicaHasDied(t *testing.T) {
-	knownbug.Open(t, "operator-finalize-goes-on-without-a-dead-replica")
 	s := &script{t: t}
 	s.playLines("cluster 5", "upgrade all", "start all", "await votes all", "wait 2")
 	primary := s.primary()

@@ -56,5 +56,23 @@ func (s *script) change(p *process, words []string) {
 			s.note("change at %v: %s", p, reason)
 		}
 	})
+	if side := option(words, "isolating", ""); side != "" {
+		s.isolateAtChange(p, s.slots(side))
+	}
 	s.runUntil(livenessTimeout, func() bool { return ended || async })
+}
+
+// isolateAtChange partitions the cluster after a request. The heartbeat that the request has caused is still answered,
+// but the change's entry does not cross.
+func (s *script) isolateAtChange(primary *process, side slotSet) {
+	before := s.probes["membership changes"]
+	far := side
+	if side&only(primary.slot) != 0 {
+		far = s.everyone() &^ side
+	}
+	s.quietly(func() { s.cut(only(primary.slot), far) })
+	if !s.runUntil(livenessTimeout, func() bool { return s.probes["membership changes"] > before }) {
+		s.t.Fatal("the change was never appended")
+	}
+	s.quietly(func() { s.isolate(side) })
 }
