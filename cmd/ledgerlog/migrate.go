@@ -26,7 +26,7 @@ type migrateVerb struct {
 }
 
 func (v *migrateVerb) Run(ctx context.Context) error {
-	_, lock, err := lockStopped(v.Dir)
+	_, lock, err := lockStopped(v.Dir, vfs.ReadOnly)
 	if err != nil {
 		return err
 	}
@@ -67,7 +67,7 @@ func (v *migrateVerb) convert(ctx context.Context, source *migrate.Source) error
 	if err := checkOwner(v.Dir, os.Geteuid()); err != nil {
 		return err
 	}
-	disk, lock, err := lockStopped(v.To)
+	disk, lock, err := lockStopped(v.To, vfs.OS)
 	if err != nil {
 		return err
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/restore"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -108,7 +109,7 @@ func (v *restoreVerb) export(ctx context.Context, plan *restore.Plan) error {
 }
 
 func (v *restoreVerb) restore(ctx context.Context, plan *restore.Plan, slot vsr.Slot) error {
-	disk, lock, err := lockStopped(v.Dir)
+	disk, lock, err := lockStopped(v.Dir, vfs.OS)
 	if err != nil {
 		return err
 	}

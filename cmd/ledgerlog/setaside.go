@@ -17,7 +17,7 @@ type setAsideVerb struct {
 }
 
 func (v *setAsideVerb) Run() error {
-	dir, err := openStopped(v.Dir)
+	dir, err := openStopped(v.Dir, vfs.OS)
 	if err != nil {
 		return err
 	}

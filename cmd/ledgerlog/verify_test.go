@@ -1,20 +1,21 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"github.com/ledgerlog/ledgerlog/internal/storage/datadir"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 func TestVerifyFailsADirectoryThatLacksItsLogAndItsCheckpoints(t *testing.T) {
-	knownbug.Open(t, "operator-verify-passes-without-log-and-checkpoints")
 	dir := stoppedReplica(t)
 	for _, lost := range []string{"wal", "checkpoints"} {
 		must(t, os.RemoveAll(filesIn(t, dir, lost)[0]))
@@ -25,7 +26,6 @@ func TestVerifyFailsADirectoryThatLacksItsLogAndItsCheckpoints(t *testing.T) {
 }
 
 func TestVerifyCreatesNoDirectory(t *testing.T) {
-	knownbug.Open(t, "operator-verify-creates-a-directory")
 	dir := stoppedReplica(t)
 	blobs := filepath.Join(dir, "blobs")
 	must(t, os.RemoveAll(blobs))
@@ -64,8 +64,55 @@ func tearLastWrite(t *testing.T, dir string) {
 }
 
 func TestVerifyPassesADirectoryWhoseLastWriteWasTorn(t *testing.T) {
-	knownbug.Open(t, "operator-verify-fails-after-a-torn-write")
 	dir := stoppedReplica(t)
 	tearLastWrite(t, dir)
 	must(t, (&verifyVerb{Dir: dir}).Run(t.Context()))
+}
+
+// recoverLog opens a directory's log as a start does.
+func recoverLog(t *testing.T, dir string) (found vsr.Disk, forgot bool) {
+	disk, err := vfs.OS(dir)
+	must(t, err)
+	log, found, err := wal.Open(disk, vsr.Base{}, wal.Options{})
+	must(t, err)
+	must(t, log.Close())
+	return found, log.Forgot()
+}
+
+func TestOfflineToolsReportALostEndOfTheLogBeforeAndAfterAStart(t *testing.T) {
+	dir := stoppedReplica(t)
+	found, _ := recoverLog(t, dir) // proves that the last write was synced
+	name := filesIn(t, dir, "wal/*.log")[0]
+	data, err := os.ReadFile(name)
+	must(t, err)
+	data[bytes.LastIndex(data, found.Tail[len(found.Tail)-1].Encoded())] ^= 1
+	must(t, os.WriteFile(name, data, 0o644))
+
+	for starts := range 3 {
+		if (&verifyVerb{Dir: dir}).Run(t.Context()) == nil {
+			t.Errorf("after %d starts, verify passes", starts)
+		}
+		plan := salvageOf(dir)
+		plan.AcceptDataLoss = false
+		if err := plan.Run(t.Context()); err == nil || !strings.Contains(err.Error(), "--from-checkpoint") {
+			t.Errorf("after %d starts, salvage says %v", starts, err)
+		}
+		if _, forgot := recoverLog(t, dir); forgot != (starts == 0) {
+			t.Fatalf("start %d finds a loss: %t", starts+1, forgot)
+		}
+	}
+	lastResort := salvageOf(dir)
+	lastResort.FromCheckpoint = true
+	must(t, lastResort.Run(t.Context()))
+	must(t, (&verifyVerb{Dir: dir}).Run(t.Context()))
+}
+
+func TestVerifyFailsADirectoryOnWhichNoReplicaMayStart(t *testing.T) {
+	dir := stoppedReplica(t)
+	disk, err := vfs.OS(dir)
+	must(t, err)
+	must(t, datadir.BeginSalvage(disk))
+	if (&verifyVerb{Dir: dir}).Run(t.Context()) == nil {
+		t.Error("verify passes a directory whose salvage was interrupted")
+	}
 }

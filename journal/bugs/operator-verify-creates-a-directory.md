@@ -1,13 +1,13 @@
-# `verify` creates a missing `blobs/`, although it promises to change nothing
+# `verify` created a missing `blobs/`, although it promised to change nothing
 
-**Status: open.**
+**Status: fixed.**
 
-**How it showed.** An independent check ran `verify` on a directory without `blobs/`, and found an empty one afterwards. The command also failed on a read-only mount, which has no test.
+**How it showed.** An independent check ran `verify` on a directory without `blobs/`, and found an empty one afterwards. The command also failed on a read-only mount.
 
-**Cause.** The offline tools open the blob store as a replica does, which creates its directory.
+**Cause.** The offline tools opened the blob store as a replica does, and every file for writing.
 
-**Fix to try.** Give the offline tools a file system that refuses writes.
+**Fix.** `verify`, `inspect`, the plan of a salvage and the source of a migration use `vfs.ReadOnly`, which refuses every change.
 
-**Test.** `TestVerifyCreatesNoDirectory`, in `cmd/ledgerlog`, is marked as expected to fail.
+**Test.** `TestVerifyCreatesNoDirectory`. A read-only mount was tried once, and has no test, since mounting needs root.
 
-**Cost.** None yet.
+**Cost.** None.

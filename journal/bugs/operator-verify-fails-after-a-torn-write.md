@@ -1,13 +1,13 @@
-# `verify` fails on a sound directory after a power cut has torn the last write
+# `verify` failed on a sound directory after a power cut had torn the last write
 
-**Status: open.**
+**Status: fixed.**
 
 **How it showed.** In [a check of power cuts](../checks/power-cuts-and-io-errors.md), `verify` failed in this way after 7 of 294 cuts. Each replica then restarted, and nothing was lost.
 
-**Cause.** `printLog` counts all entries past a hole as a problem, even those of the last write, which may never have been synced.
+**Cause.** The command had a rule of its own, by which every entry past a hole was a problem, even in a write that may never have been synced.
 
-**Fix to try.** Make a hole in the last write a note. That would also pass [corruption there](core-one-bad-bit-in-the-log-loses-writes-at-resume.md), which looks the same.
+**Fix.** `verify` takes the verdict of a start, `wal.Report.Forgot`. A hole in a write that is not known to have been synced is a note.
 
-**Test.** `TestVerifyPassesADirectoryWhoseLastWriteWasTorn`, in `cmd/ledgerlog`, is marked as expected to fail.
+**Test.** `TestVerifyPassesADirectoryWhoseLastWriteWasTorn`.
 
-**Cost.** None yet.
+**Cost.** [Corruption that a start takes for a torn write](core-one-bad-bit-in-the-log-loses-writes-at-resume.md) is only a note too.

@@ -1,13 +1,13 @@
-# `verify` passes a directory that has lost both `wal/` and `checkpoints/`
+# `verify` passed a directory that had lost both `wal/` and `checkpoints/`
 
-**Status: open.**
+**Status: fixed.**
 
 **How it showed.** An independent check removed both from a stopped replica's directory. `verify` printed "No problem found", so an incomplete copy can pass for a sound one.
 
-**Cause.** `examine` misses a log only if a checkpoint or the hard state refers to it. Without both, the directory looks blank, whatever `blobs/` holds.
+**Cause.** The command missed a log only if a checkpoint or the hard state referred to one. Without both, the directory looked blank, whatever `blobs/` held.
 
-**Fix to try.** Report blobs that neither a checkpoint nor a copy in progress explains. Until then, look for "checkpoint none" in the output.
+**Fix.** A start makes the log's control file before it stores any blob, so blobs without that file are a problem. So is an interrupted salvage, restore or migration, by the check that a start makes.
 
-**Test.** `TestVerifyFailsADirectoryThatLacksItsLogAndItsCheckpoints`, in `cmd/ledgerlog`, is marked as expected to fail.
+**Test.** `TestVerifyFailsADirectoryThatLacksItsLogAndItsCheckpoints` and `TestVerifyFailsADirectoryOnWhichNoReplicaMayStart`.
 
-**Cost.** None yet.
+**Cost.** None.

@@ -60,13 +60,18 @@ func Claim(disk vfs.FS, cluster string, slot vsr.Slot, build vsr.Versions, repai
 	} else if err != nil {
 		return nil, fmt.Errorf("locking the data directory: %w", err)
 	}
-	if err := errors.Join(CheckNotSalvaging(disk), checkNotFilling(disk)); err != nil {
+	if err := CheckFinished(disk); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	if err := label(disk, Label{Format: Format, Cluster: cluster, Slot: slot, Version: build.Oldest}, build, repairs); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	return lock, nil
+}
+
+// CheckFinished fails if a salvage, a restore or a migration of the directory was interrupted.
+func CheckFinished(disk vfs.FS) error {
+	return errors.Join(CheckNotSalvaging(disk), checkNotFilling(disk))
 }
 
 // RaiseVersion durably raises the cluster version in a claimed directory's label. That must come

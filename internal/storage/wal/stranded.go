@@ -104,8 +104,11 @@ func (l *Log) admitLoss(found *replay) error {
 	found.disk.HardState = WithoutHistory(found.disk.HardState)
 	state := l.control.state
 	state.hardState = found.disk.HardState
-	if err := l.control.ensureTwoCopies(l.fs, state); err != nil || l.stranded == 0 {
+	if err := l.control.ensureTwoCopies(l.fs, state); err != nil {
 		return err
+	}
+	if l.stranded == 0 {
+		return l.recordLoss()
 	}
 	keep := l.filesOfLog()
 	if keep > 0 {
@@ -121,6 +124,18 @@ func (l *Log) admitLoss(found *replay) error {
 		}
 	}
 	return l.fs.SyncDir(dir)
+}
+
+// recordLoss leaves an empty file of stranded entries, unless the disk has no room. The offline tools report any such file.
+func (l *Log) recordLoss() error {
+	number := l.takeNumber()
+	file, err := l.fs.Create(fileName(number, freeSuffix), vfs.Direct)
+	if vfs.IsNoSpace(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(file.Close(), l.keepAsStranded(fileName(number, freeSuffix), number), l.fs.SyncDir(dir))
 }
 
 // keepAsStranded renames a closed file. The name begins with the number to which the frames are tied.
