@@ -79,7 +79,8 @@ func (v *statusVerb) judgeStop(ctx context.Context, o status.Overview) error {
 			return err
 		}
 		defer c.Close()
-		if o = fetchOverview(ctx, c, v.Timeout); ctx.Err() != nil {
+		o = fetchOverview(ctx, c, v.Timeout)
+		if ctx.Err() != nil {
 			return errInterrupted
 		}
 	}
