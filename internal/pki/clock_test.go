@@ -27,6 +27,18 @@ func TestAReplicaWhoseClockHasGoneBackStartsAndAcceptsItsPeers(t *testing.T) {
 	})
 }
 
+// The replica sees what one sees whose certificate has really expired.
+func TestAReplicaWhoseClockIsPastItsCertificatesExpiryStarts(t *testing.T) {
+	knownbug.Open(t, "core-clock-past-expiry-stops-a-replica")
+	synctest.Test(t, func(t *testing.T) {
+		dir := generate(t, "test")
+		time.Sleep(time.Until(load(t, dir, ReplicaName(0)).Expires()) + time.Hour)
+		if _, err := Load(dir, ReplicaName(0)); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 // issueAhead replaces a holder's certificate with one that becomes valid in an hour.
 func issueAhead(t *testing.T, dir, name string) *x509.Certificate {
 	ca, err := loadAuthority(dir)

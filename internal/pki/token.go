@@ -25,7 +25,7 @@ const (
 	tokenURIPrefix = "ledgerlog-token://identity/"
 	tokenSuffix    = ".token" // NAME.token has the token for the next certificates of NAME
 	tokenLength    = 10       // of one part
-	// maxTokenParts keeps a token short enough to copy. A replica may miss one revocation fewer than this, of each name.
+	// maxTokenParts keeps a token short enough to copy. A replica's certificate may hold more: see [SaveToken].
 	maxTokenParts = 8
 )
 
@@ -87,6 +87,9 @@ func tokensOf(cert *x509.Certificate) (tokens []string) {
 }
 
 // SaveToken makes every certificate of a name that is issued in dir from now on hold a token.
+//
+// A replica's certificates also keep the parts that dir has had before. A peer that has been down
+// may demand any of them, and can learn of later revocations only from a replica that it accepts.
 func SaveToken(dir, name, token string) error {
 	if !tokenPattern.MatchString(token) {
 		return fmt.Errorf("%q is not a token; `ledgerlog certs revoked` lists them", token)
@@ -94,7 +97,25 @@ func SaveToken(dir, name, token string) error {
 	if strings.ContainsAny(name, `/\`) {
 		return fmt.Errorf("%q cannot name a file", name)
 	}
+	if isReplicaName(name) {
+		saved, err := savedToken(dir, name)
+		if err != nil {
+			return err
+		}
+		token = partsNotIn(token, saved) + token
+	}
 	return writeFile(filepath.Join(dir, name+tokenSuffix), 0o644, []byte(token+"\n"))
+}
+
+// partsNotIn returns the parts of an earlier token that a token lacks.
+func partsNotIn(token, earlier string) string {
+	var lacked []byte
+	for part := range slices.Chunk([]byte(tokenPattern.FindString(earlier)), tokenLength) {
+		if !strings.Contains(token, string(part)) {
+			lacked = append(lacked, part...)
+		}
+	}
+	return string(lacked)
 }
 
 // savedToken returns the empty string if dir has no token for the name.

@@ -67,3 +67,27 @@ func TestAListAcceptsTheTokensOfLaterRevocationsButNotOfEarlierOnes(t *testing.T
 		}
 	}
 }
+
+func TestAReplicaAcceptsItsPeerHoweverManyRevocationsItHasMissed(t *testing.T) {
+	dir, name := generate(t, "test"), ReplicaName(1)
+	ca, err := loadAuthority(dir)
+	check(t, err)
+	var lists []Revocations
+	var issued []*x509.Certificate
+	var latest Exemptions
+	for range 3 * maxTokenParts {
+		latest = NewExemptions(nil).After(latest)
+		check(t, SaveToken(dir, name, latest.Token))
+		check(t, ca.issue(Identity{Cluster: "test", Role: RoleReplica, Slot: 1, Name: name}, &x509.Certificate{}))
+		cert, err := ReadCertificate(dir, name)
+		check(t, err)
+		lists, issued = append(lists, Revocations{name: {Exemptions: latest}}), append(issued, cert)
+	}
+	for known, list := range lists {
+		for i, cert := range issued {
+			if accepted := list.Check(cert) == nil; accepted != (i >= known) {
+				t.Fatalf("whether list %d accepts certificate %d is %v", known, i, accepted)
+			}
+		}
+	}
+}

@@ -12,7 +12,7 @@
 
 We did not number the tokens: after an `unrevoke` or a restore, an old certificate could have the higher number. Nor did we keep every token in `NAME.token`, which would not help another directory or authority.
 
-A token keeps eight parts, and `unrevoke` forgets them. A replica that has missed eight revocations of each peer, or an `unrevoke` and a certificate without the old token for each, must be wiped. It cannot tell those peers from thieves.
+A token keeps eight parts, and `unrevoke` forgets them. So [a replica's certificate also keeps the earlier parts](core-replica-that-missed-eight-revocations-is-locked-out.md).
 
 **Test.** `TestAReplicaThatMissedASecondRevocationAcceptsTheNewKeys` and `TestAListAcceptsTheTokensOfLaterRevocationsButNotOfEarlierOnes`.
 
