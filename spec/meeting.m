@@ -28,7 +28,10 @@ const
   FAILED_CALLS: false; -- a roll call may raise its caller's view and go no further
   FORGETS: false;      -- a list leaves out a cold start that never committed, once another has followed it
   UPGRADE: false;      -- the log is founded at version 4, where a cold start begins no generation
-  SALVAGE: false;      -- needs WIPES, for the blank replicas
+  SALVAGE: false;      -- needs WIPES or WATERMARKS, for the blank replicas; a copy that is salvaged is a restore drill
+  EXITS: false;        -- checks on whose word a process exits; to the rest of the model an exit is a restart
+  STRAYS: false;       -- demands that a copy stops for a real member that hears no primary, which no rule can give
+  REPLACING: false;    -- a voter that is cut off may lose its seat to another machine, and not hear of it
 
   -- Mutants. Each takes one rule out, as in ledgerlog.m.
   M_ANY_LIST: false;           -- G1: a replica heeds a peer whatever its list says
@@ -38,6 +41,8 @@ const
   M_VIEW_NOT_STORED: false;    -- G1: so is its commit view
   M_BLANK_STORES_NONE: false;  -- G1: a disk without history stores no generation
   M_IGNORES_WATERMARK: false;  -- G1: nor does it go by its watermark
+  M_ANY_LOG: false;            -- G1: it follows a voter of another log than its watermark's
+  M_ANY_FOUNDER: false;        -- G1: it answers the founding of another log, to which its own addresses do not lead
   M_FORKED_ANSWERS: false;     -- G1: a replica answers a caller whose list it does not admit
   M_OPEN_ENDED: false;         -- G1: or whose log ends before its standing
   M_FORKED_VETOES: false;      -- G1: a better log stops a call although the caller does not admit its list
@@ -52,11 +57,22 @@ const
   M_ALWAYS_STOPS: false;       -- G4: it stops whichever side left the shared generation first
   M_RESTARTED_STOPS: false;    -- G4: it stops whenever it has left the shared generation
   M_TIE_GOES_ON: false;        -- G4: both sides go on if they left at the same point
+  M_TIE_STOPS_BOTH: false;     -- G4: both stop there, although only one has taken writes
+  M_TIE_BESIDE_IDLE: false;    -- G4: a side goes on there if the other has taken no writes
+  M_TIE_WITH_WRITES: false;    -- G4: or if it has taken writes itself
   M_STALE_LIST: false;         -- G4: it stops for a peer whose list lacks that peer's own generation
+  M_STOPS_FOR_STRAYS: false;   -- G4: a primary stops for one replica of another branch, although that side is not serving
   M_PRIMARIES_ONLY: false;     -- G4: only a primary speaks for its side, and only a primary listens
   M_LEFT_OUT_GIVES_WAY: false; -- G5: a replica sets its data aside for a cold start that went without its slot
   M_ABSENT_GIVES_WAY: false;   -- G5: the same, but only if it has heard no primary of its own since that cold start
   M_UNSEATED_GIVES_WAY: false; -- G5: a disk that was never seated starts its copy again, from another branch
+  M_ANY_REMOVAL: false;        -- G6: a replica exits on any branch's word that its slot has been removed
+  M_REMOVAL_IN_GENERATION: false; -- G6: it does so only if it knows the generation that the peer names
+  M_REMOVAL_MID_COPY: false;   -- G6: a peer gives that word before its commits have reached its own generation
+  M_ANY_TAKEN: false;          -- G6: a process exits on any branch's word that its slot is taken
+  M_EXIT_IGNORES_WATERMARK: false; -- G6: in both cases it goes by its standing alone
+  M_VOTER_STAYS: false;        -- G6: a process that calls itself a voter ignores that its slot is taken
+  M_ONLY_PRIMARY_TELLS: false; -- G6: no follower says that the primary's slot is taken
   M_UPGRADE_IS_COLD: false;    -- version 4: G2 takes the upgrade for a cold start
   M_EARLY_HEARSAY: false;      -- version 4: a replica from before the upgrade takes a standing by hearsay
   M_TRUSTS_VERSION_4: false;   -- version 4: a replica from before the upgrade relies on G1, and keeps no replaced log
@@ -78,6 +94,7 @@ var
     seated: array [Place] of boolean;     -- by this cold start; only for the mutants of G5
     start: Id;                            -- ghost: the last cold start, even one of version 4
     committed: boolean;                   -- ghost: by a primary of that cold start
+    drill: boolean;                       -- ghost: a copy founded this log
   end;
   last: Id;
   rep: array [Slot] of record
@@ -85,6 +102,8 @@ var
     view: View; head, commit, logId: Id; history: boolean; -- its disk
     generation, commitIndex: Id; commitView: View;         -- its standing; a restart may forget the index
     voter, leads: boolean;                                 -- its memory
+    ousted: boolean;                                       -- it calls itself a voter, but another machine has its seat
+    copy: boolean;                                         -- no original has its address; only with SALVAGE and WATERMARKS
     seat: Id;                                              -- its memory: the opening that seats it, until that commits
     counted: Id;                                           -- ghost: a commit rested on its copy of this log
     left: Id;                                              -- the commit that it has given up; a ghost, unless WATERMARKS
@@ -158,8 +177,14 @@ function Forked(): boolean; begin return exists e: Id do log[e].committed & !Wit
 
 function Empty(m: Slot): boolean; begin return !rep[m].history & rep[m].head = 0; end;
 
-function Peers(m: Slot; p: Slot): boolean; -- p accepts m's messages
-begin return rep[m].present & rep[p].present & rep[m].slot != rep[p].slot & (rep[m].logId = rep[p].logId | Empty(p)); end;
+function Marked(m: Slot): boolean; begin return WATERMARKS & rep[m].left > 0; end; -- its watermark names the first log
+
+-- Whether p accepts m's messages. G1: a blank replica accepts those of any log, unless it has a watermark.
+function Peers(m: Slot; p: Slot): boolean;
+begin
+  return rep[m].present & rep[p].present & rep[m].slot != rep[p].slot
+    & (rep[m].logId = rep[p].logId | Empty(p) & (!Marked(p) | M_ANY_LOG));
+end;
 
 function ListsRoster(m: Slot; e: Id): boolean; begin return e >= rep[m].commit & Within(e, rep[m].head); end;
 
@@ -196,15 +221,20 @@ begin
   return Lists(h, rep[m].generation) & (successor = 0 | Reaches(log[successor].parent, m));
 end;
 
+function AdmitsEntry(e: Id; h: Id): boolean; -- log h admits the standing of one who relies on entry e
+var successor: Id;
+begin
+  successor := Successor(h, log[e].generation);
+  return Lists(h, log[e].generation)
+    & (successor = 0 | log[log[successor].parent].index >= log[e].index & log[log[successor].parent].view >= log[e].view);
+end;
+
 -- G1 for a disk without history. The list must also admit the commit that its watermark names.
 function AdmitsWatermark(m: Slot; h: Id): boolean;
-var mark, successor: Id;
-begin
-  if !WATERMARKS | rep[m].history | M_IGNORES_WATERMARK then return true; end;
-  mark := rep[m].left; successor := Successor(h, log[mark].generation);
-  return Lists(h, log[mark].generation)
-    & (successor = 0 | log[log[successor].parent].index >= log[mark].index & log[log[successor].parent].view >= log[mark].view);
-end;
+begin return !WATERMARKS | rep[m].history | rep[m].logId != 0 | M_IGNORES_WATERMARK | AdmitsEntry(rep[m].left, h); end;
+
+-- G1. A real restore leaves the watermarks in place, so a blank replica must answer another log's founding. But its own polls must have found that log.
+function AnswersFounder(m: Slot; founder: Slot): boolean; begin return !Marked(m) | rep[m].copy = rep[founder].copy | M_ANY_FOUNDER; end;
 
 -- G1 in a roll call. An answer counts if its sender would admit the caller's list, with the new opening at its end.
 -- The caller tests a peer's list only to see whether a better log stops the call.
@@ -234,19 +264,37 @@ begin return (Admits(m, rep[p].head) | M_ANY_VIEW) & (rep[m].generation = rep[p]
 function SavesTail(m: Slot; h: Id): boolean;
 begin return log[rep[m].head].generation != log[h].generation & !M_DROPS_TAILS; end;
 
-function LeftNoLater(a: Id; b: Id): boolean; -- log a left the generation that both share, and log b did not leave it earlier
-var shared, ours, theirs: Id;
+function LastWrite(m: Slot): Id; -- the last committed entry that is no view's first, no upgrade and no swap
+var e: Id;
 begin
+  e := rep[m].commit;
+  while e > 0 & (log[e].kind != Plain | log[e].view != log[log[e].parent].view | log[e].standby != log[log[e].parent].standby) do
+    e := log[e].parent;
+  end;
+  return e;
+end;
+
+function WroteBeyond(m: Slot; h: Id): boolean; begin return !AdmitsEntry(LastWrite(m), h); end; -- m knows of a write that log h cannot take
+
+function GoesOnAtATie(own: boolean; other: boolean): boolean; -- by whether each side has taken writes
+begin return (own | M_TIE_BESIDE_IDLE) & (!other | M_TIE_WITH_WRITES) & !M_TIE_STOPS_BOTH | M_TIE_GOES_ON; end;
+
+-- lineage/branch.go YieldsTo: p's log left the generation that it shares with m's, and m's did not leave it earlier.
+-- The judge is the voter that has heard m, and may know of fewer commits than its primary.
+function YieldsTo(p: Slot; judge: Slot; m: Slot): boolean;
+var a, b, shared, ours, theirs: Id;
+begin
+  a := rep[p].head; b := rep[m].head;
   shared := Shared(a, b); ours := Successor(a, shared); theirs := Successor(b, shared);
   if ours = 0 then return false; end;
   if theirs = 0 | M_RESTARTED_STOPS | Version4(shared) & !M_G4_IGNORES_VERSION then return true; end;
-  if M_TIE_GOES_ON then return Beats(log[theirs].parent, log[ours].parent); end;
-  return !Beats(log[ours].parent, log[theirs].parent);
+  return Beats(log[theirs].parent, log[ours].parent)
+    | !Beats(log[ours].parent, log[theirs].parent) & !GoesOnAtATie(WroteBeyond(judge, b), WroteBeyond(m, a));
 end;
 
 -- G4. Whether primary p refuses writes and current reads on a report from m, which speaks for its side only if its log
 -- has reached its generation.
-function StopsFor(p: Slot; m: Slot): boolean;
+function StopsFor(p: Slot; judge: Slot; m: Slot): boolean;
 begin
   if rep[p].logId != rep[m].logId | !Admits(m, rep[m].head) & !M_STALE_LIST then return false; end;
   if !M_G4_IGNORES_VERSION then
@@ -255,16 +303,18 @@ begin
       return !Lists(rep[p].head, rep[m].generation) & (!Admits(p, rep[m].head) | !M_NEEDS_PROOF);
     end;
   end;
-  return (!Admits(m, rep[p].head) | M_STOPS_UNTESTED) & (LeftNoLater(rep[p].head, rep[m].head) | M_ALWAYS_STOPS);
+  return (!Admits(m, rep[p].head) | M_STOPS_UNTESTED) & (YieldsTo(p, judge, m) | M_ALWAYS_STOPS);
 end;
 
 -- G4. Two primaries may hold the same slot, and so have no link. Every voter reports, and tells its primary what it hears.
 function StopsForSideOf(p: Slot; q: Slot): boolean;
 begin
   return exists a: Slot do exists b: Slot do
-    Follows(a, p) & Follows(b, q) & Peers(b, a) & (a = p & b = q | !M_PRIMARIES_ONLY) & StopsFor(p, b)
+    Follows(a, p) & Follows(b, q) & Peers(b, a) & (a = p & b = q | !M_PRIMARIES_ONLY) & StopsFor(p, a, b)
   end end;
 end;
+
+function StopsForStray(p: Slot; m: Slot): boolean; begin return M_STOPS_FOR_STRAYS & Peers(m, p) & StopsFor(p, p, m); end;
 
 -- G5. No replica leaves its branch by itself. An operator's `ledgerlog set-aside` is a wipe here.
 -- The mutants are rules that were tried, by which a replica gives way to a working primary's log h.
@@ -277,13 +327,37 @@ begin
     & log[opening].kind = ColdStart & !log[opening].seated[rep[m].slot] & Admits(m, rep[m].head) & !InTouch(m);
 end;
 
+-- G6. A process exits only on the word of its own branch. The evidence of a removal carries the list of the peer's commits.
+function BelievesRemoval(m: Slot; p: Slot): boolean; -- removal.go OnRemoval
+begin
+  if M_REMOVAL_IN_GENERATION then return Lists(rep[m].head, log[rep[p].commit].generation); end;
+  if !Admits(p, rep[p].commit) & !M_REMOVAL_MID_COPY then return false; end; -- a peer that is still copying gives none
+  return Admits(m, rep[p].commit) & (AdmitsWatermark(m, rep[p].commit) | M_EXIT_IGNORES_WATERMARK) | M_ANY_REMOVAL;
+end;
+
+function BelievesTaken(m: Slot; w: Slot): boolean; -- poll.go onReport, recovery.go stopIfSlotTaken
+begin
+  return Peers(w, m) & !InTouch(m) & (!rep[m].ousted | !M_VOTER_STAYS)
+    & (Admits(m, rep[w].head) | M_ANY_TAKEN) & (AdmitsWatermark(m, rep[w].head) | M_EXIT_IGNORES_WATERMARK);
+end;
+
+-- G6. Whether m exits because working primary p has another process in m's slot. (seats.go taken)
+-- A primary without a quorum resigns long before its reports have lasted for Tuning.Taken.
+function ExitsFor(m: Slot; p: Slot): boolean;
+begin
+  if rep[m].slot = rep[p].slot then
+    return m != p & !M_ONLY_PRIMARY_TELLS & exists w: Slot do Follows(w, p) & BelievesTaken(m, w) end;
+  end;
+  return BelievesTaken(m, p) & exists holder: Slot do holder != m & rep[holder].slot = rep[m].slot & Follows(holder, p) end;
+end;
+
 ------------------------------------------------------------------------------ one machine
 
 procedure StepDown(m: Slot); begin rep[m].leads := false; rep[m].seat := 0; end;
 
 procedure Hear(m: Slot); begin if M_ABSENT_GIVES_WAY then rep[m].heard := last; end; end;
 
-procedure Restart(m: Slot); begin if rep[m].voter then Hear(m); end; StepDown(m); rep[m].voter := false; end;
+procedure Restart(m: Slot); begin if rep[m].voter then Hear(m); end; StepDown(m); rep[m].voter := false; rep[m].ousted := false; end;
 
 procedure EnterView(m: Slot; v: View); begin if v > rep[m].view then StepDown(m); rep[m].view := v; end; end;
 
@@ -390,11 +464,11 @@ begin
   last := 0; i := 0;
   for e: Id do
     log[e].parent := 0; log[e].index := 0; log[e].generation := 0; log[e].view := 0; log[e].kind := Plain;
-    log[e].standby := 3; log[e].start := 0; log[e].committed := e = 0;
+    log[e].standby := 3; log[e].start := 0; log[e].committed := e = 0; log[e].drill := false;
     for s: Place do log[e].seated[s] := false; end;
   end;
   for m: Slot do
-    rep[m].voter := false; Wipe(m);
+    rep[m].voter := false; rep[m].copy := false; Wipe(m);
     rep[m].slot := i % (3 + STANDBYS); rep[m].present := i < 3 + STANDBYS; rep[m].left := 0; rep[m].heard := 0;
     rep[m].history := rep[m].present; rep[m].voter := rep[m].present; rep[m].leads := i = 0;
     i := i + 1;
@@ -414,7 +488,8 @@ ruleset r: Slot do
 
   rule "wipe" WIPES & rep[r].present ==> begin Wipe(r); end;
 
-  rule "wipe all but the watermark" WATERMARKS & rep[r].voter & rep[r].commit > 0 & forall m: Slot do rep[m].left = 0 end ==>
+  rule "wipe all but the watermark"
+    WATERMARKS & rep[r].voter & rep[r].commit > 0 & rep[r].logId = 0 & forall m: Slot do rep[m].left = 0 end ==>
   begin rep[r].left := rep[r].commit; Wipe(r); end;
 
   rule "call in vain" FAILED_CALLS & rep[r].history & !InTouch(r) & rep[r].view < VIEWS ==>
@@ -422,7 +497,7 @@ ruleset r: Slot do
 
   ruleset q: Slot do
     rule "is copied to" rep[r].present & !rep[q].present ==>
-    begin rep[q] := rep[r]; Restart(q); rep[q].counted := 0; end;
+    begin rep[q] := rep[r]; Restart(q); rep[q].counted := 0; rep[q].copy := SALVAGE & WATERMARKS; end;
 
     rule "sends its log to" rep[r].leads & Peers(r, q) & rep[r].view >= rep[q].view & Heeds(q, rep[r].head) ==>
     begin Take(q, r, rep[r].head, rep[r].head); EnterView(q, rep[r].view); end;
@@ -462,7 +537,11 @@ ruleset r: Slot do
       ANY_TIME & Working(r) & Peers(r, q) & rep[q].view = rep[r].view & rep[q].head = rep[r].head
       & AdmitsWatermark(q, rep[r].head)
       & rep[q].generation = rep[r].generation & !exists m: Slot do rep[m].slot = rep[q].slot & Together(m, r) end ==>
-    begin StepDown(q); rep[q].voter := true; rep[q].history := true; end;
+    begin StepDown(q); rep[q].voter := true; rep[q].ousted := false; rep[q].history := true; end;
+
+    rule "vacates the seat of"
+      REPLACING & rep[r].leads & Peers(r, q) & Together(q, r) & exists m: Slot do m != q & Follows(m, r) & Quorum(r, m) end ==>
+    begin Restart(q); rep[q].ousted := true; end;
 
     rule "swaps for the standby"
       STANDBYS > 0 & rep[r].leads & rep[r].commit = rep[r].head & last < ENTRIES & Peers(r, q)
@@ -490,11 +569,12 @@ ruleset r: Slot do
     begin rep[r].left := rep[r].commit; Wipe(r); end;
 
     rule "is salvaged and founded with" -- all of its log counts as committed, under a new log id
-      SALVAGE & last < ENTRIES & rep[r].view < VIEWS & rep[r].history & Empty(q) & Quorum(r, q) ==>
+      SALVAGE & last < ENTRIES & rep[r].view < VIEWS & rep[r].history & Empty(q) & Quorum(r, q) & AnswersFounder(q, r) ==>
     begin
       rep[r].commit := rep[r].head; rep[r].commitIndex := log[rep[r].head].index;
       if !M_KEEPS_STANDING then rep[r].generation := log[rep[r].head].generation; rep[r].commitView := log[rep[r].head].view; end;
-      rep[q].view := 0; CloseRollCall(r, q); rep[r].logId := last;
+      rep[q].view := 0; CloseRollCall(r, q); rep[r].logId := last; log[last].drill := rep[r].copy;
+      if Marked(q) then rep[q].logId := last; end;
       assert Admits(r, rep[r].head) "REFUSED: a salvaged disk does not admit its own log";
     end;
   end;
@@ -508,14 +588,29 @@ begin return rep[p].present & Within(Latest(), rep[p].head) & Within(rep[p].logI
 function HoldsStanding(p: Slot): boolean; -- its log has reached the generation and the view of its standing
 begin return log[rep[p].commit].generation = rep[p].generation & log[rep[p].commit].view = rep[p].commitView; end;
 
--- Ghost: m's branch began with a cold start that lost a write, and p holds that write. So p's is the real cluster.
-function CopyOf(m: Slot; p: Slot): boolean;
+-- Ghost: m's branch began with a cold start that lost a write, and that write is within a commit.
+function Lost(m: Slot; commit: Id): boolean;
 begin
   return exists start: Id do
     log[start].kind = ColdStart & (Within(start, rep[m].head) | Within(start, rep[m].generation)) & exists e: Id do
-      log[e].committed & log[e].start = log[log[start].parent].start & Within(e, rep[p].commit) & !Within(e, start)
+      log[e].committed & log[e].start = log[log[start].parent].start & Within(e, commit) & !Within(e, start)
     end
   end;
+end;
+
+function CopyOf(m: Slot; p: Slot): boolean; begin return Lost(m, rep[p].commit); end; -- so p's is the real cluster
+
+function Knows(m: Slot): Id; -- the last commit that its disk or its watermark names
+begin
+  if Marked(m) & !rep[m].history & rep[m].logId = 0 & rep[m].left > rep[m].commit then return rep[m].left; end;
+  return rep[m].commit;
+end;
+
+function Tied(p: Slot; q: Slot): boolean; -- the two logs left their shared generation at one entry
+var ours, theirs: Id;
+begin
+  ours := Successor(rep[p].head, Shared(rep[p].head, rep[q].head)); theirs := Successor(rep[q].head, Shared(rep[p].head, rep[q].head));
+  return ours > 0 & theirs > 0 & log[ours].parent = log[theirs].parent;
 end;
 
 -- To G4, a cold start of version 4 is invisible, and an upgrade is a restart whose place in the log proves nothing.
@@ -539,18 +634,54 @@ invariant "VETOED: a log that lacks the caller's commit stops a roll call"
 
 -- The next two take a report from any machine, since its sender need only have heard a primary, and may have done so long ago.
 invariant "HALTED: a primary stops although the log has not forked"
-  Forked() | forall p: Slot do !Current(p) | !Working(p) | forall m: Slot do !StopsFor(p, m) end end;
+  Forked() | forall p: Slot do !Current(p) | !Working(p) | forall m: Slot do !StopsFor(p, p, m) end end;
 
 invariant "HALTED: a copy stops the real cluster"
-  forall p: Slot do !Working(p) | forall m: Slot do !CopyOf(m, p) | UpgradedApart(m, p) | !StopsFor(p, m) end end;
+  forall p: Slot do !Working(p) | forall m: Slot do !CopyOf(m, p) | UpgradedApart(m, p) | !StopsFor(p, p, m) end end;
+
+invariant "HALTED: at a tie, a side without writes stops the side that has them"
+  UPGRADE | forall p: Slot do !Working(p) | forall q: Slot do
+    !Working(q) | !Tied(p, q) | Within(LastWrite(p), rep[q].head) | !Within(LastWrite(q), rep[p].head) | !StopsFor(p, p, q)
+  end end;
+
+invariant "HALTED: one replica of a lost branch stops the only side that has voters"
+  !M_STOPS_FOR_STRAYS | forall p: Slot do
+    !Working(p) | exists m: Slot do rep[m].voter & !Together(m, p) end | forall m: Slot do !StopsForStray(p, m) end
+  end;
+
+invariant "SPLIT: a copy goes on beside the real cluster, although it hears a real member"
+  !STRAYS | forall p: Slot do !Working(p) | forall q: Slot do !Working(q) | !CopyOf(p, q) | forall m: Slot do
+    !Peers(m, p) | rep[m].voter | !CopyOf(p, m) | StopsForStray(p, m)
+  end end end;
+
+invariant "EXPELLED: a removal on another branch stops a replica"
+  !EXITS | forall p: Slot do forall m: Slot do
+    Agree(Knows(m), rep[p].commit) | !Peers(p, m) | !Lost(p, Knows(m)) | !BelievesRemoval(m, p)
+  end end;
+
+invariant "EXPELLED: a process exits because its slot is taken in a copy"
+  !EXITS | forall p: Slot do !Working(p) | forall m: Slot do !ExitsFor(m, p) | !Lost(p, Knows(m)) end end;
+
+invariant "LINGERS: a replica would not believe its removal although the log has not forked"
+  !EXITS | Forked() | forall p: Slot do rep[p].commit != Latest() | rep[p].logId != 0 | forall m: Slot do
+    !Peers(p, m) | BelievesRemoval(m, p)
+  end end;
+
+invariant "LINGERS: a voter that has been replaced does not exit although the log has not forked"
+  !REPLACING | Forked() | forall p: Slot do !Current(p) | !Working(p) | forall m: Slot do
+    !rep[m].ousted | ExitsFor(m, p) | !exists holder: Slot do rep[holder].slot = rep[m].slot & Follows(holder, p) end
+  end end;
+
+invariant "DEFECTED: a live machine that has a watermark has joined a restore drill"
+  !SALVAGE | forall m: Slot do !Marked(m) | rep[m].copy | !log[rep[m].logId].drill end;
 
 invariant "DEFECTED: a replica serves a copy, while the branch that it has left goes on"
-  forall m: Slot do rep[m].left = 0 | !InTouch(m) | Within(rep[m].left, rep[m].head) | forall p: Slot do
+  forall m: Slot do rep[m].left = 0 | rep[m].logId != 0 | !InTouch(m) | Within(rep[m].left, rep[m].head) | forall p: Slot do
     !Working(p) | !Within(rep[m].left, rep[p].commit) | !CopyOf(m, p)
   end end;
 
 invariant "DEFECTED: a replica votes in a log that lacks the commit in its watermark"
-  !WATERMARKS | forall m: Slot do !rep[m].voter | Within(rep[m].left, rep[m].head) end;
+  !WATERMARKS | forall m: Slot do !rep[m].voter | rep[m].logId != 0 | Within(rep[m].left, rep[m].head) end;
 
 invariant "SPLIT: two primaries whose commits contradict each other both go on"
   forall p: Slot do !Working(p) | forall q: Slot do

@@ -8,7 +8,12 @@ They refuse to serve, and report two branches. But the copy goes on, and so do t
 **Cause.** The copy gets just the messages that a cluster gets after a `resume`, when the holders of the lost writes return. That cluster must go on.
 
 **What was tried.** A copy already stops if such a member [reports that it hears a primary](../no-replica-changes-branch.md#the-copy-must-still-stop). Here neither member hears one.
-Stopping without that report would let any replica of a lost branch halt a cluster that has resumed. Nothing further was built.
+Stopping without that report would let any replica of a lost branch halt a cluster that has resumed.
+
+The specification has both choices, and each fails in nine steps. As built, a copy goes on beside the real cluster although it hears such a member (`meeting-g4-beside-strays`).
+If it stops for the member, one replica of a lost branch halts the only side that has voters (`meeting-g4-stops-for-strays`).
+
+No report can tell the two apart. The members know nothing of what happened after they were cut off, so they send the same bytes whether the other three run on, or were destroyed and restored.
 
 **Test.** `TestOnlyOneSideServesOnceACopyMeetsMembersThatHearNoPrimary` is expected to fail. So is `blackbox/run -only copy-meets`, if `LEDGERLOG_KNOWN_BUG` names this page.
 
