@@ -81,15 +81,42 @@ func TestFailedColdStartsPushOutNoCommittedGeneration(t *testing.T) {
 	}
 }
 
-func TestAReplicaThatMissedManyColdStartsIsAdmitted(t *testing.T) {
-	knownbug.Open(t, "stall-replica-that-missed-1024-cold-starts")
+// afterColdStarts returns a list whose generation g ended after entry 100g of view g. Generation 50 was the last to seat slot 2.
+func afterColdStarts(count uint64) List {
 	list := founded
-	for i := range uint64(1024) {
-		end := 100 + 10*i
-		list = list.Thinned(end).Open(Opening{Generation(2 + i), 32 + i, end, 7})
+	for g := uint64(1); g <= count; g++ {
+		opening := Opening{Generation(g + 1), g, 100 * g, 7}
+		if g >= 50 {
+			opening.Seated = 3
+		}
+		list = list.Thinned(100 * g).WithRoom().Open(opening)
 	}
-	if !list.Admits(Standing{1, 32, 100}) {
-		t.Error("a sound replica of the first generation looks forked")
+	return list
+}
+
+func TestAReplicaThatMissedManyColdStartsIsAdmitted(t *testing.T) {
+	list := afterColdStarts(1500)
+	for standing, admitted := range map[Standing]bool{
+		{}:                   true,
+		{50, 50, 5000}:       true,
+		{50, 50, 5001}:       false,
+		{49, 49, 4900}:       true, // it answered a call, and failed before it heard more
+		{66, 66, 6600}:       true, // it rejoined after a cold start that went without it
+		{66, 66, 6601}:       false,
+		{1, 1, 100}:          false,
+		{1000, 1000, 100000}: true,
+		{1000, 1000, 100001}: false,
+	} {
+		if got := list.Admits(standing); got != admitted {
+			t.Errorf("%v: admitted is %v", standing, got)
+		}
+	}
+}
+
+func TestAReplicaThatJoinedBetweenColdStartsAndMissedManyIsAdmitted(t *testing.T) {
+	knownbug.Open(t, "stall-replica-that-missed-1024-cold-starts")
+	if !afterColdStarts(1500).Admits(Standing{100, 100, 10000}) {
+		t.Error("a sound replica looks forked")
 	}
 }
 

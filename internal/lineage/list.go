@@ -1,6 +1,9 @@
 package lineage
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 // A Generation is the part of a log from one opening entry to the next. A founding and every cold start append
 // such an entry. Votes live only in memory, so a log can fork only there: all the commits of one generation
@@ -31,7 +34,7 @@ type List string
 
 const (
 	openingBytes = 3*8 + 2
-	// MaxListBytes bounds a list to 1,024 openings, or one a week for 19 years. A replica that has missed more looks forked.
+	// MaxListBytes bounds a list to 1,024 openings, or one a week for 19 years. See [List.WithRoom].
 	MaxListBytes = 1024 * openingBytes
 )
 
@@ -39,7 +42,7 @@ const (
 type Opening struct {
 	Generation            Generation
 	AfterView, AfterIndex uint64 // of the entry before
-	Seated                uint16 // the set of slots that the entry seats; it is stored, but no verdict uses it
+	Seated                uint16 // the set of slots that the entry seats
 }
 
 func (l List) len() int { return len(l) / openingBytes }
@@ -78,6 +81,30 @@ func (l List) Thinned(committed uint64) List {
 	if victim+keptFailures >= l.len() {
 		return l
 	}
+	return l.without(victim)
+}
+
+// WithRoom returns a list that is not full. It drops the oldest generation in which no absent replica is likely to stand.
+// Such a replica stands near the last opening that seated it: a little before if that call failed, and after if it rejoined later.
+func (l List) WithRoom() List {
+	if len(l) < MaxListBytes {
+		return l
+	}
+	kept := make([]bool, l.len())
+	var seatedLater uint16
+	for i := l.len() - 1; i >= 0; i-- {
+		if seated := l.at(i).Seated; seated&^seatedLater != 0 {
+			seatedLater |= seated
+			for near := max(i-keptFailures, 0); near <= min(i+keptFailures, l.len()-1); near++ {
+				kept[near] = true
+			}
+		}
+	}
+	return l.without(slices.Index(kept, false)) // sixteen slots keep about half of the list at most
+}
+
+// without drops a generation other than the last, whose entries then count as part of the next. Every other generation ends where it did.
+func (l List) without(victim int) List {
 	dropped, next := l.at(victim), l.at(victim+1)
 	next.AfterView, next.AfterIndex = dropped.AfterView, dropped.AfterIndex
 	return l[:victim*openingBytes] + next.encode() + l[(victim+2)*openingBytes:]
