@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/health"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
@@ -49,6 +51,50 @@ func TestAWipedMemberJoinsNoOtherLogThanItsWatermarks(t *testing.T) {
 	drill.runFor(10 * time.Second)
 	if member := drill.machines[4].replica; member.Ready() || !member.state.BarredByWatermark {
 		t.Errorf("the member serves the drill: %v, and has the notice %q", member.Ready(), member.Status().Notice)
+	}
+}
+
+// The drill dials the member before the member has found its own cluster.
+func TestADrillThatDialsAWipedMemberDoesNotTakeIt(t *testing.T) {
+	t.Parallel()
+	addresses := statemachine.Directory{}.With(0, statemachine.Location{Peer: "drill:7001"})
+	for name, send := range map[string]func(vsr.Sender, *Replica){
+		"its founding": func(drill vsr.Sender, to *Replica) {
+			to.Receive(drill.Slot, bytes.Join(to.protocolFrame(drill, vsr.RollCall{View: 100 * vsr.MaxSlots, Founding: true}), nil), nil)
+		},
+		"its addresses": func(drill vsr.Sender, to *Replica) {
+			sendBeacon(drill, to, health.Beacon{Applied: 1000, Directory: addresses.Encoded()})
+		},
+	} {
+		c := newRestartable(t)
+		watermarkLast(c)
+		c.cutOff, c.mayExit = vsr.SetOf(4), true
+		c.start(4, memfs.New())
+		m := c.machines[4]
+		drill := vsr.Sender{Incarnation: 1, Log: vsr.LogID{1}, Versions: m.replica.state.Versions}
+		m.after(time.Second, func() { send(drill, m.replica) })
+		c.runFor(2 * time.Second)
+		c.cutOff = 0
+		c.runFor(5 * time.Second)
+		if r := m.replica; !r.Ready() || r.Peers().Directory == addresses {
+			t.Errorf("after %s, the member is ready: %v, has the error %v, and dials %q", name, r.Ready(), r.Err(), r.peers.locations[0].Peer)
+		}
+	}
+}
+
+// The copy has a process of its own in the member's slot.
+func TestACopyDoesNotTellAWipedMemberThatItsSlotIsTaken(t *testing.T) {
+	t.Parallel()
+	c := newCopiedCluster(t, watermarkLast)
+	c.runFor(5 * time.Second)
+	holder := c.copy.machines[4]
+	c.copy.watermarks[4], c.copy.mayExit = c.real.watermarks[4].(*memfs.FS).Clone(), true
+	c.copy.start(4, memfs.New())
+	member := c.copy.machines[4]
+	member.undialled, c.copy.machines[4] = true, holder
+	c.copy.runFor(15 * time.Second)
+	if r := member.replica; r.Err() != nil || !r.state.BarredByWatermark {
+		t.Errorf("the member has the error %v, and the notice %q", r.Err(), r.Status().Notice)
 	}
 }
 

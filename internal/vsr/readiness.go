@@ -51,3 +51,18 @@ func (r *Replica) catchUpFor(caller Sender) {
 		r.recovery.catchesUp = true
 	}
 }
+
+// catchUpUnasked is for a replica whose poll is incomplete by its own rosters. If it lacks commits, those rosters may await a
+// dead member, or name disks that are gone. And it may be the only replica whose links can carry a call.
+// So once the best log has had its time to call, this replica pulls that log's commits, if a quorum of disks are on that branch and have no primary.
+func (r *Replica) catchUpUnasked(reports *peerReports) {
+	holder, _ := reports.bestHistory()
+	best := reports[holder]
+	if r.now-r.election.contactEnds < electionsFailAfter*r.tuning.Election || !r.lacks(best.Commit) || reports.anyInTouch() || r.usesEras() {
+		return
+	}
+	list, _ := r.generationsOf(best.from)
+	if best.Membership.HasQuorum(reports.where(func(report peerReport) bool { return report.History && list.Admits(report.from.Standing) })) {
+		r.catchUpFor(best.from)
+	}
+}

@@ -142,18 +142,32 @@ func (r *Replica) reaches(mark Watermark) bool {
 // contradictsWatermark reports whether a sender's log lacks the commit that this replica's watermark names. A disk
 // with history has a standing that is as good. Any other disk would join a copy of the cluster, if it reached only that.
 func (r *Replica) contradictsWatermark(from Sender) bool {
-	mark := &r.watermark.stored
-	switch {
-	case r.hardState.EverSeated:
-		return false
-	case mark.Log != from.Log:
-		// A salvaged or restored log is founded with every slot, and its founding has then set logID.
-		return from.Voter && r.logID == LogID{} && mark.Stored.Index > 0
-	case mark.Generation == 0:
+	return (from.Voter || from.Log == r.watermark.stored.Log) && r.OutsideWatermark(from)
+}
+
+// OutsideWatermark is like contradictsWatermark, but covers the founder of another log too. Such a
+// sender can neither stop this process nor tell it where its peers are.
+func (r *Replica) OutsideWatermark(from Sender) bool {
+	if r.hardState.EverSeated {
 		return false
 	}
 	list, known := r.generationsOf(from)
-	return known && !list.Admits(lineage.Standing{Generation: mark.Generation, View: uint64(mark.Stored.View), Index: uint64(mark.Stored.Index)})
+	return (known || from.Log != r.watermark.stored.Log) && r.watermarkExcludes(from.Log, list)
+}
+
+// watermarkExcludes reports whether this disk has no history, and its watermark names a commit that a log with these generations lacks.
+func (r *Replica) watermarkExcludes(log LogID, list lineage.List) bool {
+	mark := &r.watermark.stored
+	switch {
+	case r.hardState.EverSeated || log == LogID{}:
+		return false
+	case mark.Log != log:
+		// A salvaged or restored log is founded with every slot, and its founding has then set logID.
+		return r.logID == LogID{} && mark.Stored.Index > 0
+	case mark.Generation == 0:
+		return false
+	}
+	return !list.Admits(lineage.Standing{Generation: mark.Generation, View: uint64(mark.Stored.View), Index: uint64(mark.Stored.Index)})
 }
 
 // notePrimaryAgainstWatermark takes in a report, for [State.BarredByWatermark].

@@ -14,4 +14,4 @@ A predecessor died before the holder started, so it can't. The rule decides only
 
 **The cost.** After a restart, the old seat is vacated up to one heartbeat later. If the new process can't follow the primary, the old seat stays for `protocol.vacate`, as a dead replica's does.
 
-**What remains.** A late poll still counts in two lesser decisions: to give up a roll call whose seated process is silent, and to swap a standby into a seat that is already vacant.
+A late poll also counted in [two lesser decisions](core-late-poll-swaps-a-member-or-ends-a-roll-call.md), until a later fix.

@@ -1,10 +1,6 @@
 package sim
 
-import (
-	"testing"
-
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
-)
+import "testing"
 
 // coldStartAroundReplica4 leaves 1 dead and 3 blank. Only replica 4, which lags, has links to both other sites.
 const coldStartAroundReplica4 = `
@@ -30,11 +26,26 @@ func TestAColdStartEndsThroughALaggingReplicaThatSawAVacancy(t *testing.T) {
 }
 
 func TestAColdStartEndsThroughALaggingReplicaThatMissedAVacancy(t *testing.T) {
-	knownbug.Open(t, "core-lagging-hub-awaits-a-dead-member-for-ever")
 	t.Parallel()
 	s := &script{t: t}
 	s.playAll(`
 		cluster 5 impatient
 		wait 2
 		kill 1,4` + coldStartAroundReplica4)
+}
+
+// By replica 4's own log, replica 2 runs on a disk that has been replaced.
+func TestAColdStartEndsThroughALaggingReplicaThatMissedARebuild(t *testing.T) {
+	t.Parallel()
+	s := &script{t: t}
+	s.playAll(`
+		cluster 5 impatient
+		wait 2
+		kill 4
+		await roster 0,1,2,3
+		wipe 2
+		start 2
+		wait 5
+		load 300 at 0
+		kill 1` + coldStartAroundReplica4)
 }
