@@ -26,9 +26,8 @@ None of this changes an entry's format or its execution, so it holds at cluster 
 
 ## What is left open
 
-- History can expire between a loss and the audit that finds it: up to a minute for the archive's end, and until the next snapshot for an object in its middle.
-- A bucket without the right origin stops archiving, but does not lower the progress, because one replica's lost mount looks the same. Until `archive repair`, history that was archived still expires.
-- The audit does not see changed or missing bytes in an old blob. `archive verify` does.
+- A bucket without the right origin stops archiving, but does not lower the progress, because one replica's lost mount looks the same. [Nothing expires meanwhile](notes-to-the-log-about-the-archive.md).
+- The audit does not see changed or missing bytes in an old blob until that blob is due to expire. `archive verify` does.
 - If the bucket goes back again between a repair and that repair's first batch, the marker is lost, and a gap may cover the loss.
 - After a lower progress, new history waits until all that follows the loss has been read again.
 - The audit's time was not measured at scale. It lists 1,000 blobs a request, over all the years archived.

@@ -103,11 +103,11 @@ func (v *archiveRepairVerb) Run(ctx context.Context) error {
 	for _, loss := range losses {
 		fmt.Printf("STILL LOST  %v\n", loss.Err())
 	}
-	if len(losses) > 0 {
-		fmt.Println("The cluster no longer retains that history: " + lossAdvice + ".")
-	}
 	if err != nil { // only the replicas need access to the bucket
 		fmt.Printf("Whether older history is lost is unchecked, because this command cannot read the archive (%v): run `ledgerlog archive verify` where it can.\n", err)
+	}
+	if len(losses) > 0 {
+		return exitError{errors.New("archiving goes on, but history that the cluster no longer retains is still lost: " + lossAdvice), exitDeclined}
 	}
 	return nil
 }
@@ -126,7 +126,8 @@ type clusterArchive struct {
 	Log  string `placeholder:"ID" help:"Which log, if the archive holds several."`
 	target
 
-	endConfirmed bool // the cluster has said how far the archive must reach
+	endConfirmed bool            // the cluster has said how far the archive must reach
+	unvouched    []archive.Range // segments that the cluster has not verified, and can no longer compare
 }
 
 // Validate refuses a variable that would take the place of a cluster which a flag names.
@@ -167,6 +168,7 @@ func (s *clusterArchive) openWith(ctx context.Context, c *client.Client) (archiv
 		found.Expect(archive.Moment{Position: order.Position(o.Archive.SnapshotPosition), Entry: vsr.Index(o.Archive.SnapshotEntry)})
 		s.endConfirmed = true
 		verified := order.Position(max(o.Archive.Through, o.Archive.OwnThrough))
+		s.unvouched = found.Overlapping(archive.Range{First: verified + 1, Last: order.Position(o.Archive.Expired)})
 		err = found.CheckAdoptable(ctx, verified, order.Position(o.Position))
 		if errors.Is(err, archive.ErrForked) { // the cluster may have moved on during the listing
 			end := max(o.Position, fetchOverview(ctx, c, s.Timeout).Position)
@@ -258,6 +260,9 @@ func (v *archiveVerifyVerb) Run(ctx context.Context) error {
 	found, err := v.open(ctx)
 	if err != nil {
 		return err
+	}
+	if len(v.unvouched) > 0 {
+		return fmt.Errorf("%s may be another branch's: %w", found.SegmentName(v.unvouched[0]), archived.ErrUnverified)
 	}
 	var report archive.Report
 	var reached atomic.Uint64

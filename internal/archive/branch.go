@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/order"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
@@ -11,8 +12,8 @@ import (
 )
 
 // Branches of a log share its id, and so its part of the bucket. A log vouches only for what it has verified, so
-// whatever lies beyond its progress is either its own unfinished batch, or another branch's. Only a comparison tells,
-// and none is possible once that history has expired. So a branch that finds a foreign segment records a dispute,
+// whatever lies beyond its progress is either its own unfinished batch, or another branch's. While that history is held, a comparison
+// tells. Afterwards only the log's announcement of the batch does. A branch whose comparison finds a foreign segment records a dispute,
 // and never moves its progress past that segment. The branch that wrote the segment is past it, and goes on.
 // That branch remembers having been past it when its progress is reset: see statemachine.Archive.VerifiedIn.
 
@@ -22,35 +23,63 @@ const disputesDir = "disputes"
 const maxCompared = ListingPage
 
 // CompareBranch returns an error unless all that the archive holds beyond a log's progress is part of a checkpoint's history.
-func (a Archive) CompareBranch(ctx context.Context, own *checkpoint.Manifest, log statemachine.Archive) error {
+// It returns the end of the last segment that it has found to be the checkpoint's, or zero.
+func (a Archive) CompareBranch(ctx context.Context, own *checkpoint.Manifest, log statemachine.Archive) (compared order.Position, _ error) {
 	verified := log.Progress.Through
 	listed, err := a.Ranges(ctx, max(verified+1, own.FirstRecord()), maxCompared)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	for i, r := range listed {
 		if r.First >= own.End() {
-			return beyondLog(a.SegmentName(r), own.End()-1)
+			return 0, beyondLog(a.SegmentName(r), own.End()-1)
 		}
 		ours := own.SealedFrom(r.First)[0]
 		same := r == Range{ours.First, ours.End() - 1}
 		if last := i == len(listed)-1 || listed[i+1].First >= own.End(); same && last { // branches never meet again
 			s, err := a.Segment(ctx, r)
 			if err != nil && !IsLost(err) {
-				return err
+				return 0, err
+			} else if err == nil {
+				same, compared = s.Blob == ours.Ref, r.Last
 			}
-			same = err != nil || s.Blob == ours.Ref
 		}
 		if !same {
-			return a.dispute(ctx, r, log)
+			return 0, a.dispute(ctx, r, log)
 		}
 	}
 	at := Moment{own.End() - 1, own.Base.Index}
 	snapshots, err := a.listMoments(ctx, snapshotsDir, max(at.Position, verified))
 	if n := len(snapshots); n > 0 && snapshots[n-1].compare(at) > 0 {
-		return beyondLog(a.SnapshotName(snapshots[n-1]), at.Position)
+		return 0, beyondLog(a.SnapshotName(snapshots[n-1]), at.Position)
 	}
-	return err
+	return compared, err
+}
+
+// CheckAnnounced judges the segments between a verified position and the first that can be compared. The last of them
+// decides, since branches never meet again. It returns that segment's end, or zero if there is none.
+// It records no dispute, because a replica that lags may have yet to execute the announcement.
+func (a Archive) CheckAnnounced(ctx context.Context, log *statemachine.Archive, mark uint64, held order.Position) (order.Position, error) {
+	first := log.VerifiedIn(mark) + 1
+	if first >= held {
+		return 0, nil
+	}
+	listed, err := a.Ranges(ctx, first, math.MaxInt)
+	for _, r := range slices.Backward(listed) {
+		if r.First >= held {
+			continue
+		}
+		s, err := a.Segment(ctx, r)
+		if IsLost(err) {
+			continue // no read can use it
+		} else if err != nil {
+			return 0, err
+		} else if !log.VouchesFor(mark, r.Last, s.Blob) {
+			return 0, naming(a.SegmentName(r), ErrForked)
+		}
+		return r.Last, nil
+	}
+	return 0, err
 }
 
 // beyondLog returns the error for an object that is later than all that a replica knows of its log.

@@ -35,6 +35,8 @@ type Origin struct {
 	// such as a directory with the same path on another machine.
 	Mark    uint64 `json:"mark,string"`
 	Cluster string `json:"cluster"`
+	// Remembered says that the log has had a [statemachine.ArchiveMemory] since before this archive began.
+	Remembered bool `json:"remembered,omitempty"`
 	// Predecessor is the log that this one was restored or salvaged from, if any. The two share the positions through Shared.
 	Predecessor string         `json:"predecessor,omitempty"`
 	Shared      order.Position `json:"shared,omitempty"`

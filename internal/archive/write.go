@@ -45,6 +45,17 @@ func (a Archive) CheckBlob(ctx context.Context, ref blob.Ref) error {
 	return r.verifyRest()
 }
 
+// CheckSegment reads a segment's descriptor and its whole blob, and verifies both.
+func (a Archive) CheckSegment(ctx context.Context, own checkpoint.Segment) error {
+	s, err := a.Segment(ctx, Range{own.First, own.End() - 1})
+	if err != nil {
+		return err
+	} else if s.Blob != own.Ref {
+		return naming(a.SegmentName(s.Range), ErrForked)
+	}
+	return a.CheckBlob(ctx, own.Ref)
+}
+
 // CheckBlobExists reads only a blob's last byte.
 func (a Archive) CheckBlobExists(ctx context.Context, ref blob.Ref) error {
 	return a.readRange(ctx, ref, make([]byte, min(ref.Size, 1)), objectBytes(ref)-1)

@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -19,10 +20,9 @@ type Archive struct {
 	Restarts uint64
 	// SkipThrough is the last position that an operator has allowed to expire unarchived.
 	SkipThrough ledger.Position
-	// Progress is changed by entries of [vsr.KindArchive], whatever a change of settings proposes.
+	// Progress and Memory are changed by entries of [vsr.KindArchive], whatever a change of settings proposes.
 	Progress ArchiveProgress
-	// former is zero before [Rules.KeepsFormerArchives].
-	former formerArchives
+	Memory   ArchiveMemory
 }
 
 // ArchiveProgress says what one replica has uploaded and another has read back. It is also the body of an
@@ -55,9 +55,17 @@ func (a Archive) KeepFrom() ledger.Position {
 	return max(a.Progress.Through, a.SkipThrough) + 1
 }
 
+// retainedFrom is KeepFrom for the next checkpoint, which also retains what has not been released.
+func (a *Archive) retainedFrom(rules *Rules) ledger.Position {
+	if rules.RemembersArchives {
+		return min(a.KeepFrom(), max(a.Released(), a.SkipThrough)+1)
+	}
+	return a.KeepFrom()
+}
+
 // changedTo returns the result of a change of settings.
 func (a Archive) changedTo(proposed Archive) Archive {
-	proposed.Progress = a.Progress
+	proposed.Progress, proposed.Memory = a.Progress, a.Memory
 	if proposed.URL != a.URL || proposed.Restarts != a.Restarts {
 		proposed.Progress = ArchiveProgress{Serial: a.Progress.Serial + 1}
 	}
@@ -77,7 +85,7 @@ func (a *Archive) checkWord() uint64 {
 	if a.URL == "" {
 		return 0
 	}
-	return xxh3.HashStringSeed(a.URL, uint64(a.KeepFrom())) ^ a.Progress.Serial
+	return xxh3.HashStringSeed(a.URL, uint64(a.KeepFrom())) ^ a.Progress.Serial ^ bits.Reverse64(uint64(a.Released()))
 }
 
 func (a Archive) append(b []byte) []byte {
@@ -107,11 +115,37 @@ func ReadArchiveProgress(r *wire.Reader) ArchiveProgress {
 	}
 }
 
-// DecodeArchiveProgress decodes the body of an entry of [vsr.KindArchive].
-func DecodeArchiveProgress(body []byte) (ArchiveProgress, error) {
+// An ArchiveEntry is the body of an entry of [vsr.KindArchive]. It has no note before [Rules.RemembersArchives].
+type ArchiveEntry struct {
+	Progress ArchiveProgress
+	Note     ArchiveNote
+}
+
+// DecodeArchiveEntry decodes what [ArchiveProgress.Encode] or [ArchiveNote.Encode] wrote.
+func DecodeArchiveEntry(body []byte) (ArchiveEntry, error) {
 	r := wire.NewReader(body)
-	p := ReadArchiveProgress(r)
-	return p, r.Finish()
+	e := ArchiveEntry{Progress: ReadArchiveProgress(r)}
+	if r.Len() > 0 {
+		e.Note = ReadArchiveNote(r)
+	}
+	return e, r.Finish()
+}
+
+// RemembersArchives reports whether [Rules.RemembersArchives] is in force.
+func (m *Machine) RemembersArchives() bool { return m.snapshot.Load().rules.RemembersArchives }
+
+// DueForRelease returns the last retained position that would expire at an age of the log
+// if all that is archived were released, or zero. It never waits for the disk.
+func (m *Machine) DueForRelease(age time.Duration) ledger.Position {
+	snap := m.snapshot.Load()
+	age = max(age, snap.applied.Age)
+	r := snap.settings.actualRetention(snap.rules)
+	r.KeepFrom = snap.settings.Archive.Progress.Through + 1
+	first := snap.history.FirstRetained(retainingYoung(r, snap.rules, &snap.history, age), 0, age)
+	if !snap.rules.RemembersArchives || first <= snap.history.Oldest() {
+		return 0
+	}
+	return first - 1
 }
 
 // UnarchivedBytes returns the size of the retained history that the archive lacks. It never waits for the disk.

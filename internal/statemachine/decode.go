@@ -41,19 +41,19 @@ type group struct {
 // A groupEntry is one entry of a group.
 type groupEntry struct {
 	*vsr.Entry
-	from, to   int              // its operations are the group's ops[from:to]
-	shortOps   int              // how many transfers and legs have the short form
-	payments   bool             // it has a writer or a kind of operation that needs [Rules.Payments]
-	newCut     bool             // it has a cut whose id is new; see [lookups.markNewCuts]
-	settings   *Settings        // the settings that it proposes, or nil
-	archived   *ArchiveProgress // the progress that it proposes, or nil
-	oldestTime int64            // see [Machine.prepareUpgrade]
+	from, to   int           // its operations are the group's ops[from:to]
+	shortOps   int           // how many transfers and legs have the short form
+	payments   bool          // it has a writer or a kind of operation that needs [Rules.Payments]
+	newCut     bool          // it has a cut whose id is new; see [lookups.markNewCuts]
+	settings   *Settings     // the settings that it proposes, or nil
+	archived   *ArchiveEntry // nil unless it is of that kind
+	oldestTime int64         // see [Machine.prepareUpgrade]
 }
 
 // settingsAfter returns the settings that are in force after the entry.
 func (e *groupEntry) settingsAfter(before Settings) Settings {
 	if e.archived != nil {
-		before.Archive = before.Archive.advancedTo(*e.archived)
+		before.Archive = before.Archive.advancedTo(e.archived.Progress)
 	}
 	if e.settings == nil {
 		return before
@@ -137,8 +137,8 @@ func (g *group) add(e *vsr.Entry) (err error) {
 		added.settings = new(Settings)
 		*added.settings, err = DecodeSettings(e.Body)
 	case vsr.KindArchive:
-		added.archived = new(ArchiveProgress)
-		*added.archived, err = DecodeArchiveProgress(e.Body)
+		added.archived = new(ArchiveEntry)
+		*added.archived, err = DecodeArchiveEntry(e.Body)
 	default:
 	}
 	added.to = len(g.ops)

@@ -35,13 +35,12 @@ type Growth struct {
 	Kept      KeptReceipts
 	KeptShare float64 // about what fraction of the retained records will leave a receipt when they expire
 
-	KeepsIDs            bool // see [Rules.KeepsIDs]
-	KeepsFormerArchives bool // see [Rules.KeepsFormerArchives]
-	RetainIDs           time.Duration
-	RetainBytes         int64
-	RetainAge           time.Duration
-	UntilExpiry         time.Duration // how long until the oldest history reaches RetainAge; 0 if it has, or there is no such limit
-	IndexMemoryBytes    int64         // 0 if it is left to the index's default
+	KeepsIDs         bool // see [Rules.KeepsIDs]
+	RetainIDs        time.Duration
+	RetainBytes      int64
+	RetainAge        time.Duration
+	UntilExpiry      time.Duration // how long until the oldest history reaches RetainAge; 0 if it has, or there is no such limit
+	IndexMemoryBytes int64         // 0 if it is left to the index's default
 }
 
 // LastingShare returns about what fraction of the disk that a record takes, with its entry in the id index, is
@@ -68,7 +67,7 @@ func (m *Machine) Growth() Growth {
 	g := Growth{
 		Bytes: snap.history.Bytes(), IDs: int64(snap.history.End() - snap.history.Oldest()),
 		RetainBytes: snap.settings.RetainBytes, RetainAge: snap.settings.RetainAge, IndexMemoryBytes: m.options.Index.MemoryBytes,
-		KeepsIDs: snap.rules.KeepsIDs, KeepsFormerArchives: snap.rules.KeepsFormerArchives,
+		KeepsIDs: snap.rules.KeepsIDs,
 	}
 	bytes, since := snap.history.BytesSince(snap.applied.Age - paceWindow)
 	if span := snap.applied.Age - since; span >= leastPaceSpan {

@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -37,10 +38,21 @@ func (s *replicatedState) finish(e *groupEntry, checkpointed bool) (hash uint64)
 // endEntry seals the open segment if it is due, and then applies the entry's settings, and retention.
 func (s *replicatedState) endEntry(e *groupEntry, checkpointed bool) {
 	s.sealIfDue(checkpointed)
-	s.settings = e.settingsAfter(s.settings)
+	if e.settings != nil || e.archived != nil {
+		s.applySettings(e)
+	}
 	if checkpointed {
 		s.history.Expire(s.retentionNow(), s.applied.Age)
+		s.settings.Archive.Memory.released = 0
 		s.thin()
+	}
+}
+
+func (s *replicatedState) applySettings(e *groupEntry) {
+	before := s.settings.Archive.Progress
+	s.settings = e.settingsAfter(s.settings)
+	if s.rules().RemembersArchives && e.Kind != vsr.KindFounding {
+		s.settings.Archive.updateMemory(before, cmp.Or(e.archived, new(ArchiveEntry)).Note)
 	}
 }
 

@@ -129,8 +129,8 @@ func (s Settings) Encode() []byte {
 		b = binary.AppendUvarint(b, uint64(id))
 	}
 	// The remaining fields were added later. Each is left out if it and all that follow it are zero.
-	hasFormer := s.Archive.former != formerArchives{}
-	hasForkedAt := hasFormer || s.ForkedAt != 0
+	hasMemory := s.Archive.Memory != ArchiveMemory{}
+	hasForkedAt := hasMemory || s.ForkedAt != 0
 	hasEarlier := hasForkedAt || s.earlier != ""
 	hasArchive := hasEarlier || s.Archive != Archive{}
 	hasMaxHolds := hasArchive || s.MaxHolds != 0
@@ -157,8 +157,8 @@ func (s Settings) Encode() []byte {
 	if hasForkedAt {
 		b = binary.AppendVarint(b, s.ForkedAt)
 	}
-	if hasFormer {
-		b = s.Archive.former.append(b)
+	if hasMemory {
+		b = s.Archive.Memory.append(b)
 	}
 	return b
 }
@@ -199,7 +199,7 @@ func DecodeSettings(b []byte) (Settings, error) {
 		s.ForkedAt = r.Varint()
 	}
 	if r.Len() > 0 {
-		s.Archive.former = readFormerArchives(r)
+		s.Archive.Memory = readArchiveMemory(r)
 	}
 	if err := r.Finish(); err != nil {
 		return Settings{}, fmt.Errorf("settings: %w", err)

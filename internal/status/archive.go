@@ -13,8 +13,10 @@ type Archive struct {
 	URL         string `json:"url"`          // which never holds credentials
 	Through     uint64 `json:"through"`      // the last position that is uploaded and verified
 	SkipThrough uint64 `json:"skip_through"` // the last position that may expire unarchived
-	// OwnThrough is the furthest that Through is known to have been. It is the greater of the two during a repair.
+	// OwnThrough is the last position through which the archive is known to hold no other branch. It may exceed Through, as during a repair.
 	OwnThrough uint64 `json:"own_through,omitempty"`
+	// Expired is the last position that the cluster no longer retains.
+	Expired uint64 `json:"expired_through,omitempty"`
 	// Restorable says that the archive has a snapshot, which every restore needs.
 	Restorable       bool   `json:"restorable"`
 	SnapshotPosition uint64 `json:"snapshot_position"` // of the latest snapshot

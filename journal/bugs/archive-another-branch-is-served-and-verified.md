@@ -14,11 +14,17 @@ Verification passed. After `archive skip`, old reads gave the copy's records, an
 - A difference is recorded under `disputes/`, since no comparison is possible after a skip. The progress never passes a disputed segment that has expired.
 - `set archive`, `archive repair`, and `verify` or `prune` with a cluster refuse an archive that is ahead of the log, or disputed beyond the progress. With `--from`, nobody knows which branch is wanted, so commands warn of a dispute.
 
-**What is open.** If skipped history expires before any audit has reached the bucket, as in an outage, the other branch's segments in that range are adopted. So they are if history expires while the archive is off, and the same URL is then set again.
-They look just like the cluster's own unfinished batch. Two remedies were weighed, and neither was built. Refusing them all would end the archive after an ordinary outage and skip.
-Letting a gap override the segments within it would let a paused verifier give up history that the log has since verified. A full fix needs the log to record each batch before its descriptors are written.
+That left history which expired before any audit had reached the bucket, after a skip or while the archive was off. Another branch's segments there looked like the cluster's own unfinished batch, and were adopted.
+From cluster version 6, [the log has a record of each batch](../notes-to-the-log-about-the-archive.md):
 
-**Test.** `TestNoBackupSucceedsBehindAnotherBranch` and `TestASkipDoesNotAdoptAnotherBranch` in `internal/replica/archiver`, and `TestNoSegmentIsReadThatTheLogHasNotVerified` in `internal/history`.
-`TestASkipDuringAnOutageDoesNotAdoptAnotherBranch` shows what is open.
+- The log announces a batch's segments before their descriptors are written. The archive's last segment must be one that the log has verified, can compare, or has announced. Otherwise archiving stops, and `archive verify` fails.
+- The log remembers the last 256 ranges that expired unarchived. Reads use nothing there, so a branch that uploads into such a gap later is not served either.
 
-**Cost.** Each batch makes three more listings, and old reads wait for the first batch after a repair.
+**What is open.** Copies of a bucket share its mark, and the log remembers only how far it has verified under that mark. So an operator may move the cluster to a copy in which another branch went on.
+If that branch ended before the oldest history that the cluster holds, the copy looks like a mirror that lags, and its segments are adopted.
+
+**Test.** `branch_test.go` in `internal/replica/archiver`, and `TestNoSegmentIsReadThatTheLogHasNotVerified` and `TestNothingIsReadInARangeThatTheLogHasSkipped` in `internal/history`.
+`TestACopyOfTheBucketWithAnExpiredBranchIsNotAdopted` shows what is open.
+
+**Cost.** Each batch makes up to four more listings and one more commit, and old reads wait for the first batch after a repair.
+A batch that was interrupted at version 5 has no announcement. If its history is skipped after the upgrade, the cluster needs a new URL.

@@ -1,13 +1,13 @@
-# `archive repair` exits with 0 although history is still lost
+# `archive repair` exited with 0 although history was still lost
 
-**Status: open.**
+**Status: fixed.**
 
-**How it showed.** It remained after [the repair began to list losses](archive-repair-hides-lost-history.md). The command prints "STILL LOST", but a script sees only success.
+**How it showed.** It remained after [the repair began to list losses](archive-repair-hides-lost-history.md). The command printed "STILL LOST", but a script saw only success.
 
-**Cause.** The exit code says only that the retained history has been uploaded again.
+**Cause.** The exit code said only that the retained history had been uploaded again.
 
-**Fix to try.** Fail if any loss is listed. `archive_losses.txtar` expects 0, and must change too. Until then, run `archive verify` after a repair.
+**Fix.** The command exits with 2 if it lists any loss. Code 1 would say that nothing was changed.
 
-**Test.** `archive-repair-exit.txtar`, in `cmd/ledgerlog/testdata`, is marked as expected to fail.
+**Test.** `archive-repair-exit.txtar`, in `cmd/ledgerlog/testdata`. `archive_losses.txtar` had expected 0.
 
-**Cost.** None yet.
+**Cost.** A script that goes on after such a repair must accept code 2.

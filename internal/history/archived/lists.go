@@ -80,7 +80,7 @@ func (r Reader) cacheLists(level int, p order.Position) error {
 	}
 	var entries []rangeEntry[listName]
 	for _, d := range lists {
-		if r.isVerified(segment.value, d.Last) {
+		if r.isVerified(segment.value, d.Range) {
 			entries = append(entries, rangeEntry[listName]{d.Range, listName{d, segment.value}})
 		}
 	}

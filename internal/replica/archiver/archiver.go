@@ -1,8 +1,10 @@
 // Package archiver copies a cluster's history to its archive, one batch at a time:
 //
 //  1. The primary has a follower upload the blobs of the next segments, and of a snapshot if one is due.
-//  2. The primary has a second replica read those blobs back, and write their descriptors.
-//  3. The primary commits the new [statemachine.ArchiveProgress], which lets those segments expire.
+//     That follower first reads back the old segments that are due to expire.
+//  2. The primary commits a [statemachine.ArchiveNote], which announces the new segments and lets the old ones expire.
+//  3. The primary has a second replica read the new blobs back, and write their descriptors.
+//  4. The primary commits the new [statemachine.ArchiveProgress].
 //
 // Every step is idempotent, so any failure is handled by beginning the batch again, with other replicas.
 // Its jobs touch the bucket only on [work.Archive], and nothing else waits for that lane.
@@ -45,6 +47,8 @@ type Store interface {
 	Pin(storage.Checkpoint) bool
 	Unpin(storage.Checkpoint)
 	UnarchivedBytes() int64
+	RemembersArchives() bool
+	DueForRelease(age time.Duration) storage.Position
 }
 
 // BacklogStreams is a server's [Config.Streams]. journal/archive-in-batches.md has the measurements.
@@ -89,7 +93,7 @@ func New(host Host, config Config, store Store) *Archiver {
 	config.CheckpointAfter = cmp.Or(config.CheckpointAfter, time.Minute)
 	config.SnapshotInterval = cmp.Or(config.SnapshotInterval, time.Hour)
 	a := &Archiver{host: host, store: store, buckets: &buckets{open: config.Open}}
-	a.coordinator = coordinator{host: host, config: config, send: a.send}
+	a.coordinator = coordinator{host: host, store: store, config: config, send: a.send}
 	a.worker = worker{host: host, config: config, send: a.send, store: store, buckets: a.buckets}
 	a.worker.lifetime, a.stop = context.WithCancel(context.Background())
 	return a
@@ -145,7 +149,7 @@ func (a *Archiver) Describe() *status.Archive {
 		URL: settings.URL, Through: uint64(progress.Through), SkipThrough: uint64(settings.SkipThrough), LagBytes: a.store.UnarchivedBytes(),
 		Restorable: progress.Snapshot.Entry != 0, SnapshotPosition: uint64(progress.Snapshot.Position), Problem: a.heard.Problem,
 		SnapshotEntry: uint64(progress.Snapshot.Entry), Checkpointing: a.host.Stored().Checkpointing,
-		OwnThrough: uint64(settings.VerifiedIn(progress.Mark)),
+		OwnThrough: uint64(settings.VerifiedIn(progress.Mark)), Expired: uint64(a.host.Stored().Oldest - 1),
 	}
 	if out.LagBytes > 0 {
 		out.Lag = max(a.host.LogAge()-max(a.caughtUpAge, progress.ThroughAge), 0)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
 	"github.com/ledgerlog/ledgerlog/internal/order"
@@ -16,6 +17,8 @@ import (
 // The log's progress says what the bucket once held. A bucket can lose objects later, as when it fails over to a mirror that lags.
 // So an uploader audits the bucket before it builds on that progress. If something is missing, the primary commits a lower
 // progress. That stops the missing history from expiring, and ordinary batches then upload it again.
+//
+// Nor does the progress let history expire. The audit reads that history back once it is due, and only then is it released.
 
 // audit returns the progress to go back to, or the zero progress if the bucket holds what the log says.
 // It looks at the archive's end. Before a snapshot, or if that end is missing, it looks for all that is retained.
@@ -35,6 +38,11 @@ func (j *job) audit(ctx context.Context, own *checkpoint.Manifest, beforeSnapsho
 		return none, err
 	}
 	if next > p.Through {
+		if next, err = j.release(ctx, own); err != nil {
+			return none, err
+		}
+	}
+	if next > p.Through {
 		if held, err := j.holdsSnapshot(ctx, beforeSnapshot); held || err != nil {
 			return none, err
 		}
@@ -51,17 +59,50 @@ func (j *job) checkBranch(ctx context.Context, own *checkpoint.Manifest) error {
 	if own.End() <= p.Through || own.Base.Index < p.Snapshot.Entry {
 		return nil // this replica's checkpoint is behind the progress, so it can neither tell nor move that progress
 	}
-	verified, err := j.archive.VerifiedBy(ctx, j.settings.Archive)
-	if err != nil {
+	origin, err := j.archive.Origin(ctx)
+	if err != nil && !archive.IsLost(err) {
 		return err
 	}
-	if verified == 0 && p.Mark == 0 { // before cluster version 6, only the request that resets the progress can judge disputes
-		return j.archive.CompareBranch(ctx, own, j.settings.Archive)
+	log := &j.settings.Archive
+	verified := log.VerifiedIn(origin.Mark)
+	// Before cluster version 6, a reset of the progress left no memory. Only the request for that reset could judge disputes.
+	forgotten := verified == 0 && p.Mark == 0 && !origin.Remembered
+	if !forgotten {
+		if err := j.archive.CheckUndisputed(ctx, verified, own.FirstRecord()); err != nil {
+			return err
+		}
 	}
-	if err := j.archive.CheckUndisputed(ctx, verified, own.FirstRecord()); err != nil {
-		return err
+	ownThrough, err := j.archive.CompareBranch(ctx, own, *log)
+	if err == nil && ownThrough == 0 && j.remembers && !forgotten {
+		ownThrough, err = j.archive.CheckAnnounced(ctx, log, origin.Mark, own.FirstRecord())
 	}
-	return j.archive.CompareBranch(ctx, own, j.settings.Archive)
+	j.note.Mark, j.note.Own = origin.Mark, ownThrough
+	return err
+}
+
+// release reads back the first segments that are due to expire, and notes how far they are intact.
+// It returns the first position that must be uploaded, or uploaded again.
+func (j *job) release(ctx context.Context, own *checkpoint.Manifest) (order.Position, error) {
+	p := j.order.Progress
+	due := own.SealedFrom(max(j.oldest, own.Oldest, p.From, j.settings.Archive.Released()+1))
+	due = due[:sort.Search(len(due), func(i int) bool { return due[i].End()-1 > min(j.order.Due, p.Through) })]
+	count, bytes := 0, int64(0)
+	for ; count < min(len(due), archive.ListingPage) && bytes < 2*maxBatchBytes; count++ { // more than a batch adds, so expiry catches up
+		bytes += due[count].Size
+	}
+	backlog := Batch{Hurried: bytes > maxBatchBytes || count > maxBatchSegments}
+	j.meter.plan(bytes, backlog.Hurried)
+	errs := make([]error, count)
+	work.Parallel(j.streams(backlog), count, func(_, i int) {
+		errs[i] = retry(ctx, func() error { return j.archive.CheckSegment(ctx, due[i]) })
+	})
+	if lost, err := firstLost(due, errs); lost != 0 || err != nil {
+		return lost, err
+	}
+	if count > 0 {
+		j.note.Released, j.note.Serial = due[count-1].End()-1, p.Serial
+	}
+	return p.Through + 1, nil
 }
 
 // firstLacking returns the first position that must be uploaded, or uploaded again.
@@ -120,6 +161,11 @@ func (j *job) firstMissingBlob(ctx context.Context, segments []checkpoint.Segmen
 	work.Parallel(requests, len(segments), func(_, i int) {
 		errs[i] = retry(ctx, func() error { return j.archive.CheckBlobExists(ctx, segments[i].Ref) })
 	})
+	return firstLost(segments, errs)
+}
+
+// firstLost is given the result of each segment's check, and returns the position of the first that is lost, or zero.
+func firstLost(segments []checkpoint.Segment, errs []error) (order.Position, error) {
 	for i, err := range errs {
 		if archive.IsLost(err) {
 			return segments[i].First, nil

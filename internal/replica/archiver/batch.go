@@ -19,7 +19,7 @@ import (
 // These bound what a failure makes the next attempt read again, and how long history waits for expiry behind a backlog.
 const (
 	maxBatchBytes    = 512 << 20
-	maxBatchSegments = 64
+	maxBatchSegments = statemachine.MaxAnnounced / 4
 )
 
 var (
@@ -33,7 +33,10 @@ type job struct {
 	config     Config
 	order      Message
 	settings   statemachine.Settings
-	checkpoint storage.Checkpoint // this replica's newest that is confirmed; it is pinned
+	checkpoint storage.Checkpoint       // this replica's newest that is confirmed; it is pinned
+	oldest     storage.Position         // the first that this replica retains
+	remembers  bool                     // see [statemachine.Rules.RemembersArchives]
+	note       statemachine.ArchiveNote // what an uploader has found so far
 	blobs      *blob.Store
 	freshMark  uint64 // for an archive that has none yet
 	meter      *meter
@@ -59,8 +62,16 @@ func (j *job) run(ctx context.Context, buckets *buckets, result *Message) (err e
 		return err
 	}
 	result.Progress, err = j.audit(ctx, own, batch.Manifest != blob.Ref{})
-	if err == nil && result.Progress.Serial == 0 && batch != (Batch{}) {
-		result.Batch, err = j.upload(ctx, own, batch, segments)
+	if err != nil || result.Progress.Serial != 0 {
+		return err
+	}
+	if batch != (Batch{}) {
+		if result.Batch, err = j.upload(ctx, own, batch, segments); err == nil {
+			j.note.Announce(segments)
+		}
+	}
+	if j.remembers && j.note != (statemachine.ArchiveNote{Mark: j.note.Mark}) {
+		result.Note = j.note
 	}
 	return err
 }
@@ -134,7 +145,7 @@ func (j *job) findMark(ctx context.Context) (uint64, error) {
 	if mark := j.order.Progress.Mark; mark != 0 {
 		return mark, nil // the audit has checked it
 	}
-	origin := archive.Origin{Mark: j.freshMark, Cluster: j.config.Cluster}
+	origin := archive.Origin{Mark: j.freshMark, Cluster: j.config.Cluster, Remembered: j.remembers}
 	var chain []archive.Relative
 	for _, before := range j.settings.Predecessors() {
 		chain = archive.ExtendChain(chain, archive.Relative{Log: before.Log, Shared: before.Position})
@@ -154,6 +165,9 @@ func (j *job) findMark(ctx context.Context) (uint64, error) {
 		origin.Inherits = &inherits
 	}
 	origin, err := j.archive.Begin(ctx, origin)
+	if origin.Mark != j.note.Mark {
+		j.note = statemachine.ArchiveNote{Mark: origin.Mark}
+	}
 	return origin.Mark, err
 }
 

@@ -2,6 +2,7 @@ package archiver
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
@@ -61,7 +62,6 @@ func TestASkipDoesNotAdoptAnotherBranch(t *testing.T) {
 }
 
 func TestASkipDuringAnOutageDoesNotAdoptAnotherBranch(t *testing.T) {
-	knownbug.Open(t, "archive-another-branch-is-served-and-verified")
 	live, _ := branches(t)
 	live.pay(50)
 	live.skipAll()
@@ -80,14 +80,14 @@ func TestOnlyTheOwnerGetsPastADisputeOnceTheArchiveIsOnAgain(t *testing.T) {
 	owner.backUp()
 	for f, want := range map[*fixture]error{late: archive.ErrForked, owner: nil} {
 		f.skipAll()
-		f.configure(func(a *statemachine.Archive) { a.RememberProgress(); a.URL = "" })
+		f.configure(func(a *statemachine.Archive) { a.URL = "" })
 		state := f.machine.State()
 		origin, err := f.inventory().Origin(t.Context())
 		f.must(err)
 		if err := f.inventory().CheckAdoptable(t.Context(), state.Settings.Archive.VerifiedIn(origin.Mark), state.Position); !errors.Is(err, want) {
 			t.Errorf("turning the archive on gets %v, want %v", err, want)
 		}
-		f.configure(func(a *statemachine.Archive) { a.RememberProgress(); a.URL = "test:" })
+		f.configure(func(a *statemachine.Archive) { a.URL = "test:" })
 	}
 	owner.pay(1)
 	owner.backUp()
@@ -107,11 +107,90 @@ func TestACopyOfTheBucketWithAnotherBranchIsNotAdopted(t *testing.T) {
 	live.must(live.catchUp())
 
 	live.bucket = other.bucket
-	live.configure(func(a *statemachine.Archive) { a.RememberProgress(); a.URL = "other:" })
+	live.configure(func(a *statemachine.Archive) { a.URL = "other:" })
 	for range 2 {
 		if err := live.catchUp(); !errors.Is(err, archive.ErrForked) {
 			t.Errorf("with history from position %d, archiving says %v", live.machine.State().Oldest, err)
 		}
 		live.skipAll()
+	}
+}
+
+func TestAnotherBranchIsNotAdoptedOnceTheArchiveIsOnAgain(t *testing.T) {
+	live, _ := branches(t)
+	live.configure(func(a *statemachine.Archive) { a.URL = "" })
+	live.pay(50)
+	live.expireAll()
+	live.configure(func(a *statemachine.Archive) { a.URL = "test:" })
+	if err := live.catchUp(); !errors.Is(err, archive.ErrForked) {
+		t.Errorf("archiving says %v", err)
+	}
+}
+
+func TestAnArchiveThatAnotherBranchBeganIsNotAdopted(t *testing.T) {
+	live, other := newFixture(t, 1024), newFixture(t, 1024)
+	other.bucket = live.bucket
+	other.pay(4)
+	other.backUp()
+	live.pay(50)
+	live.skipAll()
+	if err := live.catchUp(); !errors.Is(err, archive.ErrForked) {
+		t.Errorf("archiving says %v", err)
+	}
+}
+
+func TestALogAdoptsItsOwnUnfinishedBatchAfterASkip(t *testing.T) {
+	for written := range 4 {
+		f := newFixture(t, 1024)
+		f.backUp()
+		for range 3 { // each outage interrupts another batch
+			f.pay(20)
+			limit := len(f.inventory().Segments) + written
+			stored := limit - written
+			f.bucket.Mangle = func(name string, data []byte) []byte {
+				stored += strings.Count(name, "/segments/")
+				return data
+			}
+			uploaded, err := f.task(f.bucket, uploading, Batch{})
+			f.must(err)
+			f.bucket.Fail = func(string) error { return map[bool]error{true: errors.New("down")}[stored >= limit] }
+			if _, err := f.task(f.bucket, verifying, uploaded.Batch); err == nil {
+				t.Fatal("the batch has finished")
+			}
+			f.bucket.Fail = nil
+			f.skipAll()
+		}
+		f.backUp()
+		found, memory := f.inventory(), f.machine.State().Settings.Archive.Memory
+		if problems := f.problems(); len(problems) > 0 || len(found.Segments) != 1+3*written {
+			t.Errorf("the archive has the segments %v, and %v", found.Segments, problems)
+		}
+		for _, r := range found.Segments {
+			if memory.SkippedWithin(r.First, r.Last) != 0 {
+				t.Errorf("the log has given up %v", r)
+			}
+		}
+		if memory.SkippedWithin(found.End(), found.End()) != found.End() {
+			t.Error("the log does not remember its gap")
+		}
+	}
+}
+
+func TestACopyOfTheBucketWithAnExpiredBranchIsNotAdopted(t *testing.T) {
+	knownbug.Open(t, "archive-another-branch-is-served-and-verified")
+	live, other := newFixture(t, 1024), newFixture(t, 1024)
+	live.backUp()
+	other.bucket = live.mirror()
+	other.backUp()
+	other.pay(4)
+	other.backUp()
+	live.pay(50)
+	live.backUp()
+	live.expireAll()
+
+	live.bucket = other.bucket
+	live.configure(func(a *statemachine.Archive) { a.URL = "other:" })
+	if err := live.catchUp(); err == nil {
+		t.Error("the archive goes on, with the other branch's segments")
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -24,6 +26,7 @@ const failuresBeforePrimary = 4
 // It keeps nothing that the next primary needs.
 type coordinator struct {
 	host   Host
+	store  Store
 	config Config
 	send   func(vsr.Slot, Message)
 
@@ -32,13 +35,14 @@ type coordinator struct {
 	heardAt    time.Duration // when the worker last replied
 	advancedAt time.Duration // when the worker last moved a byte
 	verified   []byte        // the body of the entry that ends the batch, which is proposed until it has been executed
-	committing bool          // a proposal of that entry is unanswered
+	committing bool          // a proposal of that entry, or of a note, is unanswered
 
 	usual    [verifying + 1]vsr.SlotSet // by stage, the replica that has last had it; empty after a failure
 	failures int                        // since the last success
 	resumeAt time.Duration              // when the next batch may begin
 	auditAt  time.Duration              // when the bucket is next audited, unless a batch comes first
 	sealedAt time.Duration              // when a checkpoint was last begun or asked for, or covered every write
+	expireAt time.Duration              // when a checkpoint may next be asked for, to let released history expire
 	sealed   vsr.Index                  // the entry of the latest checkpoint at that time
 }
 
@@ -49,6 +53,7 @@ func (c *coordinator) tick() {
 		return
 	}
 	c.sealQuietLog()
+	c.expireReleased()
 	if c.order.Progress != settings.Progress { // a batch has committed, or an operator has restarted the archive
 		c.order, c.verified, c.failures, c.resumeAt = Message{Progress: settings.Progress}, nil, 0, now
 	}
@@ -93,11 +98,29 @@ func (c *coordinator) sealQuietLog() {
 	}
 }
 
+// expireReleased asks for the checkpoint at which released history expires, if no write will bring one.
+func (c *coordinator) expireReleased() {
+	stored := c.host.Stored()
+	idle := stored.Checkpoint.Last >= stored.Position && !stored.Checkpointing
+	if idle && stored.Settings.Archive.Released() >= stored.Oldest && c.host.Now() >= c.expireAt {
+		c.expireAt = c.host.Now() + silenceIntervals*c.config.Interval
+		c.host.AskForCheckpoint()
+	}
+}
+
+// dueForRelease returns the last position that only lacks a release to expire, or zero.
+func (c *coordinator) dueForRelease() storage.Position {
+	if due := c.store.DueForRelease(c.host.LogAge()); due > c.host.Stored().Settings.Archive.Released() {
+		return due
+	}
+	return 0
+}
+
 func (c *coordinator) batchDue() bool {
 	stored := c.host.Stored()
 	progress, newest := &stored.Settings.Archive.Progress, &stored.Checkpoint
 	hasSegments := newest.Last >= max(progress.Through+1, stored.Oldest)
-	return hasSegments || c.config.snapshotDue(progress, newest.Base, stored.Settings.Version)
+	return hasSegments || c.dueForRelease() != 0 || c.config.snapshotDue(progress, newest.Base, stored.Settings.Version)
 }
 
 // assign begins a task. A verifier is never the replica that has just uploaded.
@@ -120,6 +143,7 @@ func (c *coordinator) assign(next stage, batch Batch) {
 	worker := vsr.Slot(candidates.Ints()[c.config.Rand.IntN(candidates.Len())])
 	c.usual[next] = vsr.SetOf(worker)
 	c.order = Message{Task: c.config.Rand.Uint64() | 1, Stage: next, Worker: worker, Progress: c.order.Progress, Batch: batch, Problem: c.order.Problem}
+	c.order.Due = c.dueForRelease()
 	c.repeatAt, c.heardAt, c.advancedAt = c.host.Now(), c.host.Now(), c.host.Now()
 }
 
@@ -142,7 +166,7 @@ func (c *coordinator) onReply(from vsr.Slot, m Message) {
 		c.host.LogEvent("the bucket has lost objects, which will be uploaded again", "after_position", m.Progress.Through)
 		c.verified = m.Progress.Encode()
 		c.rest(0)
-	case m.Batch == Batch{} && !c.batchDue(): // only an audit was due
+	case m.Batch == Batch{} && (m.Note.Released != 0 || !c.batchDue()): // only an audit was due
 		c.order.Problem, c.failures, c.auditAt = "", 0, c.host.Now()+c.config.CheckpointAfter
 		c.rest(0)
 	case m.Batch == Batch{}:
@@ -150,7 +174,22 @@ func (c *coordinator) onReply(from vsr.Slot, m Message) {
 		c.usual[uploading] = 0
 	default:
 		c.assign(verifying, m.Batch)
+		c.order.Note = m.Note
 	}
+	if m.Done && m.Note != (statemachine.ArchiveNote{}) {
+		c.commitNote(m.Note)
+	}
+}
+
+// commitNote proposes a note once. If that fails, the next uploader makes another.
+func (c *coordinator) commitNote(note statemachine.ArchiveNote) {
+	c.committing = true
+	c.host.Commit(note.Encode(), func(err error) {
+		c.committing = false
+		if err != nil && c.order.Stage == verifying && c.order.Note == note {
+			c.rest(1)
+		}
+	})
 }
 
 func (c *coordinator) rest(intervals int) {

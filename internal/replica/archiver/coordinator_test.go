@@ -19,6 +19,7 @@ type idlePrimary struct {
 }
 
 func (h *idlePrimary) Now() time.Duration                { return h.now }
+func (h *idlePrimary) LogAge() time.Duration             { return 0 }
 func (h *idlePrimary) State() *vsr.State                 { return &vsr.State{Leading: true} }
 func (h *idlePrimary) Stored() *statemachine.State       { return &h.stored }
 func (h *idlePrimary) FitPeers() vsr.SlotSet             { return vsr.SetOf(1) }
@@ -30,7 +31,7 @@ func TestAnIdleClusterAuditsItsBucket(t *testing.T) {
 	f := newFixture(t, 0)
 	f.backUp()
 	host := &idlePrimary{stored: f.machine.State()}
-	c := &New(host, Config{Rand: rand.New(rand.NewPCG(1, 1))}, nil).coordinator
+	c := &New(host, Config{Rand: rand.New(rand.NewPCG(1, 1))}, f.machine).coordinator
 	c.send = func(vsr.Slot, Message) {}
 	audit := func(reply Message) {
 		host.now += time.Minute

@@ -35,12 +35,20 @@ func (f *fixture) lose(text string) {
 	}
 }
 
+// releaseAll stands for an uploader that finds all archived history intact.
+func (f *fixture) releaseAll() {
+	if p := f.machine.State().Settings.Archive.Progress; f.machine.RemembersArchives() {
+		f.execute(vsr.Entry{Kind: vsr.KindArchive}, statemachine.ArchiveNote{Released: p.Through, Serial: p.Serial}.Encode())
+	}
+}
+
 // expireAll lets all history expire by age.
 func (f *fixture) expireAll() {
 	next := f.machine.State().Settings.Successor(1)
 	next.RetainAge = time.Hour
 	f.execute(vsr.Entry{Kind: vsr.KindSettings}, next.Encode())
 	for range 3 {
+		f.releaseAll()
 		f.idle = 2 * time.Hour
 		f.pay(0)
 	}

@@ -38,6 +38,10 @@ type Message struct {
 	Progress statemachine.ArchiveProgress
 	// Batch is the result of an upload, and the subject of a verification.
 	Batch Batch
+	// Due is, in an order to upload, the last position that is due to expire. The uploader first reads that history back.
+	Due order.Position
+	// Note is for the log, in an uploader's last reply, even if the upload has failed. A verifier waits until the log has it.
+	Note statemachine.ArchiveNote
 
 	BytesDone, Bytes int64
 	// Problem says why the task has failed. In an order it is the latest failure since the last success.
@@ -62,6 +66,8 @@ func (m *Message) Walk(c *wire.Codec) {
 	wire.Number(c, 12, &m.Bytes)
 	wire.String(c, 13, &m.Problem, maxProblemBytes)
 	c.Bool(14, &m.Batch.Hurried)
+	wire.Number(c, 15, &m.Due)
+	wire.Stored(c, 16, &m.Note, statemachine.ArchiveNote.Append, statemachine.ReadArchiveNote)
 	c.End()
 	c.Require(m.Stage <= verifying)
 }

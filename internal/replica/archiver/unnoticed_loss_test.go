@@ -10,7 +10,6 @@ import (
 )
 
 func TestNothingExpiresThatABucketHasJustLost(t *testing.T) {
-	knownbug.Open(t, "archive-history-expires-before-a-loss-is-noticed")
 	f := newFixture(t, 4096)
 	f.backUp()
 	mirror := f.mirror()
@@ -24,6 +23,42 @@ func TestNothingExpiresThatABucketHasJustLost(t *testing.T) {
 	f.pay(0)
 	if oldest, end := f.machine.State().Oldest, f.inventory().End(); oldest > end+1 {
 		t.Errorf("history begins at %d, and the bucket ends at %d", oldest, end)
+	}
+}
+
+func TestHistoryIsMendedInTheBucketBeforeItExpires(t *testing.T) {
+	for name, fault := range map[string]func(f *fixture, descriptor, blob string){
+		"lost descriptor":    func(f *fixture, descriptor, _ string) { f.lose(descriptor) },
+		"lost blob":          func(f *fixture, _, blob string) { f.lose(blob) },
+		"damaged descriptor": func(f *fixture, descriptor, _ string) { f.bucket.Object(descriptor)[40] ^= 1 },
+		"damaged blob":       func(f *fixture, _, blob string) { f.bucket.Object(blob)[40] ^= 1 },
+	} {
+		f := newFixture(t, 4096)
+		f.pay(5)
+		f.backUp()
+		found := f.inventory()
+		oldest, err := found.SegmentAt(t.Context(), 1)
+		f.must(err)
+		fault(f, found.SegmentName(oldest.Range), found.BlobName(oldest.Blob))
+		f.pay(50)
+		f.must(f.catchUp())
+		f.pay(0)
+		if problems := f.problems(); len(problems) > 0 || f.machine.State().Oldest == 1 {
+			t.Errorf("after a %s, history begins at %d, and the archive has %v", name, f.machine.State().Oldest, problems)
+		}
+	}
+}
+
+func TestNothingExpiresWhileTheBucketIsEmpty(t *testing.T) {
+	f := newFixture(t, 4096)
+	f.pay(5)
+	f.backUp()
+	f.lose("/")
+	f.pay(50)
+	err := f.catchUp()
+	f.pay(0)
+	if oldest := f.machine.State().Oldest; oldest != 1 || err == nil {
+		t.Errorf("history begins at %d, and archiving says %v", oldest, err)
 	}
 }
 

@@ -33,7 +33,7 @@ func (w *worker) onOrder(primary vsr.Slot, m Message) {
 	}
 	w.primary, w.heardAt, w.reply.Reply, w.reply.Task = primary, w.host.Now(), true, m.Task
 	// Equal progress shows that this replica has executed the settings that the order rests on.
-	if w.running == nil && !w.reply.Done && w.host.Stored().Settings.Archive.Progress == m.Progress {
+	if log := &w.host.Stored().Settings.Archive; w.running == nil && !w.reply.Done && log.Progress == m.Progress && log.Knows(m.Note) {
 		w.start(m)
 	}
 	if j := w.running; j != nil && j.order.Task == m.Task {
@@ -64,6 +64,7 @@ func (w *worker) start(m Message) {
 	ctx, cancel := context.WithCancel(w.lifetime)
 	j := &job{
 		config: w.config, order: m, settings: stored.Settings, checkpoint: stored.Checkpoint, blobs: w.store.Blobs(),
+		oldest: stored.Oldest, remembers: w.store.RemembersArchives(),
 		freshMark: w.config.Rand.Uint64() | 1, meter: &meter{sleep: w.config.Sleep}, cancel: cancel,
 	}
 	j.archive = archive.Archive{Bucket: j.meter, Log: stored.Applied.Roster.Log}

@@ -100,12 +100,11 @@ func checkArchive(t *testing.T, url string, setDown func(bool) error) {
 	c.pay(30)
 	c.rebuild((c.AwaitReady() + 1) % 3)
 	fails := func(s *status.Replica) bool { return s.Archive.Problem != "" && s.Archive.Lag > 10*time.Second }
-	c.await("archiving fails", fails)
-	failing := c.await("archived history expires", func(s *status.Replica) bool {
-		c.pay(1) // it expires at the first checkpoint after it is ten seconds old
-		return fails(s) && s.Oldest > before.Through
-	})
-	if _, known := failing.ArchiveTimeLeft(); failing.Oldest != before.Through+1 || failing.Archive.LagBytes < 30*2000*100 || !known {
+	paid := func() uint64 { return c.receipts[len(c.receipts)-1].Position }
+	oldest := c.await("archiving fails", func(s *status.Replica) bool { return fails(s) && s.Position >= paid() }).Oldest
+	c.pay(10) // past two checkpoints, at which all archived history is due to expire
+	failing := c.await("writes go on", func(s *status.Replica) bool { return fails(s) && s.Position >= paid() })
+	if _, known := failing.ArchiveTimeLeft(); failing.Oldest != oldest || oldest > before.Through || failing.Archive.LagBytes < 30*2000*100 || !known {
 		t.Errorf("history begins at %d, and the archive is %+v", failing.Oldest, failing.Archive)
 	}
 	c.Must(setDown(false))
@@ -119,6 +118,8 @@ func checkArchive(t *testing.T, url string, setDown func(bool) error) {
 	_, err = c.admin.Backup(c.Within(2 * time.Minute))
 	c.Must(err)
 	c.await("receipts are kept", func(s *status.Replica) bool { c.pay(5); return s.Oldest > failing.Position })
+	c.pay(10)
+	c.command("backup", "-c", c.ConfigPath())
 	c.pay(12)
 	c.command("backup", "-c", c.ConfigPath())
 	if copied := c.rebuild(uploader); copied.BytesFromArchive == 0 {

@@ -7,7 +7,7 @@ func init() {
 	}
 	mutants = append(mutants,
 		archiver("expiry-ignores-the-archive", "NothingExpires",
-			patch{"statemachine/retention.go", `s.Archive.KeepFrom()`, `0`}),
+			patch{"statemachine/retention.go", `s.Archive.retainedFrom(rules)`, `0`}),
 		archiver("snapshot-is-not-read-back", "AnyOneDamagedWrite",
 			patch{"replica/archiver/batch.go", `ref.In.CheckBlob(ctx, ref.Ref); err != nil`, `ref.In.CheckBlob(ctx, ref.Ref); false`}),
 		archiver("late-archive-progress-counts", "BeforeAChangeOfBucket",

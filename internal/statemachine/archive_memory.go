@@ -1,0 +1,193 @@
+package statemachine
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
+	"github.com/ledgerlog/ledgerlog/internal/wire"
+)
+
+// ArchiveMemory is what the log knows of its archives besides the present progress. Branches of a log share its part of
+// a bucket, and once history has expired, nothing else tells this branch's segments from another's. Only execution
+// changes it, and it is zero before [Rules.RemembersArchives].
+type ArchiveMemory struct {
+	archives [16]rememberedArchive // the latest first
+	skipped  pairs                 // the first and last positions of ranges that expired in no archive, the latest first
+	released ledger.Position       // see [ArchiveNote.Released]; each checkpoint clears it
+}
+
+type rememberedArchive struct {
+	mark      uint64          // see [ArchiveProgress.Mark]
+	through   ledger.Position // any segment up to here is this branch's
+	announced pairs           // the later segments that this branch may have written, the latest first; see [fingerprint]
+}
+
+// An ArchiveNote is what an uploader tells the log before its batch is verified. Executing a note twice, or late, does no harm.
+type ArchiveNote struct {
+	// Released is the last position that may expire: the bucket has just been found to hold the history
+	// that is due, through here. It counts only while the progress has this Serial.
+	Released ledger.Position
+	Serial   uint64
+
+	// Own is the last position through which the archive with this Mark has been found to hold only this branch's segments.
+	Own  ledger.Position
+	Mark uint64
+
+	announced pairs
+}
+
+// Announce is a write-ahead record of the segments whose descriptors are about to be written.
+func (n *ArchiveNote) Announce(segments []checkpoint.Segment) {
+	var list []pair
+	for _, s := range segments {
+		list = append(list, fingerprint(s.End()-1, s.Ref))
+	}
+	n.announced = pairsOf(list)
+}
+
+func fingerprint(last ledger.Position, ref blob.Ref) pair {
+	return pair{uint64(last), xxh3.Hash(ref.Append(nil))}
+}
+
+func (m *ArchiveMemory) of(mark uint64) rememberedArchive {
+	if i := slices.IndexFunc(m.archives[:], func(each rememberedArchive) bool { return each.mark == mark }); i >= 0 {
+		return m.archives[i]
+	}
+	return rememberedArchive{mark: mark}
+}
+
+// remember adds to what is known of the archive that has a mark.
+func (m *ArchiveMemory) remember(mark uint64, through ledger.Position, announced pairs) {
+	if mark == 0 {
+		return
+	}
+	known, fresh := m.of(mark), announced.list()
+	known.through = max(known.through, through)
+	older := slices.DeleteFunc(known.announced.list(), func(p pair) bool { return slices.Contains(fresh, p) })
+	known.announced = pairsOf(slices.DeleteFunc(append(fresh, older...), func(p pair) bool { return p[0] <= uint64(known.through) }))
+	others := slices.DeleteFunc(slices.Clone(m.archives[:]), func(each rememberedArchive) bool { return each.mark == mark })
+	copy(m.archives[:], slices.Insert(others, 0, known))
+}
+
+func (r rememberedArchive) vouchesFor(segment pair) bool {
+	return segment[0] <= uint64(r.through) || slices.Contains(r.announced.list(), segment)
+}
+
+// updateMemory runs after an entry that may have changed the progress, or have had a note.
+func (a *Archive) updateMemory(before ArchiveProgress, note ArchiveNote) {
+	m, now := &a.Memory, a.Progress
+	m.remember(before.Mark, before.Through, "")
+	m.remember(note.Mark, note.Own, note.announced)
+	var reached ledger.Position
+	for _, each := range m.archives {
+		reached = max(reached, each.through)
+	}
+	if reached != 0 && now.From > reached+1 {
+		m.skipped = pairsOf(slices.Insert(m.skipped.list(), 0, pair{uint64(reached + 1), uint64(now.From - 1)}))
+	}
+	m.remember(now.Mark, now.Through, "")
+	if note.Serial == now.Serial {
+		m.released = max(m.released, note.Released)
+	}
+	m.released = min(m.released, now.Through)
+}
+
+// Released returns the last position that may expire at the next checkpoint without an operator's leave.
+func (a *Archive) Released() ledger.Position { return a.Memory.released }
+
+// VerifiedIn returns the last position that this branch of the log has verified in the archive that has a mark.
+func (a Archive) VerifiedIn(mark uint64) ledger.Position {
+	through := a.Memory.of(mark).through
+	if mark == a.Progress.Mark {
+		through = max(through, a.Progress.Through)
+	}
+	return through
+}
+
+// VouchesFor reports whether this branch has verified or announced a segment in the archive that has a mark.
+func (a *Archive) VouchesFor(mark uint64, last ledger.Position, ref blob.Ref) bool {
+	return a.Memory.of(mark).vouchesFor(fingerprint(last, ref))
+}
+
+// Knows reports whether the log remembers all that a note says of segments.
+func (a *Archive) Knows(n ArchiveNote) bool {
+	known := a.Memory.of(n.Mark)
+	return n.Own <= known.through && !slices.ContainsFunc(n.announced.list(), func(p pair) bool { return !known.vouchesFor(p) })
+}
+
+// SkippedWithin returns the end of a range that expired in no archive and overlaps some positions, or zero.
+// Whatever a bucket has in such a range, this branch has not verified.
+func (m *ArchiveMemory) SkippedWithin(first, last ledger.Position) ledger.Position {
+	for _, p := range m.skipped.list() {
+		if p[0] <= uint64(last) && uint64(first) <= p[1] {
+			return ledger.Position(p[1])
+		}
+	}
+	return 0
+}
+
+func (m *ArchiveMemory) append(b []byte) []byte {
+	for _, each := range m.archives {
+		b = wire.AppendBytes(wire.AppendUvarints(b, each.mark, uint64(each.through)), []byte(each.announced))
+	}
+	return wire.AppendUvarints(wire.AppendBytes(b, []byte(m.skipped)), uint64(m.released))
+}
+
+func readArchiveMemory(r *wire.Reader) (m ArchiveMemory) {
+	for i := range m.archives {
+		m.archives[i] = rememberedArchive{r.Uvarint(), ledger.Position(r.Uvarint()), readPairs(r)}
+	}
+	m.skipped, m.released = readPairs(r), ledger.Position(r.Uvarint())
+	return m
+}
+
+// Encode returns the body of an entry that has only the note. No progress follows another with the serial zero.
+func (n ArchiveNote) Encode() []byte { return n.Append(ArchiveProgress{}.Encode()) }
+
+// Append encodes n.
+func (n ArchiveNote) Append(b []byte) []byte {
+	return wire.AppendBytes(wire.AppendUvarints(b, uint64(n.Released), n.Serial, uint64(n.Own), n.Mark), []byte(n.announced))
+}
+
+// ReadArchiveNote decodes what [ArchiveNote.Append] wrote.
+func ReadArchiveNote(r *wire.Reader) ArchiveNote {
+	return ArchiveNote{ledger.Position(r.Uvarint()), r.Uvarint(), ledger.Position(r.Uvarint()), r.Uvarint(), readPairs(r)}
+}
+
+type pair [2]uint64
+
+// pairs is a bounded list. It is kept encoded, so that [Settings] stay comparable.
+type pairs string
+
+const (
+	pairBytes = 16
+	// MaxAnnounced is how many segments of one archive may be announced and not verified. Older announcements are forgotten.
+	MaxAnnounced = 256
+)
+
+// pairsOf keeps the start of a list that is too long.
+func pairsOf(list []pair) pairs {
+	var b []byte
+	for _, p := range list[:min(len(list), MaxAnnounced)] {
+		b = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b, p[0]), p[1])
+	}
+	return pairs(b)
+}
+
+func (p pairs) list() (list []pair) {
+	for b := range slices.Chunk([]byte(p), pairBytes) {
+		list = append(list, pair{binary.LittleEndian.Uint64(b), binary.LittleEndian.Uint64(b[8:])})
+	}
+	return list
+}
+
+func readPairs(r *wire.Reader) pairs {
+	b := r.Bytes()
+	r.Require(len(b)%pairBytes == 0 && len(b) <= MaxAnnounced*pairBytes)
+	return pairs(b)
+}
