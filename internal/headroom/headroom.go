@@ -166,6 +166,13 @@ func (g *Gauge) UpdateFull(pendingBytes int64) {
 	g.full = awaitsBallast || g.below(g.full, g.space.UsableBytes()-pendingBytes, floor)
 }
 
+// EntryLimit returns how many more entries, and how many bytes of them, would surely not make the disk full.
+// pendingBytes is as for [Gauge.UpdateFull].
+func (g *Gauge) EntryLimit(pendingBytes int64) (entries, bytes int64) {
+	room := min(g.space.UsableBytes()-g.needs.floorBytes(), g.space.FreeBytes) - g.needs.MarginBytes/2 - pendingBytes
+	return room / 2 / EntryCost(1, 0), room / 2 / EntryCost(0, 1)
+}
+
 // below reports whether bytes is below a line, which is raised if it was below last time.
 func (g *Gauge) below(was bool, bytes, line int64) bool {
 	if was {

@@ -9,7 +9,8 @@ import (
 )
 
 // keptSamples is how many of its own samples a replica keeps, to compare with a slower peer's.
-const keptSamples = 256
+// For checkpoints, that is over a day at the reference load.
+const keptSamples = 4096
 
 // A HashSample is a hash of the state after one entry. The zero value means no sample.
 type HashSample struct {
@@ -105,14 +106,38 @@ func (c *Comparison) check(waiting *HashSample, differs *vsr.Index) {
 		return
 	}
 	*waiting = HashSample{}
-	i, found := slices.BinarySearchFunc(c.own, theirs.Index, func(s HashSample, index vsr.Index) int { return cmp.Compare(s.Index, index) })
-	switch {
-	case !found || c.own[i].Branch != theirs.Branch:
-	case c.own[i] == theirs:
+	switch own := c.at(theirs.Index); {
+	case own == HashSample{} || own.Branch != theirs.Branch:
+	case own == theirs:
 		*differs = 0
 		c.AddConfirmed(theirs)
 	default:
 		*differs = theirs.Index
+	}
+}
+
+// at returns this replica's sample after an entry, or the zero sample if it keeps none.
+func (c *Comparison) at(index vsr.Index) HashSample {
+	i, found := slices.BinarySearchFunc(c.own, index, func(s HashSample, index vsr.Index) int { return cmp.Compare(s.Index, index) })
+	if !found {
+		return HashSample{}
+	}
+	return c.own[i]
+}
+
+// Answer returns this replica's sample at a lagging peer's latest, if the peer still needs that confirmed. Otherwise it returns
+// the zero sample. [Comparison.Samples] would confirm nothing for that peer until it had made up all its lag.
+func (c *Comparison) Answer(peer HashSamples) HashSample {
+	if peer.Latest == peer.Confirmed || peer.Latest.Index >= c.confirmed.Index {
+		return HashSample{}
+	}
+	return c.at(peer.Latest.Index)
+}
+
+// ReceiveAnswer takes in a peer's [Comparison.Answer].
+func (c *Comparison) ReceiveAnswer(s HashSample) {
+	if c.at(s.Index) == s {
+		c.AddConfirmed(s)
 	}
 }
 

@@ -56,3 +56,21 @@ func TestReplicaThatIsAlwaysBehindStillCompares(t *testing.T) {
 		t.Errorf("only %v is confirmed", c.confirmed)
 	}
 }
+
+func TestALaggingPeerHasItsSamplesConfirmed(t *testing.T) {
+	old, wrong, latest := HashSample{Index: 32, Hash: 1}, HashSample{Index: 32, Hash: 2}, HashSample{Index: 64, Hash: 3}
+	var ahead, behind, diverged Comparison
+	ahead.Add(old)
+	ahead.AddConfirmed(latest)
+	behind.Add(old)
+	diverged.Add(wrong)
+	for _, c := range []*Comparison{&behind, &diverged} {
+		c.ReceiveAnswer(ahead.Answer(c.Samples()))
+	}
+	if behind.Confirmed() != old || diverged.Confirmed() != (HashSample{}) {
+		t.Errorf("the sound replica has confirmed %v, and the diverged replica %v", behind.Confirmed(), diverged.Confirmed())
+	}
+	if again := ahead.Answer(behind.Samples()); again != (HashSample{}) {
+		t.Errorf("a confirmed sample is answered with %v", again)
+	}
+}

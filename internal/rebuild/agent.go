@@ -106,6 +106,11 @@ func (a *Agent) StoredBytes() int64 { return a.receiver.storedBytes() }
 // earlier result of [Agent.StoredBytes], by the room that the disk had at that time.
 func (a *Agent) Allow(storedBytes, roomBytes int64) { a.receiver.credit.grant(storedBytes + roomBytes) }
 
+// AllowEntries grants credit for pulled entries, in place of any earlier grant. Those beyond either limit stay staged.
+func (a *Agent) AllowEntries(entries, bytes int64) {
+	a.receiver.pull.creditEntries, a.receiver.pull.creditBytes = entries, bytes
+}
+
 // Progress describes the current rebuild, or gives the totals of the last.
 func (a *Agent) Progress() status.Rebuild {
 	report := a.receiver.report()

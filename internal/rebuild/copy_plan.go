@@ -32,6 +32,8 @@ type copyPlan struct {
 	missingKept  int   // how many of missing, from the last, are files of kept receipts
 	newKeptBytes int64 // the size of those that are not overdue
 	reachedKept  bool  // the oldest whole segment, which is copied last, is on the disk
+	recordBytes  int64 // the size of the whole segments among missing
+	olderBytes   int64 // the size of the whole segments that are older than all of those, and so expire first
 }
 
 // newCopyPlan compares a checkpoint's segments with the disk. earlier is the last plan's segments.
@@ -41,14 +43,20 @@ func newCopyPlan(listed storage.Plan, earlier map[blob.Ref]bool, blobs *blob.Sto
 	p.reachedKept = whole == 0 || blobs.Has(listed.Segments[whole-1])
 	for i, ref := range listed.Segments {
 		p.segments[ref] = true
+		kept := i >= whole
 		if blobs.Has(ref) {
+			if !kept {
+				p.olderBytes += ref.Size
+			}
 			continue
 		}
 		p.missing = append(p.missing, ref)
 		p.unqueuedBytes += ref.Size
-		kept := i >= whole
 		if kept {
 			p.missingKept++
+		} else {
+			p.recordBytes += ref.Size
+			p.olderBytes = 0
 		}
 		if earlier[ref] {
 			p.overdue = append(p.overdue, ref)

@@ -51,8 +51,13 @@ func (r *Receiver) diskHasRoom() bool { return r.local.DiskFull || r.credit.left
 // A replica with a full disk can't store the log entry that would expire its history, so it could
 // never free space by itself. Instead it follows its peers' checkpoints, fetches only their
 // manifests, and deletes the segments that those manifests show to have expired.
+//
+// After that it cannot execute its log. So it first waits for the checkpoints of the entries that it has, which may free the space.
 func (r *Receiver) advanceCopyOnFullDisk() {
 	c := &r.copy
+	if !c.active() && r.now-r.spaceChangedAt < checkpointTime {
+		return
+	}
 	r.releaseExpiredSegments()
 	newest := r.newestUsefulCheckpoint()
 	switch {

@@ -41,13 +41,6 @@ func (g *receiptGrowth) outrunsTheCopy(now time.Duration) bool {
 }
 
 // hasRoomToPin reports whether the disk can hold what a plan lacks, and the log that grows while that is copied.
-// The log counts twice, because its staging file is deleted only once the write-ahead log has all of it.
 func (r *Receiver) hasRoomToPin(plan *copyPlan) bool {
-	logRate := r.scheduler.LogRate(r.now)
-	gain := r.progress.throughput.Rate() - logRate
-	if gain <= 0 {
-		return false
-	}
-	stagedBytes := logRate * float64(plan.missingBytes) / gain
-	return float64(plan.missingBytes)+2*stagedBytes < float64(r.credit.left())
+	return float64(plan.missingBytes)+r.logGrowthWhileCopying(plan.missingBytes) < float64(r.credit.left())
 }

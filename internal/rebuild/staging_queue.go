@@ -2,6 +2,7 @@ package rebuild
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/repair"
@@ -13,8 +14,12 @@ import (
 // readAheadBytes is how much of the head of the queue is loaded from the spill file in advance.
 const readAheadBytes = 8 << 20
 
+// spillFileShare is the number by which the spilled bytes are divided, to give the size at which a spill file is ended.
+// Space is freed a file at a time. A terabyte takes about 170 open files.
+const spillFileShare = 16
+
 // A stagingQueue is a first-in, first-out queue that spills to the disk. It holds pulled entries
-// that the host can't take yet. The spill file is not durable. So a crash loses the staged log,
+// that the host can't take yet. The spill files are not durable. So a crash loses the staged log,
 // and at worst the replica has to copy the changing part of one checkpoint's state again.
 type stagingQueue struct {
 	host           Host
@@ -25,10 +30,9 @@ type stagingQueue struct {
 	list        []*stagedRange // in the log's order
 	memoryBytes int64          // the size of the ranges that are in memory
 
-	file          *spillFile // nil while no range is spilled
-	fileBytes     int64      // the length of the file, once the queued writes are done
-	spilled       int        // the number of ranges that are only in the file
-	spillingBytes int        // the size of the ranges whose writes are queued, even for a file that has been dropped
+	files         []*spillFile // those that hold a range which is not in memory, oldest first
+	fileBytes     int64        // their total length, once the queued writes are done
+	spillingBytes int          // the size of the ranges whose writes are queued, even for a file that has been dropped
 }
 
 // A stagedRange is one range of entries in a stagingQueue.
@@ -38,6 +42,7 @@ type stagedRange struct {
 	bytes       int          // the entries' encoded size
 	endsLog     bool         // as in entryRange
 	entries     []*vsr.Entry // nil while the range is only in the spill file
+	file        *spillFile   // nil unless the range was spilled
 	offset      int64        // where the range is in the spill file
 	loading     bool         // a job has been started to read the range back
 }
@@ -58,7 +63,7 @@ func (q *stagingQueue) hasRoom(awaitsInstall bool, unwrittenBytes int) bool {
 	if q.memoryBytes < q.maxMemoryBytes {
 		return true
 	}
-	maySpill := awaitsInstall || q.spilled > 0
+	maySpill := awaitsInstall || len(q.files) > 0
 	return maySpill && unwrittenBytes < maxUnwrittenBytes
 }
 
@@ -71,14 +76,12 @@ func (q *stagingQueue) push(r entryRange) {
 		q.memoryBytes += int64(staged.bytes)
 		return
 	}
-	if q.file == nil {
-		q.host.Probe("rebuild: staged the log on disk")
-		q.file = &spillFile{blobs: q.blobs}
-	}
-	file := q.file
-	staged.offset = q.fileBytes
-	q.fileBytes += int64(vfs.RoundUp(staged.bytes))
-	q.spilled++
+	file := q.fileToAppendTo()
+	staged.file, staged.offset = file, file.bytes
+	length := int64(vfs.RoundUp(staged.bytes))
+	file.bytes += length
+	file.ranges++
+	q.fileBytes += length
 	q.spillingBytes += staged.bytes
 	q.host.Go(work.Receive, func() func() {
 		err := file.write(staged.offset, r.entries)
@@ -89,6 +92,14 @@ func (q *stagingQueue) push(r entryRange) {
 			}
 		}
 	})
+}
+
+func (q *stagingQueue) fileToAppendTo() *spillFile {
+	if len(q.files) == 0 || q.files[len(q.files)-1].bytes >= max(q.maxMemoryBytes, q.fileBytes/spillFileShare) {
+		q.host.Probe("rebuild: staged the log on disk")
+		q.files = append(q.files, &spillFile{blobs: q.blobs})
+	}
+	return q.files[len(q.files)-1]
 }
 
 // pop removes and returns the first range. It returns nil if the queue is empty, or if that
@@ -107,7 +118,7 @@ func (q *stagingQueue) pop() *stagedRange {
 
 // readAhead starts to load the spilled ranges that are near the head of the queue.
 func (q *stagingQueue) readAhead() {
-	for i, bytes := 0, 0; q.spilled > 0 && i < len(q.list) && bytes < readAheadBytes; i++ {
+	for i, bytes := 0, 0; len(q.files) > 0 && i < len(q.list) && bytes < readAheadBytes; i++ {
 		staged := q.list[i]
 		bytes += staged.bytes
 		if staged.entries == nil && !staged.loading {
@@ -119,13 +130,13 @@ func (q *stagingQueue) readAhead() {
 // load reads one range back from the spill file. If the file is corrupt, the whole queue is
 // dropped, and the pull fetches the entries again.
 func (q *stagingQueue) load(staged *stagedRange) {
-	file := q.file
+	file := staged.file
 	staged.loading = true
 	q.host.Go(work.Receive, func() func() {
 		entries, err := file.read(staged.offset, staged.bytes)
 		return func() {
 			switch {
-			case q.file != file: // the queue was cleared meanwhile
+			case !slices.Contains(q.files, file): // the queue was cleared meanwhile
 			case err != nil && !isDamage(err):
 				q.host.Fail(err)
 			case err != nil:
@@ -134,9 +145,9 @@ func (q *stagingQueue) load(staged *stagedRange) {
 			default:
 				staged.entries = entries
 				q.memoryBytes += int64(staged.bytes)
-				q.spilled--
-				if q.spilled == 0 {
-					q.dropFile()
+				file.ranges--
+				if file.ranges == 0 {
+					q.dropFile(file)
 				}
 			}
 		}
@@ -145,23 +156,25 @@ func (q *stagingQueue) load(staged *stagedRange) {
 
 // clear drops every range.
 func (q *stagingQueue) clear() {
-	q.dropFile()
+	for len(q.files) > 0 {
+		q.dropFile(q.files[0])
+	}
 	q.list = nil
 	q.memoryBytes = 0
-	q.spilled = 0
 }
 
-func (q *stagingQueue) dropFile() {
-	if file := q.file; file != nil {
-		q.host.Go(work.Receive, func() func() { file.close(); return nil })
-	}
-	q.file = nil
-	q.fileBytes = 0
+func (q *stagingQueue) dropFile(file *spillFile) {
+	q.host.Go(work.Receive, func() func() { file.close(); return nil })
+	q.files = slices.DeleteFunc(q.files, func(each *spillFile) bool { return each == file })
+	q.fileBytes -= file.bytes
 }
 
-// A spillFile is a scratch file of encoded entries, which the first write creates. It belongs
-// to the Receive lane.
+// A spillFile is a scratch file of encoded entries, which the first write creates.
 type spillFile struct {
+	bytes  int64 // its length, once the queued writes are done
+	ranges int   // how many ranges are only in this file
+
+	// These, and the methods, belong to the Receive lane.
 	blobs *blob.Store
 	file  vfs.File
 }

@@ -1,6 +1,6 @@
 # A rebuild never ended although it copied 1.6 times as fast as the log grew
 
-**Status: partly fixed.** The original script passed three times after the fix, and then showed the bug again on a busy machine. [What remains](storage-early-pin-is-lost-and-the-rebuild-never-ends.md) has a marked test.
+**Status: fixed.** After the first fix, the original script showed the bug again on a busy machine. That had [a second cause](storage-early-pin-is-lost-and-the-rebuild-never-ends.md).
 
 **Who found it.** An independent check of storage.
 
@@ -21,4 +21,4 @@ Three other ways were rejected by argument.
 
 **Test.** `TestARebuildEndsAlthoughEveryRecordLeavesAReceipt` in the simulator, at 1.3, 1.6 and 2.2 times the log's rate.
 
-**Cost.** Such a copy needs disk space for twice the log that grows while it is pinned, and then executes that log.
+**Cost.** Such a copy needs disk space for [the log](storage-catching-up-frees-no-space.md) that grows while it is pinned, and then executes that log.

@@ -39,8 +39,9 @@ type Divergence struct {
 	crossCheck *CrossCheck
 
 	hashes, checkpoints health.Comparison
-	confirmedPosition   atomic.Uint64 // see [Divergence.ConfirmedPosition]
-	disputedSince       time.Duration // zero unless there is a dispute
+	peerCheckpoints     [vsr.MaxSlots]health.HashSamples // see [Divergence.OnPeerCheckpoints]
+	confirmedPosition   atomic.Uint64                    // see [Divergence.ConfirmedPosition]
+	disputedSince       time.Duration                    // zero unless there is a dispute
 
 	phase repairPhase
 	epoch Epoch
@@ -124,6 +125,17 @@ func (d *Divergence) Agreement() health.Agreement {
 func (d *Divergence) OnBeacon(from vsr.Slot, m *health.Beacon) {
 	d.hashes.Receive(from, m.Hashes)
 	d.checkpoints.Receive(from, m.Checkpoints)
+	d.checkpoints.ReceiveAnswer(m.OldCheckpoint)
+}
+
+// OnPeerCheckpoints notes a peer's samples for OldCheckpointFor. They judge nothing here, so the peer may be a standby.
+func (d *Divergence) OnPeerCheckpoints(from vsr.Slot, s health.HashSamples) {
+	d.peerCheckpoints[from] = s
+}
+
+// OldCheckpointFor returns the [health.Beacon.OldCheckpoint] for a peer.
+func (d *Divergence) OldCheckpointFor(to vsr.Slot) health.HashSample {
+	return d.checkpoints.Answer(d.peerCheckpoints[to])
 }
 
 // FillBeacon puts this replica's hash samples in a beacon.

@@ -167,6 +167,7 @@ func (s *Space) updateReport() {
 	was := s.report
 	s.gauge.UpdateFull(s.costAfter(s.report.Through))
 	s.protocol.SetDiskFull(s.gauge.Full())
+	s.limitPull()
 	s.report.Disk = s.gauge.Disk()
 	if !s.report.Short() {
 		s.report.TimeUntilFull = s.trend.TimeToUse(s.report.RoomBytes(), s.finalHistoryBytes())
@@ -190,6 +191,17 @@ func (s *Space) updateReport() {
 	if s.report.Refusing != was.Refusing && s.host.State().InTouch {
 		s.host.LogEvent("space for writes", "refusing", s.report.Refusing)
 	}
+}
+
+// limitPull keeps a replica that catches up from taking more of the log than it has the space to execute. Execution
+// frees space at each checkpoint, so a long log fits if it is taken a part at a time.
+func (s *Space) limitPull() {
+	through := s.report.Through
+	entries, bytes := s.gauge.EntryLimit(max(s.costAfter(through), headroom.EntryCost(s.log.After(through))))
+	if through >= s.host.State().Commit.Index { // waiting would free nothing, so the pull goes on until the disk is full
+		entries, bytes = max(entries, 1), max(bytes, 1)
+	}
+	s.copier.AllowEntries(entries, bytes)
 }
 
 // finalHistoryBytes returns the size at which retention will hold history, or zero if it will not.

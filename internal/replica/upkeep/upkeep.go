@@ -47,4 +47,5 @@ type Copier interface {
 	StateIsUseless() bool
 	StoredBytes() int64
 	Allow(storedBytes, roomBytes int64)
+	AllowEntries(entries, bytes int64)
 }

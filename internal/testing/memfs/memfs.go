@@ -28,6 +28,7 @@ type FS struct {
 	unsynced []nameChange      // the changes that lead from durable to names, in order
 
 	used     int64 // bytes in all files that have a name
+	scratch  int64 // bytes written to open files that have none
 	ballast  int64 // bytes; see vfs.FS.SetBallast
 	capacity int64 // bytes, or 0 for no limit
 	locked   bool
@@ -293,12 +294,14 @@ func (l lock) Close() error {
 // resize accounts for a file that is about to take this size.
 func (m *FS) resize(node *inode, size int) error {
 	growth := int64(size - node.data.size)
-	if node.removed {
-		return nil
-	}
 	if !m.fits(growth) {
 		return syscall.ENOSPC
 	}
-	m.used += growth
+	if node.removed {
+		node.scratch += growth
+		m.scratch += growth
+	} else {
+		m.used += growth
+	}
 	return nil
 }

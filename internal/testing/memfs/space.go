@@ -15,7 +15,7 @@ func (m *FS) Space() (vfs.Space, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	total := cmp.Or(m.capacity, unlimitedBytes)
-	return vfs.Space{TotalBytes: total, FreeBytes: max(total-m.used-m.ballast, 0), BallastBytes: m.ballast}, nil
+	return vfs.Space{TotalBytes: total, FreeBytes: max(total-m.used-m.scratch-m.ballast, 0), BallastBytes: m.ballast}, nil
 }
 
 // SetBallast implements [vfs.FS]. The ballast is only a number, so it takes no memory.
@@ -31,5 +31,5 @@ func (m *FS) SetBallast(bytes int64) error {
 
 // fits reports whether the disk can take so many more bytes.
 func (m *FS) fits(growth int64) bool {
-	return growth <= 0 || m.capacity == 0 || m.used+m.ballast+growth <= m.capacity
+	return growth <= 0 || m.capacity == 0 || m.used+m.scratch+m.ballast+growth <= m.capacity
 }

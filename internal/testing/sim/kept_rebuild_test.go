@@ -8,7 +8,6 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // A receiptsRace is a wiped replica whose copy is limited to a multiple of the log's rate. The ids are random
@@ -73,11 +72,27 @@ func TestARebuildEndsAlthoughEveryRecordLeavesAReceipt(t *testing.T) {
 
 // Without retention, the same rebuild ends in about a minute.
 func TestARebuildEndsAlthoughManySegmentsAreRetained(t *testing.T) {
-	knownbug.Open(t, "storage-early-pin-is-lost-and-the-rebuild-never-ends")
 	t.Parallel()
 	c := newReceiptsRace(t, 1.4, 3000, 25*time.Second,
 		statemachine.Settings{SegmentBytes: 64 << 10, CheckpointBytes: 256 << 10, ChunkBytes: 16 << 10, RetainAge: 15 * time.Second})
 	if !c.payUntil(150*time.Second, func() bool { return c.seated(c.wiped.slot) }) {
 		t.Fatalf("the replica has no vote: %+v", c.wiped.process.replica.Status().Rebuild)
+	}
+}
+
+// The peers hold 14 MB when this rebuild ends, so they need over 20 MB to take writes. The receiver stages a minute of log.
+// It can execute that on its disk only if its checkpoints are confirmed, and free space, while it is still far behind.
+func TestASlowRebuildNeedsNoMoreDiskThanItsPeers(t *testing.T) {
+	t.Parallel()
+	c := newReceiptsRace(t, 1.6, 3000, 30*time.Second,
+		statemachine.Settings{SegmentBytes: 64 << 10, CheckpointBytes: 256 << 10, ChunkBytes: 16 << 10, RetainAge: 15 * time.Second})
+	c.kill(c.wiped, killed)
+	c.plan.replica.Rebuild.StageMemoryBytes, c.plan.replica.SpaceMarginBytes = 64<<10, mebibyte
+	c.everFinite = true
+	c.wiped.disk.fs.SetCapacity(18 * mebibyte)
+	c.start(c.wiped, 0)
+	if !c.payUntil(100*time.Second, func() bool { return c.seated(c.wiped.slot) }) {
+		s := c.wiped.process.replica.Status()
+		t.Fatalf("the replica has no vote: %+v, with %+v", s.Rebuild, s.Disk)
 	}
 }
