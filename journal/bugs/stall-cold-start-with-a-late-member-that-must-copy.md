@@ -1,13 +1,15 @@
-# A cold start can stall if one member cannot catch up, and a late member must copy a checkpoint
+# A cold start waited for a member's id index to be compacted
 
-**Status: open.** Found by seed 8816 of the simulator, at d2ae2695.
+**Status: fixed.** Seed 8816 of the simulator found it, at d2ae2695.
 
-**How it showed.** After a power cut, one member was blank, one could receive no copy, and one booted late. Ten seconds later the late member was still copying a checkpoint, and nothing had committed. No write was lost.
+**How it showed.** After a power cut, one member was blank, one could receive no copy, and one booted late. The roll call's entry needed the late member. That member copied a checkpoint in 0.2 s, but had not installed it ten seconds later. No write was lost.
 
-**Cause.** Not traced.
+**Cause.** An install waits until the id index has settled, so that execution can then outrun a growing log. It waited even while the log stood still for want of this very replica.
+The seed's index had 194 runs and 4 KiB of memory, and would have taken about 28 s to settle.
 
-**Attempt.** None yet. That seed's last check is marked as expected to fail. A change of timing can hide the bug from the seed, so use that commit.
+**Fix.** The copy waits for the index to settle only while the replica has a working primary (`rebuildStoreState`). It still waits for a crowded index, which bounds memory and open files.
+At ac8362ae the seed's last check was marked as expected to fail. That exemption is gone, and the unchanged seed passed with this fix.
 
-**Test.** `TestAColdStartEndsWithALateMemberThatMustCopy` is expected to fail.
+**Test.** `TestAColdStartDoesNotWaitForAnIndexToSettle`.
 
-**Cost.** None yet.
+**Cost.** Such a replica executes more slowly until its index has settled.

@@ -3,21 +3,14 @@ package sim
 import (
 	"math/rand/v2"
 
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // These checks cut the power of a healthy cluster, and demand writes while some other fault lasts.
 // Healing everything first would hide a cold start that waits for the wrong thing.
 
-// lateMemberStallSeed is a seed whose check is expected to fail, because of an open bug. The rest of that seed runs as usual.
-const lateMemberStallSeed = 8816
-
 // drawColdStartCheck gives a fifth of the seeds such a check. It has a random stream of its own, like [plan.drawThresholds].
 func (p *plan) drawColdStartCheck(seed uint64) {
-	if seed == lateMemberStallSeed && !knownbug.Selected("stall-cold-start-with-a-late-member-that-must-copy") {
-		return
-	}
 	if r := rand.New(rand.NewPCG(seed, 0x636f6c64656e6473)); r.IntN(5) == 0 {
 		p.coldStartCheck = pick(r, (*world).requireRestartBesideOneWayLinks, (*world).requireRestartAfterAbsences)
 	}
