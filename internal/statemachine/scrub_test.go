@@ -66,7 +66,7 @@ func TestTheScrubberRepairsTheNewestMarker(t *testing.T) {
 		s, fs := scrubbed(t)
 		marker := must(checkpoint.Markers(fs))[0]
 		check(t, damage(fs, marker.Path()))
-		scrubRound(s)
+		check(t, s.ScrubMarker())
 		if _, err := marker.ReadCopy(fs); err != nil {
 			t.Errorf("%s: %v", name, err)
 		}

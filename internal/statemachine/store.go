@@ -26,6 +26,9 @@ func (m *Machine) Scrub(budgetBytes int64) (wrapped bool, err error) {
 	return m.store.Scrub(budgetBytes)
 }
 
+// ScrubMarker repairs the newest checkpoint's marker and manifest. See [storage.Store.ScrubMarker].
+func (m *Machine) ScrubMarker() error { return m.store.ScrubMarker() }
+
 // ScrubRoundBytes returns about how much one round of Scrub reads.
 func (m *Machine) ScrubRoundBytes() int64 { return m.store.ScrubRoundBytes() }
 

@@ -34,7 +34,7 @@ func (s *Store) openMarked(marker checkpoint.Marker) (*OpenCheckpoint, error) {
 }
 
 // repairManifest verifies both copies of a committed checkpoint's manifest, and writes a bad copy again from the other.
-// On a full disk, or during a deletion, it leaves that for a later call.
+// On a full disk it leaves that for a later call.
 func (s *Store) repairManifest(open *OpenCheckpoint) error {
 	marker := open.marker(false)
 	inBlob, blobErr := s.blobs.ReadAll(marker.Manifest)
@@ -45,7 +45,7 @@ func (s *Store) repairManifest(open *OpenCheckpoint) error {
 		return blobErr
 	case markerErr != nil && !IsDamage(markerErr):
 		return markerErr
-	case blobErr != nil && markerErr == nil && !s.blobs.Collecting():
+	case blobErr != nil && markerErr == nil:
 		if _, err = s.blobs.Put(inMarker, int(marker.Manifest.ChunkBytes)); err == nil {
 			s.options.Repairs.Record(marker.Manifest.Path(), "wrote this manifest again from the copy in its marker")
 		}

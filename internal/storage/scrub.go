@@ -67,7 +67,6 @@ func (s *Store) Scrub(budgetBytes int64) (wrapped bool, err error) {
 	}
 	if wrapped {
 		*c = scrubber{}
-		err = errors.Join(err, s.scrubMarker())
 	}
 	return wrapped, err
 }
@@ -82,11 +81,14 @@ func (s *Store) scrubChunk(ref blob.Ref, chunk int) error {
 	return err
 }
 
-// scrubMarker makes the newest checkpoint's marker again if it is missing or corrupt.
-func (s *Store) scrubMarker() error {
+// ScrubMarker writes the newest checkpoint's marker or manifest again if it is missing or corrupt.
+// It excludes commits and garbage collection, and so belongs on the lane of [Store.WriteHistory].
+func (s *Store) ScrubMarker() error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
 	newest := s.Newest()
 	markers, err := checkpoint.Markers(s.fs)
-	if err != nil || newest == nil || newest != s.Newest() { // a later checkpoint may have swept the marker
+	if err != nil || newest == nil {
 		return err
 	}
 	if marker := newest.marker(false); !slices.Contains(markers, marker) {

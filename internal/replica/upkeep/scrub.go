@@ -38,6 +38,8 @@ type Scrubber struct {
 	steppedAt time.Duration // when the last step began; after a round, when the pause ends
 	savedAt   time.Duration // when the place was last stored
 
+	markerQueued bool // a job of scrubMarker has not ended
+
 	// The next and the last log entry to check. They are zero while the round is in the store.
 	nextEntry, lastEntry vsr.Index
 	// roundEndedAt is when the last whole round ended, or when the first round on this disk began.
@@ -47,6 +49,7 @@ type Scrubber struct {
 // A ScrubbedStore is the part of the store that a [Scrubber] drives.
 type ScrubbedStore interface {
 	Scrub(budgetBytes int64) (wrapped bool, err error)
+	ScrubMarker() error
 	ScrubRoundBytes() int64
 	DamagedFallback() []blob.Ref
 	SaveScrub(roundEndedAt time.Time) error
@@ -132,11 +135,23 @@ func (s *Scrubber) scrubStore(stepBytes int64) {
 			if finished {
 				s.nextEntry, s.lastEntry = 1, s.host.State().ReadableThrough
 				s.replaceDamagedFallback()
+				s.scrubMarker()
 			}
 			if suspect {
 				s.scrubHardState()
 			}
 		})
+	})
+}
+
+// scrubMarker runs on the lane that commits and deletes checkpoints, since it may write. The round does not wait for that lane.
+func (s *Scrubber) scrubMarker() {
+	if s.markerQueued {
+		return
+	}
+	s.markerQueued = true
+	s.host.Go(work.Flush, func() func() {
+		return s.host.Then("scrub the checkpoint's marker", s.store.ScrubMarker(), func() { s.markerQueued = false })
 	})
 }
 

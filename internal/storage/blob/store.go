@@ -98,15 +98,6 @@ func (s *Store) Collect(keep func(Hash) bool) error {
 	return err
 }
 
-// Collecting reports whether a new blob would have to wait for a deletion.
-func (s *Store) Collecting() bool {
-	if !s.namesMu.TryRLock() {
-		return true
-	}
-	s.namesMu.RUnlock()
-	return false
-}
-
 func (s *Store) collect(name string, keep func(Hash) bool) error {
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()

@@ -43,8 +43,10 @@ package sim
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"math/rand/v2"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -219,7 +221,10 @@ func RunMany(ctx context.Context, first, count uint64, parallel int, each func(R
 	for range parallel {
 		workers.Go(func() {
 			for n := taken.Add(1); n <= count && ctx.Err() == nil; n = taken.Add(1) {
-				result := Run(first+n-1, nil, Events)
+				seed := first + n - 1
+				watchdog := time.AfterFunc(hungAfter, func() { reportHang(seed) })
+				result := Run(seed, nil, Events)
+				watchdog.Stop()
 				mu.Lock()
 				if ctx.Err() == nil && !each(result) {
 					stop()
@@ -229,4 +234,13 @@ func RunMany(ctx context.Context, first, count uint64, parallel int, each func(R
 		})
 	}
 	workers.Wait()
+}
+
+// hungAfter is real time. A seed takes a few seconds.
+const hungAfter = 10 * time.Minute
+
+// reportHang ends the process with every goroutine's stack. See [process.wouldBlock] for the usual cause.
+func reportHang(seed uint64) {
+	debug.SetTraceback("all")
+	panic(fmt.Sprintf("seed %d has not ended after %v", seed, hungAfter))
 }
