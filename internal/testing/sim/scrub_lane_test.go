@@ -20,12 +20,15 @@ func TestTheScrubberRepairsAMarkerOnTheLaneThatDeletesMarkers(t *testing.T) {
 	must(err)
 	free := p.hang(work.Flush)
 	must(p.disk.fs.Remove(markers[0].Path()))
-	s.playAll("wait 20")
+	removedAt := s.now
+	if !s.runUntil(livenessTimeout, func() bool { return p.replica.Status().Scrub.Age < s.now-removedAt }) {
+		t.Fatal("the scrubber's round did not end")
+	}
 	if _, err := markers[0].ReadCopy(p.disk.fs); err == nil {
 		t.Error("the marker was written on another lane")
 	}
 	free()
-	s.playAll("wait 20")
+	s.playAll("wait 1")
 	if _, err := markers[0].ReadCopy(p.disk.fs); err != nil {
 		t.Errorf("the marker was not repaired: %v", err)
 	}
