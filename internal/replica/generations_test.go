@@ -220,19 +220,22 @@ func TestALostChangeOfSettingsIsListedToo(t *testing.T) {
 	}
 }
 
+// removeLast shrinks a cluster, and removes slot 4.
+func removeLast(copies *restartable) {
+	shrink(copies)
+	primary := copies.primary()
+	next := primary.replica.machineState.Settings.Successor(1)
+	next.Directory = next.Directory.With(4, statemachine.Location{Removed: true})
+	removal := vsr.Change{Epoch: primary.replica.state.Roster.Epoch, Remove: vsr.SetOf(4)}
+	copies.mayExit = true
+	primary.after(0, func() { primary.replica.ChangeMembership(removal, func(error) {}) })
+	primary.after(time.Second, func() { primary.replica.Configure(next, func(error) {}) })
+	copies.runFor(2 * time.Second)
+}
+
 func TestACopyThatHasStoppedServingVouchesForNoRemoval(t *testing.T) {
 	t.Parallel()
-	c, _ := besideCopies(newRestartable(t), func(copies *restartable) {
-		shrink(copies)
-		primary := copies.primary()
-		next := primary.replica.machineState.Settings.Successor(1)
-		next.Directory = next.Directory.With(4, statemachine.Location{Removed: true})
-		removal := vsr.Change{Epoch: primary.replica.state.Roster.Epoch, Remove: vsr.SetOf(4)}
-		copies.mayExit = true
-		primary.after(0, func() { primary.replica.ChangeMembership(removal, func(error) {}) })
-		primary.after(time.Second, func() { primary.replica.Configure(next, func(error) {}) })
-		copies.runFor(2 * time.Second)
-	}, func() {})
+	c, _ := besideCopies(newRestartable(t), removeLast, func() {})
 	copied := c.machines[0].replica
 	c.runFor(2 * time.Second)
 	if removals := copied.Removals(); len(removals) != 1 || !removals[0].Serving {
@@ -316,4 +319,17 @@ func TestReplicasThatReturnFromALostBranchDoNotBlockARestart(t *testing.T) {
 	f.restart(f.withLost(f.images()), 0)
 	f.supervise(3 * time.Second)
 	f.requireKeptForOperator(3, 4)
+}
+
+// The replica has taken the standing of a later cold start, and has yet to copy that cold start's entry.
+func TestAReplicaThatHasYetToReachItsGenerationVouchesForNoRemoval(t *testing.T) {
+	t.Parallel()
+	c := newRestartable(t)
+	removeLast(c)
+	r := c.machines[0].replica
+	before := r.Removals()
+	r.state.Sender.Standing.Generation++
+	if after := r.Removals(); len(before) != 1 || len(after) != 0 {
+		t.Errorf("the evidence was %+v, and is %+v", before, after)
+	}
 }

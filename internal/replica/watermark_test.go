@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 	"time"
 
@@ -110,14 +111,39 @@ func TestAMemberThatHasLostItsWatermarkTooJoinsNoCopy(t *testing.T) {
 }
 
 func TestARemovalInACopyStopsNoRealMember(t *testing.T) {
-	knownbug.Open(t, "protocol-copy-with-real-certificates-takes-a-member")
 	t.Parallel()
-	c := newCopiedCluster(t, watermarkLast)
-	member, roster := c.strayWith(c.real.disks[4].Clone()), c.copy.primary().replica.state.Roster
-	member.OnRemoval(0, vsr.Removal{Slot: 4, Log: roster.Log, Epoch: roster.Epoch + 1, Serving: true})
-	if err := member.protocol.Err(); err != nil {
-		t.Errorf("the member has stopped: %v", err)
+	for _, disk := range []string{"own", "blank", "snapshot"} {
+		c := newCopiedCluster(t, watermarkLast)
+		c.runFor(5 * time.Second)
+		removeLast(c.copy)
+		member := c.strayWith(map[string]*memfs.FS{"own": c.real.disks[4].Clone(), "blank": memfs.New(), "snapshot": c.snapshots[4]}[disk])
+		if err := c.copy.tellOfRemoval(member); err != nil {
+			t.Errorf("%s disk: the member has stopped: %v", disk, err)
+		}
 	}
+}
+
+func TestARemovedReplicaExitsAlthoughItHasMissedAColdStart(t *testing.T) {
+	t.Parallel()
+	c := newRestartable(t)
+	c.pay(1)
+	old := c.disks[4].Clone()
+	c.restart(c.images(), 0)
+	c.runFor(5 * time.Second)
+	removeLast(c)
+	c.cutOff = vsr.SetOf(4)
+	c.start(4, old)
+	if err := c.tellOfRemoval(c.machines[4].replica); !errors.Is(err, vsr.ErrRemoved) {
+		t.Errorf("the replica has the error %v", err)
+	}
+}
+
+// tellOfRemoval gives a replica a quorum's evidence of [removeLast], and returns why that replica stops.
+func (c *restartable) tellOfRemoval(r *Replica) error {
+	for _, m := range c.machines[:3] {
+		r.OnRemoval(m.slot, m.replica.Removals()[0])
+	}
+	return r.protocol.Err()
 }
 
 // The real cluster sees what a copy sees whose original was upgraded, so this cannot pass while only one side may serve.

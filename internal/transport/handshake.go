@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,7 +22,7 @@ import (
 // messages must never change.
 //
 //	hello   "LLog", oldest version, newest version, traffic class, slot dialled
-//	answer  the version to speak, or 0; the length of a reason; the reason
+//	answer  the version to speak, or 0; the length of a reason; the reason; after a removal, a trailer
 const (
 	// These are versions of the framing. A new field or message needs none: see wire.Codec. A release
 	// that changes the framing raises the newest version, and keeps speaking the one before on each
@@ -106,7 +107,7 @@ func (t *Transport) dialHandshake(socket *socket, to vsr.Slot, class trafficClas
 	case id.Slot != int(to):
 		err = fmt.Errorf("slot %d's address is answered by %v; check the peer addresses in the cluster file", to, id)
 	case version == 0:
-		t.reportRemoval(to, reason)
+		t.reportRemoval(to, reason, secure)
 		err = fmt.Errorf("it refused us: %s", reason)
 	case version < oldestVersion || version > newestVersion:
 		err = errors.New("it gave an answer that no replica would; check that this is its peer port, not its client port")
@@ -139,12 +140,13 @@ func (t *Transport) acceptHandshake(socket *socket) (*connection, error) {
 		return nil, configError{err, aboutCertificate}
 	}
 	h, err := t.checkHello(id, b)
+	var trailer []byte
 	if revoked := t.config.Credentials.CheckRevocation(cert); revoked != nil && id.Role == pki.RoleReplica {
-		err = t.explainRevocation(vsr.Slot(id.Slot), revoked)
+		trailer, err = t.explainRevocation(vsr.Slot(id.Slot), revoked)
 	}
 	if err != nil {
 		reason := err.Error()[:min(len(err.Error()), maxReasonBytes)]
-		_, _ = secure.Write(append([]byte{0, byte(len(reason))}, reason...))
+		_, _ = secure.Write(slices.Concat([]byte{0, byte(len(reason))}, []byte(reason), trailer))
 		if id.Role != pki.RoleReplica {
 			return nil, configError{err, aboutClient}
 		}

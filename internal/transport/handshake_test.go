@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/lineage"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -240,6 +241,7 @@ func requireOnlyARemovedPeerIsTold(t *testing.T, serving bool) {
 		var removed atomic.Bool
 		var told atomic.Pointer[vsr.Removal]
 		removal := vsr.Removal{Slot: 1, Log: vsr.LogID{0, 0xfe, 15: 7}, Epoch: 12, Serving: serving}
+		removal.Generations = lineage.List(strings.Repeat("g", lineage.MaxListBytes))
 		a := n.start(0, func(c *Config) {
 			c.RemovalOf = func(vsr.Slot) (vsr.Removal, bool) { return removal, removed.Load() }
 		})

@@ -14,9 +14,19 @@
 
 **Cost.** A wiped replica of a branch that was really lost waits until its watermark is moved aside.
 
+**A copy could also stop a real member,** which exited with its data intact. Three messages did that, and each now counts only from a branch that admits the member's standing and its watermark.
+
+| The copy said | Test in `internal/replica` | Run that fails without the rule |
+|---|---|---|
+| The slot has been removed | `TestARemovalInACopyStopsNoRealMember` | `meeting-g6-any-removal` |
+| Another process holds the slot | `TestACopyDoesNotTellAWipedMemberThatItsSlotIsTaken` | `meeting-g6-any-taken` |
+| The build is too old for the cluster version | None of its own: it shares the second row's guard | |
+
+A removal is told in the handshake, so the refusal now ends with the peer's list of generations. Naming one generation is not enough, because a removed replica may have missed that cold start
+(`meeting-g6-in-generation`, `TestARemovedReplicaExitsAlthoughItHasMissedAColdStart`). The model also showed that a peer must give no evidence while it is still copying its way into a later generation (`meeting-g6-mid-copy`).
+e27a0155 ignores the list, and sends none. So a replica of this build that was removed while it was down exits only once it reaches peers of this build.
+
 **What remains.**
 
 - A member that has lost its watermark too holds exactly what a wiped member of the copy holds, and that one must rejoin by itself. `TestAMemberThatHasLostItsWatermarkTooJoinsNoCopy` is expected to fail.
-- A member that reaches only a copy which has removed its slot exits, with its data intact. `TestARemovalInACopyStopsNoRealMember` is expected to fail. Naming the removal's generation would not be enough:
-  a replica that was really removed while it missed a cold start does not know that generation either. The refusal in the handshake would have to carry the whole list. That has not been built.
 - A copy that was upgraded from version 4 can halt the real cluster. [No rule closes that](../no-replica-changes-branch.md#what-no-rule-can-close). `TestARehearsedUpgradeDoesNotHaltTheRealCluster` is expected to fail.
