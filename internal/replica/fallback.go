@@ -31,6 +31,9 @@ func commitThrough(disk *vsr.Disk, index vsr.Index) {
 func (r *Replica) disownLostHistory(disk *vsr.Disk) error {
 	markers, err := checkpoint.Markers(r.config.FS)
 	lost := func(m checkpoint.Marker) bool { return !m.Copying && m.Index > disk.Head().Index }
+	if slices.ContainsFunc(markers, lost) {
+		disk.Hole = vsr.Hole{} // the disk has held more than its log shows
+	}
 	if err != nil || !disk.EverSeated || !slices.ContainsFunc(markers, lost) {
 		return err
 	}

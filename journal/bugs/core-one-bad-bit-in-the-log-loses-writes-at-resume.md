@@ -17,7 +17,7 @@ The first version also took the uncommitted entries that an installed checkpoint
 **Tests.** `TestDamageBeforeTheLastWriteCostsTheHistoryButNoIntactEntry`, `TestALostNewestFileCostsTheHistory` and `TestStrandedEntriesAreKeptUntilTheDiskIsSeatedAgain`, and
 `TestACorruptLogOnEveryHolderOfAWriteStallsAColdStart` in the simulator. `TestNoTornWriteCostsTheHistory` and every simulated run check that a sound disk keeps its history.
 
-**Cost.** A cold start stalls if three of five logs are corrupt, even if the other two are complete.
+**Cost.** A cold start stalled if three of five logs were corrupt, until [such logs could be mended](core-three-corrupt-logs-stall-a-cold-start.md).
 
 **What remains.** Damage within the very last write cannot be told from a torn write. So `resume` or `cold_start_wait` can still lose that one write,
 if the other holders are absent. `TestDamageInTheLastWriteCostsTheHistory` is expected to fail. Taking every torn write for damage would stall a cluster after an ordinary power cut,

@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"bytes"
-	"path"
 	"slices"
 	"testing"
 	"time"
@@ -247,16 +245,6 @@ func TestACorruptLogOnEveryHolderOfAWriteStallsAColdStart(t *testing.T) {
 	t.Parallel()
 	s := &script{t: t}
 	s.playLines("cluster 5", "isolate 3,4", "write w at 0", "load 6 at 0", "kill all", "mend")
-	for _, m := range s.machines[:3] {
-		for _, block := range blocksOf(m.disk.fs) {
-			content, _ := vfs.ReadFile(m.disk.fs, block.file)
-			if at := bytes.Index(content, s.writes["w"].ID[:]); at >= 0 && path.Dir(block.file) == "wal" {
-				content[at] ^= 1
-				must(vfs.WriteFileAtomic(m.disk.fs, block.file, content))
-			}
-		}
-		m.disk.everDamaged = true
-		s.forget(m.slot)
-	}
+	s.corruptInLogs("w", s.machines[:3])
 	s.playLines("start all", "never leader all")
 }

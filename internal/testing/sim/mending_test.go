@@ -1,0 +1,54 @@
+package sim
+
+import (
+	"bytes"
+	"path"
+	"testing"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+)
+
+// corruptInLogs flips one bit of a write in the logs of some stopped machines.
+func (s *script) corruptInLogs(write string, machines []*machine) {
+	for _, m := range machines {
+		for _, block := range blocksOf(m.disk.fs) {
+			content, _ := vfs.ReadFile(m.disk.fs, block.file)
+			if at := bytes.Index(content, s.writes[write].ID[:]); at >= 0 && path.Dir(block.file) == "wal" {
+				content[at] ^= 1
+				must(vfs.WriteFileAtomic(m.disk.fs, block.file, content))
+			}
+		}
+		m.disk.everDamaged = true
+		s.forget(m.slot)
+	}
+}
+
+func TestAColdStartMendsCorruptLogsFromAWholeOne(t *testing.T) {
+	t.Parallel()
+	for _, corrupt := range []int{3, 4} {
+		s := &script{t: t}
+		s.playLines("cluster 5", "write w at 0", "write x at 0", "write y at 0", "wait 2", "kill all")
+		s.corruptInLogs("w", s.machines[:corrupt])
+		s.playLines("start all", "await reached disk has lost a part of its log", "expect commit")
+	}
+}
+
+// The whole logs have the damaged entry, but only the corrupt logs have the writes after it.
+func TestAColdStartMendsNoLogFromAShorterOne(t *testing.T) {
+	t.Parallel()
+	corruptBeforeUnsharedWrites(t).playLines("start all", "never leader all")
+}
+
+func TestAColdStartJoinsAWholeLogToTheEntriesPastAHole(t *testing.T) {
+	knownbug.Open(t, "core-three-corrupt-logs-stall-a-cold-start")
+	t.Parallel()
+	corruptBeforeUnsharedWrites(t).playLines("start all", "expect commit")
+}
+
+func corruptBeforeUnsharedWrites(t *testing.T) *script {
+	s := &script{t: t}
+	s.playLines("cluster 5", "write w at 0", "wait 2", "isolate 3,4", "write x at 0", "write y at 0", "kill all", "mend")
+	s.corruptInLogs("w", s.machines[:3])
+	return s
+}
