@@ -7,7 +7,11 @@ COPY client client
 COPY cmd/ledgerlog cmd/ledgerlog
 COPY internal internal
 COPY proto proto
-RUN CGO_ENABLED=0 go build -trimpath -o /image/ledgerlog ./cmd/ledgerlog && mkdir /image/data /image/tmp
+# The version that status shows. By default it is a hash of the source, since the build has no .git.
+ARG VERSION
+RUN version=${VERSION:-source-$(find . -type f -exec sha256sum {} + | LC_ALL=C sort | sha256sum | cut -c 1-12)} && \
+    CGO_ENABLED=0 go build -trimpath -ldflags "-X github.com/ledgerlog/ledgerlog/internal/server.version=$version" \
+    -o /image/ledgerlog ./cmd/ledgerlog && mkdir /image/data /image/tmp
 
 FROM scratch
 COPY --from=build /image/ledgerlog /ledgerlog
