@@ -69,14 +69,7 @@ func Open(fs vfs.FS) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the %s directory: %w", dir, err)
 	}
-	s := &Store{fs: fs, held: make(map[Ref]bool, len(names)), writing: map[string]bool{}}
-	s.readers = [2]*readerCache{newReaderCache(), newReaderCache()}
-	for _, name := range names {
-		if ref, ok := parseName(name); ok {
-			s.held[ref] = true
-		}
-	}
-	return s, nil
+	return newStore(fs, names), nil
 }
 
 // Has reports whether the store holds a blob and knows of no damage to it. It
