@@ -17,3 +17,5 @@ Exempting the certificates of a new authority was rejected. While an authority i
 **Cost.** A restore with a new authority has one more step for each revoked name.
 
 **The first reproduction** makes its certificates without the token, and so still fails at `init`, as it must. With the step that the plan now prints, it founds the cluster.
+
+**Why the steps of e27a0155 cannot be made to work.** Suppose that an operator makes a new authority and its certificates, one of those keys leaks, and the operator revokes its name. Or suppose that the revocation comes first, and the new authority after the loss. Both leave the same archive, and certificates without the token. Only the dates differ, and those come from the issuer's clock, on which [a revocation must not rely](ports-revocation-by-date-misses-the-future.md). A restore that let the second operator in would let the first one's thief in.

@@ -14,4 +14,4 @@
 
 **Cost.** The runbook has one more step for each revoked name.
 
-**The first reproduction** makes its certificates without the token, and so still fails at `init`, as it must. With the step that the plan now prints, it founds the cluster.
+**The first reproduction** makes its certificates without the token, and so still fails at `init`, as it must. With the step that the plan now prints, it founds the cluster. The steps of e27a0155 cannot safely be made to work, for the same reason as in a restore. Nor can a salvage know that its result is only a copy to read.
