@@ -191,7 +191,7 @@ groups:
         for: 2m
         labels: { severity: ticket }
         annotations:
-          summary: "The clock of replica {{ $labels.slot }} of {{ $labels.cluster }} disagrees with the others. Check its time service."
+          summary: "The clock of replica {{ $labels.slot }} of {{ $labels.cluster }} disagrees with the cluster's time. `ledgerlog status` says which time services to check."
 
       - alert: LedgerlogReceiptsMisdated
         expr: max by (cluster) (ledgerlog_log_time_lead_seconds) > 1

@@ -32,7 +32,20 @@ func (a *peerOfFrozen) GetStatus(context.Context, *connect.Request[pb.GetStatusR
 		{Slot: 1, Role: status.Follower, Reachable: true},
 		{Slot: 2, Role: status.Follower, Reachable: time.Until(a.noticesAt()) > 0},
 	}
-	text, err := json.Marshal(status.Replica{Cluster: "test", LogID: "01", Slot: a.slot, Role: peers[a.slot].Role, History: true, Ready: true, Quorum: 2, Peers: peers})
+	return statusResponse(&status.Replica{Cluster: "test", LogID: "01", Slot: a.slot, Role: peers[a.slot].Role, History: true, Ready: true, Quorum: 2, Peers: peers})
+}
+
+// listenAsReplica serves the admin service until the test ends, and returns its address.
+func listenAsReplica(t *testing.T, admin rpc.AdminServiceHandler) string {
+	mux := http.NewServeMux()
+	mux.Handle(rpc.NewAdminServiceHandler(admin))
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	return server.Listener.Addr().String()
+}
+
+func statusResponse(r *status.Replica) (*connect.Response[pb.GetStatusResponse], error) {
+	text, err := json.Marshal(r)
 	if err != nil {
 		return nil, err
 	}
@@ -45,11 +58,7 @@ func TestNoReplicaIsSafeToStopBesideOneThatHasJustFrozen(t *testing.T) {
 		noticesAt := sync.OnceValue(func() time.Time { return time.Now().Add(unnoticedFor) })
 		var addresses []string
 		for slot := range 2 {
-			mux := http.NewServeMux()
-			mux.Handle(rpc.NewAdminServiceHandler(&peerOfFrozen{slot: slot, noticesAt: noticesAt}))
-			server := httptest.NewServer(mux)
-			defer server.Close()
-			addresses = append(addresses, server.Listener.Addr().String())
+			addresses = append(addresses, listenAsReplica(t, &peerOfFrozen{slot: slot, noticesAt: noticesAt}))
 		}
 		frozen, err := net.Listen("tcp", "127.0.0.1:0")
 		must(t, err)

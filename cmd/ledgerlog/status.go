@@ -87,8 +87,15 @@ func (v *statusVerb) judgeStop(ctx context.Context, o status.Overview) error {
 	return checkSafeToStop(&o, *v.SafeToStop)
 }
 
-// fetchOverview asks every replica for its status, and combines the reports.
+// fetchOverview asks every replica for its status, and combines the reports. It asks once more if they contradict each other.
 func fetchOverview(ctx context.Context, c *client.Client, timeout time.Duration) status.Overview {
+	if o := survey(ctx, c, timeout); !o.Contradictory() {
+		return o
+	}
+	return survey(ctx, c, timeout)
+}
+
+func survey(ctx context.Context, c *client.Client, timeout time.Duration) status.Overview {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var reports []status.Report

@@ -17,8 +17,9 @@ func ForecastKept(h statemachine.Growth, roomBytes int64) status.KeptOutlook {
 		h.BytesPerSecond = h.MeanIDsPerSecond / idsPerByte(h)
 	}
 	finalBytes, bounded := finalSize(h)
-	perByte := idsPerByte(h) * h.KeptShare // receipts that a byte of history leaves
-	pace := h.BytesPerSecond * perByte     // receipts a second
+	// Openings are no part of the pace, because max_accounts bounds them.
+	perByte := idsPerByte(h) * max(h.KeptShare-h.OpeningShare, 0) // receipts that a byte of history leaves
+	pace := h.BytesPerSecond * perByte                            // receipts a second
 	if !h.KeepsIDs || !bounded || pace == 0 {
 		return o
 	}

@@ -8,13 +8,11 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/salvage"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 func TestOpeningTheAccountsOfANewLedgerForecastsNoFullDisk(t *testing.T) {
-	knownbug.Open(t, "operator-forecast-takes-openings-for-the-pace")
 	machine, err := statemachine.Open(memfs.New(), statemachine.Options{})
 	if err != nil {
 		t.Fatal(err)
@@ -33,19 +31,27 @@ func TestOpeningTheAccountsOfANewLedgerForecastsNoFullDisk(t *testing.T) {
 	roster := vsr.Roster{Log: vsr.LogID{1}, Members: vsr.FirstSlots(3), Version: statemachine.ThisRelease().Versions().Newest}
 	execute(vsr.Entry{Kind: vsr.KindFounding, Roster: &roster}, settings.Encode(), time.Second)
 	random := rand.NewChaCha8([32]byte{})
-	for range 100 {
-		var body []byte
-		for range 1000 {
-			opening := ledger.Op{Kind: ledger.OpenAccount, Currency: ledger.Currency{'E', 'U', 'R'}}
-			_, _ = random.Read(opening.ID[:])
-			body = opening.Append(body)
+	burst := func(op ledger.Op) {
+		for range 100 {
+			var body []byte
+			for range 1000 {
+				_, _ = random.Read(op.ID[:])
+				body = op.Append(body)
+			}
+			execute(vsr.Entry{Kind: vsr.KindOperations}, body, 10*time.Millisecond)
 		}
-		execute(vsr.Entry{Kind: vsr.KindOperations}, body, 10*time.Millisecond)
 	}
+	burst(ledger.Op{Kind: ledger.OpenAccount, Currency: ledger.Currency{'E', 'U', 'R'}})
 	execute(vsr.Entry{Kind: vsr.KindCheckpoint}, nil, 5*time.Minute)
 
 	const warnsWithin = 90 * 24 * time.Hour
 	if disk := Forecast(machine.Growth(), 20<<30).Kept.Disk; disk.Expected && disk.In < warnsWithin {
 		t.Errorf("after one second of openings and five idle minutes, kept receipts are to fill 20 GiB in %.0f days", disk.In.Hours()/24)
+	}
+
+	burst(ledger.Op{Kind: ledger.Transfer, Debit: ledger.ID{1}, Credit: ledger.ID{2}, Amount: 1})
+	execute(vsr.Entry{Kind: vsr.KindCheckpoint}, nil, time.Second)
+	if disk := Forecast(machine.Growth(), 20<<30).Kept.Disk; !disk.Expected || disk.In >= warnsWithin {
+		t.Errorf("after as many transfers with random ids, the forecast is %+v", disk)
 	}
 }

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -81,19 +82,32 @@ func (m *Monitor) FrameHeard(now time.Duration, from vsr.Slot, bytes int) {
 // StreamHeard notes that a frame has come from a peer on the connection for entries.
 func (m *Monitor) StreamHeard(now time.Duration, from vsr.Slot) { m.peers[from].streamHeardAt = now }
 
-// BadLinks returns the members with which this replica is not known to be able to form a quorum: the
-// [Monitor.BrokenLinks], and those between followers that canaries have failed to prove.
+// BadLinks returns the members with which this replica is not known to be able to form a quorum: those whose
+// links are not known to work, and those between followers that canaries have failed to prove.
 func (m *Monitor) BadLinks(now time.Duration) vsr.SlotSet {
 	failed := (m.UnprovenLinks(now) & m.followers).Where(func(slot vsr.Slot) bool { return !m.peers[slot].link.suspended })
-	return m.BrokenLinks(now) | failed
+	return m.notWorking(now) | failed
 }
 
 // BrokenLinks returns the members to which the link is plainly of no use.
+func (m *Monitor) BrokenLinks(now time.Duration) vsr.SlotSet {
+	return m.notWorking(now) &^ m.untestedLinks(now)
+}
+
+// untestedLinks returns the members whose links are not known to work, but are too new to count as broken.
+func (m *Monitor) untestedLinks(now time.Duration) vsr.SlotSet {
+	return m.notWorking(now).Where(func(slot vsr.Slot) bool {
+		p := &m.peers[slot]
+		return !p.Disconnected && now-cmp.Or(p.metAt, m.startedAt, now) < streamSilence
+	})
+}
+
+// notWorking returns the members whose links are not known to work.
 //
 // A link works if the peer's connections deliver, full packets too, and the usual round trip leaves
 // time for a heartbeat within the election timeout. Beacons wait in the same queue as votes,
 // so a link that is too thin for an election shows as a long round trip.
-func (m *Monitor) BrokenLinks(now time.Duration) vsr.SlotSet {
+func (m *Monitor) notWorking(now time.Duration) vsr.SlotSet {
 	return m.otherMembers().Where(func(slot vsr.Slot) bool {
 		p := &m.peers[slot]
 		delivers := m.exchangesBeacons(now, slot) && p.streamWorks(now)

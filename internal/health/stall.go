@@ -52,6 +52,24 @@ func (w *waitSpan) update(now, limit time.Duration, waiting, progressed bool) bo
 	return w.first != 0 && w.last-w.first >= limit
 }
 
+// excuseUntil disregards the time for which requests have waited before a given moment.
+func (w *waitSpan) excuseUntil(moment time.Duration) {
+	if w.first != 0 {
+		w.first = max(w.first, moment)
+	}
+}
+
+// noteLostGateways disregards the waits from while a peer, which has since fallen silent, was still answering writes.
+// A primary sees the writes of every gateway wait, but only the answers to its own.
+func (c *stallCheck) noteLostGateways(now time.Duration, peers *Monitor) {
+	for slot := range peers.gateways() {
+		if p := peers.Peer(slot); p.Progress.Answering && !peers.Alive(now, slot) {
+			c.operations.excuseUntil(p.heardAt)
+			c.others.excuseUntil(p.heardAt)
+		}
+	}
+}
+
 func (c *stallCheck) update(now time.Duration, tuning Tuning, s *Sample, refusing bool) {
 	if s.Answered {
 		c.answeredAt = now

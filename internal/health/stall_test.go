@@ -70,3 +70,24 @@ func TestEntriesThatAreExecutedNeitherMakeNorEndAStallOfOperations(t *testing.T)
 		}
 	}
 }
+
+// The primary sees the writes of replica 1 wait, and only that replica sees their answers.
+func TestTheLossOfTheOnlyBusyGatewayIsNoStall(t *testing.T) {
+	for _, stuck := range []bool{false, true} {
+		b := newBench(true)
+		b.Progress = NewProgress(newMonitor(), TuningFor(time.Second))
+		b.sample.HeldFor, b.state.Head.Index = ms, 1
+		b.peers[1].Progress.Answering = true
+		b.peers[1].Eligible, b.peers[2].Eligible = false, false
+		b.run(3*b.tuning.Stall, func() {})
+		b.dead = vsr.SetOf(1)
+		if !stuck {
+			b.sample.HeldFor = 0
+		}
+		stalled := false
+		b.run(b.tuning.Stall+2*tick, func() { stalled = stalled || b.Stalled(b.now) })
+		if stalled != stuck || b.reason != "" {
+			t.Errorf("writes still wait: %t; stalled: %t; handover: %q", stuck, stalled, b.reason)
+		}
+	}
+}

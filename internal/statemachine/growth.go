@@ -34,6 +34,8 @@ type Growth struct {
 
 	Kept      KeptReceipts
 	KeptShare float64 // about what fraction of the retained records will leave a receipt when they expire
+	// OpeningShare is the fraction of the retained records that must have opened accounts.
+	OpeningShare float64
 
 	KeepsIDs         bool // see [Rules.KeepsIDs]
 	RetainIDs        time.Duration
@@ -84,6 +86,8 @@ func (m *Machine) Growth() Growth {
 		g.RandomShare = min(max(float64(random)/float64(max(h.End()-h.FirstRecord(), 1)), 0), 1)
 	}
 	g.KeptShare = min(snap.datedKeptShare()+g.RandomShare, 1)
+	expired := int64(snap.history.Oldest() - 1)
+	g.OpeningShare = float64(max(int64(snap.accounts.Len())-expired, 0)) / float64(max(g.IDs, 1))
 	return g
 }
 

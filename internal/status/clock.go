@@ -2,6 +2,7 @@ package status
 
 import (
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -19,11 +20,26 @@ type LogTime struct {
 }
 
 // adviseOnClocks records each member's clock skew, and adds advice about any clock that is wrong.
+//
+// Beside a bare quorum, the cluster time may follow the slowest clock. So it shows a clock to be wrong only if a quorum of clocks agree with it.
 func (o *Overview) adviseOnClocks(witness *Replica) {
+	var skewed []string
+	agreeing := 0
 	for slot, peer := range witness.Peers {
 		o.Members[slot].ClockSkew = peer.ClockSkew
-		if skew := peer.ClockSkew; skew != nil && skew.Abs() > MaxClockSkew {
-			o.advise("The clock of replica %d is %s the cluster's time: check its time service.", slot, describeSkew(*skew))
+		switch skew := peer.ClockSkew; {
+		case skew == nil:
+		case skew.Abs() > MaxClockSkew:
+			skewed = append(skewed, fmt.Sprintf("replica %d is %s the cluster's time", slot, describeSkew(*skew)))
+		case !peer.Standby:
+			agreeing++
+		}
+	}
+	if len(skewed) > 0 && agreeing < o.Quorum {
+		o.advise("The clocks disagree, and too few agree to show which are right: %s. Check the time service of every replica.", strings.Join(skewed, "; "))
+	} else {
+		for _, clock := range skewed {
+			o.advise("The clock of %s: check its time service.", clock)
 		}
 	}
 	if lead := witness.LogTime.Lead; lead > MaxClockSkew {

@@ -35,7 +35,7 @@ func (o *Overview) disks() (disks []Disk) {
 func (o *Overview) adviseOnSpace() {
 	remedy := "Add space, or keep less history with `ledgerlog set retention`"
 	if slices.ContainsFunc(o.Replicas, func(r Report) bool { return r.Replica != nil && r.Outlook.Kept.LastingShare > mostUsefulLastingShare }) {
-		remedy = "Less history would free little or nothing, because its kept receipts are about as large. Add space"
+		remedy = "Less history would free little or nothing, because its expiry would leave receipts that are about as large. Add space"
 	}
 	var low, full, filling, tooSmall []int
 	for _, m := range o.Members {

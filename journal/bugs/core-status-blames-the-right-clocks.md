@@ -1,13 +1,13 @@
-# Status blames the two right clocks if one of only three running replicas has a slow clock
+# Status blamed the two right clocks if one of only three running replicas had a slow clock
 
-**Status: open.**
+**Status: fixed.**
 
 **How it showed.** An independent check of power cuts resumed three replicas of five, one with a clock an hour slow. Status said that the other two were an hour ahead, and nothing of the slow one.
 
-**Cause.** With only a quorum in touch after a restart, `Clock.update` takes the slowest clock for the agreed time. That is a lower bound, but `describeClocks` treats it as the truth.
+**Cause.** With only a quorum in touch after a restart, the agreed time is that of the slowest clock. That is a lower bound, but status treated it as the truth.
 
-**Fix to try.** Blame a clock only if a quorum contradicts it. Otherwise say that the clocks disagree, and show each.
+**Fix.** Status blames a clock only if a quorum of clocks agree with the cluster's time. Otherwise it says that the clocks disagree, and by how much. The alert still goes by each replica's distance from the cluster's time, and now refers to status.
 
-**Test.** `TestStatusBlamesNoRightClockBesideASlowOne`, in `internal/testing/sim`, is marked as expected to fail.
+**Test.** `TestStatusBlamesNoRightClockBesideASlowOne`.
 
-**Cost.** None yet.
+**Cost.** None.

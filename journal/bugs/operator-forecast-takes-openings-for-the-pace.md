@@ -1,13 +1,13 @@
-# Status forecasts a full disk after a new ledger has opened many accounts
+# Status forecast a full disk after a new ledger had opened many accounts
 
-**Status: open.**
+**Status: fixed.**
 
 **How it showed.** An independent check opened 100,000 accounts. Status forecast a full disk in 30 days, and advised `set retain-ids`, which weakens exactly-once.
 
-**Cause.** `ForecastKept` takes the mean pace of a young log, over at least ten minutes, for the pace of months. It counts openings, although `max_accounts` bounds them.
+**Cause.** `ForecastKept` took the mean pace of a young log for the pace of months. It counted openings, although `max_accounts` bounds them.
 
-**Fix to try.** Leave openings out of the pace of kept receipts.
+**Fix.** The pace of kept receipts leaves out the share of retained history that must be openings, by the number of accounts.
 
-**Test.** `TestOpeningTheAccountsOfANewLedgerForecastsNoFullDisk`, in `internal/headroom`, is marked as expected to fail.
+**Test.** `TestOpeningTheAccountsOfANewLedgerForecastsNoFullDisk`, which also demands the warning for as many transfers.
 
-**Cost.** None yet.
+**Cost.** If accounts have UUIDv7 ids and transfers do not, the forecast is too low while openings are a large share of history.

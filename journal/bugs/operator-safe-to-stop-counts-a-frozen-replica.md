@@ -10,4 +10,4 @@
 
 **Test.** `TestNoReplicaIsSafeToStopBesideOneThatHasJustFrozen`, in `cmd/ledgerlog`. The script `members` asks through one address.
 
-**Cost.** The command must be able to reach the members' client addresses. Plain `status` through one address shows no member as safe to stop.
+**Cost.** The command must be able to reach the members' client addresses. Plain `status` through one address shows no member as safe to stop. A process whose event loop alone has just hung still answers, until its peers notice within two election timeouts.

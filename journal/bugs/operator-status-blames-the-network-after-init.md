@@ -1,13 +1,13 @@
-# Status blames a sound network for a moment after `init`
+# Status blamed a sound network for a moment after `init`
 
-**Status: open.**
+**Status: fixed.**
 
 **How it showed.** An independent check asked for status just after founding a cluster. Status said that the network between the replicas was down or too slow.
 
-**Cause.** By reading: `Monitor.BadLinks` includes links that are not yet known to be good, and status calls them all broken.
+**Cause.** A link counted as broken until its first pings had arrived.
 
-**Fix to try.** Tell a link that has not been measured from one that has failed.
+**Fix.** A link is only unproven for the 1.5 s of silence that any link is allowed, from the start of the process or the peer's first beacon. Status still counts no spare on such a link.
 
-**Test.** `TestStatusDoesNotBlameASoundNetworkAfterInit`, in `internal/testing/sim`, is marked as expected to fail.
+**Test.** `TestStatusDoesNotBlameASoundNetworkAfterInit`.
 
-**Cost.** None yet.
+**Cost.** A link that is broken from the start is named 1.5 s later.

@@ -59,16 +59,28 @@ func (s *guardedSocket) guard() {
 	if s.closed {
 		return
 	}
-	cut := func(why error) {
-		s.revoked.Store(&why)
-		s.Conn.Close()
-	}
 	if s.isStream {
-		s.release = s.watchlist.Guard(s.certificate, cut)
+		s.release = s.watchlist.Guard(s.certificate, s.cut)
 		return
 	}
 	holder, _ := pki.HolderOf(s.certificate)
-	s.release = s.watchlist.GuardHolder(holder, cut)
+	s.release = s.watchlist.GuardHolder(holder, s.cut)
+}
+
+func (s *guardedSocket) cut(why error) {
+	s.revoked.Store(&why)
+	s.Conn.Close()
+}
+
+func (s *guardedSocket) Read(b []byte) (int, error)  { return s.explain(s.Conn.Read(b)) }
+func (s *guardedSocket) Write(b []byte) (int, error) { return s.explain(s.Conn.Write(b)) }
+
+// explain adds the revocation that has closed the socket, if any, to the error of a read or a write.
+func (s *guardedSocket) explain(n int, err error) (int, error) {
+	if why := s.revoked.Load(); err != nil && why != nil {
+		err = fmt.Errorf("%w (%w)", *why, err)
+	}
+	return n, err
 }
 
 func (s *guardedSocket) Close() error {

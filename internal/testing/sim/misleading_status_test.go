@@ -11,7 +11,6 @@ import (
 )
 
 func TestStatusBlamesNoRightClockBesideASlowOne(t *testing.T) {
-	knownbug.Open(t, "core-status-blames-the-right-clocks")
 	s := &script{t: t}
 	s.playAll(`
 		cluster 5
@@ -26,7 +25,7 @@ func TestStatusBlamesNoRightClockBesideASlowOne(t *testing.T) {
 		await votes 0,1,2
 		wait 10`)
 	advice := strings.Join(s.askStatus().Advice, "\n")
-	if strings.Contains(advice, "The clock of replica 0") || strings.Contains(advice, "The clock of replica 1") {
+	if strings.Contains(advice, "The clock of replica 0") || strings.Contains(advice, "The clock of replica 1") || !strings.Contains(advice, "The clocks disagree") {
 		t.Errorf("only the clock of replica 2 is wrong, and status says:\n%s", advice)
 	}
 }
@@ -44,7 +43,6 @@ func TestStatusCountsNoSpareBehindAShaperWithALargeBurst(t *testing.T) {
 }
 
 func TestStatusDoesNotBlameASoundNetworkAfterInit(t *testing.T) {
-	knownbug.Open(t, "operator-status-blames-the-network-after-init")
 	s := &script{t: t}
 	s.playLines("cluster 5 blank", "init 0")
 	var advice string
