@@ -27,7 +27,6 @@ const (
 type archiveDonor struct {
 	pending     int           // requests whose jobs have not ended
 	keptUpAt    time.Duration // when the receiver last had room for a request, and no request to make
-	repliedAt   time.Duration // when a job last ended, or none was running
 	doubtUntil  time.Duration // until then peers take any piece
 	failedUntil time.Duration // until then the archive is not asked
 }
@@ -50,7 +49,7 @@ func (r *Receiver) askArchive() {
 		return
 	}
 	if a.pending == 0 {
-		a.keptUpAt, a.repliedAt = r.now, r.now
+		a.keptUpAt = r.now
 	}
 	for a.pending < work.Fetch.Width() {
 		if !r.requestArchived() {
@@ -58,9 +57,21 @@ func (r *Receiver) askArchive() {
 			break
 		}
 	}
-	if r.now-min(a.keptUpAt, a.repliedAt) > r.config.Timeout {
+	if r.now-a.keptUpAt > r.config.Timeout || r.archiveIsOverdue() {
 		r.doubtArchive()
 	}
+}
+
+// archiveIsOverdue reports whether any one piece has waited a timeout for the archive, however promptly other pieces come.
+func (r *Receiver) archiveIsOverdue() bool {
+	for d := range r.downloads.active(r.now, r.peers) {
+		for i := range d.pieces {
+			if p := &d.pieces[i]; p.donor == archiveSlot && !p.arrived && r.now-p.request.Sent > r.config.Timeout {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (r *Receiver) doubtArchive() {
@@ -93,7 +104,6 @@ func (r *Receiver) requestArchived() bool {
 
 func (r *Receiver) onArchived(m pieceReply, err error) {
 	r.archive.pending--
-	r.archive.repliedAt = r.now
 	if err == nil {
 		r.host.Probe("rebuild: the archive sent a piece")
 	} else if !errors.Is(err, blob.ErrMissing) {

@@ -15,6 +15,17 @@ type fakeArchive struct {
 	latency time.Duration
 	err     error
 	lying   bool
+
+	hangs    func(request int) bool // or nil
+	requests int
+}
+
+func (a *fakeArchive) nextLatency() time.Duration {
+	a.requests++
+	if a.hangs != nil && a.hangs(a.requests) {
+		return time.Hour
+	}
+	return a.latency
 }
 
 func (w *world) readArchived(ref blob.Ref, number int) (piece []byte, err error) {
@@ -60,6 +71,27 @@ func TestARebuildDoesNotWaitForABadArchive(t *testing.T) {
 	} {
 		if _, took := rebuildWith(t, archive, 0); took > without+time.Second {
 			t.Errorf("with an archive that is %s, a rebuild took %v, and with none %v", name, took, without)
+		}
+	}
+}
+
+// New segments keep the archive answering, so it never looks silent.
+func TestARebuildDoesNotWaitForOneRequestThatHangs(t *testing.T) {
+	busy := usual
+	busy.segmentEntries = 10
+	rebuild := func(archive *fakeArchive) time.Duration {
+		w := newWorld(t, 1, busy, 50)
+		w.archive = archive
+		w.nodes[2].wipe()
+		return w.nodes[2].rejoin(2 * time.Minute)
+	}
+	without := rebuild(nil)
+	for _, err := range []error{nil, blob.ErrMissing} {
+		for _, period := range []int{5, 100, 1 << 30} {
+			archive := &fakeArchive{latency: 30 * time.Millisecond, err: err, hangs: func(request int) bool { return request%period == 1 }}
+			if took := rebuild(archive); took > without+time.Second {
+				t.Errorf("if one request in %d hangs and the others give %v, a rebuild takes %v, and without an archive %v", period, err, took, without)
+			}
 		}
 	}
 }

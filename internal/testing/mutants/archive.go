@@ -25,7 +25,7 @@ func init() {
 		archiver("lost-end-goes-unnoticed", "ALostEnd",
 			patch{"archive/inventory.go", `range v.batches {`, `range v.batches[:0] {`}),
 		mutant{name: "rebuild-waits-for-the-archive", tests: []string{"./internal/rebuild", "-run=BadArchive"}, patches: []patch{
-			{"rebuild/archive.go", `r.now-min(a.keptUpAt, a.repliedAt) > r.config.Timeout`, `false`},
+			{"rebuild/archive.go", `r.now-a.keptUpAt > r.config.Timeout || r.archiveIsOverdue()`, `false`},
 		}},
 	)
 }
