@@ -23,6 +23,7 @@ Only the chosen ones were built.
 | When released history expires | At the next checkpoint, which an idle primary asks for at once | At the release: a busy log would have up to five times the checkpoints. |
 | What is announced | A hash of each segment | The range: another branch may write there first. The last hash alone: an interrupted batch has written only a prefix. |
 | An unannounced segment | Stops archiving | A dispute in the bucket: a replica that lags could then lock its own branch out. |
+| How a copy of the bucket that ends early shows its branch | A signature for each view | A hash of every segment in the log: unbounded. Refusing every such copy: a mirror that lags is then useless. |
 | Who remembers an archive that is left | Execution | The request that leaves it, as before: a batch may commit between that request and its entry. |
 
 The extra download was not measured under full load.

@@ -65,11 +65,12 @@ func (s *Server) takeStep(ctx context.Context, t *tenant, withArchive bool, step
 	})
 }
 
-// readArchivedPage is [fillPage] from a position that is no longer retained.
-func (s *Server) readArchivedPage(ctx context.Context, t *tenant, q *pageQuery, from, last ledger.Position) (logPage, error) {
+// readArchivedPage is [fillPage] from a position that is no longer retained. The page ends after one read: to fill
+// it from small segments could take longer than a turn may last, however often the reader tried.
+func (s *Server) readArchivedPage(ctx context.Context, t *tenant, q *pageQuery, from ledger.Position) (logPage, error) {
 	var page logPage
 	_, err := s.takeStep(ctx, t, true, func(v *history.View) (_ bool, _ int, err error) {
-		page, err = fillPage(q, from, last, func(account ledger.ID, from ledger.Position, maxBytes int) ([]ledger.Record, ledger.Position, error) {
+		page, err = fillPage(q, from, from, func(account ledger.ID, from ledger.Position, maxBytes int) ([]ledger.Record, ledger.Position, error) {
 			if from < v.Retained.Oldest() {
 				return v.Records(account, from, maxBytes)
 			}

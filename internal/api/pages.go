@@ -125,7 +125,7 @@ func (s *Server) readPage(ctx context.Context, memory *reservation, q pageQuery)
 			return page, messagesIn(page.records), err
 		})
 		if q.from != 0 && s.mayBeArchived(err) {
-			page, err = s.readArchivedPage(ctx, memory.tenant, &q, next, last)
+			page, err = s.readArchivedPage(ctx, memory.tenant, &q, next)
 		}
 		switch expired, ok := errors.AsType[*storage.ExpiredError](err); {
 		case ok && q.from == 0 && expired.Oldest > next:

@@ -121,7 +121,8 @@ func (a Archive) inheritedLosses(ctx context.Context, absent Range) (losses []Lo
 	return losses, nil
 }
 
-// inherits returns [Origin.Inherits]. An origin without that field inherits all that it shares, if its predecessor is in the bucket.
+// inherits returns [Origin.Inherits]. An origin without that field inherits all that it shares, if its
+// predecessor is in the bucket, or was when [Archive.RecordInheritance] ran.
 func (a Archive) inherits(ctx context.Context, predecessor Archive) (order.Position, error) {
 	origin, err := a.Origin(ctx)
 	if origin.Inherits != nil {
@@ -131,9 +132,28 @@ func (a Archive) inherits(ctx context.Context, predecessor Archive) (order.Posit
 		_, err = predecessor.Origin(ctx)
 	}
 	if errors.Is(err, bucket.ErrMissing) {
+		_, err = readDescriptor[Link](ctx, a, a.Dir(inheritanceName))
+	}
+	if errors.Is(err, bucket.ErrMissing) {
 		return 0, nil
 	}
 	return origin.Shared, err
+}
+
+const inheritanceName = "inherits"
+
+// RecordInheritance completes an origin that lacks [Origin.Inherits], while its predecessor is still in the bucket.
+func (a Archive) RecordInheritance(ctx context.Context, origin Origin) error {
+	predecessor, ok := parseLog(origin.Predecessor)
+	if !ok || origin.Inherits != nil {
+		return nil
+	}
+	if _, err := (Archive{Bucket: a.Bucket, Log: predecessor}).Origin(ctx); IsLost(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return publish(ctx, a, a.Dir(inheritanceName), Link{origin.Predecessor, origin.Shared})
 }
 
 // AllLosses lists what is lost of this log's history, and of the history that it inherits. It reads no segment.

@@ -1,13 +1,15 @@
 // Package archive keeps a log's history in a bucket, beyond the replicas' disks.
 //
 //	logs/LOG                       an [Origin]: the bucket holds this log
+//	LOG/inherits                   the predecessor was in this bucket, for an origin that does not say so
 //	LOG/blobs/HASH-SIZE-CHUNK      a blob's table of chunk hashes, and then its data
 //	LOG/blobs/state-DAY-HASH-…     the same for a part of a snapshot's state; see state.go
 //	LOG/segments/LAST-FIRST        a [Segment]: which blob holds these positions
 //	LOG/snapshots/POSITION-ENTRY   a [Snapshot]: which blob is the manifest of this checkpoint
 //	LOG/access/POSITION-ENTRY      the revocations and members, ahead of their snapshot; see access.go
-//	LOG/gaps/LAST-FIRST            a [Range] that was pruned, or expired unarchived; any other hole is a loss
+//	LOG/gaps/LAST-FIRST            a [Gap] that was pruned, or expired unarchived; any other hole is a loss
 //	LOG/disputes/LAST-FIRST        a branch of the log has found that this segment is not its own; see branch.go
+//	LOG/signatures/ENTRY-HASH      the branch that has this entry has written segments; only the name counts
 //	LOG/batches/POSITION-ENTRY     a batch ended here, with a snapshot unless ENTRY is zero; so its descriptors must exist
 //
 // Everything under LOG is a function of the log alone, so any replica may write any object, and none needs a lease.

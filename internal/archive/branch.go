@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/order"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
@@ -17,7 +18,10 @@ import (
 // and never moves its progress past that segment. The branch that wrote the segment is past it, and goes on.
 // That branch remembers having been past it when its progress is reset: see statemachine.Archive.VerifiedIn.
 
-const disputesDir = "disputes"
+const (
+	disputesDir   = "disputes"
+	signaturesDir = "signatures"
+)
 
 // maxCompared is how many segments one comparison covers. That is one page of a listing, and far more than a batch.
 const maxCompared = ListingPage
@@ -82,6 +86,35 @@ func (a Archive) CheckAnnounced(ctx context.Context, log *statemachine.Archive, 
 	return 0, err
 }
 
+// Sign records which branch is about to write segments.
+func (a Archive) Sign(ctx context.Context, log *statemachine.Archive) error {
+	own := log.Signatures()
+	if len(own) == 0 {
+		return nil
+	}
+	return publish(ctx, a, a.Dir(signaturesDir)+"/"+fmt.Sprintf(pairLayout, own[0][0], own[0][1]), struct{}{})
+}
+
+// CheckSigned returns [ErrForked] if another branch has signed the archive last, and the last segment is not known to be this branch's.
+// Copies of a bucket share its mark, so nothing else tells a copy that lags from one in which another branch went on,
+// if the copy ends before any history that can be compared.
+func (a Archive) CheckSigned(ctx context.Context, log *statemachine.Archive, mark uint64) error {
+	listed, err := a.listPairs(ctx, signaturesDir, 0, math.MaxInt)
+	if len(listed) == 0 || slices.Contains(log.Signatures(), listed[len(listed)-1]) {
+		return err
+	}
+	end, isOwn := log.LastWritten(mark)
+	last, err := a.Ranges(ctx, end, 2)
+	if err != nil {
+		return err
+	} else if len(last) == 1 {
+		if s, err := a.Segment(ctx, last[0]); err != nil || isOwn(s.Blob) {
+			return err
+		}
+	}
+	return naming(a.Dir(signaturesDir), ErrForked)
+}
+
 // beyondLog returns the error for an object that is later than all that a replica knows of its log.
 func beyondLog(name string, end order.Position) error {
 	return naming(name, fmt.Errorf("this is ahead of the log, which is at position %d; unless a replica only lags, %w", end, ErrForked))
@@ -134,4 +167,26 @@ func (a Archive) CheckAdoptable(ctx context.Context, verified, end order.Positio
 		return beyondLog(a.SegmentName(later[0]), end)
 	}
 	return a.CheckUndisputed(ctx, verified, end+1)
+}
+
+// OwnedThrough shows a log to be past every dispute without a [statemachine.ArchiveMemory]. It compares the time of one later record
+// that the log retains, from its oldest position on, and returns that record's position or zero. Audits then compare the bytes.
+func (a Archive) OwnedThrough(ctx context.Context, oldest order.Position, read func(order.Position, int) ([]ledger.Record, error)) (order.Position, error) {
+	disputed, err := a.Disputes(ctx, 0)
+	if err != nil || len(disputed) == 0 {
+		return 0, err
+	}
+	later, err := a.Ranges(ctx, max(oldest, disputed[len(disputed)-1].Last), 1)
+	if err != nil || len(later) == 0 {
+		return 0, err
+	}
+	s, err := a.Segment(ctx, later[0])
+	if err != nil {
+		return 0, err
+	}
+	own, err := read(s.Last, 0)
+	if err != nil || len(own) == 0 || own[0].Time != s.LastTime {
+		return 0, err
+	}
+	return s.Last, nil
 }

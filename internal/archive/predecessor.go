@@ -1,12 +1,16 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"sort"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
 	"github.com/ledgerlog/ledgerlog/internal/order"
+	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -104,4 +108,52 @@ func (a Archive) Inheritable(ctx context.Context, chain []Relative) (last order.
 		last = max(last, min(end, predecessor.Shared))
 	}
 	return last, nil
+}
+
+// FindAncestor seeks the log in the bucket that has the latest of some segments, for a known chain whose last log was never archived.
+// A segment's hash covers its ids and times, so two logs with one such segment share all history through that segment.
+// Among equals it takes the earliest log. It returns the zero Relative if no log has any of the segments.
+func (a Archive) FindAncestor(ctx context.Context, known []Relative, own []checkpoint.Segment) (best Relative, _ error) {
+	logs, err := Logs(ctx, a.Bucket)
+	if err != nil || len(own) == 0 {
+		return best, err
+	}
+	bestDepth := 0
+	for _, log := range logs {
+		other := Archive{Bucket: a.Bucket, Log: log}
+		chain, err := other.predecessors(ctx)
+		isKnown := func(r Relative) bool { return r.Log == a.Log || find(known, r.Log) != nil }
+		if IsLost(err) || isKnown(Relative{Log: log}) || slices.ContainsFunc(chain, isKnown) { // a successor is no ancestor
+			continue
+		} else if err != nil {
+			return best, err
+		}
+		shared, err := other.lastOf(ctx, own)
+		if err != nil {
+			return best, err
+		} else if shared > best.Shared || shared == best.Shared && len(chain) < bestDepth {
+			best, bestDepth = Relative{log, shared}, len(chain)
+		}
+	}
+	return best, nil
+}
+
+// lastOf returns the end of the last of some consecutive segments that this log has too, or zero.
+func (a Archive) lastOf(ctx context.Context, own []checkpoint.Segment) (last order.Position, err error) {
+	listed, err := a.Ranges(ctx, own[0].First, len(own))
+	blobs := map[Range]blob.Ref{}
+	for _, s := range own {
+		blobs[Range{s.First, s.End() - 1}] = s.Ref
+	}
+	same := sort.Search(len(listed), func(i int) bool { // branches never meet again
+		s, readErr := a.Segment(ctx, listed[i])
+		if !IsLost(readErr) {
+			err = cmp.Or(err, readErr)
+		}
+		return readErr != nil || s.Blob != blobs[listed[i]]
+	})
+	if same == 0 {
+		return 0, err
+	}
+	return listed[same-1].Last, err
 }

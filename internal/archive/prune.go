@@ -20,7 +20,8 @@ type Pruning struct {
 	Bytes      int64
 	GivenUp    []Loss // through Through, of this log or of earlier ones; these then count as pruned
 
-	archive Archive
+	archive  Archive
+	lastTime int64 // see [Gap.LastTime]
 	// stages are the names to delete. A descriptor goes after the blobs that it leads to,
 	// so that a pruning that is run again finds whatever an interrupted one has left.
 	stages [4][]string
@@ -29,7 +30,7 @@ type Pruning struct {
 // PlanPruning plans to delete all that a restore to a point, or to any later one, does not need. So it keeps
 // the last snapshot up to that point, and all the history that the cluster retained at that snapshot.
 func (v Inventory) PlanPruning(ctx context.Context, keep Point) (Pruning, error) {
-	included, err := v.SnapshotsUpTo(ctx, keep)
+	included, err := v.snapshotsBeforeForks(ctx, keep)
 	if err != nil || len(included) == 0 {
 		return Pruning{}, err
 	}
@@ -85,6 +86,9 @@ func (v Inventory) PlanPruning(ctx context.Context, keep Point) (Pruning, error)
 	for i, r := range old {
 		if errs[i] == nil {
 			remove(0, segments[i].Blob)
+			if r.Last == p.Through {
+				p.lastTime = segments[i].LastTime
+			}
 		} else if !IsLost(errs[i]) {
 			return p, errs[i]
 		}
@@ -97,6 +101,32 @@ func (v Inventory) PlanPruning(ctx context.Context, keep Point) (Pruning, error)
 	// Once older history is gone, nothing could stand in for what only the oldest snapshot holds.
 	irreplaceable := append(v.State(oldest), v.Blobs(oldest.Thinned())...)
 	return p, inParallel(ctx, irreplaceable, func(ctx context.Context, b Blob) error { return b.In.CheckBlob(ctx, b.Ref) })
+}
+
+// snapshotsBeforeForks is [Inventory.SnapshotsUpTo] without the snapshots that came after a successor had forked at the
+// point's position. That successor's restores to before its own first snapshot cannot start from those.
+func (v Inventory) snapshotsBeforeForks(ctx context.Context, keep Point) ([]Moment, error) {
+	successors, err := v.Successors(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, s := range successors {
+		if s.Shared != keep.Position {
+			continue
+		}
+		heir := Inventory{Archive: Archive{Bucket: v.Bucket, Log: s.Log}}
+		if heir.Snapshots, err = heir.Moments(ctx); err != nil {
+			return nil, err
+		} else if len(heir.Snapshots) == 0 || heir.Snapshots[0].Position == s.Shared {
+			continue
+		}
+		fork, err := heir.ForkPoint(ctx, s.Shared)
+		if err != nil {
+			return nil, err
+		}
+		keep = keep.Earlier(fork)
+	}
+	return v.SnapshotsUpTo(ctx, keep)
 }
 
 // lossesThrough lists what would count as lost through a position, once the log's own segments there were pruned.
@@ -125,12 +155,13 @@ func (p Pruning) Run(ctx context.Context) error {
 	if err := p.deleteStages(ctx, p.stages[:2]); err != nil {
 		return err
 	}
-	gaps := slices.Clone(p.GivenUp)
-	if p.Segments > 0 {
-		gaps = append(gaps, Loss{p.archive, Range{1, p.Through}})
+	for _, loss := range p.GivenUp {
+		if err := loss.In.RecordGap(ctx, Gap{Range: loss.Range}); err != nil {
+			return err
+		}
 	}
-	for _, gap := range gaps {
-		if err := publish(ctx, gap.In, gap.In.gapName(gap.Range), gap.Range); err != nil {
+	if p.Segments > 0 {
+		if err := p.archive.RecordGap(ctx, Gap{Range{1, p.Through}, p.lastTime}); err != nil {
 			return err
 		}
 	}

@@ -204,7 +204,7 @@ func (a Archive) PublishGap(ctx context.Context, after, before order.Position) e
 		return err
 	}
 	for _, gap := range found.implied {
-		if err := publish(ctx, a, a.gapName(gap), gap); err != nil {
+		if err := a.RecordGap(ctx, Gap{Range: gap}); err != nil {
 			return err
 		}
 	}
@@ -216,8 +216,7 @@ func (a Archive) PublishGap(ctx context.Context, after, before order.Position) e
 	if after+1 >= before {
 		return err
 	}
-	gap := Range{after + 1, before - 1}
-	return publish(ctx, a, a.gapName(gap), gap)
+	return a.RecordGap(ctx, Gap{Range: Range{after + 1, before - 1}})
 }
 
 const readme = "This is an archive of ledgerlog. `ledgerlog restore` reads it. Delete from it only with `ledgerlog archive prune`.\n"

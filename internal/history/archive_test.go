@@ -14,7 +14,6 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/testing/membucket"
 )
 
@@ -57,16 +56,20 @@ func (f *archivedFixture) through() ledger.Position {
 func (f *archivedFixture) grow(entries int) {
 	for range entries {
 		f.fixture.grow()
-		if newest := f.machine.State().Checkpoint; newest.Last > f.through() {
-			manifest, err := checkpoint.Read(f.machine.Blobs(), newest.Manifest)
-			f.must(err)
-			fresh := slices.DeleteFunc(manifest.Segments, func(s checkpoint.Segment) bool { return s.First <= f.through() })
-			for _, s := range fresh {
-				f.must(f.reader.Archive.Upload(f.Context(), f.machine.Blobs(), s.Ref))
-			}
-			f.must(f.reader.Archive.PublishSegments(f.Context(), fresh, 3))
-			f.uploaded = append(f.uploaded, fresh...)
+		f.upload()
+	}
+}
+
+func (f *archivedFixture) upload() {
+	if newest := f.machine.State().Checkpoint; newest.Last > f.through() {
+		manifest, err := checkpoint.Read(f.machine.Blobs(), newest.Manifest)
+		f.must(err)
+		fresh := slices.DeleteFunc(manifest.Segments, func(s checkpoint.Segment) bool { return s.First <= f.through() })
+		for _, s := range fresh {
+			f.must(f.reader.Archive.Upload(f.Context(), f.machine.Blobs(), s.Ref))
 		}
+		f.must(f.reader.Archive.PublishSegments(f.Context(), fresh, 3))
+		f.uploaded = append(f.uploaded, fresh...)
 	}
 }
 
@@ -382,7 +385,6 @@ func TestNoSegmentIsReadThatTheLogHasNotVerified(t *testing.T) {
 }
 
 func TestAPastBalanceOfAQuietLogDoesNotFetchEverySegment(t *testing.T) {
-	knownbug.Open(t, "client-statement-of-a-quiet-archived-ledger-never-ends")
 	f := newArchivedFixture(t, 1)
 	f.grow(400)
 	f.builder.Geometry.LeafWidth = 1 << 16 // as in a server, so that this history fills no list

@@ -21,6 +21,7 @@ const (
 	dateShift    = 6
 	groupRecords = 1024
 	groupsInStep = 32
+	partsInStep  = 256 // each of another segment, and so up to four requests
 )
 
 func dateKey(id ledger.ID) postings.Key {
@@ -176,6 +177,9 @@ func (l *Lookup) search(v *View) error {
 		if ranges, err = l.groupsIn(&p); err != nil {
 			return v.checked(p, err)
 		}
+		if ranges, err = v.partsOf(ranges, &p); err != nil {
+			return err
+		}
 	}
 	found := make([][]ledger.StoredRecord, len(ranges))
 	err = v.each(len(ranges), func(i int) error {
@@ -200,6 +204,23 @@ func (l *Lookup) search(v *View) error {
 	}
 	l.next = p.Last + 1
 	return nil
+}
+
+// partsOf cuts some groups of a piece by their segments. It shortens the piece if the parts are too many for one step.
+func (v *View) partsOf(groups []postings.Range, p *piece) (parts []postings.Range, _ error) {
+	for _, rest := range groups {
+		for rest.First <= rest.Last {
+			more, err := v.bySegment(rest, partsInStep-len(parts))
+			if more == nil && parts != nil { // the next step meets any error, after these parts have been searched
+				p.Last = rest.First - 1
+				return parts, nil
+			} else if err != nil {
+				return nil, err
+			}
+			parts, rest.First = append(parts, more...), more[len(more)-1].Last+1
+		}
+	}
+	return parts, nil
 }
 
 // groupsIn returns the parts of a listed piece that may have the ids. It shortens the piece if those are too many for one step.

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"fmt"
 	"math"
 
@@ -89,13 +90,18 @@ func (v *View) searchTime(time int64, end ledger.Position) (ledger.Position, err
 	return found, v.checkEarlier(found-1, time)
 }
 
-// checkEarlier returns nil only if it has read a record that is no longer retained, and that record is earlier than a time.
+// checkEarlier returns nil only if a record that is no longer retained is earlier than a time, as that record or the gap in its place shows.
 // It is not enough that the record seems to exist: a cache may still have a segment that the search did not see, because it was pruned.
 func (v *View) checkEarlier(p ledger.Position, time int64) error {
 	if v.Archive == nil {
 		return &storage.ExpiredError{Oldest: v.Retained.Oldest()}
 	}
 	records, err := v.recordsAt(p)
+	if _, gone := errors.AsType[*storage.ExpiredError](err); gone {
+		if earlier, err := v.Archive.PrunedBefore(p, time); earlier || err != nil {
+			return v.fromArchive(err)
+		}
+	}
 	if err == nil && records[0].Time >= time {
 		return &storage.ExpiredError{Oldest: p + 1}
 	}

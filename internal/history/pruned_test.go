@@ -1,13 +1,14 @@
 package history
 
 import (
+	"errors"
 	"testing"
 
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+	"github.com/ledgerlog/ledgerlog/internal/archive"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
 )
 
 func TestAStatementMayBeginInTheQuietSpellAfterPrunedHistory(t *testing.T) {
-	knownbug.Open(t, "archive-statement-just-after-pruned-history-is-expired")
 	f := newArchivedFixture(t, 1)
 	f.grow(150)
 	f.list(1 << 30)
@@ -15,7 +16,8 @@ func TestAStatementMayBeginInTheQuietSpellAfterPrunedHistory(t *testing.T) {
 	for first := f.uploaded[pruned].First; f.records[first-1].Time-f.records[first-2].Time < 2; first = f.uploaded[pruned].First {
 		pruned++
 	}
-	f.giveUp(f.uploaded[:pruned]...)
+	f.lose(f.uploaded[:pruned]...)
+	f.must(f.reader.Archive.RecordGap(t.Context(), archive.Gap{Range: archive.Range{First: 1, Last: f.first - 1}, LastTime: f.records[f.first-2].Time}))
 	f.listArchive(1<<30, 0)
 
 	lastPruned, firstKept := f.records[f.first-2].Time, f.records[f.first-1].Time
@@ -24,5 +26,9 @@ func TestAStatementMayBeginInTheQuietSpellAfterPrunedHistory(t *testing.T) {
 		if err := finish(statement.Step, f.view); err != nil {
 			t.Errorf("a statement from %d ns before the archive's first record fails: %v", firstKept-from, err)
 		}
+	}
+	statement := NewStatement(f.anchor(f.accounts[0]), AtTime(lastPruned), Point{}, PageLimits{10, 1 << 20})
+	if err := finish(statement.Step, f.view); !errors.As(err, new(*storage.ExpiredError)) {
+		t.Errorf("a statement that needs a pruned record gives %v", err)
 	}
 }

@@ -11,6 +11,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
+	"sort"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
@@ -25,7 +27,7 @@ type View struct {
 	Lists    *postings.Index
 	Archive  Archive // has the positions before those retained; nil for a view that must not wait for a bucket
 
-	unlisted postings.Range // the latest range of level 0 for which the archive has had no list
+	unlisted postings.Range // the end of a range of level 0, from a position for which the archive has had no list
 }
 
 // An Archive is history in a bucket. Its methods may be called concurrently.
@@ -37,6 +39,8 @@ type Archive interface {
 	segment.Reader
 	// SegmentAfter returns the first segment with a record that is later than a time, if there is one.
 	SegmentAfter(time int64) (_ postings.Range, found bool, _ error)
+	// PrunedBefore reports whether a position is the last of a pruning, and its record was earlier than a time.
+	PrunedBefore(p ledger.Position, time int64) (bool, error)
 	// List returns a list that has a position, or nil, and Reject stops a damaged list from being returned.
 	List(ledger.Position) (*postings.List, error)
 	Reject(*postings.List) error
@@ -54,6 +58,22 @@ func (v *View) archivedSpan(p ledger.Position) (postings.Range, error) {
 	}
 	span, err := v.Archive.Span(p)
 	return span, v.fromArchive(err)
+}
+
+// bySegment cuts the start of an archived range into at most some parts, each within one segment. A segment takes
+// three requests in a row, and a quiet log has one for each record, so a read must take such parts side by side.
+// If an error follows the first part, bySegment stops there, and leaves that error to the next call.
+func (v *View) bySegment(r postings.Range, limit int) (parts []postings.Range, _ error) {
+	for r.First <= r.Last && len(parts) < limit {
+		span, err := v.archivedSpan(r.First)
+		if err != nil && parts == nil {
+			return nil, err
+		} else if err != nil {
+			break
+		}
+		parts, r.First = append(parts, postings.Range{First: r.First, Last: min(r.Last, span.Last)}), span.Last+1
+	}
+	return parts, nil
 }
 
 // fromArchive completes an error of the archive.
@@ -125,22 +145,43 @@ func (v *View) recordsAt(positions ...ledger.Position) ([]ledger.StoredRecord, e
 			}
 		}
 	}
-	const nearRecords = 256 // fetching so many takes far less time than another request
-	var runs []int          // the index of each archived position that is not near the one before
-	old := 0
-	for ; old < len(positions) && v.archived(positions[old]); old++ {
-		if old == 0 || positions[old]-positions[old-1] > nearRecords {
-			runs = append(runs, old)
-		}
+	old := sort.Search(len(positions), func(i int) bool { return !v.archived(positions[i]) })
+	runs, err := v.runsOf(positions[:old])
+	if err != nil {
+		return nil, err
 	}
 	runs = append(runs, old)
-	err := v.each(len(runs)-1, func(i int) error {
+	err = v.each(len(runs)-1, func(i int) error {
 		return v.scan(postings.Range{First: positions[runs[i]], Last: positions[runs[i+1]-1]}, false, keepFrom(runs[i]))
 	})
 	if err != nil {
 		return nil, err
 	}
 	return records, v.UnlessMoved(v.Retained.ReadEach(positions[old:], keepFrom(old).decoder()))
+}
+
+// runsOf groups some archived positions into runs that one read each should fetch, and returns the index at which each run begins.
+func (v *View) runsOf(positions []ledger.Position) ([]int, error) {
+	const nearRecords = 256 // fetching so many of one segment takes far less time than another request
+	var near []int          // the index of each position that is not near the one before
+	for i := range positions {
+		if i == 0 || positions[i]-positions[i-1] > nearRecords {
+			near = append(near, i)
+		}
+	}
+	runs := make([][]int, len(near))
+	near = append(near, len(positions))
+	err := v.each(len(runs), func(group int) (err error) {
+		var span postings.Range
+		for i := near[group]; i < near[group+1] && err == nil; i++ {
+			if i == near[group] || positions[i] > span.Last {
+				runs[group] = append(runs[group], i)
+				span, err = v.archivedSpan(positions[i])
+			}
+		}
+		return err
+	})
+	return slices.Concat(runs...), err
 }
 
 // each runs independent pieces of work, concurrently if they may wait for the bucket. It returns the first piece's error.
@@ -182,14 +223,14 @@ func (v *View) firstPiece(r postings.Range) (p piece, err error) {
 	whole := v.Lists.Geometry().Around(r.First, 0)
 	if !v.archived(r.First) {
 		p.list = v.Lists.Covering(r.First)
-	} else if whole != v.unlisted {
+	} else if r.First < v.unlisted.First || r.First > v.unlisted.Last {
 		p.list, err = v.Archive.List(r.First)
 		err = v.fromArchive(err)
 	}
 	if p.list != nil {
 		whole = p.list.Range
 	} else if v.archived(r.First) && err == nil {
-		v.unlisted = whole
+		v.unlisted = postings.Range{First: r.First, Last: whole.Last}
 		var span postings.Range
 		span, err = v.archivedSpan(r.First)
 		whole.Last = min(whole.Last, span.Last) // so that the small segments of a quiet log are scanned side by side

@@ -12,12 +12,8 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
-const (
-	// archiveListTimeout ends a step whose request the bucket never answers.
-	archiveListTimeout = 10 * time.Minute
-	// After a failed step, the next waits for this many election timeouts.
-	archiveListRetryElections = 4
-)
+// After a failed step, the next waits for this many election timeouts.
+const archiveListRetryElections = 4
 
 // An archiveLister runs an [archived.Builder], on the fit follower that has the highest slot.
 // If two replicas both take themselves for that one, they write the same bytes.
@@ -53,7 +49,7 @@ func (r *Replica) tickArchiveLists() {
 	if l.cancel != nil || through == l.idleAt || r.now < l.retryAt || !r.ioAllows(flow.ListIO) {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), archiveListTimeout)
+	ctx, cancel := context.WithCancel(context.Background()) // a quiet log's list may take hours, and a request that stalls ends by itself
 	l.cancel = cancel
 	r.env.Go(work.ArchiveLists, func() func() {
 		defer cancel()

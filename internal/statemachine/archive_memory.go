@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
@@ -16,15 +18,18 @@ import (
 // a bucket, and once history has expired, nothing else tells this branch's segments from another's. Only execution
 // changes it, and it is zero before [Rules.RemembersArchives].
 type ArchiveMemory struct {
-	archives [16]rememberedArchive // the latest first
-	skipped  pairs                 // the first and last positions of ranges that expired in no archive, the latest first
-	released ledger.Position       // see [ArchiveNote.Released]; each checkpoint clears it
+	archives   [16]rememberedArchive // the latest first
+	skipped    pairs                 // the first and last positions of ranges that expired in no archive, the latest first
+	signatures pairs                 // the index and hash of the first note in each view, the latest first
+	signedIn   vsr.View              // the view of the latest signature
+	released   ledger.Position       // see [ArchiveNote.Released]; each checkpoint clears it
 }
 
 type rememberedArchive struct {
 	mark      uint64          // see [ArchiveProgress.Mark]
 	through   ledger.Position // any segment up to here is this branch's
 	announced pairs           // the later segments that this branch may have written, the latest first; see [fingerprint]
+	last      pair            // the last announced segment that is within through
 }
 
 // An ArchiveNote is what an uploader tells the log before its batch is verified. Executing a note twice, or late, does no harm.
@@ -69,7 +74,13 @@ func (m *ArchiveMemory) remember(mark uint64, through ledger.Position, announced
 	known, fresh := m.of(mark), announced.list()
 	known.through = max(known.through, through)
 	older := slices.DeleteFunc(known.announced.list(), func(p pair) bool { return slices.Contains(fresh, p) })
-	known.announced = pairsOf(slices.DeleteFunc(append(fresh, older...), func(p pair) bool { return p[0] <= uint64(known.through) }))
+	all := append(fresh, older...)
+	for _, p := range all {
+		if known.last[0] < p[0] && p[0] <= uint64(known.through) {
+			known.last = p
+		}
+	}
+	known.announced = pairsOf(slices.DeleteFunc(all, func(p pair) bool { return p[0] <= uint64(known.through) }))
 	others := slices.DeleteFunc(slices.Clone(m.archives[:]), func(each rememberedArchive) bool { return each.mark == mark })
 	copy(m.archives[:], slices.Insert(others, 0, known))
 }
@@ -79,8 +90,11 @@ func (r rememberedArchive) vouchesFor(segment pair) bool {
 }
 
 // updateMemory runs after an entry that may have changed the progress, or have had a note.
-func (a *Archive) updateMemory(before ArchiveProgress, note ArchiveNote) {
-	m, now := &a.Memory, a.Progress
+func (a *Archive) updateMemory(before ArchiveProgress, e *groupEntry) {
+	m, now, note := &a.Memory, a.Progress, cmp.Or(e.archived, new(ArchiveEntry)).Note
+	if note != (ArchiveNote{}) {
+		m.sign(e.Entry)
+	}
 	m.remember(before.Mark, before.Through, "")
 	m.remember(note.Mark, note.Own, note.announced)
 	var reached ledger.Position
@@ -97,6 +111,17 @@ func (a *Archive) updateMemory(before ArchiveProgress, note ArchiveNote) {
 	m.released = min(m.released, now.Through)
 }
 
+// sign is given each entry that has a note. A copy of the cluster begins a view of its own, so its signatures differ from then on.
+func (m *ArchiveMemory) sign(e *vsr.Entry) {
+	if e.View != m.signedIn {
+		signature := pair{uint64(e.Index), binary.LittleEndian.Uint64(e.Hash[:])}
+		m.signatures, m.signedIn = pairsOf(slices.Insert(m.signatures.list(), 0, signature)), e.View
+	}
+}
+
+// Signatures identify this branch of the log to its archives, the latest first.
+func (a *Archive) Signatures() [][2]uint64 { return a.Memory.signatures.list() }
+
 // Released returns the last position that may expire at the next checkpoint without an operator's leave.
 func (a *Archive) Released() ledger.Position { return a.Memory.released }
 
@@ -112,6 +137,13 @@ func (a Archive) VerifiedIn(mark uint64) ledger.Position {
 // VouchesFor reports whether this branch has verified or announced a segment in the archive that has a mark.
 func (a *Archive) VouchesFor(mark uint64, last ledger.Position, ref blob.Ref) bool {
 	return a.Memory.of(mark).vouchesFor(fingerprint(last, ref))
+}
+
+// LastWritten returns the end of the last segment that this branch is known to have written under a mark, and a test of that segment's blob.
+func (a *Archive) LastWritten(mark uint64) (ledger.Position, func(blob.Ref) bool) {
+	last := a.Memory.of(mark).last
+	end := ledger.Position(last[0])
+	return end, func(ref blob.Ref) bool { return fingerprint(end, ref) == last }
 }
 
 // Knows reports whether the log remembers all that a note says of segments.
@@ -134,14 +166,17 @@ func (m *ArchiveMemory) SkippedWithin(first, last ledger.Position) ledger.Positi
 func (m *ArchiveMemory) append(b []byte) []byte {
 	for _, each := range m.archives {
 		b = wire.AppendBytes(wire.AppendUvarints(b, each.mark, uint64(each.through)), []byte(each.announced))
+		b = wire.AppendUvarints(b, each.last[:]...)
 	}
+	b = wire.AppendUvarints(wire.AppendBytes(b, []byte(m.signatures)), uint64(m.signedIn))
 	return wire.AppendUvarints(wire.AppendBytes(b, []byte(m.skipped)), uint64(m.released))
 }
 
 func readArchiveMemory(r *wire.Reader) (m ArchiveMemory) {
 	for i := range m.archives {
-		m.archives[i] = rememberedArchive{r.Uvarint(), ledger.Position(r.Uvarint()), readPairs(r)}
+		m.archives[i] = rememberedArchive{r.Uvarint(), ledger.Position(r.Uvarint()), readPairs(r), pair{r.Uvarint(), r.Uvarint()}}
 	}
+	m.signatures, m.signedIn = readPairs(r), vsr.View(r.Uvarint())
 	m.skipped, m.released = readPairs(r), ledger.Position(r.Uvarint())
 	return m
 }
@@ -159,7 +194,7 @@ func ReadArchiveNote(r *wire.Reader) ArchiveNote {
 	return ArchiveNote{ledger.Position(r.Uvarint()), r.Uvarint(), ledger.Position(r.Uvarint()), r.Uvarint(), readPairs(r)}
 }
 
-type pair [2]uint64
+type pair = [2]uint64
 
 // pairs is a bounded list. It is kept encoded, so that [Settings] stay comparable.
 type pairs string

@@ -1,7 +1,6 @@
 package statemachine
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -52,7 +51,7 @@ func (s *replicatedState) applySettings(e *groupEntry) {
 	before := s.settings.Archive.Progress
 	s.settings = e.settingsAfter(s.settings)
 	if s.rules().RemembersArchives && e.Kind != vsr.KindFounding {
-		s.settings.Archive.updateMemory(before, cmp.Or(e.archived, new(ArchiveEntry)).Note)
+		s.settings.Archive.updateMemory(before, e)
 	}
 }
 

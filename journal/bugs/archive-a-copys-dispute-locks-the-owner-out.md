@@ -1,6 +1,6 @@
 # After a test copy had recorded a dispute, a cluster was refused its own sound archive
 
-**Status: fixed.**
+**Status: partly fixed.** It ends when version 6 is finalised.
 
 **How it showed.** An independent check of the archive let a test copy dispute a segment of the real cluster. It then turned the real cluster's archive off and on, or moved that archive to another URL.
 `set archive` said that the archive held another branch, and expired history became unreadable.
@@ -8,11 +8,14 @@
 **Cause.** A dispute binds every branch that has not verified the disputed segment. Only the progress said what a branch had verified, and a new URL or a repair resets the progress.
 
 **Fix.** From cluster version 6, the settings remember how far the log had verified each of its last 16 archives, by the mark in the archive's origin. `set archive`, repairs, audits, verification and pruning all judge a dispute by that position.
-Before version 6 is finalised, only a direct move to another URL is recognised.
+Before version 6 is finalised, `set archive` instead compares one retained record with a segment beyond the dispute.
 
-Comparing a later segment or snapshot was rejected, because none may be retained. So was a claim in the bucket, because an archive is often turned off while its bucket is down.
+A claim in the bucket was rejected, because an archive is often turned off while its bucket is down.
 Copies of a bucket share its mark, so a branch may dispute a position that it has verified in another copy. Its dispute then ends beyond all that it has verified, and so still binds it.
 
-**Test.** `TestOnlyTheOwnerGetsPastADisputeOnceTheArchiveIsOnAgain` and `TestACopyOfTheBucketWithAnotherBranchIsNotAdopted` in `internal/replica/archiver`.
+**What is open.** At version 5, the owner is still refused once all its archived history has expired, since nothing is then left to compare. Finalise version 6 before turning the archive off.
+
+**Test.** `TestOnlyTheOwnerGetsPastADisputeOnceTheArchiveIsOnAgain` and `TestACopyOfTheBucketWithAnotherBranchIsNotAdopted` in `internal/replica/archiver`, with `TestTheOwnerOfADisputedArchiveIsRecognisedBeforeVersion6`.
+`TestTheOwnerOfADisputedArchiveIsRecognisedBeforeVersion6OnceAllHasExpired` is expected to fail.
 
 **Cost.** The settings grow by about 50 bytes once an archive has been left or repaired.

@@ -1,6 +1,6 @@
 # Another branch's uploads were restored, verified and served as the cluster's own history
 
-**Status: partly fixed.**
+**Status: fixed.** The fix needs cluster version 6.
 
 **How it showed.** An independent check of the operator's tools let a test copy of a cluster upload 40 payments to the real bucket. The real cluster's backup then succeeded, although a restore took the copy's payments.
 Verification passed. After `archive skip`, old reads gave the copy's records, and a look-up said that a confirmed payment had never run. A real fork had the same effects.
@@ -19,12 +19,11 @@ From cluster version 6, [the log has a record of each batch](../notes-to-the-log
 
 - The log announces a batch's segments before their descriptors are written. The archive's last segment must be one that the log has verified, can compare, or has announced. Otherwise archiving stops, and `archive verify` fails.
 - The log remembers the last 256 ranges that expired unarchived. Reads use nothing there, so a branch that uploads into such a gap later is not served either.
-
-**What is open.** Copies of a bucket share its mark, and the log remembers only how far it has verified under that mark. So an operator may move the cluster to a copy in which another branch went on.
-If that branch ended before the oldest history that the cluster holds, the copy looks like a mirror that lags, and its segments are adopted.
+- Copies of a bucket share its mark, so one in which another branch went on looked like a mirror that lags. Each branch now signs the bucket with the hash of an entry of its current view.
+  A log that begins its archive afresh, and can compare nothing there, requires that the last segment or the last signature is its own.
 
 **Test.** `branch_test.go` in `internal/replica/archiver`, and `TestNoSegmentIsReadThatTheLogHasNotVerified` and `TestNothingIsReadInARangeThatTheLogHasSkipped` in `internal/history`.
-`TestACopyOfTheBucketWithAnExpiredBranchIsNotAdopted` shows what is open.
 
-**Cost.** Each batch makes up to four more listings and one more commit, and old reads wait for the first batch after a repair.
+**Cost.** Each batch makes a few more requests and one more commit, and old reads wait for the first batch after a repair.
 A batch that was interrupted at version 5 has no announcement. If its history is skipped after the upgrade, the cluster needs a new URL.
+The settings grow by 16 bytes for each view and each gap, up to 8 KiB.

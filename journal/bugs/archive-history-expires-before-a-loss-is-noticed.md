@@ -1,6 +1,6 @@
 # History that a bucket had lost could expire from the replicas before the cluster noticed
 
-**Status: fixed,** from cluster version 6.
+**Status: fixed.** The fix needs cluster version 6.
 
 **How it showed.** It remained after [the work on lost objects](../absence-in-the-archive.md). The cluster noticed a loss within a minute for the newest uploads, at the next snapshot for others, and never for changed bytes.
 An emptied bucket stopped uploads, but not expiry. History that expired meanwhile had no copy left.

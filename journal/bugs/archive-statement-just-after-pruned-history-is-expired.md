@@ -1,13 +1,14 @@
-# A statement that begins in the quiet time just before a pruned archive's first record gets `EXPIRED`
+# A statement that began in the quiet time just before a pruned archive's first record got `EXPIRED`
 
-**Status: open.**
+**Status: fixed.**
 
-**How it showed.** It remained after [the fix for retained history](storage-statement-within-retention-called-expired.md). Every record that the statement needs is in the archive.
+**How it showed.** It remained after [the fix for retained history](storage-statement-within-retention-called-expired.md). Every record that the statement needed was in the archive.
 
-**Cause.** A gap records positions and no time, so nothing shows that the last pruned record is older than the statement's start.
+**Cause.** A gap recorded positions and no time, so nothing showed that the last pruned record was older than the statement's start.
 
-**Fix to try.** Store that record's time with the gap. Until then, begin at the position that the error names.
+**Fix.** A pruning stores that record's time with its gap. A search by time reads the gap, also from an earlier log.
+The gap of a skip, or of a pruning by an earlier release, has no time. A statement from before the next record may need what such a gap covers, and is refused as before.
 
-**Test.** `TestAStatementMayBeginInTheQuietSpellAfterPrunedHistory`, in `internal/history`, is marked as expected to fail.
+**Test.** `TestAStatementMayBeginInTheQuietSpellAfterPrunedHistory` in `internal/history`, and `TestAPruningRecordsTheTimeOfItsLastRecord` in `internal/replica/archiver`.
 
-**Cost.** None yet.
+**Cost.** Three more requests for a time just before the archive's first record.

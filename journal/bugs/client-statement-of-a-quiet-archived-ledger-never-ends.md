@@ -1,15 +1,30 @@
-# Old reads of a quiet ledger time out once a few days of it are in S3
+# Old reads of a quiet ledger timed out once a few days of it were in S3
 
-**Status: open.**
+**Status: fixed.**
 
 **How it showed.** An independent check of the clients archived 4,320 segments of one payment each, in a bucket that takes 30 ms a request. A statement of two lines failed after 120 s and 67,447 requests.
 A past balance over HTTP/1 was right after 49 s. No answer was wrong.
 
-**Cause.** A posting list covers 65,536 positions, so a quiet log's latest weeks have none, and a read scans each of their segments. By that check's reading, the Go client also starts again after 10 s without a response,
-HTTP/2 calls are reset after 30 s, and an abandoned scan goes on.
+**Cause.** Work was measured in positions, but a bucket's cost is in segments, of which a quiet log seals one a minute.
 
-**Attempt.** None was built. Longer timeouts would only move the limit, since the scan grows with each minute of history. The archive needs a list for its unlisted tail, and both the builder and the cache assume lists of fixed ranges.
+- A posting list covered 65,536 positions, so the latest weeks had none.
+- Where there was a list, nearby records were fetched in one sequential scan, across up to thousands of segments.
+- A page of `ReadLog` was filled in the same way. A step that takes over 8 s is given up, with all its work.
+- Making a list was given up after ten minutes, and so could never end.
 
-**Test.** `TestAPastBalanceOfAQuietLogDoesNotFetchEverySegment` in `internal/history` counts the requests.
+**Fix.** A range without a full list gets tiered lists, of 16, 256 and 4,096 segments. Every read cuts its work at the ends of segments, takes a bounded number of them in a step, and fetches them side by side.
+Making a list ends only if a request stalls, and a builder that takes over uses the lists that are there.
 
-**Cost.** Old statements, past balances and look-ups of a quiet ledger can time out.
+One list of the whole tail was rejected, because replicas cannot delete its earlier versions. Merging the tiers into the full list was too: its bytes would differ from those that an earlier release writes under the same name.
+
+| Round trips in a row, for 1,200 segments | Before | After |
+|---|---|---|
+| A statement of an idle account | 4,050 | 11 |
+| A statement of 1,000 lines | 4,050 | 189 |
+| A past balance | 241 | 12 |
+| A look-up | 404 | 55 |
+| Reading the log | 2,860 | 182 |
+
+**Test.** `TestAPastBalanceOfAQuietLogDoesNotFetchEverySegment`, and `quiet_test.go`, in `internal/history`.
+
+**Cost.** A quiet log's postings are stored up to three more times, in two objects for each 16 segments. A position that has no list takes three more listings. An archived page of the log covers at most 32 segments.

@@ -22,7 +22,7 @@ All five bugs are fixed. So are these, found by following the manual: a memo suc
 
 ## Not settled
 
-- **The last run on SeaweedFS failed, and was not traced.** With a sound bucket, under load, a `ReadLog` that began about 6,000 records back did not reach the end in 30 s. Two earlier runs had passed, in one of which that step took 11 s.
+- **The last run on SeaweedFS failed,** and was [traced later](untraced-failures-of-the-archive.md). With a sound bucket, under load, a `ReadLog` that began about 6,000 records back did not reach the end in 30 s. Two earlier runs had passed, in one of which that step took 11 s.
   The guess is that old reads on two starved cores were slower than the log grew. So no whole set of six runs has passed on one commit.
 - `archive verify` and `archive prune` do not follow a restored log to its predecessor, although old reads do. The manual now says so.
 - After a restore of 600,000 accounts, `init` may report an unknown outcome although it succeeds.

@@ -27,6 +27,9 @@ type Builder struct {
 	collector postings.Collector
 	leaves    []*postings.List // from next[1] to next[0]
 
+	tail     *tail // of the range of level 0 that is not full yet; nil until it is needed
+	afterGap *tail // of a range that a gap keeps from having a list of level 0; nil once its lists are made
+
 	merge  *upload             // under way, or nil
 	remade postings.Descriptor // the latest list that a merge has found damaged
 
@@ -44,15 +47,25 @@ func (b *Builder) Step(ctx context.Context, a archive.Archive, source postings.S
 	case b.merge != nil:
 		return true, b.continueMerge()
 	}
+	if b.afterGap != nil {
+		if worked, err = b.stepTail(b.afterGap, source, through); worked || through < b.afterGap.unlisted.Last {
+			return worked, err
+		}
+		b.afterGap = nil
+	}
 	for level := postings.Levels - 1; level > 0; level-- {
 		if b.Geometry.Around(b.next[level], level).Last < b.next[level-1] {
 			return true, b.beginMerge(level)
 		}
 	}
 	if r := b.Geometry.Around(b.next[0], 0); r.Last <= through {
+		b.tail = nil
 		return true, b.addLeaf(source, r)
 	}
-	return false, nil
+	if b.tail == nil {
+		b.tail = b.tailFrom(b.next[0])
+	}
+	return b.stepTail(b.tail, source, through)
 }
 
 // findPlace moves one level past some of the lists that the bucket has.
@@ -73,10 +86,27 @@ func (b *Builder) findPlace() error {
 }
 
 func (b *Builder) addLeaf(source postings.Source, r postings.Range) error {
+	segments, err := b.archive.Ranges(b.ctx, r.First, sparseLeafSegments)
+	if err != nil {
+		return err
+	}
+	sparse := len(segments) == sparseLeafSegments && segments[len(segments)-1].First <= r.Last
+	if sparse && r.First > b.remade.Last { // making such a list again could take hours
+		stored, err := listsFrom(b.ctx, b.archive, 0, r.First)
+		if err != nil {
+			return err
+		} else if len(stored) > 0 && stored[0].Range == r {
+			b.leaves, b.next[0] = append(b.leaves, b.stored(stored[0])), r.Last+1
+			return nil
+		}
+	}
 	leaf, err := b.collector.Make(source, r)
 	if gap, ok := errors.AsType[*storage.ExpiredError](err); ok {
 		b.leaves, b.next[0] = nil, b.Geometry.Around(gap.Oldest-1, 0).Last+1
 		b.next[1] = b.Geometry.Around(b.next[0], 1).First
+		if gap.Oldest < b.next[0] {
+			b.afterGap = b.tailFrom(gap.Oldest)
+		}
 		return nil
 	}
 	switch {
@@ -88,14 +118,11 @@ func (b *Builder) addLeaf(source postings.Source, r postings.Range) error {
 	case err != nil:
 		return err
 	}
-	segments, err := b.archive.Ranges(b.ctx, r.First, sparseLeafSegments)
-	if len(segments) == sparseLeafSegments && segments[len(segments)-1].First <= r.Last {
+	if sparse {
 		b.merge = newUpload([]*postings.List{leaf}, 0)
 	}
-	if err == nil {
-		b.leaves, b.next[0] = append(b.leaves, leaf), r.Last+1
-	}
-	return err
+	b.leaves, b.next[0] = append(b.leaves, leaf), r.Last+1
+	return nil
 }
 
 // beginMerge begins a level's next list, or passes over that list if history has a gap there.

@@ -29,8 +29,8 @@ const (
 type Cache struct {
 	reads    *lru.Cache[readKey, []byte]
 	rejected *lru.Cache[postings.Descriptor, struct{}]
-	segments rangeCache[vsr.LogID] // of the archive that has each
-	lists    [postings.Levels]rangeCache[listName]
+	segments rangeCache[vsr.LogID]                                  // of the archive that has each
+	lists    [postings.Levels - narrowestLevel]rangeCache[listName] // from the narrowest level on
 }
 
 // NewCache returns an empty cache.

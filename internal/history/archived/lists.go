@@ -20,7 +20,12 @@ const (
 	partBytes = 1 << 20
 )
 
-func levelDir(level int) string { return fmt.Sprint("lists-", level) }
+func levelDir(level int) string {
+	if level < 0 {
+		return fmt.Sprint("lists-tail-", -level)
+	}
+	return fmt.Sprint("lists-", level)
+}
 
 func partName(a archive.Archive, d postings.Descriptor, part int64) string {
 	return fmt.Sprintf("%s/%020d-%020d-%016x-%d", a.Dir(partsDir), d.Last, d.First, d.Stamp, part)
@@ -56,7 +61,7 @@ func openList(ctx context.Context, a archive.Archive, d postings.Descriptor) *po
 // List implements [history.Archive]. It prefers the widest list that is cached, and then the widest in the bucket.
 func (r Reader) List(p order.Position) (*postings.List, error) {
 	list := r.cachedList(p)
-	for level := postings.Levels - 1; level >= 0 && list == nil; level-- {
+	for level := postings.Levels - 1; level >= narrowestLevel && list == nil; level-- {
 		if err := r.cacheLists(level, p); err != nil {
 			return nil, err
 		}
@@ -84,13 +89,13 @@ func (r Reader) cacheLists(level int, p order.Position) error {
 			entries = append(entries, rangeEntry[listName]{d.Range, listName{d, segment.value}})
 		}
 	}
-	r.Cache.lists[level].add(entries)
+	r.Cache.lists[level-narrowestLevel].add(entries)
 	return err
 }
 
 func (r Reader) cachedList(p order.Position) *postings.List {
-	for level := postings.Levels - 1; level >= 0; level-- {
-		if entry, ok := r.Cache.lists[level].find(p); ok && !r.Cache.rejected.Contains(entry.value.Descriptor) {
+	for level := postings.Levels - 1; level >= narrowestLevel; level-- {
+		if entry, ok := r.Cache.lists[level-narrowestLevel].find(p); ok && !r.Cache.rejected.Contains(entry.value.Descriptor) {
 			return openList(r.Context, archive.Archive{Bucket: r.cached().Bucket, Log: entry.value.log}, entry.value.Descriptor)
 		}
 	}
@@ -108,7 +113,7 @@ func (r Reader) Reject(list *postings.List) error {
 
 // CheckLists reads the lists that end within a range, and returns a problem for each that is damaged or lacks a part.
 func CheckLists(ctx context.Context, a archive.Archive, r archive.Range) (problems []error, _ error) {
-	for level := range postings.Levels {
+	for level := narrowestLevel; level < postings.Levels; level++ {
 		dir := a.Dir(levelDir(level))
 		names, err := a.Bucket.List(ctx, dir, fmt.Sprintf("%020d", r.First), math.MaxInt)
 		if err != nil {
@@ -133,7 +138,7 @@ func CheckLists(ctx context.Context, a archive.Archive, r archive.Range) (proble
 // Prune deletes the lists that end before a position.
 func Prune(ctx context.Context, a archive.Archive, before order.Position) error {
 	var dirs []string
-	for level := range postings.Levels {
+	for level := narrowestLevel; level < postings.Levels; level++ {
 		dirs = append(dirs, a.Dir(levelDir(level)))
 	}
 	for _, dir := range append(dirs, a.Dir(partsDir)) { // so that no complete list lacks a part

@@ -63,6 +63,9 @@ func (j *job) checkBranch(ctx context.Context, own *checkpoint.Manifest) error {
 	if err != nil && !archive.IsLost(err) {
 		return err
 	}
+	if err := j.archive.RecordInheritance(ctx, origin); err != nil {
+		return err
+	}
 	log := &j.settings.Archive
 	verified := log.VerifiedIn(origin.Mark)
 	// Before cluster version 6, a reset of the progress left no memory. Only the request for that reset could judge disputes.
@@ -75,6 +78,9 @@ func (j *job) checkBranch(ctx context.Context, own *checkpoint.Manifest) error {
 	ownThrough, err := j.archive.CompareBranch(ctx, own, *log)
 	if err == nil && ownThrough == 0 && j.remembers && !forgotten {
 		ownThrough, err = j.archive.CheckAnnounced(ctx, log, origin.Mark, own.FirstRecord())
+	}
+	if err == nil && ownThrough == 0 && j.remembers && p.Mark == 0 {
+		err = j.archive.CheckSigned(ctx, log, origin.Mark)
 	}
 	j.note.Mark, j.note.Own = origin.Mark, ownThrough
 	return err

@@ -114,7 +114,7 @@ func (j *job) choose(ctx context.Context, own *checkpoint.Manifest) (batch Batch
 
 // upload copies the blobs of a batch, and returns that batch with the archive's mark.
 func (j *job) upload(ctx context.Context, own *checkpoint.Manifest, batch Batch, segments []checkpoint.Segment) (_ Batch, err error) {
-	if batch.Mark, err = j.findMark(ctx); err != nil {
+	if batch.Mark, err = j.findMark(ctx, own); err != nil {
 		return batch, err
 	}
 	refs := j.archive.Blobs(segments)
@@ -141,14 +141,14 @@ func (j *job) streams(batch Batch) int {
 }
 
 // findMark returns the archive's mark. Only the first batch may give the archive one.
-func (j *job) findMark(ctx context.Context) (uint64, error) {
+func (j *job) findMark(ctx context.Context, own *checkpoint.Manifest) (uint64, error) {
 	if mark := j.order.Progress.Mark; mark != 0 {
 		return mark, nil // the audit has checked it
 	}
 	origin := archive.Origin{Mark: j.freshMark, Cluster: j.config.Cluster, Remembered: j.remembers}
-	var chain []archive.Relative
-	for _, before := range j.settings.Predecessors() {
-		chain = archive.ExtendChain(chain, archive.Relative{Log: before.Log, Shared: before.Position})
+	chain, err := j.predecessors(ctx, own)
+	if err != nil {
+		return 0, err
 	}
 	if len(chain) > 0 {
 		origin.Predecessor, origin.Shared = chain[0].Log.String(), chain[0].Shared
@@ -164,11 +164,34 @@ func (j *job) findMark(ctx context.Context) (uint64, error) {
 		}
 		origin.Inherits = &inherits
 	}
-	origin, err := j.archive.Begin(ctx, origin)
+	origin, err = j.archive.Begin(ctx, origin)
 	if origin.Mark != j.note.Mark {
 		j.note = statemachine.ArchiveNote{Mark: origin.Mark}
 	}
 	return origin.Mark, err
+}
+
+// predecessors returns the earlier logs, from the nearest on. Before cluster version 6 the settings name only the nearest, which the bucket may never have seen.
+func (j *job) predecessors(ctx context.Context, own *checkpoint.Manifest) (chain []archive.Relative, _ error) {
+	for _, before := range j.settings.Predecessors() {
+		chain = archive.ExtendChain(chain, archive.Relative{Log: before.Log, Shared: before.Position})
+	}
+	if len(chain) == 0 {
+		return nil, nil
+	}
+	last := chain[len(chain)-1]
+	switch _, err := (archive.Archive{Bucket: j.archive.Bucket, Log: last.Log}).Origin(ctx); {
+	case err == nil || errors.Is(err, archive.ErrDamaged):
+		return chain, nil
+	case !errors.Is(err, bucket.ErrMissing):
+		return nil, err
+	}
+	shared := slices.DeleteFunc(own.Held(), func(s checkpoint.Segment) bool { return s.Thinned() || s.End()-1 > last.Shared })
+	ancestor, err := j.archive.FindAncestor(ctx, chain, shared)
+	if ancestor.Shared != 0 {
+		chain = archive.ExtendChain(chain, ancestor)
+	}
+	return chain, err
 }
 
 // checkMark keeps an archive from being scattered over several places, such as a mount and the directory beneath it.
@@ -248,6 +271,14 @@ func (j *job) verify(ctx context.Context, own *checkpoint.Manifest) (after state
 			return after, err
 		}
 	}
+	if after.From > after.Through && after.Through > 0 { // an archive that has moved may end in a segment, which audits must look for
+		last, err := j.archive.Ranges(ctx, after.Through, 1)
+		if err != nil {
+			return after, err
+		} else if len(last) > 0 && last[0].Last == after.Through {
+			after.From = last[0].First
+		}
+	}
 	if err := j.publishSegments(ctx, own, segments); err != nil {
 		return after, err
 	}
@@ -273,6 +304,11 @@ func (j *job) publishSegments(ctx context.Context, own *checkpoint.Manifest, seg
 			return err
 		}
 	}
+	if len(segments) > 0 {
+		if err := j.archive.Sign(ctx, &j.settings.Archive); err != nil {
+			return err
+		}
+	}
 	return j.archive.PublishSegments(ctx, segments, j.streams(j.order.Batch), timeline...)
 }
 
@@ -293,16 +329,19 @@ func (j *job) accessHasChanged(ctx context.Context, now statemachine.Settings) b
 
 // publishGap gives up the history before a position that has expired unarchived.
 func (j *job) publishGap(ctx context.Context, before storage.Position) error {
-	reached := j.order.Progress.Through
-	// A repair or an audit lowers the progress, and leaves it without a snapshot. What the archive had reached until then is lost, not given up.
-	if j.order.Progress.Snapshot.Entry == 0 {
-		found, err := j.archive.TakeInventory(ctx)
-		if err != nil {
-			return err
-		}
-		reached = max(reached, found.End())
+	reached := j.settings.Archive.VerifiedIn(j.order.Batch.Mark) // a copy of the bucket has the same mark, and may lack the end
+	if j.order.Progress.Snapshot.Entry != 0 {
+		return j.archive.PublishGap(ctx, reached, before)
 	}
-	return j.archive.PublishGap(ctx, reached, before)
+	// A repair, a move or an audit lowers the progress, and leaves it without a snapshot. What the archive had reached until then is lost, not given up.
+	found, err := j.archive.TakeInventory(ctx)
+	if err != nil {
+		return err
+	}
+	if err := j.archive.PublishGap(ctx, max(reached, found.End()), before); err != nil {
+		return err
+	}
+	return j.archive.RecordEnd(ctx, min(reached, before-1))
 }
 
 func (j *job) verifySnapshot(ctx context.Context, m *checkpoint.Manifest, refs []archive.Blob) (s statemachine.ArchivedSnapshot, err error) {

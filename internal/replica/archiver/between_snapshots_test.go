@@ -129,3 +129,22 @@ func TestABacklogIsNotRestoredWithoutItsMembers(t *testing.T) {
 		t.Errorf("after the batch %+v, the members are %v", uploaded.Batch, plan.Members.Ints())
 	}
 }
+
+func TestAPruningUpToAForkKeepsWhatTheSuccessorNeeds(t *testing.T) {
+	for _, first := range []*fixture{newFixture(t, 1024), newFixtureAt(t, beforeTimelines)} {
+		for range 3 {
+			first.backUp()
+			first.pay(20)
+		}
+		fork := first.now()
+		first.backUp() // at the fork's position, but later
+		second, plan := first.restoredAs(8, fork, first.clock())
+		second.pay(2)
+		second.backUp()
+		first.pruneBefore(archive.Target{Position: plan.Target})
+		if first.inventory().Segments[0].First == 1 {
+			t.Error("nothing was pruned")
+		}
+		second.restoredAs(9, archive.Target{Position: plan.Target + 10}, second.clock())
+	}
+}

@@ -177,11 +177,11 @@ func TestALogAdoptsItsOwnUnfinishedBatchAfterASkip(t *testing.T) {
 }
 
 func TestACopyOfTheBucketWithAnExpiredBranchIsNotAdopted(t *testing.T) {
-	knownbug.Open(t, "archive-another-branch-is-served-and-verified")
 	live, other := newFixture(t, 1024), newFixture(t, 1024)
 	live.backUp()
 	other.bucket = live.mirror()
 	other.backUp()
+	other.elections++ // as any copy does when it starts
 	other.pay(4)
 	other.backUp()
 	live.pay(50)
@@ -190,7 +190,41 @@ func TestACopyOfTheBucketWithAnExpiredBranchIsNotAdopted(t *testing.T) {
 
 	live.bucket = other.bucket
 	live.configure(func(a *statemachine.Archive) { a.URL = "other:" })
-	if err := live.catchUp(); err == nil {
-		t.Error("the archive goes on, with the other branch's segments")
+	if err := live.catchUp(); !errors.Is(err, archive.ErrForked) {
+		t.Errorf("archiving says %v", err)
 	}
+}
+
+func TestTheOwnerOfADisputedArchiveIsRecognisedBeforeVersion6(t *testing.T) {
+	checkOwnerBeforeVersion6(t, func(*fixture) {})
+}
+
+func TestTheOwnerOfADisputedArchiveIsRecognisedBeforeVersion6OnceAllHasExpired(t *testing.T) {
+	knownbug.Open(t, "archive-a-copys-dispute-locks-the-owner-out")
+	checkOwnerBeforeVersion6(t, (*fixture).expireAll)
+}
+
+func checkOwnerBeforeVersion6(t *testing.T, whileOff func(*fixture)) {
+	late, owner := newFixtureAt(t, beforeTimelines), newFixtureAt(t, beforeTimelines)
+	late.bucket = owner.bucket
+	owner.pay(50)
+	owner.backUp()
+	late.pay(0) // so that its records have other times
+	late.pay(50)
+	if err := late.catchUp(); !errors.Is(err, archive.ErrForked) {
+		t.Fatalf("the second branch gets %v", err)
+	}
+	for f, want := range map[*fixture]error{late: archive.ErrForked, owner: nil} {
+		f.configure(func(a *statemachine.Archive) { a.URL = "" })
+		whileOff(f)
+		state := f.machine.State()
+		owned, err := f.inventory().OwnedThrough(t.Context(), state.Oldest, f.machine.Records)
+		f.must(err)
+		if err := f.inventory().CheckAdoptable(t.Context(), owned, state.Position); !errors.Is(err, want) {
+			t.Errorf("turning the archive on gets %v, want %v", err, want)
+		}
+	}
+	owner.configure(func(a *statemachine.Archive) { a.URL = "test:" })
+	owner.pay(1)
+	owner.backUp()
 }

@@ -166,7 +166,6 @@ func TestOldHistoryIsFoundPastALogThatWasNeverArchived(t *testing.T) {
 }
 
 func TestOldHistoryIsFoundPastALogThatWasNeverArchivedBeforeVersion6(t *testing.T) {
-	knownbug.Open(t, "archive-of-version-5-lacks-changes-between-snapshots")
 	checkHistoryPastUnarchivedLogs(newFixtureAt(t, beforeTimelines))
 }
 

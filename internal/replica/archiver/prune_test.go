@@ -73,3 +73,18 @@ func TestAPruneThatRacesASnapshotDeletesNothingOfIt(t *testing.T) {
 		})
 	}
 }
+
+func TestAPruningRecordsTheTimeOfItsLastRecord(t *testing.T) {
+	f := archived(t)
+	heir := f.restoresTo(655)
+	heir.backUp()
+	plan := f.pruning()
+	last, err := f.inventory().SegmentAt(t.Context(), plan.Through)
+	f.must(err)
+	f.must(plan.Run(t.Context()))
+	for _, each := range []*fixture{f, heir} {
+		if got, err := each.inventory().TimeOfPruned(t.Context(), plan.Through); got != last.LastTime {
+			t.Errorf("log %v has the time %d, with %v; want %d", each.id(), got, err, last.LastTime)
+		}
+	}
+}

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -63,7 +62,6 @@ func TestNothingExpiresWhileTheBucketIsEmpty(t *testing.T) {
 }
 
 func TestAPredecessorThatIsGoneIsALossAlsoIfTheOriginIsOfVersion5(t *testing.T) {
-	knownbug.Open(t, "archive-of-version-5-hides-a-deleted-predecessor")
 	restored := archived(t).restoresTo(655)
 	restored.backUp()
 	stored := restored.inventory().Archive
@@ -73,6 +71,7 @@ func TestAPredecessorThatIsGoneIsALossAlsoIfTheOriginIsOfVersion5(t *testing.T) 
 	restored.lose("logs/" + stored.Log.String())
 	_, err = stored.Begin(t.Context(), origin)
 	restored.must(err)
+	restored.must(restored.catchUp()) // the first audit after the upgrade
 	if problems := restored.problems(); len(problems) > 0 {
 		t.Fatalf("even before the loss, the archive has %v", problems)
 	}

@@ -1,0 +1,43 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"math"
+
+	"github.com/ledgerlog/ledgerlog/internal/order"
+)
+
+// A Gap is a range that was pruned, or expired unarchived.
+type Gap struct {
+	Range
+	// LastTime is that of the last record, in Unix nanoseconds. It is zero unless a pruning has read that record's descriptor.
+	LastTime int64 `json:"last_time,omitempty"`
+}
+
+// RecordGap writes a gap, unless that range has one.
+func (a Archive) RecordGap(ctx context.Context, gap Gap) error {
+	_, err := establish(ctx, a, a.gapName(gap.Range), gap)
+	return err
+}
+
+// TimeOfPruned returns the time of the record at which a gap ends, in this log or an earlier one. It returns zero if that is not known.
+func (a Archive) TimeOfPruned(ctx context.Context, last order.Position) (int64, error) {
+	chain, chainErr := a.predecessors(ctx)
+	for _, log := range append([]Relative{{a.Log, math.MaxInt64}}, chain...) {
+		if log.Shared < last {
+			return 0, nil
+		}
+		a.Log = log.Log
+		gaps, err := a.listRanges(ctx, gapsDir, last, 1) // a pruning's gap begins at 1, so it is listed first
+		if err != nil {
+			return 0, errors.Join(err, chainErr)
+		} else if len(gaps) == 0 || gaps[0].Last != last {
+			continue
+		}
+		if gap, err := readDescriptor[Gap](ctx, a, a.gapName(gaps[0])); gap.LastTime != 0 || err != nil {
+			return gap.LastTime, err
+		}
+	}
+	return 0, chainErr
+}
