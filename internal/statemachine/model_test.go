@@ -231,7 +231,7 @@ func (r *trial) state() State {
 	want := r.truth.states[got.Applied.Index]
 	want.IndexBacklog = got.IndexBacklog
 	want.FlushDue, want.CompactDue, want.Checkpointing = got.FlushDue, got.CompactDue, got.Checkpointing
-	want.HistoryDue, want.StateDue = got.HistoryDue, got.StateDue
+	want.HistoryDue, want.StateDue, want.IndexDue, want.ThinDue = got.HistoryDue, got.StateDue, got.IndexDue, got.ThinDue
 	want.CollectDue, want.Receiving = got.CollectDue, got.Receiving
 	want.Checkpoint = r.truth.states[got.Checkpoint.Base.Index].Checkpoint
 	want.Written = want.Checkpoint

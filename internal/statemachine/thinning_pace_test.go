@@ -8,16 +8,42 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// The thinning gets a step only when execution waits for one, as if the log were infinitely fast.
 func TestAFastLogWaitsForAThinningALittleAtATime(t *testing.T) {
 	l := newExpiringLog(t, Options{})
 	settings := l.State().Settings.Successor(1)
 	settings.CheckpointBytes = 1 << 20
 	l.apply(l.log.next(vsr.KindSettings, settings.Encode()))
 	l.pay(10_000, false)
-	l.log.wait(2 * time.Minute)
+	if steps, longestWait := l.outrunThinning(); steps < 50 || longestWait > steps/5 {
+		t.Errorf("one entry waited for %d of the thinning's %d steps", longestWait, steps)
+	}
+}
 
-	steps, longestWait := 0, 0
+// Most of this thinning's work is to merge the files of two earlier thinnings, and to write the result.
+func TestAFastLogWaitsForAMergeOfKeptReceiptsALittleAtATime(t *testing.T) {
+	l := newExpiringLog(t, Options{})
+	configure := func(checkpointBytes int64) {
+		settings := l.State().Settings.Successor(1)
+		settings.SegmentBytes, settings.CheckpointBytes, settings.ChunkBytes = 64<<20, checkpointBytes, 64<<10
+		l.apply(l.log.next(vsr.KindSettings, settings.Encode()))
+	}
+	configure(1 << 30)
+	for range 2 {
+		l.pay(100_000, false)
+		l.thinAll()
+	}
+	configure(1 << 20)
+	l.pay(100, false)
+	if steps, longestWait := l.outrunThinning(); steps < 10 || longestWait > steps/3 {
+		t.Errorf("one entry waited for %d of the thinning's %d steps", longestWait, steps)
+	}
+}
+
+// outrunThinning expires all history, and executes transfers until that history is thinned. The thinning gets a
+// step only when execution waits for one, as if the log were infinitely fast. longestWait is the most steps for one entry.
+func (l *expiringLog) outrunThinning() (steps, longestWait int) {
+	t := l.t
+	l.log.wait(2 * time.Minute)
 	execute := func(e *vsr.Entry) {
 		for waited := 0; ; waited++ {
 			for l.State().FlushDue {
@@ -40,7 +66,5 @@ func TestAFastLogWaitsForAThinningALittleAtATime(t *testing.T) {
 		}
 		execute(l.log.operations(ops...))
 	}
-	if steps < 50 || longestWait > steps/5 {
-		t.Errorf("one entry waited for %d of the thinning's %d steps", longestWait, steps)
-	}
+	return steps, longestWait
 }

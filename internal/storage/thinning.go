@@ -34,6 +34,8 @@ type Thinning struct {
 	taken          atomic.Int64     // how many of the inputs have been read to their ends
 	done           atomic.Bool
 	unwrittenBytes atomic.Int64 // of the receipts that those inputs have left, and that are in no finished file yet
+	merged         atomic.Int64 // how many receipts of thinned inputs have been read
+	unwritten      atomic.Int64 // about how many receipts are only in memory
 
 	outputs []*sealedSegment // the files that are finished; Store.writing guards it until done is set
 
@@ -158,8 +160,18 @@ func (s *Store) ThinningDone(h *History) error {
 	return ErrBusy
 }
 
-// ThinningEnd returns the position after the last that a history's thinning reads.
-func (h *History) ThinningEnd() Position { return h.thinning.inputs[len(h.thinning.inputs)-1].End() }
+// writesPerRead is about how many receipts a thinning writes in the time that it takes to read one record.
+const writesPerRead = 4
+
+// ThinningProgress returns the part of a history's thinning that is done, given how many records its sieve has read.
+// Merging and writing count too, so the part grows with nearly every step.
+func (h *History) ThinningProgress(recordsRead int64) float64 {
+	t, total := h.thinning, 0
+	for _, input := range t.inputs {
+		total += cmp.Or(input.kept.Count(), input.Count)
+	}
+	return float64(recordsRead+t.merged.Load()-t.unwritten.Load()/writesPerRead) / float64(total)
+}
 
 // ThinningBytes returns about how much a history's thinning may still write, if every record leaves a receipt.
 func (h *History) ThinningBytes() (bytes int64) {
@@ -195,14 +207,17 @@ func (t *thinner) switchTo(next *Thinning) {
 	t.of.Store(next)
 }
 
-// outdated reports whether the thinner may hold an unfinished output that a history has no use for.
-func (t *thinner) outdated(h *History) bool {
-	of := t.of.Load()
+// ThinningAbandoned reports whether the store may hold an unfinished output that a history has no use for.
+func (s *Store) ThinningAbandoned(h *History) bool {
+	of := s.thinner.of.Load()
 	return of != nil && of != h.thinning && !of.done.Load()
 }
 
+// DiscardAbandonedThinning deletes such an output. It belongs on Thin's lane.
+func (s *Store) DiscardAbandonedThinning(h *History) { s.thinner.switchTo(h.thinning) }
+
 // Thin does one bounded step of a history's thinning, for which [Store.ThinningDone] must return [ErrBusy].
-// It belongs on Compact's lane. Damage is no error here: Damaged lists it, and the step is repeated after the repair.
+// Its calls must not overlap. Damage is no error here: Damaged lists it, and the step is repeated after the repair.
 func (s *Store) Thin(h *History, sieve Sieve) (err error) {
 	t := h.thinning
 	s.thinner.switchTo(t)
@@ -227,6 +242,7 @@ func (s *Store) takeInput(t *Thinning, number int, sieve Sieve) (err error) {
 	if t.builder == nil {
 		t.builder, t.next = kept.NewBuilder(input.First), segment.Span{First: input.First}
 	}
+	before := t.builder.Count()
 	keep := func(r *kept.Receipt) {
 		t.builder.Add(r)
 		t.next.LastAge = input.LastAge
@@ -234,9 +250,11 @@ func (s *Store) takeInput(t *Thinning, number int, sieve Sieve) (err error) {
 	done := false
 	if input.thinned() {
 		done, err = s.mergeKept(t, input, keep)
+		t.merged.Add(int64(t.builder.Count() - before))
 	} else {
 		done, err = sieve(input.Span, keep)
 	}
+	t.unwritten.Store(int64(t.builder.Count()))
 	if err != nil || !done {
 		return err
 	}
@@ -271,6 +289,7 @@ func (s *Store) mergeKept(t *Thinning, input *sealedSegment, keep func(*kept.Rec
 func (s *Store) writeKept(t *Thinning) error {
 	if len(t.pieces) > 0 {
 		_, err := s.thinner.output.Write(t.pieces[0])
+		t.unwritten.Add(-t.unwritten.Load() / int64(len(t.pieces)))
 		t.pieces[0], t.pieces = nil, t.pieces[1:]
 		return err
 	}

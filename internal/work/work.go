@@ -33,6 +33,7 @@ const (
 	ArchiveLists
 	Checkpoint // writes the parts of checkpoints, and hashes cuts
 	Fetch      // reads chunks from the archive, for a rebuild or a repair
+	Thin       // turns expired segments into kept receipts
 
 	Lanes // the number of lanes
 )

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -13,6 +14,22 @@ type lateHost struct{ Host }
 func (lateHost) Now() time.Duration { return time.Hour }
 func (lateHost) Applied() vsr.Index { return 1 }
 func (lateHost) State() *vsr.State  { return &vsr.State{Commit: vsr.Point{Index: 2}} }
+
+func (lateHost) ReadClock()                   {}
+func (lateHost) SetStored(statemachine.State) {}
+func (lateHost) OnExecuted(*Result)           {}
+
+func TestEntriesThatWaitForMaintenanceAreABacklog(t *testing.T) {
+	x := Executor{host: lateHost{}}
+	for _, short := range []bool{true, false} {
+		x.jobs = 1
+		x.onExecuted(&Result{short: short}, statemachine.State{})
+		x.OnMaintenance()
+		if x.Backlogged() != short {
+			t.Errorf("the job stopped short: %v; there is a backlog: %v", short, x.Backlogged())
+		}
+	}
+}
 
 func TestASlowReplayIsAReplayWhileAJobCanFinishIt(t *testing.T) {
 	for when, c := range map[string]struct {

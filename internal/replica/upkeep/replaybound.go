@@ -36,6 +36,9 @@ func NewReplayBound(host Host, bookmark func()) *ReplayBound {
 
 // AddBusyTime asks for a bookmark or a checkpoint if one is due. While execution is stalled it
 // asks for no checkpoint, since the requests would only pile up.
+//
+// A checkpoint may end a thinning, and every replica would wait there for the rest of that work.
+// So the time during a thinning does not count toward a checkpoint.
 func (b *ReplayBound) AddBusyTime(busy time.Duration, stalled bool) {
 	b.sinceBookmark += busy
 	if b.sinceBookmark > bookmarkInterval {
@@ -45,6 +48,9 @@ func (b *ReplayBound) AddBusyTime(busy time.Duration, stalled bool) {
 	if newest := b.host.Stored().Checkpoint.Base.Index; newest != b.checkpoint {
 		b.checkpoint = newest
 		b.sinceCheckpoint = 0
+	}
+	if b.host.Stored().ThinDue {
+		return
 	}
 	b.sinceCheckpoint += busy
 	interval := checkpointInterval + time.Duration(b.host.Stored().Accounts)*checkpointIntervalPerAccount

@@ -42,6 +42,8 @@ type Space struct {
 
 	measuring         bool
 	nextMeasurementAt time.Duration
+	checkpoint        vsr.Index     // the entry of the latest checkpoint
+	checkpointAt      time.Duration // when that checkpoint began
 	nextExpiryAt      time.Duration // when a checkpoint may next be asked for, to let history expire
 	ballastFailed     bool          // the ballast could not be set, and that has been logged
 
@@ -263,14 +265,19 @@ func (s *Space) listVoters() {
 
 // expireWithoutWrites keeps retention going while writes are refused, and works off a backlog of expired history.
 // Space is freed only at checkpoints, and checkpoints usually follow from writes.
+//
+// A backlog leaves each thinning its whole pause. This replica may have finished sooner, but the others would wait at the checkpoint.
 func (s *Space) expireWithoutWrites() {
+	if begun := s.host.Stored().CheckpointBegun; begun != s.checkpoint {
+		s.checkpoint, s.checkpointAt = begun, s.host.Now()
+	}
 	if !s.host.State().Leading || s.host.Now() < s.nextExpiryAt {
 		return
 	}
 	stored, reclaimable := s.host.Stored(), s.store.Reclaimable()
 	gap := max(2*s.config.StallAfter, reclaimable.Pause)
 	switch age := stored.Settings.RetainAge; {
-	case reclaimable.Backlog && !stored.Checkpointing:
+	case reclaimable.Backlog && !stored.Checkpointing && s.host.Now()-s.checkpointAt >= reclaimable.Pause:
 		gap = max(s.config.Heartbeat, reclaimable.Pause)
 	case !s.report.Refusing && !s.report.RefusingUndated:
 		return

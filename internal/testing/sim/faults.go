@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
@@ -315,9 +316,12 @@ func (w *world) twinSlot(t *task, m *machine) {
 func (w *world) someLanes() (lanes []work.Lane) {
 	all := w.chance(0.4)
 	for lane := range work.Lanes {
-		if used := !usesBucket(lane) || w.plan.bucket != nil; used && (all || w.chance(0.3)) {
+		if used := !usesBucket(lane) || w.plan.bucket != nil; used && lane != work.Thin && (all || w.chance(0.3)) {
 			lanes = append(lanes, lane)
 		}
+	}
+	if slices.Contains(lanes, work.Compact) { // the two kinds of compaction share their faults
+		lanes = append(lanes, work.Thin)
 	}
 	return lanes
 }

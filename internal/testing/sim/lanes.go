@@ -122,7 +122,7 @@ func (p *process) takesLock(which work.Lane) bool {
 		s := p.replica.Status()
 		return s.Rebuild.Phase != status.Idle || s.Diverged
 	}
-	return which == work.Flush || which == work.Checkpoint || which == work.Receive || which == work.Compact && p.replica.Store().Thinning()
+	return which == work.Flush || which == work.Checkpoint || which == work.Receive || which == work.Thin
 }
 
 func (p *process) runAsCoroutine(which work.Lane) {
