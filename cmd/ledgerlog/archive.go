@@ -126,6 +126,7 @@ type clusterArchive struct {
 	Log  string `placeholder:"ID" help:"Which log, if the archive holds several."`
 	target
 
+	url          string          // as the cluster has named it
 	endConfirmed bool            // the cluster has said how far the archive must reach
 	unvouched    []archive.Range // segments that the cluster has not verified, and can no longer compare
 }
@@ -162,6 +163,7 @@ func (s *clusterArchive) openWith(ctx context.Context, c *client.Client) (archiv
 	if o.Archive == nil {
 		return archive.Inventory{}, errors.New("no replica that answered knows of an archive: name one with --from")
 	}
+	s.url = o.Archive.URL
 	found, err := archiveSource{o.Archive.URL, cmp.Or(s.Log, o.LogID)}.open(ctx)
 	if err == nil && found.Log.String() == o.LogID {
 		found.Expect(archive.Moment{Position: order.Position(o.Archive.Through)})
@@ -345,6 +347,9 @@ func (v *archivePruneVerb) Run(ctx context.Context) error {
 	if !v.AcceptDataLoss {
 		fmt.Println("\nNothing has been changed. To go ahead, run the same command with --accept-data-loss")
 		return nil
+	}
+	if err := bucket.CheckWriter(cmp.Or(v.From, v.url), os.Geteuid()); err != nil {
+		return fmt.Errorf("nothing was deleted: %w", err)
 	}
 	if err = plan.Run(ctx); err == nil {
 		err = archived.Prune(ctx, found.Archive, plan.Through+1)

@@ -1,10 +1,12 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/order"
@@ -49,7 +51,7 @@ func (a Archive) CompareBranch(ctx context.Context, own *checkpoint.Manifest, lo
 			}
 		}
 		if !same {
-			return 0, a.dispute(ctx, r, log)
+			return 0, a.dispute(ctx, own, listed[:i+1])
 		}
 	}
 	at := Moment{own.End() - 1, own.Base.Index}
@@ -120,18 +122,19 @@ func beyondLog(name string, end order.Position) error {
 	return naming(name, fmt.Errorf("this is ahead of the log, which is at position %d; unless a replica only lags, %w", end, ErrForked))
 }
 
-// dispute records that a segment is foreign. The record must bind the log that makes it. So it ends beyond
-// all that this log has verified under the same mark, which may have been in another copy of the bucket.
-func (a Archive) dispute(ctx context.Context, r Range, log statemachine.Archive) error {
-	verified, err := a.VerifiedBy(ctx, log)
-	if err != nil {
-		return err
+// dispute records the first of some segments that is foreign. The last of them is known to be.
+func (a Archive) dispute(ctx context.Context, own *checkpoint.Manifest, listed []Range) (err error) {
+	foreign := listed[sort.Search(len(listed)-1, func(i int) bool {
+		s, readErr := a.Segment(ctx, listed[i])
+		if !IsLost(readErr) {
+			err = cmp.Or(err, readErr)
+		}
+		return readErr == nil && s.Blob != own.SealedFrom(s.First)[0].Ref
+	})]
+	if err == nil {
+		err = publish(ctx, a, a.Dir(disputesDir)+"/"+fmt.Sprintf(pairLayout, foreign.Last, foreign.First), foreign)
 	}
-	foreign := Range{r.First, max(r.Last, verified+1)}
-	if err := publish(ctx, a, a.Dir(disputesDir)+"/"+fmt.Sprintf(pairLayout, foreign.Last, foreign.First), foreign); err != nil {
-		return err
-	}
-	return naming(a.SegmentName(r), ErrForked)
+	return cmp.Or(err, naming(a.SegmentName(foreign), ErrForked))
 }
 
 // VerifiedBy returns the last position that a branch of the log has ever verified in this archive.

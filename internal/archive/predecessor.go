@@ -115,7 +115,7 @@ func (a Archive) Inheritable(ctx context.Context, chain []Relative) (last order.
 // Among equals it takes the earliest log. It returns the zero Relative if no log has any of the segments.
 func (a Archive) FindAncestor(ctx context.Context, known []Relative, own []checkpoint.Segment) (best Relative, _ error) {
 	logs, err := Logs(ctx, a.Bucket)
-	if err != nil || len(own) == 0 {
+	if err != nil {
 		return best, err
 	}
 	bestDepth := 0
@@ -140,6 +140,9 @@ func (a Archive) FindAncestor(ctx context.Context, known []Relative, own []check
 
 // lastOf returns the end of the last of some consecutive segments that this log has too, or zero.
 func (a Archive) lastOf(ctx context.Context, own []checkpoint.Segment) (last order.Position, err error) {
+	if len(own) == 0 {
+		return 0, nil
+	}
 	listed, err := a.Ranges(ctx, own[0].First, len(own))
 	blobs := map[Range]blob.Ref{}
 	for _, s := range own {

@@ -76,7 +76,7 @@ func NewPlan(ctx context.Context, v archive.Inventory, to archive.Target, maxFro
 		return nil, s.lost[0]
 	}
 	p.Cluster, p.Present, p.Latest, p.PassedOver, p.view = origin.Cluster, s.present, s.limits, s.lost, s.own.base.View
-	p.LatestVersion = s.version
+	p.LatestVersion, p.SourceMark = s.version, origin.Mark
 	snapshots := s.own.intactSnapshots()
 	if err := p.chooseSnapshot(ctx, snapshots, maxFrom); err != nil {
 		return nil, err

@@ -15,6 +15,9 @@ import (
 // The Present is the latest that is known of the cluster around a log. Going back in
 // history must not let a revoked key in, or look for machines that have been replaced.
 type Present struct {
+	// SourceMark is that of the archive from which a restore has read the history. It is zero for a salvage.
+	SourceMark uint64
+
 	Members, Standbys vsr.SlotSet
 	Directory         statemachine.Directory
 	Revoked           statemachine.Revocations
@@ -23,7 +26,7 @@ type Present struct {
 
 // PresentOf returns the part of a log's state that belongs to the present.
 func PresentOf(roster vsr.Roster, settings statemachine.Settings) Present {
-	return Present{roster.Members, roster.Standbys, settings.Directory, settings.Revoked, settings.Archive.URL}
+	return Present{0, roster.Members, roster.Standbys, settings.Directory, settings.Revoked, settings.Archive.URL}
 }
 
 // onlyRemovals strikes the addresses from a directory, so that the new log's replicas go by their cluster files.
@@ -50,6 +53,9 @@ func BeginLog(machine *statemachine.Machine, id vsr.LogID, view vsr.View, predec
 	}
 	settings := state.Settings.Continuing(predecessor, forkedAt, rules)
 	settings.Directory, settings.Revoked, settings.Archive.URL = onlyRemovals(present.Directory), present.Revoked, present.ArchiveURL
+	if rules.RemembersArchives {
+		settings.Archive.RestoredFrom(present.SourceMark, predecessor.Position)
+	}
 	roster := state.Applied.Roster.Vacated()
 	roster.Members, roster.Standbys = present.Members, present.Standbys
 	roster.Log = id

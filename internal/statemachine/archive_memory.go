@@ -122,6 +122,11 @@ func (m *ArchiveMemory) sign(e *vsr.Entry) {
 // Signatures identify this branch of the log to its archives, the latest first.
 func (a *Archive) Signatures() [][2]uint64 { return a.Memory.signatures.list() }
 
+// RestoredFrom records, for a new log's founding entry, that history through a position has come from the archive that has a mark.
+func (a *Archive) RestoredFrom(mark uint64, through ledger.Position) {
+	a.Memory.remember(mark, through, "")
+}
+
 // Released returns the last position that may expire at the next checkpoint without an operator's leave.
 func (a *Archive) Released() ledger.Position { return a.Memory.released }
 

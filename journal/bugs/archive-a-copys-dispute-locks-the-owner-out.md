@@ -11,7 +11,7 @@
 Before version 6 is finalised, `set archive` instead compares one retained record with a segment beyond the dispute.
 
 A claim in the bucket was rejected, because an archive is often turned off while its bucket is down.
-Copies of a bucket share its mark, so a branch may dispute a position that it has verified in another copy. Its dispute then ends beyond all that it has verified, and so still binds it.
+Copies of a bucket share its mark, so a branch may dispute a position that it has verified in another copy. [Signatures](archive-widened-dispute-locks-the-owner-out.md) then keep that branch out.
 
 **What is open.** At version 5, the owner is still refused once all its archived history has expired, since nothing is then left to compare. Finalise version 6 before turning the archive off.
 

@@ -3,12 +3,14 @@ package bucket
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
@@ -31,6 +33,24 @@ func parseDirectory(u *url.URL) (func() (Bucket, error), error) {
 		return nil, errors.New("a file URL has three slashes, an absolute path and no parameters, as in file:///mnt/archive")
 	}
 	return func() (Bucket, error) { return detach(directory(u.Path)), nil }, nil
+}
+
+// CheckWriter refuses root as a writer to another user's directory, since that user could not read what root wrote.
+// The directory's permissions stop everyone else.
+func CheckWriter(address string, user int) error {
+	u, err := url.Parse(address)
+	if err != nil || u.Scheme != "file" || user != 0 {
+		return err
+	}
+	info, err := os.Stat(filepath.Join(u.Path, "logs")) // which a replica has created
+	if err != nil {
+		return err
+	}
+	if owner := info.Sys().(*syscall.Stat_t).Uid; owner != 0 {
+		return fmt.Errorf("the archive belongs to user %d, who could not read what you would write there: "+
+			"run this command as that user, for example with `sudo -u '#%[1]d'`", owner)
+	}
+	return nil
 }
 
 func (d directory) path(name string) string {

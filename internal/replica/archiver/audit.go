@@ -70,7 +70,7 @@ func (j *job) checkBranch(ctx context.Context, own *checkpoint.Manifest) error {
 	verified := log.VerifiedIn(origin.Mark)
 	// Before cluster version 6, a reset of the progress left no memory. Only the request for that reset could judge disputes.
 	forgotten := verified == 0 && p.Mark == 0 && !origin.Remembered
-	if !forgotten {
+	if !forgotten || log.SkipThrough != 0 { // a skip since that request may have ended all comparison
 		if err := j.archive.CheckUndisputed(ctx, verified, own.FirstRecord()); err != nil {
 			return err
 		}

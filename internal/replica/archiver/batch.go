@@ -147,6 +147,9 @@ func (j *job) findMark(ctx context.Context, own *checkpoint.Manifest) (uint64, e
 	}
 	origin := archive.Origin{Mark: j.freshMark, Cluster: j.config.Cluster, Remembered: j.remembers}
 	chain, err := j.predecessors(ctx, own)
+	if err == nil {
+		chain, err = j.archive.TrimChain(ctx, chain, own, &j.settings.Archive)
+	}
 	if err != nil {
 		return 0, err
 	}

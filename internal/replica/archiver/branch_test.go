@@ -101,6 +101,7 @@ func TestACopyOfTheBucketWithAnotherBranchIsNotAdopted(t *testing.T) {
 	live.backUp()
 	other.bucket = live.mirror()
 	other.backUp()
+	other.elections++
 	other.pay(50)
 	other.backUp()
 	live.pay(50)
