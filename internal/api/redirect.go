@@ -2,8 +2,8 @@ package api
 
 import (
 	"crypto/tls"
-	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,16 +17,16 @@ const (
 	redirectTime  = 5 * time.Second
 )
 
-var errRedirecting = errors.New("this replica is recovering, and is sending gRPC clients to other replicas")
-
 // A redirect moves stock gRPC clients off a replica that is recovering.
 //
 // Such a client stays with the first address that takes its connection, however many calls are refused
 // there. So it would be out of service for a whole rebuild, and its retries would slow that rebuild. It
 // tries its next address only if it cannot connect. So the port asks the clients that it has to
-// reconnect, and fails their handshakes for a few seconds.
+// reconnect, and for a few seconds closes their connections before HTTP/2 begins. It knows those
+// clients by their certificates, and so spares health checkers and operators.
 type redirect struct {
 	refusals atomic.Int64 // of unary calls as not ready, since the recovery or the last redirect began
+	refused  sync.Map     // the set of the tenants that made those calls, by name
 	active   atomic.Bool
 	until    time.Time // only followRedirect uses it
 }
@@ -39,6 +39,7 @@ func (s *Server) followRedirect() {
 	}
 	if s.backend.Status().Role != status.Recovering {
 		r.refusals.Store(0)
+		r.refused.Clear()
 		r.until = time.Time{}
 	}
 	if r.refusals.Load() < redirectAfter {
@@ -55,10 +56,23 @@ func (s *Server) followRedirect() {
 	}
 }
 
-// screen is a [tls.Config.GetConfigForClient]. Only gRPC libraries offer HTTP/2 without HTTP/1.1.
-func (r *redirect) screen(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	if r.active.Load() && slices.Contains(hello.SupportedProtos, "h2") && !slices.Contains(hello.SupportedProtos, "http/1.1") {
-		return nil, errRedirecting
+// noteRefusal counts a tenant's call that was refused as not ready.
+func (r *redirect) noteRefusal(tenant string) {
+	r.refused.LoadOrStore(tenant, nil)
+	r.refusals.Add(1)
+}
+
+// turnsAway reports whether to close a connection whose handshake has just ended.
+func (r *redirect) turnsAway(c *clientConn) bool {
+	if !r.active.Load() || !c.offeredOnlyHTTP2 {
+		return false
 	}
+	_, refused := r.refused.Load(c.tenant)
+	return refused
+}
+
+// noteProtocols is a [tls.Config.GetConfigForClient]. Only gRPC libraries offer HTTP/2 without HTTP/1.1.
+func noteProtocols(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	hello.Conn.(*clientConn).offeredOnlyHTTP2 = slices.Contains(hello.SupportedProtos, "h2") && !slices.Contains(hello.SupportedProtos, "http/1.1")
 	return nil, nil
 }

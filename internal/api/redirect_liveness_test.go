@@ -11,11 +11,9 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/api"
 	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 func TestARecoveringReplicaPassesGRPCLivenessChecksWhileAClientCallsIt(t *testing.T) {
-	knownbug.Open(t, "client-grpc-liveness-fails-during-a-rebuild")
 	d := open(t, api.Options{}, func(s *api.Server) {
 		path, handler := grpchealth.NewHandler(grpchealth.NewStaticChecker("liveness"))
 		s.Handle(path, api.Anyone, handler)

@@ -1,13 +1,13 @@
-# A rebuilding replica fails gRPC liveness checks while a client keeps calling it
+# A rebuilding replica failed gRPC liveness checks while a client kept calling it
 
-**Status: open.**
+**Status: fixed.**
 
 **How it showed.** An independent check of the clients made 100 JSON calls a second at a wiped replica. Of 60 gRPC checks of `liveness` over TLS, 54 failed, while `/livez` said 200. A supervisor that trusts those checks restarts the replica during its rebuild.
 
 **Cause.** After 256 refused calls, `redirect.screen` in `internal/api` fails every handshake that offers only HTTP/2, for 5 s. A health checker makes such handshakes.
 
-**Fix to try.** Decide after the handshake, and spare connections that have no certificate. Until then, probe `/livez`.
+**Fix.** The port decides after the handshake, and turns away only the certificates whose calls it has refused. A checker with no certificate, or with its own, is spared, and so is an operator. A checker that shares a busy client's certificate cannot be told from that client, because gRPC sends nothing until the port has accepted it.
 
-**Test.** `TestARecoveringReplicaPassesGRPCLivenessChecksWhileAClientCallsIt`, in `internal/api`, is marked as expected to fail.
+**Test.** `TestARecoveringReplicaPassesGRPCLivenessChecksWhileAClientCallsIt`.
 
-**Cost.** None yet.
+**Cost.** A client that is turned away first completes a TLS handshake.
