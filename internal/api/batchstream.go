@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -43,6 +44,10 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, f.GetMessage(), http.StatusServiceUnavailable)
 		return
 	}
+	if err := s.checkLogHeader(r.URL.Path, r.Header.Get(pb.LogIDHeader)); err != nil {
+		connect.NewErrorWriter().Write(w, r, err) //nolint:errcheck // a buffered write cannot fail
+		return
+	}
 	role, _ := s.authorize(r, pki.RoleRead)
 	horizon := horizonOf(s.backend) // the client sends no frame until it has had the response
 	conn, buffered, err := http.NewResponseController(w).Hijack()
@@ -68,6 +73,9 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 	stream.socket.serveMessages(stream.reader.Await, session.serveNext, func() {
 		session.finish()
 		stream.memory.close()
+		if stream.malformed {
+			stream.discardInput(s.bodyTimeout)
+		}
 		stream.abort()
 	})
 }
@@ -83,11 +91,27 @@ type upgradedStream struct {
 	reader *streamcodec.Reader
 	memory *reservation
 	unsent *streamcodec.Buffer // encoded responses that have not been written; nil if there are none
+
+	malformed bool // a frame has ended the stream
 }
 
 func (c *upgradedStream) receive(request *pb.StreamRequest) (*pb.Failure, bool) {
 	err := c.reader.Read(request)
-	return frameFailure(err), err == nil
+	failure := frameFailure(err)
+	c.malformed = failure != nil
+	return failure, err == nil
+}
+
+// discardInput reads until the client has stopped sending, or the limit has passed. Closing with input
+// unread would reset the connection, and the client would lose the answer.
+func (c *upgradedStream) discardInput(limit time.Duration) {
+	quiet := time.AfterFunc(lingerTime, c.abort)
+	defer quiet.Stop()
+	for began := time.Now(); time.Since(began) < limit; quiet.Reset(lingerTime) {
+		if _, err := io.CopyN(io.Discard, c.conn, smallBodyBytes); err != nil {
+			return
+		}
+	}
 }
 
 // frameFailure returns the failure to send if err reports a malformed frame, and otherwise nil.

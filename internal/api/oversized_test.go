@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/api"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
@@ -18,7 +17,6 @@ const oversizedBytes = 32 << 20
 
 // Like Python's http.client, the client here sends its whole request before it reads.
 func TestAnOversizedJSONBodyIsAnsweredAsInvalid(t *testing.T) {
-	knownbug.Open(t, "client-oversized-request-gets-a-closed-connection")
 	d := open(t, api.Options{Plaintext: true})
 	conn, err := net.Dial("tcp", d.address)
 	d.must(err)
@@ -36,7 +34,6 @@ func TestAnOversizedJSONBodyIsAnsweredAsInvalid(t *testing.T) {
 }
 
 func TestAnOversizedStreamFrameIsAnsweredAsInvalid(t *testing.T) {
-	knownbug.Open(t, "client-oversized-request-gets-a-closed-connection")
 	d := open(t, api.Options{Plaintext: true})
 	answer := d.ask(d.bare(), &pb.StreamRequest{Tag: 1, Verb: pb.Verb_VERB_SUBMIT, Payload: make([]byte, oversizedBytes)})
 	if answer.GetFailure().GetReason() != pb.Reason_REASON_INVALID {

@@ -1,13 +1,13 @@
-# An oversized JSON body or stream frame can get a closed connection in place of `INVALID`
+# An oversized JSON body or stream frame could get a closed connection in place of `INVALID`
 
-**Status: open.**
+**Status: fixed.**
 
 **How it showed.** An independent check sent requests over the limit, and sometimes got no answer. Nothing commits, but the client cannot know that, and may retry for ever.
 
 **Cause.** The server answers as soon as the limit is passed, and closes the connection with input unread. A client that is still sending gets a reset before it reads the answer.
 
-**Fix to try.** Discard input for a bounded time before closing.
+**Fix.** The port discards what the client is still sending, for at most the time that a body may take to arrive.
 
-**Test.** `TestAnOversizedJSONBodyIsAnsweredAsInvalid` and `TestAnOversizedStreamFrameIsAnsweredAsInvalid`, in `internal/api`, are marked as expected to fail.
+**Test.** `TestAnOversizedJSONBodyIsAnsweredAsInvalid` and `TestAnOversizedStreamFrameIsAnsweredAsInvalid`.
 
-**Cost.** None yet.
+**Cost.** After a malformed frame, the connection closes a second later.
