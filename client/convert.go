@@ -41,7 +41,7 @@ func (op *Op) appendTo(b []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return made.Append(b), nil
+	return made.Append(b), made.CheckAccounts()
 }
 
 // strayField names the fields of another kind that are set. To ignore those would, for example, move
@@ -80,7 +80,7 @@ func (op *Op) appendTransaction(b []byte) (_ []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	return made.Append(b), nil
+	return made.Append(b), made.CheckAccounts()
 }
 
 func (op *Op) amend() (ledger.Op, error) {

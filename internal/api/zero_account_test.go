@@ -8,12 +8,10 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/api"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
 func TestAnAccountIDOfAllZerosIsInvalid(t *testing.T) {
-	knownbug.Open(t, "client-zero-account-id-is-declined")
 	d := open(t, api.Options{Plaintext: true})
 	transfer := &pb.TransferRequest{Id: "rent", Debit: "00000000-0000-0000-0000-000000000000", Credit: "alice", Amount: 1}
 	if _, err := d.grpc(nil).Transfer(t.Context(), connect.NewRequest(transfer)); connect.CodeOf(err) != connect.CodeInvalidArgument {
