@@ -14,12 +14,10 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/api"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
 	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // The load balancer sends the first connection to a replica that lacks the client's authority, and all later ones to a sound replica.
 func TestAClientBehindALoadBalancerOutlastsOneRefusedHandshake(t *testing.T) {
-	knownbug.Open(t, "client-one-bad-replica-behind-a-balancer-denies-all")
 	w := &world{T: t}
 	certs, credentials := apitest.Certificates(t, "test")
 	sound, err := net.Listen("tcp", "127.0.0.1:0")

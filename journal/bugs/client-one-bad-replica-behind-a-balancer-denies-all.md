@@ -1,13 +1,13 @@
-# Behind a load balancer, the Go client fails calls as denied if one replica refuses its certificate
+# Behind a load balancer, the Go client failed calls as denied if one replica refused its certificate
 
-**Status: open.**
+**Status: fixed.**
 
 **How it showed.** An independent check of the clients left an old `ca.crt` on one replica of five. Through a load balancer, 6 of 30 transfers failed at once with "access denied", and `tail --follow` exited. With the five addresses, nothing failed.
 
 **Cause.** `Balancer.PermanentError` gives up once every address has refused a handshake. With one address, one dial is enough.
 
-**Fix to try.** Behind a load balancer, give up only after several refusals in a row.
+**Fix.** An address that may be a load balancer's counts as rejecting the client only after twelve rejected dials in a row. That covers an untrusted or expired replica, and one of another log, too.
 
-**Test.** `TestAClientBehindALoadBalancerOutlastsOneRefusedHandshake`, in `client`, is marked as expected to fail.
+**Test.** `TestAClientBehindALoadBalancerOutlastsOneRefusedHandshake`.
 
-**Cost.** None yet.
+**Cost.** With fewer than three addresses, a wrong certificate or log id is reported after twelve handshakes and 0.2 s.

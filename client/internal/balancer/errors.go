@@ -17,6 +17,8 @@ var (
 	ErrClosed   = errors.New("the client is closed")
 )
 
+var errAllSilent = errors.New("no replica has answered yet")
+
 // A SalvagedError says that the client's log has ended, and that the cluster has begun a new log on
 // what survived of it. It matches [ErrWrongLog].
 type SalvagedError struct {
