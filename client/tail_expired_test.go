@@ -1,0 +1,28 @@
+package client_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/ledgerlog/ledgerlog/client"
+)
+
+func TestAReadThroughAnExpiredPositionIsNotEmpty(t *testing.T) {
+	for _, expired := range []int{5, 8} {
+		inWorld(t, []float64{1}, func(w *world) {
+			c, ops := w.connected(client.Options{InOrder: true}), make([]client.Op, 8)
+			for i := range ops {
+				ops[i] = payment().Op()
+			}
+			_, err := c.Submit(w.Context(), ops)
+			w.must(err)
+			w.log.Expire(expired)
+			for _, query := range []client.LogQuery{{Through: 5}, {Through: 5, Account: ops[0].Debit}, {Through: 5, Follow: true}} {
+				err := c.ReadLog(w.Context(), query, func(client.LogPage) error { return nil })
+				if got, ok := errors.AsType[*client.ExpiredError](err); !ok || got.Oldest != uint64(expired)+1 {
+					w.Errorf("with %d expired, %+v gives %v", expired, query, err)
+				}
+			}
+		})
+	}
+}
