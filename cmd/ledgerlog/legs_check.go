@@ -43,10 +43,10 @@ func (c legColumns) findsLegIn(row csvRow) bool {
 	return err == nil
 }
 
-// groupedNumber matches text that begins with a number in groups of thousands.
-var groupedNumber = regexp.MustCompile(`^\+?\d{1,3},\d{3}(\D|$)`)
+// numberWithComma matches text that begins with a number in groups of thousands, or with two decimals after a comma.
+var numberWithComma = regexp.MustCompile(`^\+?(\d{1,3},\d{3}(\D|$)|\d+,\d{2}( |$))`)
 
-// checkSplitAmounts refuses an amount such as 1,000 whose second half would pass for the next column.
+// checkSplitAmounts refuses an amount such as 1,000 or 25,00 whose second half would pass for the next column.
 func (c legColumns) checkSplitAmounts(text string, rows []csvRow) error {
 	lines := strings.Split(text, "\n")
 	for _, row := range rows {
@@ -54,7 +54,7 @@ func (c legColumns) checkSplitAmounts(text string, rows []csvRow) error {
 			continue
 		}
 		joined := row.fields[c.amount] + "," + row.fields[c.amount+1]
-		if groupedNumber.MatchString(joined) && strings.Contains(lines[row.line-1], joined) {
+		if numberWithComma.MatchString(joined) && strings.Contains(lines[row.line-1], joined) {
 			return fmt.Errorf("line %d: %q may be one amount or two fields: write an amount in digits alone, or put the second field in quotation marks", row.line, joined)
 		}
 	}

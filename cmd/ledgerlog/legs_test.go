@@ -49,6 +49,7 @@ func TestNoRowOfLegsIsGuessedOrPassedOver(t *testing.T) {
 		"debit,credit,amount,note\na,b,1,\"x\nb,c,2,y\nc,d,3,z\"": "line 3 is a leg",
 		"debit,credit,amount,note\na,b,1,000\nb,c,2,wages":        `line 2: "1,000" may be one amount`,
 		"debit,credit,amount,invoice\na,b,5,4711\nb,c,1,000":      `line 3: "1,000" may be one amount`,
+		"debit,credit,amount,note\na,b,2500,00":                   `line 2: "2500,00" may be one amount`,
 		"debit,credit,amount,note\na,b,1,000 EUR":                 `line 2: "1,000 EUR" may be one amount`,
 	} {
 		if legs, err := readLegs(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), want) {
