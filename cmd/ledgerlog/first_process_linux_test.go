@@ -7,12 +7,9 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 func TestACrashOfAContainersFirstProcessIsNotReportedAsDeclined(t *testing.T) {
-	knownbug.Open(t, "client-crashed-first-process-looks-declined")
 	frozen, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	must(t, err)
 	defer frozen.Close()
