@@ -54,7 +54,6 @@ func (op *Op) needs() (n needs) {
 
 // unmetNeeds gives the need to which a refusal may be due.
 var unmetNeeds = map[pb.Reason]needs{
-	pb.Reason_REASON_NO_SPACE:      needsReceiptSpace,
 	pb.Reason_REASON_NOT_FINALIZED: needsVersion5,
 	pb.Reason_REASON_DENIED:        needsAdmin,
 }

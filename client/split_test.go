@@ -1,0 +1,48 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
+)
+
+func TestARetryGetsItsReceiptBesideANewWriteThatLacksSpace(t *testing.T) {
+	for _, mode := range []apitest.Mode{apitest.OutOfSpace, apitest.Crowded} {
+		inWorld(t, []float64{1}, func(w *world) {
+			old, fresh := payment(), payment()
+			old.ID, fresh.ID = client.ID{'o'}, client.ID{'f'}
+			_, err := w.client(client.Options{}).Transfer(w.Context(), old)
+			w.must(err)
+			w.machines[0].Set(mode)
+			c := w.client(client.Options{}) // not yet connected, so the calls share a batch
+			results := []chan error{make(chan error, 1), make(chan error, 1)}
+			for i, transfer := range []client.Transfer{fresh, old} {
+				c.SubmitAsync(time.Time{}, []client.Op{transfer.Op()}, func(_ []client.Receipt, err error) { results[i] <- err })
+			}
+			w.wantFailure(<-results[0], client.ErrRefused, client.ErrNoSpace)
+			w.must(<-results[1])
+		})
+	}
+}
+
+func TestACallCanBeCancelledAfterItsBatchWasSplit(t *testing.T) {
+	inWorld(t, []float64{1}, func(w *world) {
+		m := w.machines[0]
+		m.Set(apitest.OutOfSpace)
+		m.WriteDelay = 20 * time.Millisecond
+		c := w.client(client.Options{})
+		ctx, cancel := context.WithCancel(w.Context())
+		go func() {
+			for requests := 0; requests < 3; requests, _ = m.Seen() {
+				time.Sleep(time.Millisecond)
+			}
+			cancel()
+		}()
+		c.SubmitAsync(time.Time{}, []client.Op{payment().Op()}, func([]client.Receipt, error) {})
+		_, err := c.Transfer(ctx, payment())
+		w.wantFailure(err, client.ErrUnknown, context.Canceled)
+	})
+}
