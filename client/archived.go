@@ -66,7 +66,7 @@ func (l *lookup) complete(ids []byte, records []**Record) error {
 	if err == nil {
 		defer c.archiveLookups.Release(1)
 		err = pager{
-			variant: variant{verb: pb.Verb_VERB_ARCHIVE_LOOKUPS}, first: ids,
+			variant: variant{verb: pb.Verb_VERB_ARCHIVE_LOOKUPS}, first: ids, deadline: deadline,
 			advance: func(*page) ([]byte, error) { return nil, nil },
 			visit: func(p *page) error {
 				if len(p.found) != len(records) {

@@ -16,7 +16,9 @@ import (
 type pager struct {
 	variant variant
 	patient bool // wait out any outage; otherwise each page must come within [Options.Timeout]
-	first   []byte
+	// deadline, unless it is zero, replaces that timeout.
+	deadline time.Time
+	first    []byte
 	// advance checks a page, and returns the request for the next, or nil after the last.
 	advance func(*page) ([]byte, error)
 	visit   func(*page) error
@@ -40,7 +42,7 @@ func (p pager) run(ctx context.Context, c *Client) error {
 	fetch := func(request []byte) {
 		deadline := timing.Never
 		if !p.patient {
-			deadline = reader.deadlineOrDefault(time.Time{})
+			deadline = reader.deadlineOrDefault(p.deadline)
 		}
 		reader.shareSeen(c)
 		done := pageFunc(func(p page, err error) { pages <- fetched{p, err} })
