@@ -1,6 +1,6 @@
 # A cold start with a mix of this build and e27a0155 stalled under link faults
 
-**Status: fixed** once every replica runs this build. The stalls that could be repeated are bugs of e27a0155.
+**Status: fixed.** The stalls that could be repeated are bugs of e27a0155, and last until it is replaced.
 
 **Found by** an independent check of cold starts, which saw two stalls of 40 s. Their links were not recorded.
 

@@ -1,6 +1,6 @@
 # A restore drill that dialled a blank live replica took it from the live cluster
 
-**Status: fixed,** for a replica that has its watermark. [One that has none](protocol-copy-with-real-certificates-takes-a-member.md) still believes any dialler.
+**Status: fixed.** That holds for a replica that has its watermark. [One that has none](protocol-copy-with-real-certificates-takes-a-member.md) still believes any dialler.
 
 **Found by** a review of [an earlier fix](operator-restore-drill-captures-a-wiped-replica.md).
 

@@ -1,6 +1,6 @@
 # A replica that had missed eight revocations of every peer had to be wiped
 
-**Status: fixed,** for certificates that `ledgerlog certs` issues from one directory.
+**Status: fixed.** That holds for certificates that `ledgerlog certs` issues from one directory.
 
 **Found by** reading, after [an earlier fix](core-old-revocation-locks-a-replica-out.md).
 

@@ -60,7 +60,7 @@ func init() {
 			{"vsr/change.go", `majority(roomy, before) &&`, `false &&`},
 		}},
 		{name: "swap-gives-a-site-a-majority", patches: []patch{{"vsr/change.go", `gained != 0 && !c.AllowSiteMajority {`, `gained != 0 && false {`}}},
-		{name: "restart-causes-a-swap", patches: []patch{{"vsr/swap.go", ` && f.claim.blank`, ``}}},
+		{name: "restart-causes-a-swap", patches: []patch{{"vsr/swap.go", ` && f.claim.blank`, ``}, {"vsr/seats.go", `m.Blank && `, ``}}},
 
 		// Stalls.
 		{name: "leaver-may-not-stand", stalls: true, patches: []patch{{"vsr/viewchange.go", `turn += r.tuning.Election`, `return false`}}},
