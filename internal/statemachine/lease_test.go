@@ -43,5 +43,9 @@ func TestSegmentsThatAnAbandonedCopyReleasedAreNotTakenForDamage(t *testing.T) {
 				t.Errorf("%s: %v counts as damage", when, ref)
 			}
 		}
+		m.Blobs().MarkDamaged(m.State().Checkpoint.Manifest)
+		if got := m.CorruptCount(); got != 1 {
+			t.Errorf("%s: with one corrupt file, status would count %d", when, got)
+		}
 	}
 }

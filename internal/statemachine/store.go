@@ -41,6 +41,9 @@ func (m *Machine) ResumeScrub() (roundEndedAt time.Time, err error) { return m.s
 // Damaged lists the blobs that await repair. See [storage.Store.Damaged].
 func (m *Machine) Damaged() []blob.Ref { return m.store.Damaged() }
 
+// CorruptCount returns how many of those blobs the disk has corrupted or lost.
+func (m *Machine) CorruptCount() int { return m.store.CorruptCount() }
+
 // DamagedFallback lists the bad blobs of the checkpoint before the newest. See [storage.Store.DamagedFallback].
 func (m *Machine) DamagedFallback() []blob.Ref { return m.store.DamagedFallback() }
 

@@ -20,6 +20,7 @@ type damageList struct {
 	damageKey
 	segments []*sealedSegment // all that are held and marked, oldest first
 	refs     []blob.Ref       // the answer of Damaged
+	released int              // how many of refs were deleted on purpose
 }
 
 // A damageKey is all that a damageList depends on.
@@ -36,6 +37,12 @@ func (s *Store) Damaged() []blob.Ref { return slices.Clone(s.damaged().refs) }
 
 // DamagedCount returns len(s.Damaged()), without a copy.
 func (s *Store) DamagedCount() int { return len(s.damaged().refs) }
+
+// CorruptCount is DamagedCount without the sound segments that were deleted for an install which was then given up.
+func (s *Store) CorruptCount() int {
+	list := s.damaged()
+	return len(list.refs) - list.released
+}
 
 func (s *Store) damaged() *damageList {
 	// The marks are read first. A blob that was collected before then is in no later checkpoint.
@@ -54,6 +61,11 @@ func (s *Store) damaged() *damageList {
 	for _, each := range list.segments {
 		if !target.dropped(each.listing()) {
 			list.refs = append(list.refs, *each.ref.Load())
+		}
+	}
+	for _, ref := range list.refs {
+		if marks.Released(ref) {
+			list.released++
 		}
 	}
 	s.damage.Store(list)
