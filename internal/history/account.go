@@ -28,7 +28,11 @@ func total(changes []postings.Sums) (sums postings.Sums) {
 
 // matching returns a visitor that passes on the records that have an effect on the account.
 func (a accountReader) matching(visit func(*ledger.StoredRecord, postings.Sums)) visitor {
-	finder, directory := new(ledger.EffectFinder), a.Retained.Directory()
+	return a.matchingWith(new(ledger.EffectFinder), visit)
+}
+
+func (a accountReader) matchingWith(finder *ledger.EffectFinder, visit func(*ledger.StoredRecord, postings.Sums)) visitor {
+	directory := a.Retained.Directory()
 	return func(records []ledger.StoredRecord) {
 		for i := range records {
 			effects := finder.Effects(&records[i], directory)
@@ -39,6 +43,23 @@ func (a accountReader) matching(visit func(*ledger.StoredRecord, postings.Sums))
 			}
 		}
 	}
+}
+
+// scanForAStep passes on the account's records from the start of a range, until it has done a step's work.
+// It returns the last position that it has covered, and the number of records and legs up to there.
+func (a accountReader) scanForAStep(r postings.Range, visit func(*ledger.StoredRecord, postings.Sums)) (last ledger.Position, scanned int, err error) {
+	finder := new(ledger.EffectFinder)
+	match := a.matchingWith(finder, visit)
+	last = r.First - 1
+	decode := visitor(func(records []ledger.StoredRecord) {
+		match(records)
+		last += ledger.Position(len(records))
+		scanned = int(last+1-r.First) + finder.Legs
+	}).decoder()
+	for last < r.Last && scanned < stepWork*scannedPerWork && err == nil {
+		err = a.read(last+1, int(r.Last-last), false, decode)
+	}
+	return last, scanned, err
 }
 
 // sum returns the account's changes in a piece.
@@ -114,15 +135,15 @@ func (a accountReader) find(r postings.Range, limit, lists int) (_ accountRecord
 
 func (a accountReader) findByScan(r postings.Range, limit int) (found accountRecords, next ledger.Position, err error) {
 	next = r.Last + 1
-	err = a.scan(r, false, a.matching(func(record *ledger.StoredRecord, change postings.Sums) {
+	last, _, err := a.scanForAStep(r, func(record *ledger.StoredRecord, change postings.Sums) {
 		if len(found.records) == limit {
 			next = min(next, record.Position)
 			return
 		}
 		record.Detach()
 		found.records, found.changes = append(found.records, *record), append(found.changes, change)
-	}))
-	return found, next, err
+	})
+	return found, min(next, last+1), err
 }
 
 // readSelected reads the records of some selections, and gives up any list that its records contradict.

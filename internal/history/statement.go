@@ -10,7 +10,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/storage/postings"
 )
 
-// maxUnlisted bounds the retained records that one statement may scan, to about two seconds of work.
+// maxUnlisted bounds the retained records and legs that one statement may scan, to about two seconds of work.
 const maxUnlisted = 64 << 20
 
 var (
@@ -79,6 +79,7 @@ type Statement struct {
 
 	unsummed      ledger.Position // the first position that the next two fields lack
 	within, after postings.Sums   // the changes through Cursor.Through, and from there to the anchor
+	scanned       int             // retained records and legs that had no list, before unsummed
 }
 
 type phase uint8
@@ -191,12 +192,33 @@ func (s *Statement) locate(v *View) (err error) {
 	}
 	s.AtEnd, s.Next = s.Through == s.anchor.At, s.From
 	s.phase, s.unsummed, s.within, s.after = summing, s.From, postings.Sums{}, postings.Sums{}
+	s.scanned = 0
 	return nil
 }
 
 // sum adds up the next changes between the statement's start and the anchor. After the last, it sets the balances.
 func (s *Statement) sum(a accountReader) error {
+	if err := s.sumPieces(a); err != nil {
+		return err
+	}
+	if s.unsummed > s.anchor.At {
+		var present postings.Sums
+		if account := s.anchor.Account; account != nil {
+			present = postings.Sums{balanceSum: account.Balance, heldSum: account.Held, openedSum: 1}
+		}
+		closing := present.Minus(s.after)
+		s.Opening, s.Closing = balanceOf(closing.Minus(s.within)), balanceOf(closing)
+		s.phase, s.Running = listing, s.Opening
+	}
+	return nil
+}
+
+// sumPieces does a step's work of sum. It returns [ErrUnlisted] once the scans have met too many legs, which only a scan can count.
+func (s *Statement) sumPieces(a accountReader) error {
 	var pieces []piece
+	var sums []postings.Sums
+	var unread []int // indexes of pieces
+	scanned := s.scanned
 	for next, work := s.unsummed, 0; next <= s.anchor.At && work < stepWork; {
 		rest := postings.Range{First: next, Last: s.anchor.At}
 		if next <= s.Through {
@@ -209,10 +231,24 @@ func (s *Statement) sum(a accountReader) error {
 		if p.list != nil {
 			p.list.WillRead(accountKey(a.account), p.Last)
 		}
-		pieces, next, work = append(pieces, p), p.Last+1, work+p.work()
+		var sum postings.Sums
+		if p.list != nil || a.archived(p.First) {
+			unread, work = append(unread, len(pieces)), work+p.work()
+		} else {
+			var count int
+			p.Last, count, err = a.scanForAStep(p.Range, func(_ *ledger.StoredRecord, change postings.Sums) { sum = sum.Plus(change) })
+			if err != nil {
+				return err
+			}
+			scanned, work = scanned+count, work+1+count/scannedPerWork
+		}
+		pieces, sums, next = append(pieces, p), append(sums, sum), p.Last+1
 	}
-	sums := make([]postings.Sums, len(pieces))
-	err := a.each(len(pieces), func(i int) (err error) {
+	if scanned > maxUnlisted {
+		return ErrUnlisted
+	}
+	err := a.each(len(unread), func(n int) (err error) {
+		i := unread[n]
 		sums[i], err = a.sum(pieces[i])
 		return a.checked(pieces[i], err)
 	})
@@ -227,15 +263,7 @@ func (s *Statement) sum(a accountReader) error {
 			s.after = s.after.Plus(sums[i])
 		}
 	}
-	if s.unsummed > s.anchor.At {
-		var present postings.Sums
-		if account := s.anchor.Account; account != nil {
-			present = postings.Sums{balanceSum: account.Balance, heldSum: account.Held, openedSum: 1}
-		}
-		closing := present.Minus(s.after)
-		s.Opening, s.Closing = balanceOf(closing.Minus(s.within)), balanceOf(closing)
-		s.phase, s.Running = listing, s.Opening
-	}
+	s.scanned = scanned
 	return nil
 }
 

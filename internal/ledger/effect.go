@@ -11,6 +11,8 @@ type Effect struct {
 type EffectFinder struct {
 	netting
 	effects []Effect
+	// Legs counts the legs of all the records so far. A leg takes about as long as a whole transfer.
+	Legs int
 }
 
 // Effects returns one effect for each account that an applied record names, even if nothing changes. A declined record has none.
@@ -56,6 +58,7 @@ func (f *EffectFinder) Effects(r *StoredRecord, d *Directory) []Effect {
 
 // addNets adds the effects of the legs, given how many times they move money, and how many times they reserve it.
 func (f *EffectFinder) addNets(moved, reserved int64) {
+	f.Legs += len(f.legs)
 	f.sumLegs()
 	for _, n := range f.nets {
 		effect := Effect{Account: n.account, Balance: moved * int64(n.change.low)}
