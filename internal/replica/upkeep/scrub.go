@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/replica/loop"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/storage/postings"
 	"github.com/ledgerlog/ledgerlog/internal/storage/repair"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
@@ -24,13 +25,14 @@ const (
 )
 
 // The Scrubber rereads stored data, to find corruption before the data is needed. Each round covers the
-// store, the hard state, and the log since the newest checkpoint. Its rate is what a round in [ScrubConfig.Period]
+// store, the hard state, the log since the newest checkpoint, and the posting lists. Its rate is what a round in [ScrubConfig.Period]
 // takes. The store keeps a list of what is corrupt in it, which the rebuild agent repairs from peers.
 type Scrubber struct {
 	host   Host
 	config ScrubConfig
 	store  ScrubbedStore
 	log    *wal.Log
+	lists  *postings.Index
 	copier Copier
 	space  *Space
 
@@ -42,6 +44,7 @@ type Scrubber struct {
 
 	// The next and the last log entry to check. They are zero while the round is in the store.
 	nextEntry, lastEntry vsr.Index
+	inLists              bool // the round has reached the posting lists
 	// roundEndedAt is when the last whole round ended, or when the first round on this disk began.
 	roundEndedAt time.Time
 }
@@ -65,8 +68,8 @@ type ScrubConfig struct {
 }
 
 // NewScrubber returns the scrubber of the disk that space measures. Call Open before Tick.
-func NewScrubber(space *Space, config ScrubConfig, store ScrubbedStore) *Scrubber {
-	return &Scrubber{host: space.host, config: config, store: store, log: space.log, copier: space.copier, space: space}
+func NewScrubber(space *Space, config ScrubConfig, store ScrubbedStore, lists *postings.Index) *Scrubber {
+	return &Scrubber{host: space.host, config: config, store: store, log: space.log, lists: lists, copier: space.copier, space: space}
 }
 
 // Open resumes the round of an earlier process.
@@ -82,7 +85,7 @@ func (s *Scrubber) Open() (err error) {
 // rate returns the bytes a second to read. A small store is read faster than its period demands,
 // except while a rebuild needs the disk's spare time.
 func (s *Scrubber) rate() float64 {
-	needed := float64(s.store.ScrubRoundBytes()) / s.config.Period.Seconds()
+	needed := float64(s.store.ScrubRoundBytes()+s.lists.Bytes()) / s.config.Period.Seconds()
 	if s.copier.CopyingAtSpeed() {
 		return needed
 	}
@@ -106,9 +109,13 @@ func (s *Scrubber) Tick(checkpoint vsr.Index) {
 		return
 	}
 	s.steppedAt = s.host.Now()
-	if s.nextEntry == 0 {
-		s.scrubStore(int64(min(dueBytes, scrubStepBytes+rate*(4*loop.TickInterval).Seconds())))
-	} else {
+	stepBytes := int64(min(dueBytes, scrubStepBytes+rate*(4*loop.TickInterval).Seconds()))
+	switch {
+	case s.inLists:
+		s.scrubLists(stepBytes)
+	case s.nextEntry == 0:
+		s.scrubStore(stepBytes)
+	default:
 		s.scrubLog(checkpoint)
 	}
 }
@@ -175,7 +182,7 @@ func (s *Scrubber) scrubHardState() {
 func (s *Scrubber) scrubLog(checkpoint vsr.Index) {
 	from, through := max(s.nextEntry, checkpoint+1), min(s.lastEntry, s.host.State().ReadableThrough)
 	if from > through {
-		s.endRound()
+		s.endLog()
 		return
 	}
 	s.running = true
@@ -194,6 +201,26 @@ func (s *Scrubber) scrubLog(checkpoint vsr.Index) {
 				s.host.AskForCheckpoint()
 			}
 			if len(entries) == 0 || s.nextEntry > through {
+				s.endLog()
+			}
+		})
+	})
+}
+
+func (s *Scrubber) endLog() {
+	s.inLists = s.lists.Bytes() > 0
+	if !s.inLists {
+		s.endRound()
+	}
+}
+
+func (s *Scrubber) scrubLists(stepBytes int64) {
+	s.running = true
+	s.host.GoBackground(flow.ScrubIO, work.Scrub, func() func() {
+		finished, err := s.lists.Scrub(stepBytes)
+		return s.host.Then("scrub the posting lists", err, func() {
+			s.running = false
+			if finished {
 				s.endRound()
 			}
 		})
@@ -201,6 +228,7 @@ func (s *Scrubber) scrubLog(checkpoint vsr.Index) {
 }
 
 func (s *Scrubber) endRound() {
+	s.inLists = false
 	s.nextEntry, s.lastEntry = 0, 0
 	s.steppedAt = s.host.Now() + s.config.Pause
 	s.roundEndedAt = s.host.Wall()

@@ -38,7 +38,7 @@ type Producer interface {
 // Invariants: the lists are in order and do not overlap. Each was made from confirmed records, or has a stamp that
 // matches a confirmed record. So the files that a salvage or a fork leaves behind are never used.
 //
-// [Index.Step] does all the work, and allows one caller at a time. Any goroutine may call the other methods.
+// [Index.Step] does all the work. It and [Index.Scrub] each allow one caller at a time. Any goroutine may call the other methods.
 type Index struct {
 	fs       vfs.FS
 	geometry Geometry
@@ -54,6 +54,8 @@ type Index struct {
 	collector Collector
 	merges    [Levels]*fileMerge // those under way, by the level of the result; that of level 0 stores the collector's list
 	steps     int
+
+	scrubber scrubber
 }
 
 // NewIndex returns an index that has not looked at the disk yet.

@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/storage/postings"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
 )
@@ -50,4 +53,30 @@ func TestACorruptPreviousCheckpointIsReplaced(t *testing.T) {
 			t.Errorf("it counts %d repairs", repairs)
 		}
 	})
+}
+
+func TestTheScrubberFindsACorruptPostingList(t *testing.T) {
+	t.Parallel()
+	p := steadyPlan(3)
+	p.replica.Store.Thresholds.Lists = postings.Geometry{LeafWidth: 256, FanOut: 4}
+	c := newFiniteClusterOf(t, p, 0)
+	m := c.machines[1]
+	opened := m.process.replica.Position() + 100
+	c.next = c.newAccount // the transfers so far were declined, and have no postings
+	c.offer(fillRate, 2*time.Second)
+	c.runFor(2 * time.Second)
+	path := "postings/" + m.process.replica.Lists().Covering(opened).String()
+	sound, err := vfs.ReadFile(m.disk.contents(), path)
+	must(err)
+	overwrite(m, path, 0)
+	repaired := func() bool {
+		now, _ := vfs.ReadFile(m.disk.fs, path)
+		return bytes.Equal(now, sound)
+	}
+	if !c.runUntil(10*time.Second, repaired) {
+		t.Fatal("the list is still corrupt")
+	}
+	if repairs := m.process.replica.Status().Counters.Repairs; repairs != 1 {
+		t.Errorf("it counts %d repairs", repairs)
+	}
 }
