@@ -35,9 +35,12 @@ The seeds do not reach this path, so `TestNoWriteIsLostIfTwoReplicasDiscardAndTw
 | Now | 1.80 to 1.90 MB |
 | A blank replica | 1.20 to 1.40 MB |
 
+**A third fix.** A replica that pulls the log now [frees space while it catches up](storage-catching-up-frees-no-space.md). `TestAFullReplicaCatchesUpOnADiskThatStaysLow` passes.
+In steps of a sixteenth of the headroom, the full replica serves from 12 sixteenths beyond the history, and a blank one from 8.
+
 **What remains.** A replica discards nothing until some of its history has expired, while a peer still has the entries that it lacks, or while its disk has not even four blocks free.
 So a disk that is enlarged by just enough for a blank replica can stay `full`, if it has less than its headroom. The difference is the replica's own newest checkpoint and the log after it.
-`TestAFullReplicaCatchesUpOnADiskThatStaysLow` shows the first case, and is expected to fail.
+`TestAFullReplicaCatchesUpWhereABlankOneBarelyFits` shows that at 10 sixteenths, and is expected to fail.
 Dropping that condition would make every replica whose disk is simply too small delete a state that `salvage` could still use, and gain nothing.
 
 **What was tried for that.** A prototype also discarded if the missing segments and the floor would fit in the space that its log and bookmarks held. It passed the test, but was not kept, because the estimate

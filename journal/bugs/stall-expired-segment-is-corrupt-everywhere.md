@@ -11,6 +11,11 @@
 **What was tried.** A prototype let the thinning skip a damaged segment. The simulator rejected it at the first such checkpoint, which was no longer a function of the log.
 A replica cannot know that every other copy is bad too, and the skipped ids would pay again. A safe way on needs a new kind of entry, with which an operator gives up those ids.
 
+**Why the replicas cannot go on by themselves.** Two logs that differ only in one id of the lost block leave the same replicated bytes. That id is a retry in the first log, and new in the second.
+So every rule that lets a new id pay also lets some retry pay twice. A safe rule must refuse for ever each id that the block could have held, which is every id but a later UUIDv7.
+Keeping the segment whole does not avoid that choice, and the checkpoint that needs its receipts may have committed before any replica sees the damage.
+Each replica's own index has a hash of those ids, but that is neither replicated nor copied by a rebuild.
+
 **The test** is `TestWritesGoOnPastASegmentThatIsCorruptEverywhere` in the simulator. It is expected to fail.
 
 **What to do.** Keep an archive, or put the segment's file back from any copy of a data directory and restart that replica.

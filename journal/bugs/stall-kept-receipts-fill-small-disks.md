@@ -11,6 +11,12 @@
 **What was tried.** A prototype refused random ids as soon as the receipts that history owes would not fit. It passes the test. It was not kept, because the same rule would refuse those ids without notice
 at an upgrade, or when retention is first set, on a disk that still has room for months. That would be an outage where there is now a forecast.
 
+**Why no rule is free.** Take a disk that holds the retained history and a fifth more, and records whose receipts take 0.6 of their space. UUIDv7 ids can go on for ever only if random ids stop
+once they make up a third of that history, when 72% of the disk is still free. After that point, only less history or fewer receipts could make room, and both are promised.
+On a disk that just holds the history, the first random id would have to be refused. So a whole fix gives clients that never change their ids an outage three times as early, or at once.
+
+In the test's cluster, disks with 4 to 6 MiB of room stop all writes, and disks with 7 MiB do not. With only UUIDv7 ids, 4 MiB suffice. At that small scale it is the index of the random ids that takes the room, before any receipt is kept.
+
 **The test** is `TestUUIDv7IDsGoOnAlthoughTheDisksHaveNoRoomForAllReceipts` in the simulator. It is expected to fail.
 
 **What to do.** Add space when status forecasts that kept receipts will fill the disk.
