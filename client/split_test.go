@@ -16,6 +16,7 @@ func TestARetryGetsItsReceiptBesideANewWriteThatLacksSpace(t *testing.T) {
 			old.ID, fresh.ID = client.ID{'o'}, client.ID{'f'}
 			_, err := w.client(client.Options{}).Transfer(w.Context(), old)
 			w.must(err)
+			w.machines[0].AnswersRetries = true
 			w.machines[0].Set(mode)
 			c := w.client(client.Options{}) // not yet connected, so the calls share a batch
 			results := []chan error{make(chan error, 1), make(chan error, 1)}
