@@ -189,6 +189,14 @@ func (s archiveSource) open(ctx context.Context) (archive.Inventory, error) {
 	if err != nil {
 		return archive.Inventory{}, fmt.Errorf("cannot read the archive: %w", err)
 	}
+	switch lost, err := archive.LostOrigins(ctx, b, logs); {
+	case err != nil:
+		return archive.Inventory{}, fmt.Errorf("cannot read the archive: %w", err)
+	case lost != nil && s.Log == "":
+		return archive.Inventory{}, fmt.Errorf("%w, and that log may be the latest: put the object back, or choose another log with --log", lost)
+	case lost != nil:
+		fmt.Fprintf(os.Stderr, "Warning: %v, so that log's payments and revocations are left out.\n", lost)
+	}
 	if len(logs) == 0 {
 		return archive.Inventory{}, fmt.Errorf("%s holds no archive: there is no object under logs/", s.From)
 	}

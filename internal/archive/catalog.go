@@ -9,6 +9,7 @@ import (
 	"math"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
 	"github.com/ledgerlog/ledgerlog/internal/order"
@@ -25,6 +26,34 @@ func Logs(ctx context.Context, b bucket.Bucket) (logs []vsr.LogID, err error) {
 		}
 	}
 	return logs, err
+}
+
+// LostOrigins returns an error that names the origin of each log that has objects in a bucket, but is neither among
+// the bucket's logs nor one's predecessor. Only that origin could say whether the log is later than the others.
+func LostOrigins(ctx context.Context, b bucket.Bucket, logs []vsr.LogID) (lost, _ error) {
+	var known []Relative
+	for _, log := range logs {
+		chain, err := Archive{Bucket: b, Log: log}.predecessors(ctx)
+		if err != nil && !IsLost(err) {
+			return nil, err
+		}
+		known = append(append(known, Relative{Log: log}), chain...)
+	}
+	for after := ""; ; {
+		names, err := b.List(ctx, "", after, ListingPage)
+		if err != nil || len(names) == 0 {
+			return lost, err
+		}
+		for _, after = range names {
+			dir, _, nested := strings.Cut(after, "/")
+			if log, ok := parseLog(dir); ok && find(known, log) == nil {
+				known, lost = append(known, Relative{Log: log}), errors.Join(lost, naming(Archive{Log: log}.originName(), bucket.ErrMissing))
+			}
+			if nested {
+				after = dir + "0" // which sorts after all names within that directory
+			}
+		}
+	}
 }
 
 func parseLog(name string) (log vsr.LogID, ok bool) {

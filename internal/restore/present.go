@@ -35,7 +35,9 @@ func readTip(ctx context.Context, b archive.Branch) (t *tip, err error) {
 	if err != nil {
 		return nil, err
 	}
-	_, accesses, err := t.Accesses(ctx)
+	intact := t.Inventory
+	intact.Snapshots = t.intactSnapshots()
+	_, accesses, err := intact.Accesses(ctx)
 	if err != nil {
 		return nil, err
 	}

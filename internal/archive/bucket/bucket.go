@@ -21,6 +21,7 @@ type Bucket interface {
 	// It returns [ErrMissing] if there is no such object.
 	Read(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error)
 	// List returns the first base names in a directory that sort after a given one, up to a limit.
+	// The empty directory is the root, where a subdirectory shows either by its name or by the paths of its objects.
 	List(ctx context.Context, dir, after string, limit int) ([]string, error)
 	// Delete removes an object, if it exists. Replicas never call it.
 	Delete(ctx context.Context, name string) error

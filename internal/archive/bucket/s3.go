@@ -111,7 +111,7 @@ func (s *s3) Read(ctx context.Context, name string, offset, length int64) (io.Re
 }
 
 func (s *s3) List(ctx context.Context, dir, after string, limit int) (names []string, err error) {
-	options := minio.ListObjectsOptions{Prefix: s.key(dir) + "/", MaxKeys: min(limit, maxPage), Recursive: true}
+	options := minio.ListObjectsOptions{Prefix: strings.TrimSuffix(s.key(path.Join(dir, "x")), "x"), MaxKeys: min(limit, maxPage), Recursive: true}
 	if after != "" {
 		options.StartAfter = options.Prefix + after
 	}

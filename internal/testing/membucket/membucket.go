@@ -78,7 +78,7 @@ func (b *Bucket) List(_ context.Context, dir, after string, limit int) (names []
 		return nil, err
 	}
 	for _, name := range b.Names() {
-		if base, within := strings.CutPrefix(name, dir+"/"); within && base > after && len(names) < limit {
+		if base, within := strings.CutPrefix(name, strings.TrimPrefix(dir+"/", "/")); within && base > after && len(names) < limit {
 			names = append(names, base)
 		}
 	}
