@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client/internal/timing"
@@ -40,7 +41,9 @@ func (b *Balancer) connect(ctx context.Context, r *replica) (*connection, *pb.He
 	timeout := min(DialTimeout<<min(r.failedHandshakes, 2), maxHandshakeTimeout)
 	b.mu.Unlock()
 	began := time.Now()
-	conn, health, err := b.transport.handshake(ctx, socket, r.address, r.host, timeout)
+	bounded, cancel := r.host.withTimeoutUnlessQueued(ctx, timeout)
+	defer cancel()
+	conn, health, err := b.transport.handshake(bounded, socket, r.address, r.host, maxHandshakeTimeout)
 
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -55,6 +58,22 @@ func (b *Balancer) connect(ctx context.Context, r *replica) (*connection, *pb.He
 		r.turnedAway++
 	}
 	return conn, health, err
+}
+
+// withTimeoutUnlessQueued is [context.WithTimeout] for a handshake. The timeout is waived if a crowd is then still moving to
+// the replica, and the replica has been answering. A new handshake would only start again at the back of that queue.
+func (h *host) withTimeoutUnlessQueued(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	handshakes := h.handshakes.Load()
+	timer := time.AfterFunc(timeout, func() {
+		if h.crowds() == 0 || h.handshakes.Load()-handshakes < crowdHandshakes {
+			cancel()
+		}
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel()
+	}
 }
 
 // openSocket dials a replica, if the circuit breaker allows. It takes the lock.
@@ -115,11 +134,29 @@ func spreadCrowd(targets []*replica, now timing.Instant) (done func()) {
 			best = i
 		}
 	}
-	first := targets[best]
-	copy(targets[1:], targets[:best])
-	targets[0] = first
-	first.host.arriving.Add(1)
-	return func() { first.host.arriving.Add(-1) }
+	moveToFront(targets, best)
+	return targets[0].host.joinCrowd()
+}
+
+// joinCrowd counts a client as moving to the replica, until it calls done.
+func (h *host) joinCrowd() (done func()) {
+	h.arriving.Add(1)
+	return func() { h.arriving.Add(-1) }
+}
+
+// preferUncrowded moves to the front the first target to which no crowd is moving, and reports whether there is one.
+func preferUncrowded(targets []*replica) bool {
+	i := slices.IndexFunc(targets, func(r *replica) bool { return r.host.crowds() == 0 })
+	if i >= 0 {
+		moveToFront(targets, i)
+	}
+	return i >= 0
+}
+
+func moveToFront(targets []*replica, i int) {
+	moved := targets[i]
+	copy(targets[1:], targets[:i])
+	targets[0] = moved
 }
 
 func (h *host) crowds() int64 { return h.arriving.Load() / arrivalsPerReplica }

@@ -42,7 +42,7 @@ var (
 type host struct {
 	clock      timing.Clock
 	handshakes atomic.Int64                // that the replica has begun to answer
-	arriving   atomic.Int64                // clients that have left another replica, and are dialling this one first
+	arriving   atomic.Int64                // clients that have left another replica, and are dialling this one
 	measuring  chan struct{}               // a semaphore of maxMeasurements
 	measured   atomic.Pointer[measurement] // the latest, by the standard dialer
 	users      int                         // guarded by the lock of hosts
