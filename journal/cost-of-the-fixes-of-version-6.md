@@ -1,4 +1,4 @@
-# Capacity measured 16% lower after the fixes of version 6, and a busy host hid their cost in latency
+# The fixes of version 6 cost no capacity that we can measure, and a busy host hid their cost in latency
 
 **Status: current.**
 
@@ -13,10 +13,28 @@ A cell has the median of three runs, and their range. Latency is that of writes 
 | | p99 during the rebuild | 22.5 (16.8–48.9) | 34.8 (16.9–48.1) |
 | | Seconds until the wiped replica votes | 20.96 (20.95–22.07) | 21.40 (20.94–22.16) |
 
-- **Capacity probably fell.** Every new run is below every old run, by more than the old build's range. The size is uncertain, because the host was busier for the new build in two pairs of three. The cause was not traced.
+- **Capacity seemed to have fallen by 16%,** but the host was busier for the new build in two pairs of three. [Profiles and further runs](#the-loss-of-capacity-did-not-repeat) show no loss.
 - **These runs neither show nor rule out a cost in latency.** The new medians are higher, but the ranges overlap, and the slowest runs are those with the busiest host. The new build's quietest run had the lowest steady p50 and p99 of all six.
 - A rebuild takes about as long as it did.
 - All twelve runs were checked against the guarantees, and passed. None lost a write, left an outcome unknown or changed view. Every run of `floor`, old and new, missed four of its targets for speed.
+
+## The loss of capacity did not repeat
+
+e27a0155 and ac8362ae ran `capacity` alternately, five more times, unchecked. Capacity followed the time that the host withheld, and not the build.
+
+| | Old | New |
+|---|---|---|
+| Million transfers a second | 0.92, 0.93, 1.02, 1.03, 1.21 | 0.85, 1.01, 0.94, 1.16, 1.24 |
+| The median | 1.02 | 1.01 |
+| Processor-seconds withheld | 107, 138, 95, 88, 13 | 148, 108, 92, 98, 7 |
+
+Both builds were also profiled at 300,000 transfers a second, on a million accounts and seven cores. That machine cannot count instructions. These are the processor-seconds of five replicas, in two runs of 10 s.
+
+| | Old | New |
+|---|---|---|
+| All | 45.2, 45.4 | 45.4, 45.4 |
+| Execution, which binds capacity | 6.6, 6.9 | 6.3, 5.9 |
+| Posting lists, which wait at the peak | 6.1, 6.2 | 6.5, 6.7 |
 
 ## How it was measured
 

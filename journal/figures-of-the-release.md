@@ -126,7 +126,7 @@ Half of that load's ids are random, and expiry now keeps a receipt for each of t
 | The scenario's own ten million accounts and 1 GB | Old | 1.22 | 0.87 | 25 | 0 |
 | | New | 1.05 | **0.42** | **1,651** | 177 |
 
-So the gaps come with random ids, which fits the thinning. No profile confirms that, and no test holds it. A second loss, of a quarter, remains without random ids. **Neither is fixed.**
+So the gaps come with random ids, which fits the thinning. No profile confirms that, and no test holds it. A second loss, of a quarter, remains without random ids. [The gaps have since been fixed](bugs/stall-overload-pauses-for-thinning.md), and [the loss has been traced](bugs/stall-overload-commits-under-four-fifths.md).
 
 ## Against 88c03a82
 
