@@ -10,7 +10,10 @@
 | Nothing expires | 0.91, 74% | | 0.87, 76% |
 | 200 MB retained, with files in memory | 0.88, 67% | | 0.60, 59% (busiest) |
 
-Three more runs had all but one part of that fix. They reached 65%, 51% with only UUIDv7 ids, and 54% with ten million accounts. Beside them, e27a0155 reached 66%, 47% and 73%. **So the gain in goodput is not certain.**
+Three more runs had all but one part of that fix. They reached 65%, 51% with only UUIDv7 ids, and 54% with ten million accounts. Beside them, e27a0155 reached 66%, 47% and 73%.
+
+With the whole fix, the scenario's own ten million accounts and 20 s of overload, three runs committed 0.58, 0.59 and 0.53 million a second, or 56%, 69% and 51%. In turn with them, e27a0155 committed 0.55, 0.60 and 0.55 million, or 64%, 67% and 60%.
+**So at that size the fix gains no goodput.**
 
 **Causes.** Counters in each replica showed two.
 

@@ -21,8 +21,9 @@ No outcome or stored byte changes, so the fix applies at version 5 too.
 |---|---|---|
 | Seven cores | 1,674; 2,337 | 147 |
 | 32 cores, three settings of the scenario | 141; 154; 1,528 | 97; 82; 157 |
+| 32 cores, ten million accounts, against e27a0155 | 1,054; 706; 1,430 | 54; 511; 98 |
 
-Those later runs lacked the fourth fix.
+Only the last row had the fourth fix. Its gap of 511 ms came on a busy host, and was not traced. [Goodput is still too low.](stall-overload-commits-under-four-fifths.md)
 
 **Tests.** Each fails without its row's fix: `TestAThinningDoesNotWaitForTheIndex`, `TestAFastLogWaitsForAMergeOfKeptReceiptsALittleAtATime`,
 `TestBusyTimeDuringAThinningBringsNoCheckpointForward`, `TestABacklogLeavesFollowersTheirTimeForAThinning` and `TestEntriesThatWaitForMaintenanceAreABacklog`.
