@@ -17,7 +17,10 @@ func asTyped() []kong.Option {
 			return nil
 		})),
 		kong.NamedMapper("path", decoder(func(text string, target reflect.Value) error {
-			target.SetString(kong.ExpandPath(text))
+			if text != "" { // which would mean the working directory
+				text = kong.ExpandPath(text)
+			}
+			target.SetString(text)
 			return nil
 		})),
 	}
@@ -50,17 +53,29 @@ func setDecimal(text string, target reflect.Value) error {
 }
 
 // BeforeApply refuses a repeated flag that takes one value, since the parser would keep only the last.
+// It also refuses an empty value, as from a script's unset variable, which would pass for an absent flag.
 func (*verbs) BeforeApply(ctx *kong.Context) error {
 	seen := map[*kong.Flag]bool{}
 	for _, element := range ctx.Path {
-		if flag := element.Flag; flag != nil && !flag.IsCumulative() {
-			if seen[flag] {
-				return fmt.Errorf("--%s is given more than once, but takes one value", flag.Name)
-			}
+		switch flag := element.Flag; {
+		case flag == nil:
+		case seen[flag] && !flag.IsCumulative():
+			return fmt.Errorf("--%s is given more than once, but takes one value", flag.Name)
+		case isEmpty(ctx.Value(element)) && !freeText[flag.Name]:
+			return fmt.Errorf("--%s is empty: give it a value, or leave it out", flag.Name)
+		default:
 			seen[flag] = true
 		}
 	}
 	return nil
+}
+
+// freeText has the flags whose values may be empty.
+var freeText = map[string]bool{"memo": true, "reference": true}
+
+func isEmpty(value reflect.Value) bool {
+	value = reflect.Indirect(value)
+	return (value.Kind() == reflect.String || value.Kind() == reflect.Slice) && value.Len() == 0
 }
 
 // typedFlag returns a flag if it is on the command line, and nil if it is absent or only in a variable.
