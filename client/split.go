@@ -5,22 +5,22 @@ import (
 	"slices"
 )
 
-// splitForSpace queues again a batch that was refused for lack of space, with each call that may be the cause
-// in a batch of its own. A retry needs no space, and must not be refused for another caller's new write.
+// split queues again a batch that was refused for what it holds, with each call that may be the cause in a batch of its
+// own, so that no call is refused for another's. If some calls have the suspect need, only those may be the cause.
 // It reports false, and changes nothing, if the batch held only one call.
-func (q *batcher) splitForSpace(b *batch) bool {
+func (q *batcher) split(b *batch, suspect needs) bool {
 	if slices.ContainsFunc(b.calls, func(c call) bool { return int(c.count) == b.count }) {
 		return false
 	}
-	undated := func(c call) bool { return c.count > 0 && c.needs&needsReceiptSpace != 0 }
-	anyUndated, rest := slices.ContainsFunc(b.calls, undated), b.payload
+	needy := func(c call) bool { return c.count > 0 && c.needs&suspect != 0 }
+	anyNeedy, rest := slices.ContainsFunc(b.calls, needy), b.payload
 	if b.moved == nil {
 		b.moved = map[int]*batch{}
 	}
 	for i, c := range b.calls {
 		payload := rest[:c.size]
 		rest = rest[c.size:]
-		if c.waiter == nil || anyUndated && !undated(c) {
+		if c.waiter == nil || anyNeedy && !needy(c) {
 			continue
 		}
 		q.sequence++
@@ -37,7 +37,7 @@ func (q *batcher) splitForSpace(b *batch) bool {
 	return true
 }
 
-// current returns the reference under which a call is known now, since [batcher.splitForSpace] may have moved it.
+// current returns the reference under which a call is known now, since [batcher.split] may have moved it.
 func (ref callRef) current() callRef {
 	if moved := ref.batch.moved[ref.index]; moved != nil {
 		return callRef{moved, 0}

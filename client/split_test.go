@@ -47,3 +47,18 @@ func TestACallCanBeCancelledAfterItsBatchWasSplit(t *testing.T) {
 		w.wantFailure(err, client.ErrUnknown, context.Canceled)
 	})
 }
+
+func TestAHoldInDoubtSparesTheOtherCallsOfTheBatch(t *testing.T) {
+	inWorld(t, []float64{1}, func(w *world) {
+		w.machines[0].InDoubt = [16]byte([]byte("a doubtful hold."))
+		post := client.Resolve{ID: client.ID{'p'}, Hold: client.ID(w.machines[0].InDoubt), Action: client.Post}
+		transfer := payment()
+		c := w.client(client.Options{}) // not yet connected, so the calls share a batch
+		results := []chan error{make(chan error, 1), make(chan error, 1)}
+		for i, op := range []client.Op{post.Op(), transfer.Op()} {
+			c.SubmitAsync(time.Time{}, []client.Op{op}, func(_ []client.Receipt, err error) { results[i] <- err })
+		}
+		w.wantFailure(<-results[0], client.ErrRefused)
+		w.must(<-results[1])
+	})
+}

@@ -187,11 +187,18 @@ groups:
           summary: "Replica {{ $labels.slot }} of {{ $labels.cluster }} has met another branch of the log. Stop the wrong branch's machines, and run `ledgerlog set-aside` on their directories."
 
       - alert: LedgerlogClockSkewed
-        expr: abs(ledgerlog_clock_skew_seconds) > 1
+        expr: abs(ledgerlog_clock_skew_seconds) > 1 unless ledgerlog_clocks_undecided == 1
         for: 2m
         labels: { severity: ticket }
         annotations:
           summary: "The clock of replica {{ $labels.slot }} of {{ $labels.cluster }} disagrees with the cluster's time. `ledgerlog status` says which time services to check."
+
+      - alert: LedgerlogClocksDisagree
+        expr: max by (cluster) (ledgerlog_clocks_undecided) == 1
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "The clocks of {{ $labels.cluster }} disagree, and too few agree to show which are right. Holds may neither resolve nor expire. Check the time service of every replica."
 
       - alert: LedgerlogReceiptsMisdated
         expr: max by (cluster) (ledgerlog_log_time_lead_seconds) > 1

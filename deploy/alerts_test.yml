@@ -156,6 +156,17 @@ tests:
           - { labels: '{alertname="LedgerlogClockSkewed"}', value: 1 }
           - { labels: '{alertname="LedgerlogReceiptsMisdated"}', value: 1 }
 
+  - name: a slow clock in a bare quorum
+    interval: 1m
+    input_series:
+      - *up
+      - { series: 'ledgerlog_clock_skew_seconds{cluster="c",slot="0"}', values: 3600x20 }
+      - { series: 'ledgerlog_clocks_undecided{cluster="c",slot="0"}', values: 1x20 }
+    promql_expr_test:
+      - <<: *firing
+        exp_samples:
+          - { labels: '{alertname="LedgerlogClocksDisagree"}', value: 1 }
+
   - name: neglect
     interval: 1m
     input_series:

@@ -14,6 +14,7 @@
 package clock
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -71,6 +72,10 @@ type Clock struct {
 	updatedAt time.Duration // when agreed was computed, on the monotonic clock
 	outdated  bool          // a peer's clocks have advanced since updatedAt
 	stopwatch stopwatch
+
+	// These bound the time of day from above, as of updatedAt, in Unix nanoseconds.
+	ceiling int64 // a time that f+1 clocks once had not reached, plus the monotonic time since; zero until then
+	latest  int64 // the earliest time that f+1 of the wall clocks that are heard have not passed, or that none has if there are fewer
 }
 
 // A peer is what is known of another replica's clocks.
@@ -193,6 +198,9 @@ func (c *Clock) leastWall(p *peer) int64 {
 
 // update corrects the holdover clock and selects the agreed time.
 func (c *Clock) update() {
+	if c.ceiling != 0 {
+		c.ceiling += int64(c.own.Monotonic - c.updatedAt)
+	}
 	c.updatedAt = c.own.Monotonic
 	c.outdated = false
 	var space [3][8]int64     // keeps the slices off the heap
@@ -214,6 +222,10 @@ func (c *Clock) update() {
 			ceilings = append(ceilings, p.timed.Wall+int64(p.roundTrip)+c.since(p.timed))
 		}
 	}
+	if len(walls) > 0 {
+		slices.Sort(walls)
+		c.latest = walls[min(c.faults, len(walls)-1)]
+	}
 	if len(walls) <= c.faults {
 		return // without a quorum the agreed time stands still
 	}
@@ -225,6 +237,7 @@ func (c *Clock) update() {
 		notReached := ceilings[c.faults]
 		c.agreed = min(c.agreed, notReached)
 		c.own.Holdover = min(c.own.Holdover, notReached)
+		c.ceiling = max(min(cmp.Or(c.ceiling, notReached), notReached), c.agreed)
 	}
 }
 
@@ -238,6 +251,14 @@ func (c *Clock) reached(clocks []int64) int64 {
 // to between the agreed time and MaxLead after the agreed time. The cluster time goes back if f+1
 // wall clocks do. It is near zero until this replica has heard from a quorum.
 func (c *Clock) Time() int64 { return min(max(c.own.Wall, c.agreed), c.agreed+int64(MaxLead)) }
+
+// Latest returns the latest that the time of day can be, in Unix nanoseconds, to within MaxLead and the network's delay.
+//
+// That is the cluster time, unless the clocks disagree and this process has never heard enough of them to tell which are
+// wrong. In a bare quorum, one clock that is behind looks just like f clocks that are ahead.
+func (c *Clock) Latest() int64 {
+	return max(min(c.latest, cmp.Or(c.ceiling, c.latest))-int64(MaxLead), c.Time())
+}
 
 // Running returns the running time. It never goes back, and only its differences have meaning.
 func (c *Clock) Running() time.Duration { return c.stopwatch.elapsed }

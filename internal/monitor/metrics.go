@@ -92,6 +92,7 @@ func (s scrape) clocks() {
 			s.gauge("clock_skew_seconds", "How far this machine's clock is ahead of the cluster's time; absent without a quorum.", p.ClockSkew.Seconds())
 		}
 	}
+	s.gauge("clocks_undecided", "1 if the clocks disagree, and too few agree to show which are wrong.", boolValue(s.ClocksUndecided()))
 	s.gauge("log_time_lead_seconds", "How far the last entry's date is ahead of the cluster's time.", s.LogTime.Lead.Seconds())
 	s.gauge("log_age_seconds", "How long the log had been in service at the last entry executed. Retention goes by this.", s.LogTime.Age.Seconds())
 }

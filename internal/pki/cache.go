@@ -28,20 +28,19 @@ type chainKey struct {
 type verdict struct{ given, expires time.Time }
 
 // verify is [verifyChain], with the cache before it.
-func (c *chainCache) verify(chain []*x509.Certificate, roots *x509.CertPool, usage x509.ExtKeyUsage) (time.Time, error) {
+func (c *chainCache) verify(chain []*x509.Certificate, roots *x509.CertPool, usage x509.ExtKeyUsage, now time.Time) (time.Time, error) {
 	hash, key := sha256.New(), chainKey{usage: usage}
 	for _, cert := range chain {
 		hash.Write(cert.Raw)
 	}
 	hash.Sum(key.hash[:0])
-	now := time.Now().Round(0) // certificates go by the time of day
 	c.mu.Lock()
 	v := c.chains[key]
 	c.mu.Unlock()
 	if age := now.Sub(v.given); age >= 0 && age < cacheLifetime && now.Before(v.expires) {
 		return v.expires, nil
 	}
-	expires, err := verifyChain(chain, roots, usage)
+	expires, err := verifyChain(chain, roots, usage, now)
 	if err == nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()

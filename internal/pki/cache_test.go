@@ -11,7 +11,7 @@ func TestACachedVerdictCoversNoOtherUsageCertificateOrTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m, stranger := load(t, generate(t, "test"), "write").current(), load(t, generate(t, "test"), "write").current()
 		accepts := func(holder *material, usage x509.ExtKeyUsage) bool {
-			_, err := m.verified.verify([]*x509.Certificate{holder.pair.Leaf}, m.roots, usage)
+			_, err := m.verified.verify([]*x509.Certificate{holder.pair.Leaf}, m.roots, usage, time.Now())
 			return err == nil
 		}
 		time.Sleep(time.Until(m.expires) - time.Second)

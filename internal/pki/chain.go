@@ -24,12 +24,12 @@ var cheapKeyExchanges = []tls.CurveID{tls.X25519MLKEM768, tls.X25519, tls.CurveP
 // checks a signature with the key of an authority that it already trusts.
 //
 // It returns when the chain stops being valid, which is when the first of its certificates expires, the root included.
-func verifyChain(chain []*x509.Certificate, roots *x509.CertPool, usage x509.ExtKeyUsage) (expires time.Time, _ error) {
+func verifyChain(chain []*x509.Certificate, roots *x509.CertPool, usage x509.ExtKeyUsage, now time.Time) (expires time.Time, _ error) {
 	if len(chain) > maxChainLength {
 		return expires, fmt.Errorf("its chain has %d certificates, and at most %d are allowed", len(chain), maxChainLength)
 	}
 	options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
-	options.CurrentTime = timeOfVerification(chain)
+	options.CurrentTime = now
 	var badIssuer error // why the issuer nearest to the root is not trusted
 	for _, issuer := range slices.Backward(chain[1:]) {
 		if _, err := issuer.Verify(options); err == nil {
@@ -49,15 +49,4 @@ func verifyChain(chain []*x509.Certificate, roots *x509.CertPool, usage x509.Ext
 		}
 	}
 	return expires, err
-}
-
-// timeOfVerification returns the time of day, but for a replica's chain no time before the chain's start.
-// A cold start awaits every member, so a clock that has gone back must not keep replicas apart.
-func timeOfVerification(chain []*x509.Certificate) time.Time {
-	now := time.Now()
-	latest := slices.MaxFunc(chain, func(a, b *x509.Certificate) int { return a.NotBefore.Compare(b.NotBefore) })
-	if id, _ := Identify(chain[0]); id.Role == RoleReplica && now.Before(latest.NotBefore) {
-		return latest.NotBefore
-	}
-	return now
 }

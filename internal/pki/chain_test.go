@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"testing"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/testing/lab/abuse"
 )
@@ -28,11 +29,11 @@ func chainOf(t *testing.T, length int) (chain []*x509.Certificate, roots *x509.C
 func TestAChainMayHaveIntermediatesButNotMany(t *testing.T) {
 	for length := 2; length <= maxChainLength+1; length++ {
 		chain, roots := chainOf(t, length)
-		if _, err := verifyChain(chain, roots, x509.ExtKeyUsageClientAuth); (err == nil) != (length <= maxChainLength) {
+		if _, err := verifyChain(chain, roots, x509.ExtKeyUsageClientAuth, time.Now()); (err == nil) != (length <= maxChainLength) {
 			t.Errorf("a chain of %d: got %v", length, err)
 		}
 		_, others := chainOf(t, 2)
-		if _, err := verifyChain(chain, others, x509.ExtKeyUsageClientAuth); err == nil {
+		if _, err := verifyChain(chain, others, x509.ExtKeyUsageClientAuth, time.Now()); err == nil {
 			t.Errorf("a chain of %d was trusted with another root", length)
 		}
 	}
@@ -51,7 +52,7 @@ func TestNoSignatureIsCheckedWithAnUntrustedKey(t *testing.T) {
 			chain = append(chain, cert)
 		}
 		return testing.AllocsPerRun(1, func() {
-			if _, err := verifyChain(chain, roots, x509.ExtKeyUsageClientAuth); err == nil {
+			if _, err := verifyChain(chain, roots, x509.ExtKeyUsageClientAuth, time.Now()); err == nil {
 				t.Error("a forged chain was trusted")
 			}
 		})

@@ -27,6 +27,35 @@ func TestAReplicaWhoseClockHasGoneBackStartsAndAcceptsItsPeers(t *testing.T) {
 	})
 }
 
+func TestCertificatesAreJudgedByTheClockAsAQuorumCorrectsIt(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	dir, today := generate(t, "test"), time.Now().Round(0)
+	client := load(t, dir, "write")
+	for name, c := range map[string]struct {
+		own, earliest, latest time.Duration // after today
+		valid                 bool
+	}{
+		"a slow clock":                   {-year, 0, 0, true},
+		"a clock that may be slow":       {-year, -year, 0, true},
+		"a fast clock":                   {10 * year, 0, 0, true},
+		"a peer's clock may be fast":     {0, 0, 10 * year, true},
+		"a slow clock, after the expiry": {0, 10 * year, 10 * year, false},
+		"a peer's clock may be slow":     {10 * year, 0, 10 * year, false},
+		"a fast clock, before the start": {0, -year, -year, false},
+	} {
+		replica := load(t, dir, ReplicaName(0))
+		synctest.Test(t, func(t *testing.T) {
+			time.Sleep(time.Until(today.Add(c.own)))
+			replica.CorrectClock(c.earliest-c.own, c.latest-c.own)
+			state := presenting(client)
+			err, left := replica.ServerConfig().VerifyConnection(state), replica.TimeLeft(state.PeerCertificates)
+			if (err == nil) != c.valid || (left > 0) != c.valid {
+				t.Errorf("%s: the error is %v, and %v are left", name, err, left)
+			}
+		})
+	}
+}
+
 // The replica sees what one sees whose certificate has really expired.
 func TestAReplicaWhoseClockIsPastItsCertificatesExpiryStarts(t *testing.T) {
 	knownbug.Open(t, "core-clock-past-expiry-stops-a-replica")

@@ -5,10 +5,10 @@ import (
 	"time"
 )
 
-// ExpiryOf returns when a client's chain stops being valid, which is the zero time if it is not valid now.
-func (c *Credentials) ExpiryOf(chain []*x509.Certificate) time.Time {
+// TimeLeft returns for how long a client's chain stays valid, which is negative if it is not valid now.
+func (c *Credentials) TimeLeft(chain []*x509.Certificate) time.Duration {
 	_, expires, _ := c.loaded.Load().verify(chain, x509.ExtKeyUsageClientAuth)
-	return expires
+	return expires.Sub(c.clock.now())
 }
 
 // HasExpired reports whether the certificate that a replica last presented has expired. For
@@ -18,5 +18,5 @@ func (c *Credentials) HasExpired(slot int) bool {
 	if slot == c.identity.Slot {
 		expires = &c.loaded.Load().expires
 	}
-	return expires != nil && time.Now().After(*expires)
+	return expires != nil && c.clock.now().After(*expires)
 }

@@ -19,23 +19,33 @@ type LogTime struct {
 	Age time.Duration `json:"age_ns"`
 }
 
-// adviseOnClocks records each member's clock skew, and adds advice about any clock that is wrong.
+// ClocksUndecided reports whether the clocks disagree, and too few agree to show which are wrong.
 //
 // Beside a bare quorum, the cluster time may follow the slowest clock. So it shows a clock to be wrong only if a quorum of clocks agree with it.
-func (o *Overview) adviseOnClocks(witness *Replica) {
-	var skewed []string
-	agreeing := 0
-	for slot, peer := range witness.Peers {
-		o.Members[slot].ClockSkew = peer.ClockSkew
-		switch skew := peer.ClockSkew; {
-		case skew == nil:
-		case skew.Abs() > MaxClockSkew:
-			skewed = append(skewed, fmt.Sprintf("replica %d is %s the cluster's time", slot, describeSkew(*skew)))
+func (r *Replica) ClocksUndecided() bool {
+	skewed, agreeing := false, 0
+	for _, peer := range r.Peers {
+		switch {
+		case peer.ClockSkew == nil:
+		case peer.ClockSkew.Abs() > MaxClockSkew:
+			skewed = true
 		case !peer.Standby:
 			agreeing++
 		}
 	}
-	if len(skewed) > 0 && agreeing < o.Quorum {
+	return skewed && agreeing < r.Quorum
+}
+
+// adviseOnClocks records each member's clock skew, and adds advice about any clock that is wrong.
+func (o *Overview) adviseOnClocks(witness *Replica) {
+	var skewed []string
+	for slot, peer := range witness.Peers {
+		o.Members[slot].ClockSkew = peer.ClockSkew
+		if skew := peer.ClockSkew; skew != nil && skew.Abs() > MaxClockSkew {
+			skewed = append(skewed, fmt.Sprintf("replica %d is %s the cluster's time", slot, describeSkew(*skew)))
+		}
+	}
+	if witness.ClocksUndecided() {
 		o.advise("The clocks disagree, and too few agree to show which are right: %s. Check the time service of every replica.", strings.Join(skewed, "; "))
 	} else {
 		for _, clock := range skewed {

@@ -1,13 +1,16 @@
-# A replica whose clock is past its certificate's expiry does not start, and refuses its peers
+# A replica whose clock is past its certificate's expiry does not start
 
-**Status: open.** Any cure would let expired keys in.
+**Status: open.** A running replica is cured, but any cure at the start would let expired keys in.
 
 **Found by** reading, after the fix for [a clock that has gone back](core-one-slow-clock-blocks-a-cold-start.md).
 
-**How it shows.** The replica exits at its start, with an error that gives both times and says to check the clock. A running one makes no new connections. It is one faulty member, and a cold start awaits it.
+**How it shows.** The replica exits at its start, with an error that gives both times and says to check the clock. It is one faulty member, and a cold start awaits it.
 With new certificates from `ledgerlog certs`, the clock must be five years ahead.
 
 **Cause.** Expiry is judged by the machine's clock.
+
+**What was tried.** Certificates now go by [the clock as a quorum corrects it](core-replica-with-a-slow-clock-says-ready-and-denies-all.md). So a replica whose clock jumps while it is in touch with a quorum goes on accepting clients and peers.
+That does not reach a new process, or one that has lost its connections: the readings come only over connections that it has verified.
 
 **Why no rule helps.** Compare two histories, in each of which the replica has been down, and its clock shows a date past the expiry.
 

@@ -6,8 +6,8 @@
 
 **Cause.** With only a quorum in touch after a restart, the agreed time is that of the slowest clock. That is a lower bound, but status treated it as the truth.
 
-**Fix.** Status blames a clock only if a quorum of clocks agree with the cluster's time. Otherwise it says that the clocks disagree, and by how much. The alert still goes by each replica's distance from the cluster's time, and now refers to status.
+**Fix.** Status blames a clock only if a quorum of clocks agree with the cluster's time. Otherwise it says that the clocks disagree, and by how much. The alerts follow the same rule, through `ledgerlog_clocks_undecided`: `LedgerlogClocksDisagree` then fires for the cluster, and `LedgerlogClockSkewed` for no replica.
 
-**Test.** `TestStatusBlamesNoRightClockBesideASlowOne`.
+**Test.** `TestStatusBlamesNoRightClockBesideASlowOne`, and "a slow clock in a bare quorum" in `deploy/alerts_test.yml`.
 
 **Cost.** None.
