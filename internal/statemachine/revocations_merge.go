@@ -1,9 +1,12 @@
 package statemachine
 
 import (
-	"cmp"
 	"maps"
+	"strings"
 )
+
+// tokenPartLength is how much each revocation adds to a name's token, which is the first word of its exemptions.
+const tokenPartLength = 10
 
 // Minus returns the revocations that another list does not have in just the same form.
 func (l Revocations) Minus(other Revocations) Revocations {
@@ -13,11 +16,24 @@ func (l Revocations) Minus(other Revocations) Revocations {
 	return shorter
 }
 
-// Then returns the list after some later revocations. A name in both lists gets the later exemptions, and the higher cutoff.
+// Then returns the list after some later revocations. A name in both lists gets the higher cutoff. It gets the
+// later exemptions too, unless the tokens show those to be the earlier.
 func (l Revocations) Then(later Revocations) (Revocations, error) {
 	byName := l.decode()
 	for name, r := range later.decode() {
-		byName[name] = revocation{max(r.cutoff, byName[name].cutoff), cmp.Or(r.exemptions, byName[name].exemptions)}
+		held := byName[name]
+		if r.exemptions == "" || held.hasReplaced(r) {
+			r.exemptions = held.exemptions
+		}
+		byName[name] = revocation{max(r.cutoff, held.cutoff), r.exemptions}
 	}
 	return encodeRevocations(byName)
+}
+
+// hasReplaced reports whether a revocation's token goes on after the last part of another's.
+func (r revocation) hasReplaced(other revocation) bool {
+	token, _, _ := strings.Cut(r.exemptions, " ")
+	otherToken, _, _ := strings.Cut(other.exemptions, " ")
+	_, added, _ := strings.Cut(token, otherToken[max(len(otherToken)-tokenPartLength, 0):])
+	return added != ""
 }
