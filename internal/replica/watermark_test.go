@@ -55,6 +55,21 @@ func TestAWipedMemberJoinsNoOtherLogThanItsWatermarks(t *testing.T) {
 	}
 }
 
+// The member takes part in a new log under a build that does not know of its watermark.
+// It then holds what the member in the test above holds, and hears the same.
+func TestAWipedMemberRejoinsALogThatItsWatermarkHasMissed(t *testing.T) {
+	knownbug.Open(t, "operator-stale-watermark-after-a-rollback-blocks-a-rebuild")
+	t.Parallel()
+	old := newRestartable(t)
+	watermarkLast(old)
+	restored := newRestartableAt(t, old.now)
+	restored.watermarks[4], restored.watermarksCannotVouch = old.watermarks[4], true
+	restored.start(4, memfs.New())
+	if member := restored.machines[4].replica; !restored.within(10*time.Second, member.Ready) {
+		t.Errorf("the member has the notice %q", member.Status().Notice)
+	}
+}
+
 // The drill dials the member before the member has found its own cluster.
 func TestADrillThatDialsAWipedMemberDoesNotTakeIt(t *testing.T) {
 	t.Parallel()

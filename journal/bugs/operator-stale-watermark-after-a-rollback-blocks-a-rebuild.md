@@ -1,0 +1,20 @@
+# A watermark that a rollback left behind blocks a later rebuild
+
+**Status: open.** Nothing is lost, and status gives the remedy.
+
+**Found by** an independent check of the operator's tools.
+
+**How it shows.** Upgrade, roll back to e27a0155, and restore or salvage with that build. If the new build is next started on a wiped directory, it reports "two branches of the log", and stays blank until its watermark is moved.
+One start of the new build on the intact directory renews the watermark.
+
+**Cause.** e27a0155 does not know of the default watermark, so that file still names the log from before the restore.
+
+**What was tried.** A blank replica followed another log's voters once its own polls had found that log, as it does for a founding. The test below then passed, and `TestAWipedMemberJoinsNoOtherLogThanItsWatermarks` failed: the member served a restore drill.
+[Such a member confirms payments that the live log lacks](operator-restore-drill-captures-a-wiped-replica.md), which is worse than a wait.
+
+**Why no rule helps.** e27a0155 writes only in the data directory, and the wipe erases that. So the machine has the same files as a live member whose addresses lead to a drill, restored by the same build from the same archive, and it hears the same messages.
+Ignoring the watermark until the upgrade is finalised has the same flaw, for every cluster that has yet to finalise.
+
+**What to do.** Delete the default watermarks when you roll back.
+
+**Test.** `TestAWipedMemberRejoinsALogThatItsWatermarkHasMissed` in `internal/replica` is expected to fail.
