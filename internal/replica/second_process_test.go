@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/health"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -75,6 +76,40 @@ func TestAReplacedMachineThatWasOnlyCutOffExits(t *testing.T) {
 			isolated[old] = false
 			c.expectExitUnheard(old)
 		})
+	}
+}
+
+// The successor is down, and the peers dial the old machine.
+func TestAnOldDiskGetsItsSlotBackUnlessTheSlotHasMovedToAnother(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		address  string // the old machine's own
+		replaced bool
+		want     error
+	}{{"old:1", true, vsr.ErrMoved}, {"logged:1", true, nil}, {"old:1", false, nil}} {
+		c := newRestartable(t)
+		c.mayExit = true
+		oldDisk, primary := c.disks[3].Clone(), c.primary()
+		next := primary.replica.machineState.Settings.Successor(1)
+		next.Directory = next.Directory.With(3, statemachine.Location{Site: "d", Peer: "logged:1"})
+		primary.after(0, func() { primary.replica.Configure(next, func(error) {}) })
+		c.pay(1)
+		if test.replaced {
+			c.start(3, memfs.New())
+		}
+		c.runFor(10 * time.Second)
+		c.start(3, oldDisk)
+		var file statemachine.Directory
+		for slot, site := range primary.replica.config.Sites {
+			file = file.With(vsr.Slot(slot), statemachine.Location{Site: site, Peer: test.address})
+		}
+		old := c.machines[3].replica
+		old.SetClusterFile(file)
+		c.runFor(10 * time.Second)
+		seated := primary.replica.state.Roster.Has(3, old.state.Incarnation)
+		if !errors.Is(old.Err(), test.want) || seated != (test.want == nil) {
+			t.Errorf("%+v: the old machine has the error %v, and is seated: %v", test, old.Err(), seated)
+		}
 	}
 }
 

@@ -31,10 +31,14 @@ func PresentOf(roster vsr.Roster, settings statemachine.Settings) Present {
 
 // onlyRemovals strikes the addresses from a directory, so that the new log's replicas go by their cluster files.
 // The old cluster may still be running at those addresses, as in a restore drill.
-func onlyRemovals(directory statemachine.Directory) (removals statemachine.Directory) {
-	for slot, location := range directory.Locations() {
-		if location.Removed {
-			removals = removals.With(vsr.Slot(slot), location)
+// A slot that the roster lacks keeps an entry, by which an interrupted removal can be finished.
+func onlyRemovals(present Present) (removals statemachine.Directory) {
+	for i, location := range present.Directory.Locations() {
+		switch slot := vsr.Slot(i); {
+		case location.Removed:
+			removals = removals.With(slot, location)
+		case location != statemachine.Location{} && !(present.Members | present.Standbys).Has(slot):
+			removals = removals.With(slot, statemachine.Unlocated)
 		}
 	}
 	return removals
@@ -52,7 +56,7 @@ func BeginLog(machine *statemachine.Machine, id vsr.LogID, view vsr.View, predec
 		forkedAt = state.Applied.Time
 	}
 	settings := state.Settings.Continuing(predecessor, forkedAt, rules)
-	settings.Directory, settings.Revoked, settings.Archive.URL = onlyRemovals(present.Directory), present.Revoked, present.ArchiveURL
+	settings.Directory, settings.Revoked, settings.Archive.URL = onlyRemovals(present), present.Revoked, present.ArchiveURL
 	if rules.RemembersArchives {
 		settings.Archive.RestoredFrom(present.SourceMark, predecessor.Position)
 	}

@@ -19,6 +19,10 @@ type Location struct {
 	Removed bool
 }
 
+// Unlocated stands for a slot that a new log has inherited, between the two steps of its removal or addition.
+// It has no addresses, and only shows that the cluster has had the slot.
+var Unlocated = Location{Site: "unlocated"}
+
 // Locations holds a location for each slot.
 type Locations [vsr.MaxSlots]Location
 

@@ -21,4 +21,4 @@ A first form also dropped echoes of the same process's previous incarnation. It 
 **Cost.** If a holder dies without closing its connections, its successor's beacons are ignored for up to one election timeout.
 
 **The choice of address is unchanged.** A peer that cannot reach a slot's logged address falls back on its cluster file, and stays with an old machine that answers there. That now ends when one of the two processes exits.
-Always returning to the logged address would be wrong after a move by SIGHUP, where the log has the old machine. This is argued, and not tested.
+Always returning to the logged address would be wrong after a move by SIGHUP, where the log has the old machine. So [the old machine itself gives way](core-replaced-machine-takes-its-slot-back.md).
