@@ -1,6 +1,6 @@
 # After a cold start of a bare quorum, one slow clock let an expired hold be posted
 
-**Status: fixed,** within the limits below.
+**Status: fixed.** The limits are below.
 
 **Found by** an independent check of wrong clocks.
 
