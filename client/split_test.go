@@ -62,3 +62,22 @@ func TestAHoldInDoubtSparesTheOtherCallsOfTheBatch(t *testing.T) {
 		w.must(<-results[1])
 	})
 }
+
+func TestMaxPendingStillHoldsAfterABatchWasSplit(t *testing.T) {
+	inWorld(t, []float64{1}, func(w *world) {
+		const limit = 2
+		c, results := w.client(client.Options{MaxPending: limit}), make(chan error, limit+1)
+		submit := func(mode apitest.Mode, count int) {
+			w.machines[0].Set(mode)
+			for range count {
+				c.SubmitAsync(time.Time{}, []client.Op{payment().Op()}, func(_ []client.Receipt, err error) { results <- err })
+			}
+		}
+		submit(apitest.OutOfSpace, limit)
+		for range limit {
+			w.wantFailure(<-results, client.ErrNoSpace)
+		}
+		submit(apitest.Hung, limit+1)
+		w.wantFailure(<-results, client.ErrRefused, client.ErrOverloaded)
+	})
+}
