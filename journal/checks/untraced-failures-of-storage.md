@@ -1,5 +1,7 @@
 # Leads in storage that had never been traced
 
+**Status: current.**
+
 One of these six was a bug that was still open.
 
 | Lead | Verdict |
