@@ -4,9 +4,11 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"io"
 	"net"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -55,6 +57,33 @@ func TestAClientBehindALoadBalancerOutlastsOneRefusedHandshake(t *testing.T) {
 	w.must(err)
 	defer c.Close()
 	if _, err := c.Transfer(t.Context(), payment()); err != nil {
+		t.Errorf("after %d dials: %v", dials.Load(), err)
+	}
+}
+
+// Every third connection goes to a dead replica, and the others to replicas of another log.
+func TestARejectionArrivesThroughALoadBalancerWithADeadReplica(t *testing.T) {
+	w := &world{T: t}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	w.must(err)
+	_, credentials := apitest.Certificates(t, "test")
+	server := api.New(api.Options{Credentials: credentials, Plaintext: true, Backend: &apitest.Replica{Log: apitest.NewLog(1)}})
+	go func() { _ = server.Serve(listener) }()
+	defer server.Close(t.Context())
+	var dials atomic.Int32
+	c, err := client.New(client.Options{
+		Addresses: []string{listener.Addr().String()}, FixedAddresses: true, LogID: strings.Repeat("ab", 16),
+		Dial: func(_ context.Context, address string) (net.Conn, error) {
+			if dials.Add(1)%3 == 0 {
+				near, far := net.Pipe()
+				return near, far.Close()
+			}
+			return net.Dial("tcp", address)
+		},
+	})
+	w.must(err)
+	defer c.Close()
+	if _, err := c.Transfer(t.Context(), payment()); !errors.Is(err, client.ErrWrongLog) || errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("after %d dials: %v", dials.Load(), err)
 	}
 }

@@ -3,6 +3,7 @@ package client_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
 )
@@ -17,11 +18,15 @@ func TestAReadThroughAnExpiredPositionIsNotEmpty(t *testing.T) {
 			_, err := c.Submit(w.Context(), ops)
 			w.must(err)
 			w.log.Expire(expired)
-			for _, query := range []client.LogQuery{{Through: 5}, {Through: 5, Account: ops[0].Debit}, {Through: 5, Follow: true}} {
-				err := c.ReadLog(w.Context(), query, func(client.LogPage) error { return nil })
+			for _, query := range []client.LogQuery{{Through: 5}, {Through: 5, Account: ops[0].Debit}} {
+				err := c.ReadLog(w.within(500*time.Millisecond), query, func(client.LogPage) error { return nil })
 				if got, ok := errors.AsType[*client.ExpiredError](err); !ok || got.Oldest != uint64(expired)+1 {
 					w.Errorf("with %d expired, %+v gives %v", expired, query, err)
 				}
+			}
+			err = c.ReadLog(w.Context(), client.LogQuery{Through: 5, Follow: true}, func(client.LogPage) error { return nil })
+			if _, ok := errors.AsType[*client.ExpiredError](err); !ok {
+				w.Errorf("with %d expired, a follower gets %v", expired, err)
 			}
 		})
 	}

@@ -18,6 +18,8 @@ type callTraits struct {
 type variant struct {
 	verb    pb.Verb // to send in place of the batch's own, unless it is zero
 	account ID      // the filter of a read of the log, unless it is zero
+	// linearizable says that a read of the log must reflect every earlier write, and so need not wait for a later one.
+	linearizable bool
 }
 
 func (b *batch) requestVerb() pb.Verb { return cmp.Or(b.variant.verb, b.verb) }

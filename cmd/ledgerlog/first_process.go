@@ -12,7 +12,11 @@ import (
 // The first process cannot die of a signal, so after a crash Go's runtime would make it exit with exitDeclined.
 func runInChild() int {
 	signals := make(chan os.Signal, 8)
+	nohup := signal.Ignored(syscall.SIGHUP)
 	signal.Notify(signals)
+	if nohup {
+		signal.Ignore(syscall.SIGHUP)
+	}
 	child := exec.Command("/proc/self/exe", os.Args[1:]...) //nolint:noctx // signals end the child
 	child.Args[0] = os.Args[0]
 	child.Stdin, child.Stdout, child.Stderr = os.Stdin, os.Stdout, os.Stderr

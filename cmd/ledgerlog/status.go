@@ -64,16 +64,17 @@ func (v *statusVerb) Run(ctx context.Context) error {
 }
 
 // judgeStop answers --safe-to-stop. Only a replica's own answer counts for that, so if the overview shows
-// members that were not asked, as behind a load balancer, all are asked again.
+// members that were not asked, as behind a load balancer, each is asked at its own address.
 func (v *statusVerb) judgeStop(ctx context.Context, o status.Overview) error {
 	all := v.target
 	all.Address = slices.Clone(v.Address)
 	for _, m := range o.Members {
-		if m.Counts && m.Address == "" && m.ClientAddress != "" && !slices.Contains(all.Address, m.ClientAddress) {
+		if m.Counts && m.ClientAddress != "" && !slices.Contains(all.Address, m.ClientAddress) {
 			all.Address = append(all.Address, m.ClientAddress)
 		}
 	}
-	if len(all.Address) > len(v.Address) {
+	unasked := slices.ContainsFunc(o.Members, func(m status.Member) bool { return m.Counts && m.Address == "" })
+	if unasked && len(all.Address) > len(v.Address) {
 		c, err := all.connect(pki.RoleRead)
 		if err != nil {
 			return err

@@ -75,7 +75,7 @@ func timeLeft(arrivedAt time.Time, timeout time.Duration) time.Duration {
 // refusal calls for. It never blocks.
 func (c unaryCall) answerPaced(err error, answer func()) {
 	if errors.Is(err, replica.ErrNotReady) {
-		c.server.redirect.noteRefusal(c.tenant.name)
+		c.server.redirect.refusals.Add(1)
 	}
 	if pause := c.tenant.refusalPause(err, timeLeft(c.arrivedAt, c.timeout)); pause > 0 {
 		time.AfterFunc(pause, func() { c.run(answer) })

@@ -3,6 +3,7 @@ package api_test
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -39,4 +40,22 @@ func TestAnOversizedStreamFrameIsAnsweredAsInvalid(t *testing.T) {
 	if answer.GetFailure().GetReason() != pb.Reason_REASON_INVALID {
 		t.Errorf("got %v", answer)
 	}
+}
+
+// curl drops the answer if the stream is reset while it is still sending.
+func TestAnOversizedBodyIsReadToItsEndOverHTTP2(t *testing.T) {
+	d := open(t, api.Options{})
+	body, sender := io.Pipe()
+	sent := make(chan error, 1)
+	go func() {
+		_, err := sender.Write(bytes.Repeat([]byte(" "), oversizedBytes))
+		sent <- errors.Join(err, sender.Close())
+	}()
+	response, err := d.h2(d.credentials("write")).Post("https://"+d.address+service+"Submit", "application/json", body)
+	d.must(err)
+	defer response.Body.Close()
+	if answer, err := io.ReadAll(response.Body); !bytes.Contains(answer, []byte("invalid_argument")) {
+		t.Errorf("got %s, %v", answer, err)
+	}
+	d.must(<-sent)
 }

@@ -130,6 +130,9 @@ func (s *Server) readPage(ctx context.Context, memory *reservation, q pageQuery)
 		switch expired, ok := errors.AsType[*storage.ExpiredError](err); {
 		case ok && q.from == 0 && expired.Oldest > next:
 			next = expired.Oldest
+			if !q.follow && next > end { // nothing is retained, and the reader has yet to learn where the log goes on
+				return logPage{next: next, atEnd: true, idle: true}, nil
+			}
 		default:
 			page.atEnd = !q.follow && page.next > end
 			return page, err

@@ -26,7 +26,7 @@ const (
 // clients by their certificates, and so spares health checkers and operators.
 type redirect struct {
 	refusals atomic.Int64 // of unary calls as not ready, since the recovery or the last redirect began
-	refused  sync.Map     // the set of the tenants that made those calls, by name
+	sentAway sync.Map     // the set of the tenants that have been asked to reconnect, by name
 	active   atomic.Bool
 	until    time.Time // only followRedirect uses it
 }
@@ -39,7 +39,7 @@ func (s *Server) followRedirect() {
 	}
 	if s.backend.Status().Role != status.Recovering {
 		r.refusals.Store(0)
-		r.refused.Clear()
+		r.sentAway.Clear()
 		r.until = time.Time{}
 	}
 	if r.refusals.Load() < redirectAfter {
@@ -51,15 +51,10 @@ func (s *Server) followRedirect() {
 	r.active.Store(true)
 	for conn, socket := range s.listHTTP2() {
 		if socket.admitted.Load() { // it uses the ledger, and is not just an operator's
+			r.sentAway.Store(socket.tenant, nil)
 			conn.Shutdown()
 		}
 	}
-}
-
-// noteRefusal counts a tenant's call that was refused as not ready.
-func (r *redirect) noteRefusal(tenant string) {
-	r.refused.LoadOrStore(tenant, nil)
-	r.refusals.Add(1)
 }
 
 // turnsAway reports whether to close a connection whose handshake has just ended.
@@ -67,8 +62,8 @@ func (r *redirect) turnsAway(c *clientConn) bool {
 	if !r.active.Load() || !c.offeredOnlyHTTP2 {
 		return false
 	}
-	_, refused := r.refused.Load(c.tenant)
-	return refused
+	_, sentAway := r.sentAway.Load(c.tenant)
+	return sentAway
 }
 
 // noteProtocols is a [tls.Config.GetConfigForClient]. Only gRPC libraries offer HTTP/2 without HTTP/1.1.

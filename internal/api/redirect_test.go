@@ -1,9 +1,11 @@
 package api_test
 
 import (
+	"context"
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
@@ -24,18 +26,28 @@ func TestAStockClientThatOnlyRetriesLeavesARecoveringReplica(t *testing.T) {
 	go ready.Serve(listener) //nolint:errcheck // it ends with Close
 	defer ready.Close(t.Context())
 
-	replicas := manual.NewBuilderWithScheme("replicas")
-	replicas.InitialState(resolver.State{Addresses: []resolver.Address{{Addr: d.address}, {Addr: listener.Addr().String()}}})
-	conn, err := grpc.NewClient("replicas:///ledgerlog", grpc.WithResolvers(replicas), grpc.WithTransportCredentials(credentials.NewTLS(d.credentials("write"))))
-	d.must(err)
-	defer conn.Close()
+	dial := func(role string) *grpc.ClientConn {
+		replicas := manual.NewBuilderWithScheme("replicas")
+		replicas.InitialState(resolver.State{Addresses: []resolver.Address{{Addr: d.address}, {Addr: listener.Addr().String()}}})
+		conn, err := grpc.NewClient("replicas:///ledgerlog", grpc.WithResolvers(replicas), grpc.WithTransportCredentials(credentials.NewTLS(d.credentials(role))))
+		d.must(err)
+		t.Cleanup(func() { conn.Close() })
+		return conn
+	}
+	conn, reader := dial("write"), dial("read")
+	read := func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		return reader.Invoke(ctx, service+"ReadLog", &pb.ReadLogRequest{From: 1}, new(pb.ReadLogResponse)) == nil
+	}
 	call := func() bool {
 		return conn.Invoke(t.Context(), service+"OpenAccount", &pb.OpenAccountRequest{Id: "a", Currency: "EUR"}, new(pb.OpenAccountResponse)) == nil
 	}
-	if call() {
+	if call() || read() {
 		t.Fatal("the first call must reach the replica that is recovering")
 	}
 	d.eventually("the client has moved", call)
+	d.eventually("the reader of the log has moved too", read)
 
 	if got := d.describeJSON(d.h2(d.credentials("read")), "GetBalance", `{"id": "a"}`); !strings.Contains(got, "NOT_READY") {
 		t.Errorf("meanwhile, a client of plain HTTP got %s", got)

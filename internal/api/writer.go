@@ -32,7 +32,7 @@ func writerName(name string) string {
 }
 
 // checkOps counts the operations of a write. It fails if one is malformed, or is one that the writer may not send.
-func checkOps(w *replica.Write) (count int, _ *pb.Failure) {
+func (s *Server) checkOps(w *replica.Write) (count int, _ *pb.Failure) {
 	var op ledger.Op
 	for rest := w.Ops; len(rest) > 0; count++ {
 		var err error
@@ -44,7 +44,7 @@ func checkOps(w *replica.Write) (count int, _ *pb.Failure) {
 		case op.Kind == ledger.Amend && !w.Writer.Admin:
 			return 0, failf(pb.Reason_REASON_DENIED, "an amendment needs a certificate with the admin role, and yours has the write role")
 		}
-		if err := op.CheckAccounts(); err != nil {
+		if err := op.CheckAccounts(); err != nil && s.backend.RefusesZeroAccounts() {
 			return 0, failf(pb.Reason_REASON_INVALID, "operation %d: %v", count, err)
 		}
 	}

@@ -11,3 +11,5 @@
 **Test.** `TestACrashOfAContainersFirstProcessIsNotReportedAsDeclined`. It is skipped where the kernel gives no PID namespace.
 
 **Cost.** One more process.
+
+**A gap in the first fix.** An independent check of the fix found that a hangup reached the child under `nohup` (`TestAContainersFirstProcessIgnoresAHangupUnderNohup`).

@@ -6,8 +6,10 @@
 
 **Cause.** After 256 refused calls, `redirect.screen` in `internal/api` fails every handshake that offers only HTTP/2, for 5 s. A health checker makes such handshakes.
 
-**Fix.** The port decides after the handshake, and turns away only the certificates whose calls it has refused. A checker with no certificate, or with its own, is spared, and so is an operator. A checker that shares a busy client's certificate cannot be told from that client, because gRPC sends nothing until the port has accepted it.
+**Fix.** The port decides after the handshake, and turns away only the certificates of the ledger's clients that it has asked to reconnect. A checker with no certificate, or with its own, is spared, and so is an operator. A checker that shares a busy client's certificate cannot be told from that client, because gRPC sends nothing until the port has accepted it.
 
 **Test.** `TestARecoveringReplicaPassesGRPCLivenessChecksWhileAClientCallsIt`.
 
 **Cost.** A client that is turned away first completes a TLS handshake.
+
+**A gap in the first fix.** An independent check of the fix found that readers of the log no longer left the replica, because only refused single calls marked a certificate. `TestAStockClientThatOnlyRetriesLeavesARecoveringReplica` now has such a reader.

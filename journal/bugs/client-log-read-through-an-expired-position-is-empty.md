@@ -11,3 +11,5 @@
 **Test.** `TestAReadThroughAnExpiredPositionIsNotEmpty`.
 
 **Cost.** A read with an end and no start fetches one more page.
+
+**A gap in the first fix.** An independent check of the fix found that the extra page waited a second if nothing was retained. A replica now answers that request at once, and the test has a deadline.

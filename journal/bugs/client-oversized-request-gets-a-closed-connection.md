@@ -11,3 +11,5 @@
 **Test.** `TestAnOversizedJSONBodyIsAnsweredAsInvalid` and `TestAnOversizedStreamFrameIsAnsweredAsInvalid`.
 
 **Cost.** After a malformed frame, the connection closes a second later.
+
+**A gap in the first fix.** An independent check of the fix found that curl lost the answer over HTTP/2, where the body was not discarded (`TestAnOversizedBodyIsReadToItsEndOverHTTP2`).

@@ -11,3 +11,5 @@
 **Test.** `TestAnAccountIDOfAllZerosIsInvalid`.
 
 **Cost.** Such an operation fails its whole batch, as any invalid one does. An earlier Go client may have put other calls in that batch. None of them commits.
+
+**A gap in the first fix.** An independent check of the fix found that the retry of a batch which an earlier build had committed got `INVALID` during an upgrade. The port now refuses the id only from cluster version 6 (`TestBeforeVersion6ABatchThatNamesTheZeroAccountGetsItsReceipts`). After that, or with the new Go client, such a batch's operations must be looked up.

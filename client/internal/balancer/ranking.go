@@ -43,7 +43,8 @@ type replica struct {
 	turnedAway       int            // the same for quick failures, as from a replica that sheds load
 	dialled          bool           // at least once
 	failures         int            // dials in a row that have failed, for the back-off
-	rejections       int            // dials in a row after which rejectsClient held
+	rejections       int            // dials that were rejected since a replica last accepted the client here
+	rejection        error          // the latest of those
 	heldSince        timing.Instant // since when the circuit breaker has held back every dial, or zero
 
 	slot      uint32 // as the replica last reported it
