@@ -11,14 +11,19 @@ type Hole struct {
 	Disk  DiskID // the id that the disk lost with its history
 }
 
-// mendableHole returns a disk's hole, unless the disk is an old image too, or no longer knows its log.
-func (r *Replica) mendableHole(disk Disk) Hole {
-	mark := disk.Watermark
-	wentBack := mark != nil && mark.Log == r.logID && (mark.View > disk.View || mark.Stored.Beats(disk.Hole.Ended))
-	if wentBack || !r.log.founded() {
-		return Hole{}
+// rememberHole keeps a disk's hole, unless the disk is an old image too, or nothing names its log.
+// If the hole has taken the founding, the watermark may still name the log.
+func (r *Replica) rememberHole(disk Disk) {
+	log, mark := r.logID, disk.Watermark
+	if log == (LogID{}) && mark != nil && mark.Stored.Index > 0 {
+		log = mark.Log
+	} else if !r.log.founded() {
+		return
 	}
-	return disk.Hole
+	wentBack := mark != nil && mark.Log == log && (mark.View > disk.View || mark.Stored.Beats(disk.Hole.Ended))
+	if disk.Hole != (Hole{}) && !wentBack {
+		r.hole, r.logID = disk.Hole, log
+	}
 }
 
 // mendLog acts on a poll that has found no primary. The copy waits a little, because a cold start may not need this disk.

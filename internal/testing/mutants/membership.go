@@ -48,9 +48,10 @@ func init() {
 
 		// When a change is allowed.
 		{name: "removal-does-not-wait", patches: []patch{{"vsr/change.go", `if uninformed != 0 {`, `if false {`}}},
-		{name: "removal-skips-standbys", patches: []patch{{"vsr/change.go", `r.checkRemoval(roster.Slots() &^ c.Remove)`, `r.checkRemoval(roster.Members)`}}},
+		{name: "removal-skips-standbys", patches: []patch{{"vsr/change.go", `r.checkRemoval(roster.Slots()&^c.Remove,`, `r.checkRemoval(roster.Members,`}}},
 		{name: "removal-trusts-a-copy", patches: []patch{
 			{"vsr/change.go", informed, `return max(ack.durable, r.lead.followers[slot].durable) < r.log.committed.RosterAt.Index`},
+			{"vsr/change.go", `uninformed |= remaining &^ answering`, ``}, // this rule also demands a voter
 		}},
 		{name: "grows-without-watermarks", patches: []patch{{"vsr/change.go", `unvouched != 0 && !c.AllowUnvouched {`, `unvouched != 0 && false {`}}},
 		{name: "retried-change-acts-twice", patches: []patch{{"vsr/change.go", `case c.Epoch != roster.Epoch:`, `case false:`}}},

@@ -11,10 +11,14 @@ import (
 
 // corruptInLogs flips one bit of a write in the logs of some stopped machines.
 func (s *script) corruptInLogs(write string, machines []*machine) {
+	s.corruptBytesInLogs(s.writes[write].ID[:], machines)
+}
+
+func (s *script) corruptBytesInLogs(target []byte, machines []*machine) {
 	for _, m := range machines {
 		for _, block := range blocksOf(m.disk.fs) {
 			content, _ := vfs.ReadFile(m.disk.fs, block.file)
-			if at := bytes.Index(content, s.writes[write].ID[:]); at >= 0 && path.Dir(block.file) == "wal" {
+			if at := bytes.Index(content, target); at >= 0 && path.Dir(block.file) == "wal" {
 				content[at] ^= 1
 				must(vfs.WriteFileAtomic(m.disk.fs, block.file, content))
 			}
@@ -32,6 +36,14 @@ func TestAColdStartMendsCorruptLogsFromAWholeOne(t *testing.T) {
 		s.corruptInLogs("w", s.machines[:corrupt])
 		s.playLines("start all", "await reached disk has lost a part of its log", "expect commit")
 	}
+}
+
+func TestAColdStartMendsLogsThatHaveLostTheirFounding(t *testing.T) {
+	t.Parallel()
+	s := &script{t: t}
+	s.playLines("cluster 5 watermarks", "write w at 0", "write x at 0", "await vouched all", "wait 2", "kill all")
+	s.corruptBytesInLogs(s.oracle.committed.Roster.Log[:], s.machines[:3])
+	s.playLines("start all", "await reached disk has lost a part of its log", "expect commit")
 }
 
 // The whole logs have the damaged entry, but only the corrupt logs have the writes after it.
