@@ -21,8 +21,9 @@ const (
 // lostBranches plays each way of returning once, and returns a record of each. It ends early if the cluster gets stuck.
 func (c *cluster) lostBranches() (records []*Record) {
 	defer func(first *load) { c.load = first }(c.load)
+	versions := []VersionSpell{{c.Versions[len(c.Versions)-1].Version, 0, never}}
 	for _, way := range []string{toAPrimary, besideABlank, inAPowerCut} {
-		records = append(records, &Record{Began: time.Now(), Retention: c.retainAge})
+		records = append(records, &Record{Began: time.Now(), Retention: c.retainAge, Versions: versions})
 		if !c.lostBranch(records[len(records)-1], way) {
 			break
 		}

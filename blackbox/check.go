@@ -143,7 +143,7 @@ func (k *checker) checkRights(c *Call) {
 		}
 	case revoked:
 		k.tested["revoked"]++
-		if logged || c.Answer == answered {
+		if logged || c.Answer == answered || c.expired() || c.Oldest != 0 { // only a replica that serves a read says what has expired
 			k.failAt(c.End, "revoked", "a revoked certificate has read or written: %+v", *c)
 		}
 	}
@@ -339,11 +339,17 @@ func (k *checker) checkBatches() {
 }
 
 // checkTimes checks that the log's time never goes back, and that each write is dated between its first attempt and its receipt.
+// A record without a receipt, such as an expiry, is dated before any client knew of its position.
 func (k *checker) checkTimes() {
 	const tolerance = 100 * time.Millisecond
 	for i, e := range k.log {
 		if i > 0 && e.Time < k.log[i-1].Time {
 			k.fail("time", "%+v is dated before %+v", e, k.log[i-1])
+		}
+		if known := k.knownSince(e.Position); known != never {
+			if lead := time.Unix(0, e.Time).Sub(k.latestTimeOfDay(known)); lead > tolerance {
+				k.failAt(known, "time", "%+v is dated %v after a client knew of its position", e, lead)
+			}
 		}
 		if w := k.writes[e.Op.ID]; w != nil && w.doubtful != nil {
 			k.tested["time"]++

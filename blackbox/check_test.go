@@ -183,6 +183,19 @@ func plants() []plant {
 		{"time", func(r *Record) { r.Began = r.Began.Add(second / 5) }},
 		{"time", func(r *Record) { r.Began, r.Steps = r.Began.Add(2*second), []Step{{-1, -second}} }},
 		{"served", func(r *Record) { amongManyServed(r, Call{Answer: unknown}) }},
+		{"served", func(r *Record) { amongManyServed(r, Call{Answer: unknown, Deadline: second}) }},
+		{"served", func(r *Record) {
+			r.Calls = append(r.Calls, Call{Kind: balance, Answer: unknown, Start: second, End: second})
+		}},
+		{"served", func(r *Record) {
+			amongManyServed(r, Call{Via: viaGRPC + "3", Answer: refused, Error: pb.Reason_REASON_NOT_READY.String()})
+		}},
+		{"time", func(r *Record) { // the write has no receipt
+			r.Calls[3].Answer = unknown
+			r.Calls = append(r.Calls, Call{Kind: tailed, Answer: answered, Position: 4, Start: 3 * second, End: 3 * second})
+			everyLog(r, func(l []Entry) []Entry { l[3].Time += int64(second / 2); return l })
+		}},
+		{"revoked", func(r *Record) { r.Calls[13].Answer, r.Calls[13].Error = unknown, idExpired }},
 		{"served", func(r *Record) { amongManyServed(r, Call{Answer: refused, Error: pb.Reason_REASON_NOT_READY.String()}) }},
 		{"time", func(r *Record) { r.Began, r.Steps = r.Began.Add(-2*second), []Step{{-1, second}} }},
 		{"time", func(r *Record) { r.Began, r.Steps = r.Began.Add(-second), []Step{{3 * second, second}} }},
@@ -346,8 +359,9 @@ func amongManyServed(r *Record, failed Call) {
 	r.Calls = append(append(r.Calls, failed), slices.Repeat([]Call{retry}, 100)...)
 }
 
-func TestAReplicaMaySendItsClientsToOneThatServes(t *testing.T) {
+func TestAnExcusedReplicaMaySendItsClientsToOneThatServes(t *testing.T) {
 	r := sound()
+	r.Notes[3].Text = "[1 3]"
 	amongManyServed(r, Call{Via: viaGRPC + "3", Answer: refused, Error: pb.Reason_REASON_NOT_READY.String()})
 	if v := check(r); len(v.violations) > 0 {
 		t.Error(v.violations)

@@ -8,7 +8,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
+
+	"github.com/ledgerlog/ledgerlog/blackbox/pb"
 )
 
 // This file has the callers that have no right to write. Each of their writes must fail, and commit nothing.
@@ -46,8 +49,34 @@ func (c *cluster) leak(addresses []string) []endpoint {
 	if !worked {
 		must(errors.New("the certificate `leaked` did not work even before it was revoked"))
 	}
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	var tails sync.WaitGroup
+	for _, at := range c.all() {
+		if stream, err := leaked[at].grpc.Tail(ctx, &pb.TailRequest{From: c.highest.Load(), Understands: c.understands(viaGRPC)}); err == nil {
+			tails.Go(func() { c.followUntilRevoked(ctx, stream, at) })
+		}
+	}
 	run(c.binary(0), "certs", "--config", c.config(), "revoke", "leaked")
+	c.mark(afterRevocation)
+	defer time.AfterFunc(promptLimit, cancel).Stop()
+	tails.Wait()
 	return leaked
+}
+
+// afterRevocation names the account that is opened once `certs revoke` has ended.
+const afterRevocation = "rev"
+
+// followUntilRevoked requires that a revocation ends a tail which was open before it, and that the tail gets no later write.
+func (c *cluster) followUntilRevoked(ctx context.Context, stream pb.LedgerService_TailClient, at int) {
+	isLater := func(r *pb.Record) bool { return entryOf(r).Op.ID == c.run+afterRevocation }
+	for {
+		resp, err := stream.Recv()
+		if readsOn := slices.ContainsFunc(resp.GetRecords(), isLater); err != nil || readsOn {
+			c.observe("revoked", false, readsOn || ctx.Err() != nil, "a tail at replica %d outlasted the revocation of its certificate: %v", at, err)
+			return
+		}
+	}
 }
 
 var intrusions = []string{viaGRPC, viaWeb, viaJSON, viaUpgrade}

@@ -75,7 +75,7 @@ func (k *checker) checkNotes() {
 		case cramped:
 			k.checkCramped(note.At, end)
 		case calm:
-			k.checkCalm(note.At, end)
+			k.checkCalm(note.At, end, strings.Fields(strings.Trim(note.Text, "[]")))
 		}
 	}
 }
@@ -163,33 +163,37 @@ func (k *checker) checkCramped(begin, end time.Duration) {
 	}
 }
 
-// checkCalm checks that every write without a deadline is served. A replica may send its clients to the others,
-// if some replica serves throughout the spell.
-func (k *checker) checkCalm(begin, end time.Duration) {
+// ampleDeadline is the shortest deadline that is promised to suffice.
+const ampleDeadline = time.Second
+
+// checkCalm checks that every write and read of a balance is served, unless its deadline is too short. The excused
+// replicas may send their clients to the others, if some replica serves throughout the spell.
+func (k *checker) checkCalm(begin, end time.Duration, excused []string) {
 	k.tested["served"]++
 	failures, serves, redirects := map[string]int{}, map[string]bool{}, map[string]bool{}
 	var offered int
 	for _, c := range k.within(begin, end) {
-		if c.Kind != write || c.Deadline != 0 || c.expired() {
+		hurried := c.Deadline != 0 && c.Deadline < ampleDeadline
+		if c.Kind != write && c.Kind != balance || hurried || c.expired() {
 			continue
 		}
 		offered++
 		switch replica := strings.TrimLeftFunc(c.Via, func(r rune) bool { return !unicode.IsDigit(r) }); {
-		case c.Error == pb.Reason_REASON_NOT_READY.String():
+		case c.Error == pb.Reason_REASON_NOT_READY.String() && slices.Contains(excused, replica):
 			redirects[replica] = true
 		case c.Answer != answered:
 			failures[c.Via+": "+cmp.Or(c.Error, c.Answer)]++
-		case c.Via != viaCommands: // which chooses its own replica
+		case c.Kind == write && c.Via != viaCommands: // which chooses its own replica
 			serves[replica] = true
 		}
 	}
-	k.tested["writes that had to be served"] += offered
+	k.tested["calls that had to be served"] += offered
 	if len(failures) > 0 {
-		k.failAt(begin, "served", "of %d writes, these failed: %v", offered, failures)
+		k.failAt(begin, "served", "of %d calls, these failed: %v", offered, failures)
 	}
 	maps.DeleteFunc(serves, func(replica string, _ bool) bool { return redirects[replica] })
 	if len(serves) == 0 {
-		k.failAt(begin, "served", "%d writes were offered, and no replica served throughout", offered)
+		k.failAt(begin, "served", "%d calls were offered, and no replica served throughout", offered)
 	}
 }
 

@@ -259,6 +259,7 @@ func (c *cluster) found() {
 	c.start(c.all()...)
 	run(c.binary(0), "init", "--config", c.config())
 	c.founded = foundingVersion(endpoints[c.members[0]])
+	record.Versions = []VersionSpell{{int(c.founded), 0, never}}
 	if c.founded < lastingIDsVersion {
 		record.KeepsIDs = never
 	}

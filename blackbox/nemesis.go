@@ -338,10 +338,13 @@ func (c *cluster) spendSpares(hoped int, limit time.Duration, suspects []int) {
 }
 
 // expectCalm allows five seconds, and then expects every write to be served, except at the slow replicas.
-func (c *cluster) expectCalm(slow ...int) {
+func (c *cluster) expectCalm(slow ...int) { c.expectCalmExcusing(nil, slow...) }
+
+// expectCalmExcusing also lets some replicas send their clients to the others.
+func (c *cluster) expectCalmExcusing(excused []int, slow ...int) {
 	c.use(c.others(slow...)...)
 	time.Sleep(*grace)
-	c.note(calm, "")
+	c.note(calm, "%v", excused)
 	time.Sleep(2 * time.Second)
 	c.endCalm()
 }

@@ -20,9 +20,10 @@ func (k *checker) checkPayments() {
 	b, log := books.New(), k.log
 	b.Partial = k.Shared
 	var cuts []Cut
+	versionAt := k.versionsByPosition()
 	replayTo := func(position uint64) {
 		for ; len(log) > 0 && log[0].Position <= position; log = log[1:] {
-			if r := k.enter(b, log[0]); r.Kind == books.Cut && r.Outcome == books.Applied {
+			if r := k.enter(b, log[0], versionAt(log[0].Position)); r.Kind == books.Cut && r.Outcome == books.Applied {
 				cuts = append(cuts, Cut{Position: r.Position, Own: hashOf(b.Contents())})
 			}
 		}
@@ -43,8 +44,35 @@ func (k *checker) checkPayments() {
 	k.checkOpenHoldsKeepTheirIDs(b)
 }
 
-func (k *checker) enter(b *books.Books, e Entry) *books.Record {
-	r, terms := e.booked(), books.Terms{Admin: e.Writer == adminName, MaxAccounts: books.Unknown} // that limit has a rule of its own
+// versionsByPosition returns a function that gives the cluster version at a position, or zero if an upgrade leaves that in doubt.
+func (k *checker) versionsByPosition() func(uint64) int {
+	var firsts, lasts []uint64
+	for _, spell := range k.Versions {
+		first, last := uint64(math.MaxUint64), uint64(math.MaxUint64)
+		sentSince := func(e Entry) bool {
+			w := k.writes[e.Op.ID]
+			return spell.From == 0 || w != nil && w.sent >= spell.From
+		}
+		if i := slices.IndexFunc(k.log, sentSince); i >= 0 {
+			first = k.log[i].Position
+		}
+		if spell.Until != never {
+			last = k.known(spell.Until)
+		}
+		firsts, lasts = append(firsts, first), append(lasts, last)
+	}
+	return func(position uint64) int {
+		for i, spell := range k.Versions {
+			if firsts[i] <= position && position <= lasts[i] {
+				return spell.Version
+			}
+		}
+		return 0
+	}
+}
+
+func (k *checker) enter(b *books.Books, e Entry, version int) *books.Record {
+	r, terms := e.booked(), books.Terms{Admin: e.Writer == adminName, Version: version, MaxAccounts: books.Unknown} // that limit has a rule of its own
 	if k.Retention > 0 {
 		terms.Oldest = k.log[sort.Search(len(k.log)-1, func(i int) bool { return k.log[i].Time > e.Time-int64(k.Retention) })].Position
 	}

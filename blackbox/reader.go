@@ -22,17 +22,18 @@ type reader struct {
 	span         *span // since the latest cut, if this reader serves the auditor
 }
 
-// readOn reads up to last within one period. A log with an archive has any length, so it gets further periods until one brings nothing.
-func (l *load) readOn(r *reader, last uint64, period time.Duration) error {
-	for {
-		ctx, cancel := context.WithTimeout(context.Background(), period)
-		from := r.next
-		err := l.read(ctx, r, last)
-		cancel()
-		if r.next > last || r.next == from || !l.Archived {
-			return err
-		}
+// archivedRecordTime is what a final read may take for each record of an archived log.
+// Seven readers on busy processors each took about a third of this.
+const archivedRecordTime = time.Millisecond
+
+// readOn reads up to last within a limit. A log with an archive has any length, so the limit then grows with the records to read.
+func (l *load) readOn(r *reader, last uint64, limit time.Duration) error {
+	if l.Archived && r.next <= last {
+		limit = max(limit, time.Duration(last-r.next)*archivedRecordTime)
 	}
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
+	defer cancel()
+	return l.read(ctx, r, last)
 }
 
 // read goes on up to last. A replica's final log, and the slower reader of pages, begin again where a replica says that its history does.

@@ -33,8 +33,15 @@ type Record struct {
 	Exits        []Exit
 	Observations []Observation
 	Steps        []Step
+	Versions     []VersionSpell
 
 	mu sync.Mutex
+}
+
+// A VersionSpell is a time throughout which the cluster's version is known.
+type VersionSpell struct {
+	Version     int
+	From, Until time.Duration
 }
 
 // An Op is a transfer, or with no Debit the opening of account ID with Amount as its overdraft.

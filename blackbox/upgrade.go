@@ -61,7 +61,9 @@ func (c *cluster) upgrade() {
 	}
 	retained := c.now()
 	for s := c.endpoints[c.primary].standing(); s.ClusterVersion < s.Build.Newest; s = c.endpoints[c.primary].standing() {
+		c.Versions[len(c.Versions)-1].Until = c.now()
 		c.finalize(s.ClusterVersion + 1)
+		c.Versions = append(c.Versions, VersionSpell{int(s.ClusterVersion) + 1, c.now(), never})
 	}
 	if c.founded < lastingIDsVersion {
 		c.KeepsIDs = c.now()

@@ -170,6 +170,8 @@ type Retention struct {
 type Meta struct {
 	Shape    Shape `json:"shape"`
 	Replicas int   `json:"replicas"`
+	// ClusterVersion is the version whose rules the log follows. Zero allows the results of any version.
+	ClusterVersion int `json:"cluster_version,omitempty"`
 	// Members are the replicas that were members at the start. Zero means all of them.
 	Members Slots `json:"members,omitempty"`
 	// Preloaded operations were in the log from the start, number n at position n+1.

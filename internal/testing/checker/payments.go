@@ -72,7 +72,7 @@ var kinds = [...]struct {
 func (m *paymentModel) enter(position uint64, s step) error {
 	m.checkHoldsBefore(position)
 	r := m.record(position, s.held)
-	terms := books.Terms{Admin: m.script.Shape.Pace.Admin}
+	terms := books.Terms{Admin: m.script.Shape.Pace.Admin, Version: m.meta.ClusterVersion}
 	if r.Outcome == books.UnknownHold {
 		if end := m.books.Hold(r.Hold).End; m.mayHaveExpired(end, moment{position, r.Time, m.firstSeen(position)}) {
 			terms.Oldest = end + 1
