@@ -6,9 +6,19 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 func TestAStatementMayBeginInTheQuietSpellAfterPrunedHistory(t *testing.T) {
+	checkStatementAfterPruning(t, true)
+}
+
+func TestAStatementMayBeginInTheQuietSpellAfterAnEarlierReleasesPruning(t *testing.T) {
+	knownbug.Open(t, "archive-statement-just-after-pruned-history-is-expired")
+	checkStatementAfterPruning(t, false)
+}
+
+func checkStatementAfterPruning(t *testing.T, gapHasTime bool) {
 	f := newArchivedFixture(t, 1)
 	f.grow(150)
 	f.list(1 << 30)
@@ -17,7 +27,11 @@ func TestAStatementMayBeginInTheQuietSpellAfterPrunedHistory(t *testing.T) {
 		pruned++
 	}
 	f.lose(f.uploaded[:pruned]...)
-	f.must(f.reader.Archive.RecordGap(t.Context(), archive.Gap{Range: archive.Range{First: 1, Last: f.first - 1}, LastTime: f.records[f.first-2].Time}))
+	gap := archive.Gap{Range: archive.Range{First: 1, Last: f.first - 1}}
+	if gapHasTime {
+		gap.LastTime = f.records[f.first-2].Time
+	}
+	f.must(f.reader.Archive.RecordGap(t.Context(), gap))
 	f.listArchive(1<<30, 0)
 
 	lastPruned, firstKept := f.records[f.first-2].Time, f.records[f.first-1].Time

@@ -147,6 +147,9 @@ func checkMigrated(t *testing.T, disk vfs.FS, files fstest.MapFS, name string) {
 	machine, err := statemachine.Open(disk, newOptions(0).Machine)
 	must(t, err)
 	defer machine.Close()
+	if began := machine.State().Applied.Time; got.ForkedAt >= began {
+		t.Errorf("the log forks at the time %d, which is not before its own entry at %d", got.ForkedAt, began)
+	}
 	for !machine.Indexed() {
 		must(t, machine.Compact())
 	}

@@ -86,3 +86,21 @@ func TestAClientWhoseClockIsBehindByMoreThanRetentionCommits(t *testing.T) {
 		t.Errorf("the new transfer is %v", got.Outcome)
 	}
 }
+
+func TestAForgottenUUIDv7FromAFastClockDoesNotLookAbsent(t *testing.T) {
+	knownbug.Open(t, "storage-forgotten-id-from-a-fast-clock-looks-absent")
+	l := newDatedLog(t, 6, Settings{RetainAge: MinRetainIDs, RetainIDs: MinRetainIDs})
+	early := transfer(1, 0, 1)
+	early.ID = datedID(l.rng, l.head.Time+int64(time.Hour))
+	paid := l.submit(early)
+	l.checkpointAfter(0)
+	l.wait(30 * time.Minute)
+	l.submit(l.transfers(1)...)
+	l.checkpointAfter(MinRetainIDs - 20*time.Minute)
+	l.thinAll()
+	records, _, err := l.Lookup([]ledger.ID{early.ID})
+	check(t, err)
+	if records[0] == nil && !must(l.Forgotten()).MayInclude(early.ID, 0) {
+		t.Errorf("the payment at position %d looks absent", paid.Position)
+	}
+}

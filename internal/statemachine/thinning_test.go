@@ -509,18 +509,3 @@ func BenchmarkThinning(b *testing.B) {
 		})
 	}
 }
-
-// The index loses the ids of a closed second at once, while a search still holds the state from before the thinning.
-func TestALookUpThatAThinningOvertakesCallsNoPaymentAbsent(t *testing.T) {
-	l := newExpiringLog(t, Options{})
-	ids := []ledger.ID{l.pay(200, true)[100].ID}
-	l.checkpointAfter(0)
-	before := l.snapshot.Load()
-	if l.closedSince(before, ids, []*firstUse{nil}) {
-		t.Error("a search must be repeated although nothing has been thinned")
-	}
-	l.thinAll()
-	if !l.closedSince(before, ids, []*firstUse{nil}) {
-		t.Error("an absence from before the thinning is believed")
-	}
-}

@@ -20,6 +20,6 @@ No fix is possible: a change just before the target and one just after it can le
 
 The chain is now found by content. Two logs that hold a segment with the same hash share all history through that segment, so the first upload links to the log that has the latest such segment.
 
-**Test.** `TestAChangeOfSettingsInAnOutageIsRestoredBeforeVersion6` is expected to fail. `TestOldHistoryIsFoundPastALogThatWasNeverArchivedBeforeVersion6` shows the fix of the chain.
+**Test.** `TestAChangeOfSettingsInAnOutageIsRestoredBeforeVersion6` is expected to fail. So is `TestARestoreGivesExactlyTheStateAtItsPointBeforeVersion6`, in which a restored log calls an unused id expired that its old log would still have run. `TestOldHistoryIsFoundPastALogThatWasNeverArchivedBeforeVersion6` shows the fix of the chain.
 
 **Cost.** None.

@@ -16,4 +16,4 @@ In the first it must accept: `status` and `init` need no quorum, and a client ma
 
 **What to do.** After a replica's key has leaked, also replace the authority. That changes every party's `ca.crt`.
 
-**Test.** `TestAClientThatReachesOnlyARevokedReplicaRefusesIt` and `TestABlankReplicaThatReachesNoPeerRefusesARevokedClient` are expected to fail.
+**Test.** `TestAClientThatReachesOnlyARevokedReplicaRefusesIt` and `TestABlankReplicaThatReachesNoPeerRefusesARevokedClient` are expected to fail. So is `TestAForgedListIsOutvotedWithoutAnOpenConnection`, whose cases passed at 8930a7f8.

@@ -8,6 +8,6 @@
 
 **Fix.** A look-up with more candidates than one search holds in memory reads neighbouring records together. Smaller look-ups read as before, which leaves the other seeds as they were.
 
-**Test.** Only the seed, which fails without the fix. There is no directed test.
+**Test.** `TestALargeLookUpReadsNeighbouringRecordsTogether` counts the reads of segments for 1,056 ids: 2,180 without the fix, and 356 with it.
 
 **Cost.** None.

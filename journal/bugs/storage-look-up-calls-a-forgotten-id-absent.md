@@ -24,4 +24,4 @@ This changes no outcome in the log, so it holds at every cluster version. The ar
 **Cost.** In a cluster that has forgotten ids, a look-up needs `after` to learn that an id other than a recent UUIDv7 has not run.
 
 **A fault of the first fix.** If the first id was forgotten during a search, the answer said "id expired" as of a position at which nothing had expired. Seed 889 showed that at d0511150.
-Such a search is now repeated, and the seed passes. Only the simulator's seeds test this race.
+Such a search is now repeated, and the seed passes. `TestNoIDIsCalledExpiredAsOfAPositionBeforeAnyWasForgotten` fails without either repetition.

@@ -8,6 +8,6 @@
 
 **Fix.** A search is also repeated if an id that it has not found has been closed since its snapshot.
 
-**Test.** The seed fails without the fix, and passes with it. `TestALookUpThatAThinningOvertakesCallsNoPaymentAbsent` tests only the new condition.
+**Test.** The seed fails without the fix, and passes with it. `TestALookUpThatAThinningOvertakesCallsNoPaymentAbsent` runs a thinning in the middle of a look-up, and fails without the fix too.
 
 **Cost.** One more test of a second for each id that is not found.

@@ -12,7 +12,10 @@ import (
 
 // branches returns two copies of a log that share a bucket and two positions. The second has archived 40 more.
 func branches(t *testing.T) (live, other *fixture) {
-	live, other = newFixture(t, 1024), newFixture(t, 1024)
+	return diverge(newFixture(t, 1024), newFixture(t, 1024))
+}
+
+func diverge(live, other *fixture) (_, _ *fixture) {
 	other.bucket = live.bucket
 	live.backUp()
 	other.backUp()
@@ -63,6 +66,16 @@ func TestASkipDoesNotAdoptAnotherBranch(t *testing.T) {
 
 func TestASkipDuringAnOutageDoesNotAdoptAnotherBranch(t *testing.T) {
 	live, _ := branches(t)
+	checkSkipDuringAnOutage(t, live)
+}
+
+func TestASkipDuringAnOutageDoesNotAdoptAnotherBranchBeforeVersion6(t *testing.T) {
+	knownbug.Open(t, "archive-of-version-5-adopts-a-copys-uploads-after-a-skip")
+	live, _ := diverge(newFixtureAt(t, beforeTimelines), newFixtureAt(t, beforeTimelines))
+	checkSkipDuringAnOutage(t, live)
+}
+
+func checkSkipDuringAnOutage(t *testing.T, live *fixture) {
 	live.pay(50)
 	live.skipAll()
 	if err := live.catchUp(); err == nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // A receiptsRace is a wiped replica whose copy is limited to a multiple of the log's rate. The ids are random
@@ -83,13 +84,22 @@ func TestARebuildEndsAlthoughManySegmentsAreRetained(t *testing.T) {
 // The peers hold 14 MB when this rebuild ends, so they need over 20 MB to take writes. The receiver stages a minute of log.
 // It can execute that on its disk only if its checkpoints are confirmed, and free space, while it is still far behind.
 func TestASlowRebuildNeedsNoMoreDiskThanItsPeers(t *testing.T) {
+	checkSlowRebuildFits(t, 18*mebibyte, mebibyte)
+}
+
+func TestASlowRebuildNeverRunsOutOfSpaceWithTheSimulatorsUsualMargin(t *testing.T) {
+	knownbug.Open(t, "storage-catching-up-can-overrun-the-space-margin")
+	checkSlowRebuildFits(t, 17*mebibyte, spaceMarginBytes)
+}
+
+func checkSlowRebuildFits(t *testing.T, diskBytes, marginBytes int64) {
 	t.Parallel()
 	c := newReceiptsRace(t, 1.6, 3000, 30*time.Second,
 		statemachine.Settings{SegmentBytes: 64 << 10, CheckpointBytes: 256 << 10, ChunkBytes: 16 << 10, RetainAge: 15 * time.Second})
 	c.kill(c.wiped, killed)
-	c.plan.replica.Rebuild.StageMemoryBytes, c.plan.replica.SpaceMarginBytes = 64<<10, mebibyte
+	c.plan.replica.Rebuild.StageMemoryBytes, c.plan.replica.SpaceMarginBytes = 64<<10, marginBytes
 	c.everFinite = true
-	c.wiped.disk.fs.SetCapacity(18 * mebibyte)
+	c.wiped.disk.fs.SetCapacity(diskBytes)
 	c.start(c.wiped, 0)
 	if !c.payUntil(100*time.Second, func() bool { return c.seated(c.wiped.slot) }) {
 		s := c.wiped.process.replica.Status()
