@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"text/tabwriter"
 	"time"
 
@@ -81,11 +82,49 @@ func (v *statusVerb) judgeStop(ctx context.Context, o status.Overview) error {
 		}
 		defer c.Close()
 		o = fetchOverview(ctx, c, v.Timeout)
-		if ctx.Err() != nil {
-			return errInterrupted
+	}
+	if slices.ContainsFunc(o.Members, func(m status.Member) bool { return m.Slot == *v.SafeToStop && m.SafeToStop }) {
+		o = status.Assess(v.confirmedByReads(ctx, o.Replicas)...)
+		if !o.Available && ctx.Err() == nil {
+			return fmt.Errorf("do not stop replica %d now: the cluster is not serving reads", *v.SafeToStop)
 		}
 	}
+	if ctx.Err() != nil {
+		return errInterrupted
+	}
 	return checkSafeToStop(&o, *v.SafeToStop)
+}
+
+// confirmedByReads strikes the report of each replica that cannot serve a linearizable read. A report may
+// be an election timeout old, but such a read proves that the replica reaches a quorum now.
+func (v *statusVerb) confirmedByReads(ctx context.Context, reports []status.Report) []status.Report {
+	ctx, cancel := context.WithTimeout(ctx, v.Timeout)
+	defer cancel()
+	failures := make([]error, len(reports))
+	var group sync.WaitGroup
+	for i, report := range reports {
+		if report.Replica == nil {
+			continue
+		}
+		group.Go(func() {
+			one := v.target
+			one.Address = []string{report.Address}
+			c, err := one.connect(pki.RoleRead)
+			if err == nil {
+				defer c.Close()
+				_, err = c.Membership(ctx)
+			}
+			failures[i] = err
+		})
+	}
+	group.Wait()
+	confirmed := slices.Clone(reports)
+	for i, err := range failures {
+		if err != nil { // the same replica may also have answered through a balancer
+			confirmed = slices.DeleteFunc(confirmed, func(r status.Report) bool { return r.Replica != nil && r.Slot == reports[i].Slot })
+		}
+	}
+	return confirmed
 }
 
 // fetchOverview asks every replica for its status, and combines the reports. It asks once more if they contradict each other.

@@ -13,6 +13,14 @@ import (
 )
 
 func TestOpeningTheAccountsOfANewLedgerForecastsNoFullDisk(t *testing.T) {
+	forecastOpeningsAndTransfers(t, false)
+}
+
+func TestOpeningsWithUUIDv7sHideNoReceiptsOfTransfers(t *testing.T) {
+	forecastOpeningsAndTransfers(t, true)
+}
+
+func forecastOpeningsAndTransfers(t *testing.T, datedAccounts bool) {
 	machine, err := statemachine.Open(memfs.New(), statemachine.Options{})
 	if err != nil {
 		t.Fatal(err)
@@ -36,6 +44,9 @@ func TestOpeningTheAccountsOfANewLedgerForecastsNoFullDisk(t *testing.T) {
 			var body []byte
 			for range 1000 {
 				_, _ = random.Read(op.ID[:])
+				if datedAccounts && op.Kind == ledger.OpenAccount {
+					copy(op.ID[:], []byte{0, 0, 0, 0, 4, 0, 0x70, 0, 0x80}) // a UUIDv7 of the log's first seconds
+				}
 				body = op.Append(body)
 			}
 			execute(vsr.Entry{Kind: vsr.KindOperations}, body, 10*time.Millisecond)
@@ -51,7 +62,12 @@ func TestOpeningTheAccountsOfANewLedgerForecastsNoFullDisk(t *testing.T) {
 
 	burst(ledger.Op{Kind: ledger.Transfer, Debit: ledger.ID{1}, Credit: ledger.ID{2}, Amount: 1})
 	execute(vsr.Entry{Kind: vsr.KindCheckpoint}, nil, time.Second)
+	if datedAccounts { // the mix of ids is known only from those that the index has written out
+		burst(ledger.Op{Kind: ledger.Transfer, Debit: ledger.ID{1}, Credit: ledger.ID{2}, Amount: 1})
+		burst(ledger.Op{Kind: ledger.OpenAccount, Currency: ledger.Currency{'E', 'U', 'R'}})
+		execute(vsr.Entry{Kind: vsr.KindCheckpoint}, nil, time.Second)
+	}
 	if disk := Forecast(machine.Growth(), 20<<30).Kept.Disk; !disk.Expected || disk.In >= warnsWithin {
-		t.Errorf("after as many transfers with random ids, the forecast is %+v", disk)
+		t.Errorf("after as many transfers with random ids, the forecast is %+v, from %+v", disk, machine.Growth())
 	}
 }

@@ -2,6 +2,7 @@ package pki
 
 import (
 	"crypto/x509"
+	"slices"
 	"testing"
 	"time"
 )
@@ -89,5 +90,22 @@ func TestAReplicaAcceptsItsPeerHoweverManyRevocationsItHasMissed(t *testing.T) {
 				t.Fatalf("whether list %d accepts certificate %d is %v", known, i, accepted)
 			}
 		}
+	}
+}
+
+// Release e27a0155 accepts a certificate only if one of its URIs is exactly the token.
+func TestAReplicasCertificateHoldsEachTokenInAURIOfItsOwn(t *testing.T) {
+	dir, name := generate(t, "test"), ReplicaName(1)
+	ca, err := loadAuthority(dir)
+	check(t, err)
+	tokens := []string{NewExemptions(nil).Token, NewExemptions(nil).Token}
+	for _, token := range tokens {
+		check(t, SaveToken(dir, name, token))
+	}
+	check(t, ca.issue(Identity{Cluster: "test", Role: RoleReplica, Slot: 1, Name: name}, &x509.Certificate{}))
+	cert, err := ReadCertificate(dir, name)
+	check(t, err)
+	if held := tokensOf(cert); !slices.Equal(held, tokens) {
+		t.Errorf("the certificate holds %q, want %q", held, tokens)
 	}
 }

@@ -3,6 +3,7 @@ package statemachine
 import (
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
 	"github.com/ledgerlog/ledgerlog/internal/storage/kept"
 )
@@ -34,7 +35,7 @@ type Growth struct {
 
 	Kept      KeptReceipts
 	KeptShare float64 // about what fraction of the retained records will leave a receipt when they expire
-	// OpeningShare is the fraction of the retained records that must have opened accounts.
+	// OpeningShare is the part of KeptShare that is due to openings of accounts.
 	OpeningShare float64
 
 	KeepsIDs         bool // see [Rules.KeepsIDs]
@@ -86,9 +87,27 @@ func (m *Machine) Growth() Growth {
 		g.RandomShare = min(max(float64(random)/float64(max(h.End()-h.FirstRecord(), 1)), 0), 1)
 	}
 	g.KeptShare = min(snap.datedKeptShare()+g.RandomShare, 1)
-	expired := int64(snap.history.Oldest() - 1)
-	g.OpeningShare = float64(max(int64(snap.accounts.Len())-expired, 0)) / float64(max(g.IDs, 1))
+	dated, undated := snap.retainedOpenings()
+	records := float64(max(g.IDs, 1))
+	g.OpeningShare = min(dated/records, snap.datedKeptShare()) + min(undated/records, g.RandomShare)
 	return g
+}
+
+// retainedOpenings estimates how many retained records must have opened accounts with and without a UUIDv7.
+func (s *snapshot) retainedOpenings() (dated, undated float64) {
+	const maxSamples = 251
+	expired := int(s.history.Oldest() - 1)
+	count := s.accounts.Len() - expired
+	samples := min(count, maxSamples)
+	for i := range samples {
+		weight := float64(count) / float64(samples)
+		if Dated(s.accounts.ID(ledger.Ordinal(1 + expired + i*count/samples))) {
+			dated += weight
+		} else {
+			undated += weight
+		}
+	}
+	return dated, undated
 }
 
 // datedKeptShare returns the fraction of the latest thinned records that have left a receipt although they had a UUIDv7.

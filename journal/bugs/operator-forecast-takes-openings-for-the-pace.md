@@ -10,4 +10,4 @@
 
 **Test.** `TestOpeningTheAccountsOfANewLedgerForecastsNoFullDisk`, which also demands the warning for as many transfers.
 
-**Cost.** If accounts have UUIDv7 ids and transfers do not, the forecast is too low while openings are a large share of history.
+**Cost.** None, since [a second fix](operator-forecast-subtracts-openings-that-it-never-counted.md).

@@ -10,6 +10,6 @@
 
 **Test.** `TestNoReplicaIsSafeToStopBesideOneThatHasJustFrozen`, in `cmd/ledgerlog`. The script `members` asks through one address.
 
-**Cost.** The command must be able to reach the members' client addresses. Plain `status` through one address shows no member as safe to stop. A process whose event loop alone has just hung still answers, until its peers notice within two election timeouts.
+**Cost.** The command must be able to reach the members' client addresses. Plain `status` through one address shows no member as safe to stop.
 
 **A gap in the first fix.** An independent check of the fix found that the command refused a sound cluster behind a round-robin balancer, since it did not ask the first member again at its own address (`TestAReplicaIsSafeToStopBehindARoundRobinBalancer`).
