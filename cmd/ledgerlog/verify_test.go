@@ -116,3 +116,25 @@ func TestVerifyFailsADirectoryOnWhichNoReplicaMayStart(t *testing.T) {
 		t.Error("verify passes a directory whose salvage was interrupted")
 	}
 }
+
+func TestVerifyFailsADirectoryOfWhoseLedgerNothingCanBeRead(t *testing.T) {
+	young := stoppedReplica(t) // as before its first checkpoint
+	disk, err := vfs.OS(young)
+	must(t, err)
+	must(t, datadir.RaiseVersion(disk, "test", 0, 5))
+	for _, lost := range []string{"wal", "checkpoints", "blobs"} {
+		must(t, os.RemoveAll(filepath.Join(young, lost)))
+	}
+	if (&verifyVerb{Dir: young}).Run(t.Context()) == nil {
+		t.Error("verify passes without a log, although the label shows that there was one")
+	}
+
+	restored := stoppedReplica(t) // its log has no entries
+	for _, lost := range []string{"wal", "checkpoints"} {
+		must(t, os.RemoveAll(filepath.Join(restored, lost)))
+	}
+	recoverLog(t, restored)
+	if (&verifyVerb{Dir: restored}).Run(t.Context()) == nil {
+		t.Error("verify passes, although nothing explains the blobs")
+	}
+}
