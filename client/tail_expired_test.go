@@ -31,3 +31,22 @@ func TestAReadThroughAnExpiredPositionIsNotEmpty(t *testing.T) {
 		})
 	}
 }
+
+func TestAReadThroughAPositionThatExpiresMeanwhileIsNotEmpty(t *testing.T) {
+	for delay := time.Duration(0); delay < 40*time.Millisecond; delay += time.Millisecond {
+		inWorld(t, []float64{1}, func(w *world) {
+			c, _ := paid(w)
+			paid(w)
+			expiry := time.AfterFunc(delay, func() { w.log.Expire(1) })
+			defer expiry.Stop()
+			records := 0
+			err := c.ReadLog(w.Context(), client.LogQuery{Through: 1}, func(page client.LogPage) error {
+				records += len(page.Records)
+				return nil
+			})
+			if _, expired := errors.AsType[*client.ExpiredError](err); !expired && (err != nil || records != 1) {
+				w.Errorf("with an expiry after %v, the read gives %d records and %v", delay, records, err)
+			}
+		})
+	}
+}

@@ -13,3 +13,4 @@
 **Cost.** A read with an end and no start fetches one more page.
 
 **A gap in the first fix.** An independent check of the fix found that the extra page waited a second if nothing was retained. A replica now answers that request at once, and the test has a deadline.
+The check also got empty reads when the end expired between that page and the read. The read now starts at the position that the page showed (`TestAReadThroughAPositionThatExpiresMeanwhileIsNotEmpty`).
