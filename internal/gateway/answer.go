@@ -13,6 +13,11 @@ import (
 // onProposed notes where an attempt is in the log.
 func (g *Gateway) onProposed(b *batch, m Result) {
 	switch {
+	case m.Placement == Placement{}:
+		if m.Serial == b.serial && b.unplaced() {
+			g.host.Probe("batch whose answer was lost is sent again")
+			g.resendLost(b)
+		}
 	case m.Placement.Entry.Index > g.host.Applied():
 		b.placement, b.placedSerial = m.Placement, m.Serial
 	case m.Serial == b.serial:

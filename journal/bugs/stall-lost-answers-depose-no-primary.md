@@ -21,4 +21,4 @@ A gap of 150 ms left too few attempts within a deadline of a second: six of the 
 
 **Tests.** `TestNoLateWriteFailsBesideAPrimaryThatLosesSomeFrames` in the simulator, and `TestAnOvertakenBatchIsSentAgain`.
 
-**Cost.** A batch that was only delayed crosses the link twice. A lost batch with no later one behind it still waits for its client's retry.
+**Cost.** A batch that was only delayed crosses the link twice. A lost batch with no later one behind it is [found by a recall](stall-lost-forwards-depose-no-primary.md).

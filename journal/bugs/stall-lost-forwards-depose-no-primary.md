@@ -1,17 +1,17 @@
 # Under a light load, a primary that misses many forwarded writes stays for long, and a few writes fail
 
-**Status: open.** It has been seen only in the simulator. Nothing is lost, and a retry with the same id is safe.
+**Status: fixed.** It was seen only in the simulator. Nothing is lost, and a retry with the same id is safe.
 
 **How it showed.** Seed 1000002005 at 861e61f8 broke the bound of 5 s. The protocol connections into the primary of seven lost 30% of their frames. The primary stayed, and commits never stopped.
 But 19 of about 290 writes ended with an unknown outcome, and the last of those was sent after 5.28 s.
 
-**Cause.** This is what remains of [an earlier bug](stall-lost-answers-depose-no-primary.md). A gateway sends a lost batch again only once one of its later batches has been answered. With few writes, that allows few attempts.
+**Cause.** This is what remains of [an earlier bug](stall-lost-answers-depose-no-primary.md). A gateway sent a lost batch again only once one of its later batches had been answered. With few writes, that allowed few attempts.
 The seed's last failed write was forwarded after 0, 218 and 448 ms of a lifetime of 500 ms, and no copy was answered. Three losses in a row befall 2.7% of batches.
 Nor is the primary soon replaced. A primary counts as failing only while most followers' writes are late at once, which few writes seldom bring about.
 
 **When it can happen.** TCP mends lost packets, so a lossy link does not cause it. A frame is lost only if its send queue is full, or if its connection ends, and a new connection sends every batch again.
 
-**Attempt.** Each resend restarted the wait that a gateway reports, and so hid the primary's fault. The wait now runs from the first lost attempt (`TestResendingALostBatchDoesNotHideItsWait`).
+**First attempt.** Each resend restarted the wait that a gateway reports, and so hid the primary's fault. The wait now runs from the first lost attempt (`TestResendingALostBatchDoesNotHideItsWait`).
 We also tried a retransmission timer for batches that have once seemed lost. It made seed 2091 pass and seed 1795 fail, and the table shows that it gains nothing, so it was taken out again.
 These are 60 simulated runs of 3, 5 and 7 replicas, with 12 writes a second, and 30% of the frames lost into the primary, out of it, or both. They count writes sent 15 to 25 s after the fault began.
 
@@ -22,6 +22,18 @@ These are 60 simulated runs of 3, 5 and 7 replicas, with 12 writes a second, and
 | The true wait, which was kept | 20 | 39 |
 | Both | 18 | 50 |
 
-So the bug stays open, and a rare seed can still fail by it. Seed 2091 did at c9701ecb, and probably seed 482 at 21238136. Seed 1000000206 had the same violation at 8930a7f8, and was not traced.
+So a rare seed could still fail. Seed 2091 did at c9701ecb, and probably seed 482 at 21238136. Seed 1000000206 had the same violation at 8930a7f8, and was not traced.
 
-**Test.** `TestNoLateWriteFailsBesideAPrimaryThatMissesManyForwardedWrites` is expected to fail. With the default timeouts and 12 writes a second, the primary led for 21 s, and 5 of 312 late writes failed. With 100 calls a second, none failed.
+**Fix.** A tail loss probe, in `internal/gateway/recall.go`. A quiet gateway *recalls* an attempt of which it has heard nothing for a round trip and 30 ms. It sends the attempt's number again, with no body and no view, and repeats that about every 40 ms.
+The primary acts on each number once. If the attempt was lost, the primary refuses the recall, and the gateway sends the batch again at once. If the attempt has been answered, the primary says so, behind that answer.
+If the attempt still waits, the primary says nothing. So no timer has to tell a loss from a full link, and a full link gets no copy.
+
+No message has a new form. An older primary refuses the recall of a lost attempt in the same way, and ignores any other.
+
+**Tests.** `TestALoneWriteOutlastsALostFrame` and `TestNoLateWriteFailsBesideAPrimaryThatLosesManyAnswers` fail without the fix. `internal/gateway/recall_test.go` checks that a slow answer brings no copy, and that only a refusal ends the doubt about an attempt.
+`TestNoLateWriteFailsBesideAPrimaryThatMissesManyForwardedWrites` passed with 16 random streams of 16, with seven replicas. Its own stream had come to pass without the fix too.
+Three runs of [the score](../grey-score.md) had failed a few writes beside such losses, up to 37 s after the fault began, and now fail none.
+
+**Cost.** While a primary pauses, or holds writes back, each quiet gateway sends it 25 small frames a second.
+
+**Limits.** The primary still stays, since it now serves its writes in time. Losses are random, so enough of them in a row can still use up any deadline. How rare that is among random seeds has not been measured.

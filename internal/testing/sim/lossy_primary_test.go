@@ -5,7 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+	"github.com/ledgerlog/ledgerlog/internal/gateway"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // Entries get through in time, since a gap is sent again at once. A lost answer is not, so its gateway must ask again.
@@ -24,15 +25,29 @@ func TestNoLateWriteFailsBesideAPrimaryThatLosesSomeFrames(t *testing.T) {
 	}
 }
 
-// A gateway sends a lost batch again only once a later one is answered, so with few writes it makes few attempts.
+// With few writes, no later batch shows that a batch was lost.
 func TestNoLateWriteFailsBesideAPrimaryThatMissesManyForwardedWrites(t *testing.T) {
-	knownbug.Open(t, "stall-lost-forwards-depose-no-primary")
 	t.Parallel()
-	c := newGreyCluster(t, 7, 0)
+	for _, members := range []int{3, 5, 7} {
+		requireNoLateFailureOfFewWrites(t, members, (*world).into)
+	}
+}
+
+func TestNoLateWriteFailsBesideAPrimaryThatLosesManyAnswers(t *testing.T) {
+	t.Parallel()
+	for _, members := range []int{3, 5, 7} {
+		requireNoLateFailureOfFewWrites(t, members, (*world).outOf)
+	}
+}
+
+func requireNoLateFailureOfFewWrites(t *testing.T, members int, direction func(*world, vsr.Slot) route) {
+	c := newGreyCluster(t, members, 0)
 	c.serve(greyLoad, time.Second)
 	primary := c.primary().slot
 	c.gateways &^= only(primary)
-	c.loseFrames(route{c.everyone(), only(primary), protocolClass}, 0.3)
+	lossy := direction(c.world, primary)
+	lossy.classes = protocolClass
+	c.loseFrames(lossy, 0.3)
 	var late []*request
 	var ledFor time.Duration
 	view := c.view()
@@ -54,5 +69,27 @@ func TestNoLateWriteFailsBesideAPrimaryThatMissesManyForwardedWrites(t *testing.
 	sent := len(late)
 	if failed := slices.DeleteFunc(late, func(r *request) bool { return r.ended && r.err == nil }); len(failed) > 0 {
 		t.Errorf("%d of %d late writes failed, and the faulty primary led for %v: %v", len(failed), sent, ledFor, failed[0].err)
+	}
+}
+
+func TestALoneWriteOutlastsALostFrame(t *testing.T) {
+	t.Parallel()
+	for name, matches := range map[string]func(*packet) bool{
+		"the batch":     func(p *packet) bool { _, ok := p.message.(gateway.Forward); return ok },
+		"its placement": func(p *packet) bool { _, ok := p.message.(gateway.Result); return ok },
+	} {
+		c := newGreyCluster(t, 3, 0)
+		c.runFor(time.Second)
+		lost := false
+		c.intercept(func(p *packet) bool {
+			loses := !lost && matches(p)
+			lost = lost || loses
+			return loses
+		})
+		call := c.write(c.follower(1).process, c.next())
+		c.runFor(callDeadline)
+		if !lost || !call.ended || call.err != nil {
+			t.Errorf("%s was lost: %t; the write has ended: %t, with the error %v", name, lost, call.ended, call.err)
+		}
 	}
 }
