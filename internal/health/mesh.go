@@ -117,16 +117,21 @@ func (m *Monitor) notWorking(now time.Duration) vsr.SlotSet {
 }
 
 // ReachedByOthers returns the members with which this replica exchanges no beacons, although another voter has a good
-// link to them. It leaves out a member whose own beacons say that it has no vote.
+// link to them. It leaves out a member that has no vote, by its own beacons or by that voter's.
 func (m *Monitor) ReachedByOthers(now time.Duration) (reached vsr.SlotSet) {
 	for witness := range m.otherMembers().All {
 		if p := &m.peers[witness]; m.Reachable(now, witness) && p.Role.Votes() {
-			reached |= m.otherMembers() &^ p.BadLinks &^ vsr.SetOf(witness)
+			reached |= m.otherMembers() &^ p.BadLinks &^ p.Voteless &^ vsr.SetOf(witness)
 		}
 	}
 	return reached.Where(func(slot vsr.Slot) bool {
 		return !m.Reachable(now, slot) || !m.exchangesBeacons(now, slot) && m.peers[slot].Role.Votes()
 	})
+}
+
+// Voteless returns the members whose beacons arrive, and say that they have no vote.
+func (m *Monitor) Voteless(now time.Duration) vsr.SlotSet {
+	return m.otherMembers().Where(func(slot vsr.Slot) bool { return m.Reachable(now, slot) && !m.peers[slot].Role.Votes() })
 }
 
 // queues reports whether a beacon has lately waited on the link to a peer.

@@ -23,3 +23,7 @@ again: two runs had gaps of 5 and 10 s. [Status does not count such a voter](kno
 so the follower still has several seconds of backlog when the others fail. A seventh of the beacons, also with a quarter of the heartbeats on a congested stream, did not help at 8 KiB/s either:
 the follower had under half of the log when the others failed.
 `TestThreeVotersKeepAPrimaryOverAVeryThinLink` shows it at 8 KiB/s, and is expected to fail.
+
+A count of that test's frames shows why. Before the failure, the link of 8.2 KB/s is offered 19.4 KB/s: 9.0 of beacons, 5.0 of entries, 3.1 of heartbeats and keepalives, 1.4 of reports, and 1.0 of probes and hashes.
+Even with no beacon at all, the link would be full. The follower has 21 entries of 67 when the others fail, and no primary is elected in the next 5 s.
+[Smaller messages and fewer copies in a bare quorum](stall-grey-primary-of-a-bare-quorum-stays.md) did not help, since the queue forms earlier. A fix must make every periodic message wait until the last has arrived. That was not built.

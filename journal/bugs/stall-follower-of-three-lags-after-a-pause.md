@@ -24,6 +24,8 @@ then does not apply. A follower that catches up four times as fast as the log gr
 **What remains.** The backlog takes time to work off. With full links, a failure 1 s after a pause of 13 s stops writes for 13 s, and one 14 s after a pause of 30 s stops them for 21 s. A load just short of an overload gets no help. Status allows no failure meanwhile.
 To prevent that, writes would have to all but stop while the follower is paused, and a paused follower looks like a dead one. One fault would then do the harm that now takes two, so that was not done.
 `TestWritesResumeSoonIfOneOfThreeFailsJustAfterAnotherHasPaused` is expected to fail.
+Its 13.2 s leave nothing to gain after the failure. The log grew at the link's full rate for the 13 s of the pause. A commit needs that follower to hold the whole log, and every peer reaches it through that one link.
+So one second of waking leaves at least 12 s, where the test allows 10. Only slowing writes during the pause could help: to under three quarters for this pause, and to a sixth for one of a minute.
 
 **Review.** An independent review found that the rule ended only once the follower was level. One that came back slow, or that kept stalling, never is. It then set the pace for good, long after the overload, and at as little as a quarter.
 Now the help lasts for at most four times as long as the follower was away during the overload, and for at most four minutes. That is about what the slowest follower that is helped at all needs.

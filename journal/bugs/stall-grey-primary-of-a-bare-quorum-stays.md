@@ -47,23 +47,32 @@ But if the successor's disk is slow for 3 s, [the old primary's gateway](stall-t
 A second review ran 48 handovers with and without those two repairs, with links at 15 to 50% of the need. In some the connection was reset, the link was mended, or the successor's link became thin in its turn.
 The repairs held. They shortened the stall after 11 of the 12 resets, and brought no new stall.
 
-**What remains.** If the backlog needs more than 25 election timeouts, which is at most 30 s by default, keepalives lapse and the primary loses its quorum. In the simulator that happens at 30 KB/s.
-Only the same replica can be elected, since it has the longest log. The followers take none of the entries that then arrive from the old view. Each new view waits behind them, delivers nothing for 2 s, and is handed over in vain.
-That went on for the two minutes that were tried, even without load. `TestABareQuorumRecoversFromABacklogThatOutlastsKeepalives` is expected to fail.
+**Elected again and again.** A primary that resigned too soon was elected again, since it had the longest log. Each new view waited behind the last view's copy of the backlog, delivered nothing for 2 s, and was handed over in vain.
+That went on for the two minutes that were tried, even without load, and on links of up to 600 kbit/s. Traces showed four causes. The fixes are in `internal/vsr/barequorum.go`, but for the second.
 
-One fix was tried: keepalives went on for as long as the stream delivered entries. That test then passes. It was not kept, because their lapse was then all that ended a trickling handover in a quorum that only seemed bare.
-It has not been tried again since that was fixed. It did not help at 25 KB/s, where even keepalives come too late.
-A follower's acknowledgements and beacons take about 25 KB/s at this load. On a link that is little faster, the probes of trials still make some writes fail after the handover.
-With five replicas at 35 KB/s that happened in 8 of 12 runs, and in all 12 with every heartbeat. `TestTrialsEndAfterAHandoverOnAVeryThinLink` is expected to fail.
-Lately that test and `TestABareQuorumRecoversFromABacklogThatOutlastsKeepalives` have passed. Both depend on the schedule, and nobody has shown that their causes are gone, so they keep their marks.
+| Cause | Fix |
+|---|---|
+| A stream shows progress only as whole messages arrive, and a backlog was sent again in messages of 512 KiB. | In a bare quorum, a message joins at most 8 KiB of entries. |
+| The handover [counted on an unheard member](stall-handover-waits-for-a-trickle.md) that had restarted, and had no vote. | Beacons say which members have no vote. |
+| One large entry can still take over 2 s, and keepalives lapse after 30 s. Nothing ended the cycle once it had begun. | To be elected again shows that the quorum needs this log. Such a primary waits for its stream for as long as keepalives last. |
+| Every follower's copy of the backlog shared the link, although only the successor's is needed. | While all streams queue, entries wait in the log. During the handover only the successor gets them. |
 
-A faster link also stalls if its connection is reset during the handover. The backlog is then sent again in full messages. At a tenth of the need each takes over 2 s, so the primary resigns too soon, and is elected again and again.
-That was so before heartbeats were left out, too. `TestABareQuorumRecoversFromABacklogLostOnAVeryThinLink` is expected to fail.
+| Test | Before | After, with 16 random streams |
+|---|---|---|
+| `TestABareQuorumRecoversFromABacklogLostOnAVeryThinLink` | Writes failed for over 50 s. | 5 s |
+| `TestABareQuorumRecoversBesideAnUnheardMemberWithoutAVote` | With the first two fixes alone, 5 streams of 6 had not recovered after 40 s. | 17 to 21 s |
+| `TestABareQuorumRecoversFromABacklogThatOutlastsKeepalives` | With those two, 1 of 6 had not after two minutes. | All recover. |
+| `TestAPrimaryOfABareQuorumWithAVeryThinLinkIsReplaced`, at 40 KB/s | With those two, 18 to 28 s, where 20 s is allowed. | 12 to 17 s |
 
-Any resignation that comes too soon can begin the same cycle, and on a faster link. An independent review saw it at 600 kbit/s, if a member dies half a second after the link becomes thin.
-It also follows if the handover [counts on an unheard member](stall-handover-waits-for-a-trickle.md) that has restarted. `TestABareQuorumRecoversBesideAnUnheardMemberWithoutAVote` shows that, and is expected to fail.
-The review tried a fix: a primary whose view has committed nothing counts on no unheard member, and waits even if its stream delivers nothing. All twelve runs then recovered within 32 s.
-It was not kept. By a reading of the code, a new primary that loses its large frames and hears few followers would wait for ever, beside a sound quorum.
+Three other ways failed. Keepalives that last while entries arrive did not help at 25 KB/s. A new primary that waits with no bound could do so beside a sound quorum.
+And the other followers were at first sent the withheld entries as soon as the successor had them all. Those copies then delayed the old primary's acknowledgements for 13 s.
+
+The cost: a bare quorum catches up in more and smaller messages. While all its streams queue, each is idle for a round trip between two bursts.
+A primary that is elected again, and whose entries then reach nobody, keeps its office for up to 30 s and not 2, unless it learns that the others could elect without it.
+
+**What remains.** Writes still stop until one copy of the backlog has crossed the link.
+And at this load a follower's acknowledgements, hashes and beacons take about 37 KB/s. On a slower link some writes may fail after the handover too, whoever leads.
+At 35 KB/s that happened with 3 streams of 16. `TestTrialsEndAfterAHandoverOnAVeryThinLink` is expected to fail.
 
 **A follower with a thin link** also failed writes in a bare quorum, with or without the changes above. The primary told a follower to send its clients away only while a quorum's links were on time, and here that follower is part of every quorum.
 So it stayed ready, and some of its clients' writes failed for as long as its link could not carry them. With a link of a fifth of the load they still failed after 30 s. None failed if clients avoided that replica, and none after 1.5 s if every member ran.

@@ -69,7 +69,6 @@ func TestAPrimaryOfABareQuorumWithAVeryThinLinkIsReplaced(t *testing.T) {
 
 // The load ends soon after the fault begins. The link could then carry the backlog to both followers in about 40 s.
 func TestABareQuorumRecoversFromABacklogThatOutlastsKeepalives(t *testing.T) {
-	knownbug.Open(t, "stall-grey-primary-of-a-bare-quorum-stays")
 	t.Parallel()
 	c := newGreyCluster(t, 5, 0)
 	for _, m := range []*machine{c.follower(3), c.follower(4)} {
@@ -90,7 +89,6 @@ func TestABareQuorumRecoversFromABacklogThatOutlastsKeepalives(t *testing.T) {
 
 // The followers reach a member that the primary does not hear, but that member has restarted, and so has no vote.
 func TestABareQuorumRecoversBesideAnUnheardMemberWithoutAVote(t *testing.T) {
-	knownbug.Open(t, "stall-grey-primary-of-a-bare-quorum-stays")
 	t.Parallel()
 	const bound = 6 * progressBound
 	c := newGreyCluster(t, 5, 0)
@@ -138,10 +136,13 @@ func TestAnOldPrimarysTrialDoesNotDisturbItsSuccessor(t *testing.T) {
 func TestTrialsEndAfterAHandoverOnAVeryThinLink(t *testing.T) {
 	knownbug.Open(t, "stall-grey-primary-of-a-bare-quorum-stays")
 	t.Parallel()
-	c := newBareQuorum(t, 5)
-	c.thinLink(c.outOf(c.primary().slot), 35_000)
-	if took := c.serve(greyLoad, 10*progressBound); took > 8*progressBound {
-		t.Errorf("a write that was sent %v after the fault began failed\n  %s", took, c.describeAll())
+	for _, delay := range []time.Duration{0, 170, 510, 850, 1190} {
+		c := newBareQuorum(t, 5)
+		c.serve(greyLoad, delay*time.Millisecond)
+		c.thinLink(c.outOf(c.primary().slot), 35_000)
+		if took := c.serve(greyLoad, 10*progressBound); took > 8*progressBound {
+			t.Errorf("after %d ms: a write that was sent %v after the fault began failed\n  %s", delay, took, c.describeAll())
+		}
 	}
 }
 
@@ -167,9 +168,8 @@ func TestAHandoverSoonNoticesThatItsBacklogWasLost(t *testing.T) {
 	}
 }
 
-// The backlog is sent again in full messages, and each takes several seconds on this link.
+// The backlog is sent again, and a full message would take several seconds on this link.
 func TestABareQuorumRecoversFromABacklogLostOnAVeryThinLink(t *testing.T) {
-	knownbug.Open(t, "stall-grey-primary-of-a-bare-quorum-stays")
 	t.Parallel()
 	c := newBareQuorum(t, 3)
 	c.loseBacklogInHandover(greyLoadBytes / 10)
