@@ -59,11 +59,14 @@ func (w *waitSpan) excuseUntil(moment time.Duration) {
 	}
 }
 
+// answering reports whether a peer had lately answered a write when its last beacon arrived. A stale beacon tells of older answers.
+func (p *Peer) answering() bool { return p.Progress.Answering && !p.stale() }
+
 // noteLostGateways disregards the waits from while a peer, which has since fallen silent, was still answering writes.
 // A primary sees the writes of every gateway wait, but only the answers to its own.
 func (c *stallCheck) noteLostGateways(now time.Duration, peers *Monitor) {
 	for slot := range peers.gateways() {
-		if p := peers.Peer(slot); p.Progress.Answering && !peers.Alive(now, slot) {
+		if p := peers.Peer(slot); p.answering() && !peers.Alive(now, slot) {
 			c.operations.excuseUntil(p.heardAt)
 			c.others.excuseUntil(p.heardAt)
 		}

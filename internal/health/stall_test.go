@@ -91,3 +91,21 @@ func TestTheLossOfTheOnlyBusyGatewayIsNoStall(t *testing.T) {
 		}
 	}
 }
+
+// Replica 1 has a very thin link. The beacons that it sent while it still answered writes go on arriving, often or now and then.
+func TestOldBeaconsDoNotHideAStall(t *testing.T) {
+	const start = time.Minute
+	for _, interval := range []time.Duration{tick, 1500 * ms} {
+		p := NewProgress(newMonitor(), TuningFor(time.Second))
+		now := start
+		for ; now < start+2*p.tuning.Stall; now += tick {
+			if (now-start)%interval == 0 {
+				p.peers.Receive(now, 1, Beacon{Echo: start, Progress: ProgressReport{Answering: true}})
+			}
+			p.Tick(now, Sample{State: &vsr.State{}, GatewayWait: ms})
+		}
+		if !p.Stalled(now) {
+			t.Errorf("with an old beacon every %v, no stall shows", interval)
+		}
+	}
+}
