@@ -1,15 +1,28 @@
 # With several grey faults at once, writes can fail for far longer than five seconds although a quorum is sound
 
-**Status: open.** A review of the tests found that [the score of random faults](../grey-score.md) allows such runs, and that its limits fit only its own seeds.
+**Status: partly fixed.** A review of the tests found that [the score of random faults](../grey-score.md) allows such runs, and that its limits fit only its own seeds.
 
-**How it showed.** The score allows 8 of 150 runs to miss 5 s, and one to fail still after 35 s. New seeds gave 9 and 3.
-In seed 2111, a minority of seven replicas is faulty, and writes still fail when the run ends after 40 s.
+**How it showed.** The score allows 8 of 150 runs to miss 5 s, and one to fail still after 35 s. New seeds gave 9 and 3, and at 71e1e28b they gave 8 and 2.
 
-**Cause.** Not traced. Seed 2111 has followers whose execution hangs or is slow, and no change of view.
+**Causes.** These are the eight.
 
-**What was tried.** The score's page lists the fixes that took the misses from 22 to 8. Nothing further was built.
+| Seeds | Cause | Now |
+|---|---|---|
+| 2053, 2075, 2119 | Frames to the primary are lost, and a quiet gateway did not send its batch again. | [Fixed](stall-lost-forwards-depose-no-primary.md) |
+| 2146 | A follower's pauses cut off every turn of its slow loop. The simulator's watchdog took each for a whole turn, so the follower seemed ready while it handled nothing. | Fixed in the simulator |
+| 2007, 2111 | Every follower beyond the quorum is faulty. The best has a slow processor, and manages most of the load. Writes wait for it as the spare. | Open |
+| 2068 | A follower with pauses of 380 ms sends its clients away, but then passes a trial of its link, and takes them back. A few writes fail until it is blamed again. | Open |
+| 2067 | A slow follower carries its load for 13 s, until another begins to pull the log from its peers. It is then bypassed within 2 s. | Passes, by chance |
 
-**Test.** `TestRandomGreyFaultsAreBypassedInTime` holds five of the new seeds to the 5 s, and is expected to fail. Single runs are chaotic, so a change of timing can alter which of them fail.
-The score itself only guards against getting worse.
+With `max_follower_lag = 0`, seeds 2007 and 2111 fail no late write. So the longest misses are [the price of keeping a spare](../what-a-slow-spare-may-cost.md), which is the documented exception to the bound.
+In 2111 the spare keeps up until a replica whose link blocks large frames begins to pull from it, at 200 KB/s and in vain.
 
-**Cost.** None, since nothing has changed.
+**What was tried, and not kept.**
+
+- A slow follower told receivers to prefer other donors. The blocked replica gets nothing from any donor, and still asked the slow one. Late failures only fell from 698 to 465.
+- A spare that had been too slow stayed so while its beacons were missing. That changed nothing in 2007, since writes wait for any fit spare that is within 10 s.
+
+**Test.** `TestRandomGreyFaultsAreBypassedInTime` holds the seeds that have missed to the 5 s, and is expected to fail. Single runs are chaotic, so a change of timing can alter which of them fail.
+`TestAFollowerThatFinishesNoTurnLosesItsClients` runs seed 2146. The score itself only guards against getting worse.
+
+**Cost.** None beyond that of the fix for lost frames.

@@ -19,7 +19,8 @@ type processorLimit struct {
 type slowLoop struct {
 	busy    bool
 	inTurn  bool          // the inputs of a turn are being handled
-	began   time.Duration // when the loop became busy with this turn
+	began   time.Duration // when the loop became busy with the inputs that wait
+	cutOff  bool          // a pause kept the last turn from handling its inputs, so a watchdog has seen no turn
 	waiting []func()
 	bytes   int // of the frames that the next turn must pay for
 }
@@ -50,6 +51,7 @@ func (w *world) slowWrites(m *machine, bytesPerSecond int64) (end func()) {
 func (p *process) waitsForProcessor(do func()) bool {
 	l := &p.loop
 	if l.inTurn || !l.busy && p.machine.processor == (processorLimit{}) {
+		l.cutOff = false
 		return false
 	}
 	l.waiting = append(l.waiting, do)
@@ -62,10 +64,13 @@ func (p *process) waitsForProcessor(do func()) bool {
 func (p *process) beginTurn() {
 	l, limit := &p.loop, p.machine.processor
 	takes := limit.stepTime + timeFor(l.bytes, limit.bytesPerSecond)
-	l.busy, l.began, l.bytes = true, p.w.now, 0
+	if !l.cutOff {
+		l.began = p.w.now
+	}
+	l.busy, l.bytes = true, 0
 	p.w.afterSlowWork(takes, func() bool { return p.machine.processor == limit }, func() {
 		inputs := l.waiting
-		l.waiting, l.inTurn = nil, true
+		l.waiting, l.inTurn, l.cutOff = nil, true, p.paused > 0
 		for _, do := range inputs {
 			p.input(do)
 		}
@@ -86,7 +91,9 @@ func (w *world) afterSlowWork(takes time.Duration, stillSlow func() bool, do fun
 }
 
 // stuck reports whether the watchdog of a real server would report the process as not ready.
-func (p *process) stuck() bool { return p.loop.busy && p.w.now-p.loop.began > replica.StuckAfter }
+func (p *process) stuck() bool {
+	return (p.loop.busy || p.loop.cutOff) && p.w.now-p.loop.began > replica.StuckAfter
+}
 
 // chargeFrame makes a slow processor pay for a frame that its process sends or receives.
 func (p *process) chargeFrame(frame []byte) {
