@@ -156,6 +156,9 @@ func (e *Entry) Encoded() []byte { return e.encoded }
 // Follows reports whether e is the entry after p.
 func (e *Entry) Follows(p Point) bool { return e.Index == p.Index+1 && e.Parent == p.Hash }
 
+// StatedEntryBytes returns the size that an encoded entry gives for itself, and verifies nothing. b must hold a whole header.
+func StatedEntryBytes(b []byte) int { return int(binary.LittleEndian.Uint32(b[hashBytes:])) }
+
 // DecodeEntry verifies and decodes the entry at the front of b, and returns the bytes
 // after it. The entry aliases b.
 //
@@ -166,7 +169,7 @@ func DecodeEntry(b []byte) (e *Entry, rest []byte, err error) {
 	if len(b) < headerBytes {
 		return nil, nil, ErrBadEntry
 	}
-	size := int(binary.LittleEndian.Uint32(b[hashBytes:]))
+	size := StatedEntryBytes(b)
 	if size < headerBytes || size > min(len(b), MaxEntryBytes) || xxh3.Hash128(b[hashBytes:size]).Bytes() != Hash(b) {
 		return nil, nil, ErrBadEntry
 	}

@@ -20,6 +20,8 @@ import (
 const (
 	// writeMarkBytes is the size of the mark that follows the last frame of each write. Earlier releases skip it as padding.
 	writeMarkBytes = 8
+	// sectorBytes is the most that a disk is sure to write whole or not at all.
+	sectorBytes = 512
 	// strandedSuffix ends the name of a file that is kept only for its stranded entries.
 	strandedSuffix = ".stranded"
 )
@@ -73,20 +75,27 @@ func writeMark(number uint64, start int64) []byte {
 	return binary.LittleEndian.AppendUint64(nil, mix(^mix(number)+uint64(start)))
 }
 
-// beginsWrite reports whether a frame is known to be the first of its write. data is the file's
-// contents, and previous is the file's last intact frame before this one, if there is any.
-func (f frame) beginsWrite(data []byte, number uint64, previous frame) bool {
-	switch {
-	case f.offset%vfs.BlockSize != 0:
+// beginsWrite reports whether a frame is known to be the first of its write. data is the file's contents.
+func (f frame) beginsWrite(data []byte, number uint64) bool {
+	if f.offset%vfs.BlockSize != 0 {
 		return false
-	case f.offset == 0:
-		return true
-	case previous.entry != nil && f.entry.Follows(previous.entry.Point):
-		if padded := previous.offset+int64(frameBytes(len(previous.entry.Encoded()))) < f.offset; padded {
-			return true
-		}
 	}
-	return bytes.Contains(data[f.offset:], writeMark(number, f.offset))
+	return f.offset == 0 || f.followsPadding(data, number) || bytes.Contains(data[f.offset:], writeMark(number, f.offset))
+}
+
+// followsPadding reports whether the frame of this entry's parent ends before this frame begins. The
+// parent may be corrupt, as long as its hash and its size are there.
+func (f frame) followsPadding(data []byte, number uint64) bool {
+	hashAt := bytes.LastIndex(data[:f.offset], f.entry.Parent[:])
+	at := hashAt - frameHeaderBytes
+	if at < 0 || binary.LittleEndian.Uint64(data[at+8:]) != frameCheck(number, int64(at), f.entry.Parent) {
+		return false
+	}
+	if _, _, err := vsr.DecodeEntry(data[hashAt:]); err != nil && (hashAt+len(f.entry.Parent))%sectorBytes == 0 {
+		return false // the size is in the next sector, which a torn write may have missed
+	}
+	gap := f.offset - int64(at+frameBytes(vsr.StatedEntryBytes(data[hashAt:])))
+	return gap > 0 && gap <= vfs.BlockSize
 }
 
 // WithoutHistory returns the hard state of a disk that knows that it has forgotten. The disk counts as blank until it is seated again.
