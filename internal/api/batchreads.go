@@ -47,20 +47,47 @@ func (s ledgerService) BatchLookup(ctx context.Context, r *connect.Request[pb.Ba
 	if f != nil {
 		return nil, rpcError(f)
 	}
-	cost := 0
-	for _, record := range records {
-		if record != nil {
-			cost += costOfPage([]ledger.Record{*record})
-		}
-	}
-	if !callerOf(ctx).memory.Take(cost) {
-		return nil, errEvicted
+	if err := callerOf(ctx).awaitEncoder(ctx, records); err != nil {
+		return nil, err
 	}
 	response := &pb.BatchLookupResponse{Position: uint64(answer.OperationsAt)}
 	for _, record := range records {
 		response.Results = append(response.Results, &pb.LookupResult{Record: showRecord(record)})
 	}
 	return respond(response, checkAnswer(answer))
+}
+
+// awaitEncoder charges a call for the messages that will show its records.
+//
+// The legs of transactions can make those a hundred times as many as a request may have ids. Eviction cannot
+// stop an encoding, and so frees neither its memory nor its processor. A tenant's wide responses therefore take
+// turns. A call that waits holds only its records, and ends at once if it is evicted.
+func (c *caller) awaitEncoder(ctx context.Context, records []*ledger.Record) error {
+	messages, cost := 0, 0
+	for _, record := range records {
+		if record != nil {
+			page := []ledger.Record{*record}
+			messages += messagesIn(page)
+			cost += costOfPage(page)
+		}
+	}
+	if messages > streamcodec.MaxIDs {
+		held, turn := bytesOfRecords(records), c.memory.tenant.encoder
+		if !c.memory.Take(held) {
+			return errEvicted
+		}
+		if err := turn.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		c.encoded = func() {
+			c.memory.Give(held + cost)
+			turn.Release(1)
+		}
+	}
+	if !c.memory.Take(cost) {
+		return errEvicted
+	}
+	return nil
 }
 
 // readBatch parses ids, and waits for the answer to the query for them.

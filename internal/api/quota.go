@@ -48,6 +48,7 @@ type tenant struct {
 	nextReader        *semaphore.Weighted       // held by the one reader that is queued in the [pageScheduler]
 	nextArchiveReader *semaphore.Weighted       // the same, for reads of the archive
 	nextSeenCheck     *semaphore.Weighted       // the same, for [Server.checkRecord]
+	encoder           *semaphore.Weighted       // held while a wide response is built and encoded; see [caller.awaitEncoder]
 	reservations      map[*reservation]struct{} // guarded by the quota's lock
 
 	since      time.Time // the origin of the pacer's clock
@@ -87,7 +88,7 @@ func (q *quota) open(name string, socket io.Closer) *reservation {
 		t = &tenant{
 			name: name, id: id, since: time.Now(),
 			nextReader: semaphore.NewWeighted(1), nextArchiveReader: semaphore.NewWeighted(1), nextSeenCheck: semaphore.NewWeighted(1),
-			reservations: map[*reservation]struct{}{},
+			encoder: semaphore.NewWeighted(1), reservations: map[*reservation]struct{}{},
 		}
 		q.tenants[id] = t
 	}
