@@ -13,6 +13,9 @@ type breaker struct {
 	proof    TrialRequest  // what that trial must show
 	trialAt  time.Duration // when it is due; zero if none is
 	closedAt time.Duration // when a trial last closed the breaker; zero if none has
+
+	// easedPause, if set, replaces Tuning.TrialPause before a trial that asks for clearly less than the one that failed.
+	easedPause time.Duration
 }
 
 func (b *breaker) due(now time.Duration) bool { return b.trialAt != 0 && now >= b.trialAt }
@@ -39,6 +42,9 @@ func (b *breaker) failed(now time.Duration, tuning Tuning, neededRate int64) {
 	rate := b.proof.BytesPerSecond
 	b.proof.BytesPerSecond = min(rate, max(rate/2, clearlyMore(neededRate)))
 	b.open, b.trialAt = true, now+tuning.TrialPause
+	if b.easedPause != 0 && clearlyMore(b.proof.BytesPerSecond) < rate {
+		b.trialAt = now + b.easedPause
+	}
 }
 
 // reviewGateway opens the gateway's breaker on the primary's verdict. If beacons to or from the primary
@@ -65,6 +71,7 @@ func (p *Progress) reviewGateway(now, elapsed, late time.Duration) {
 	case blamed && !b.open:
 		// A gateway that was already sending its clients away has forwarded little, and any link could beat that.
 		b.trip(now, p.tuning, max(p.forwarded.perSecond(0), p.gatewayShare()))
+		b.easedPause = p.tuning.TrialSpan // clients are waiting, so only the late round must drain first
 		p.unheard = verdict{}
 	}
 }

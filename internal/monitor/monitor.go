@@ -51,7 +51,7 @@ func Mount(apiServer *api.Server, describe func() status.Replica, process Proces
 func readiness(serves func() bool, describe func() status.Replica) func() bool {
 	return func() bool {
 		s := describe()
-		return serves() && !s.Lagging && s.Progress.Fault == status.NoFault
+		return serves() && s.KeepsUp()
 	}
 }
 

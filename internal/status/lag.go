@@ -19,6 +19,9 @@ type Lag struct {
 	Thin bool `json:"thin,omitempty"`
 }
 
+// KeepsUp reports whether a load balancer should choose a replica, given that the replica takes requests.
+func (r *Replica) KeepsUp() bool { return !r.Lagging && !r.ReadsLate && r.Progress.Fault == NoFault }
+
 // A Bottleneck is the stage at which entries wait on a replica that lags.
 type Bottleneck string
 

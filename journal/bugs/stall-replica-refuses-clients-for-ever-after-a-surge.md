@@ -13,4 +13,4 @@ So the fault ends with its cause, and stays while the link is too thin for the l
 
 **Cost.** If one site's clients keep sending more than its link carries, its replica may take them back and send them away again, at most about every 12 s.
 
-**What remains.** The replica still refuses clients for 3 to 9 s after the surge, because trials are 3 s apart.
+A refusal of 3 to 9 s remained, and [was fixed later](stall-replica-refuses-clients-for-seconds-after-a-surge.md).

@@ -1,13 +1,13 @@
-# A replica refuses clients for up to 9 s after a surge has filled its link
+# A replica refused clients for up to 9 s after a surge had filled its link
 
-**Status: open.**
+**Status: fixed.**
 
-**How it showed.** It remained after [the fix for a lasting refusal](stall-replica-refuses-clients-for-ever-after-a-surge.md). The promise is that all is served within 5 s of a surge. The other replicas serve meanwhile.
+**How it showed.** It remained after [the fix for a lasting refusal](stall-replica-refuses-clients-for-ever-after-a-surge.md). The promise is that all is served within 5 s of a surge. The other replicas served meanwhile.
 
-**Cause.** The replica serves again only once a trial of its link has passed. Trials are 3 s apart, and the first ones ask for more than the link carries.
+**Cause.** The replica serves again only once a trial of its link has passed. The first trials ask for more than the link carries, and each failure halves the rate. Trials were 3 s apart, although a failure says nothing of a lower rate.
 
-**Fix to try.** Repeat a failed trial sooner while its rate is still being halved.
+**Fix.** A gateway's trial that asks for clearly less than the last one waits only 0.2 s, for the late round to drain.
 
-**Test.** `TestAReplicaServesWithinFiveSecondsOfASurgeThatFilledItsLink`, in `internal/testing/sim`, is marked as expected to fail.
+**Test.** `TestAReplicaServesWithinFiveSecondsOfASurgeThatFilledItsLink`, in `internal/testing/sim`, fails without the fix.
 
-**Cost.** None yet.
+**Cost.** The same trials go sooner. A gateway that fills its link again within 12 s still waits 12 s for its next trial, which damps flapping.

@@ -1,17 +1,17 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/flow"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 func TestAReplicaServesWithinFiveSecondsOfASurgeThatFilledItsLink(t *testing.T) {
-	knownbug.Open(t, "stall-replica-refuses-clients-for-seconds-after-a-surge")
 	for _, surge := range []time.Duration{2 * time.Second, 3 * time.Second, 4 * time.Second} {
 		c := newGreyCluster(t, 5, 0)
 		for from := range c.net.links {
@@ -30,19 +30,48 @@ func TestAReplicaServesWithinFiveSecondsOfASurgeThatFilledItsLink(t *testing.T) 
 	}
 }
 
+// A follower gets through only a part of the load, so its lag grows until its reads fail. Readiness is what /readyz reports.
 func TestAReplicaThatSaysReadyAnswersReads(t *testing.T) {
-	knownbug.Open(t, "client-lagging-replica-says-ready-and-fails-reads")
-	c := newCreditCluster(t, 5, flow.DefaultMaxFollowerLag)
-	slow := c.follower(4)
-	slow.executeRate = 50 * largeOpBytes
-	c.offer(100, 10*time.Second)
-	ready := slow.process.replica.Ready()
-	read := c.read(slow.process, replica.Query{Accounts: []ledger.ID{c.newID()}})
-	for end := c.now + 2*time.Second; c.now < end; {
+	for _, stage := range []string{"execution", "link"} {
+		for _, percent := range []int64{50, 80} {
+			t.Run(fmt.Sprint(stage, " at ", percent), func(t *testing.T) {
+				t.Parallel()
+				c := newCreditCluster(t, 5, flow.DefaultMaxFollowerLag)
+				slow := c.follower(4)
+				rate := &slow.executeRate
+				if stage == "link" {
+					rate = &c.net.links[c.primary().slot][slow.process.slot].rate
+				}
+				fullRate := *rate
+				*rate = percent * largeOpBytes
+				if failures := c.readBesideWrites(t, slow.process); failures == 0 {
+					t.Error("no read failed")
+				}
+				*rate = fullRate
+				c.offer(100, 5*time.Second)
+				if slow.process.replica.Status().ReadsLate {
+					t.Error("5 s after the fault, the replica still says that its reads are late")
+				}
+			})
+		}
+	}
+}
+
+// readBesideWrites reads at a replica for 10 s. No read may fail while the replica has been ready ever since that read began.
+func (c *overloadCluster) readBesideWrites(t *testing.T, p *process) (failures int) {
+	var results []*error
+	readyFrom := 0
+	for range 100 {
+		results = append(results, &c.read(p, replica.Query{Accounts: []ledger.ID{c.newID()}}).err)
 		c.offer(100, 100*time.Millisecond)
-		ready = ready && slow.process.replica.Ready()
+		if s := p.replica.Status(); !s.Ready || !s.KeepsUp() {
+			readyFrom = len(results)
+		}
+		for _, err := range results[readyFrom:] {
+			if *err != nil {
+				t.Fatalf("the replica was ready throughout a read that failed: %v", *err)
+			}
+		}
 	}
-	if ready && read.err != nil {
-		t.Errorf("the replica was ready throughout a read that failed: %v", read.err)
-	}
+	return len(slices.DeleteFunc(results, func(err *error) bool { return *err == nil }))
 }
