@@ -18,6 +18,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/history/archived"
 	"github.com/ledgerlog/ledgerlog/internal/order"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -126,9 +127,9 @@ type clusterArchive struct {
 	Log  string `placeholder:"ID" help:"Which log, if the archive holds several."`
 	target
 
-	url          string          // as the cluster has named it
-	endConfirmed bool            // the cluster has said how far the archive must reach
-	unvouched    []archive.Range // segments that the cluster has not verified, and can no longer compare
+	url          string // as the cluster has named it
+	endConfirmed bool   // the cluster has said how far the archive must reach
+	unvouched    error  // see checkVouched
 }
 
 // Validate refuses a variable that would take the place of a cluster which a flag names.
@@ -170,7 +171,7 @@ func (s *clusterArchive) openWith(ctx context.Context, c *client.Client) (archiv
 		found.Expect(archive.Moment{Position: order.Position(o.Archive.SnapshotPosition), Entry: vsr.Index(o.Archive.SnapshotEntry)})
 		s.endConfirmed = true
 		verified := order.Position(max(o.Archive.Through, o.Archive.OwnThrough))
-		s.unvouched = found.Overlapping(archive.Range{First: verified + 1, Last: order.Position(o.Archive.Expired)})
+		s.unvouched = checkVouched(found, o.Archive)
 		err = found.CheckAdoptable(ctx, verified, order.Position(o.Position))
 		if errors.Is(err, archive.ErrForked) { // the cluster may have moved on during the listing
 			end := max(o.Position, fetchOverview(ctx, c, s.Timeout).Position)
@@ -178,6 +179,21 @@ func (s *clusterArchive) openWith(ctx context.Context, c *client.Client) (archiv
 		}
 	}
 	return found, err
+}
+
+var errArchiveNotBegun = errors.New("the cluster has finished no upload since this archive was chosen or repaired: run `ledgerlog backup`, and then verify again")
+
+// checkVouched fails if an archive has segments that the cluster has not verified, and can no longer compare.
+func checkVouched(found archive.Inventory, a *status.Archive) error {
+	verified := order.Position(max(a.Through, a.OwnThrough))
+	switch unvouched := found.Overlapping(archive.Range{First: verified + 1, Last: order.Position(a.Expired)}); {
+	case len(unvouched) == 0:
+		return nil
+	case verified == 0 && !a.Restorable && a.SkipThrough == 0:
+		return errArchiveNotBegun
+	default:
+		return fmt.Errorf("%s may be another branch's: %w", found.SegmentName(unvouched[0]), archived.ErrUnverified)
+	}
 }
 
 func (s archiveSource) open(ctx context.Context) (archive.Inventory, error) {
@@ -271,8 +287,8 @@ func (v *archiveVerifyVerb) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if len(v.unvouched) > 0 {
-		return fmt.Errorf("%s may be another branch's: %w", found.SegmentName(v.unvouched[0]), archived.ErrUnverified)
+	if v.unvouched != nil {
+		return v.unvouched
 	}
 	var report archive.Report
 	var reached atomic.Uint64

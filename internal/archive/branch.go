@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -88,6 +89,25 @@ func (a Archive) CheckAnnounced(ctx context.Context, log *statemachine.Archive, 
 	return 0, err
 }
 
+// CheckExpired is CheckAnnounced for the log that writes the archive. Nothing was announced before cluster version 6,
+// and every batch since then is signed. So in an older archive that has no signature, only disputes can tell branches apart.
+func (a Archive) CheckExpired(ctx context.Context, log *statemachine.Archive, origin Origin, held order.Position) (order.Position, error) {
+	own, unannounced := a.CheckAnnounced(ctx, log, origin.Mark, held)
+	if origin.Remembered || !errors.Is(unannounced, ErrForked) {
+		return own, unannounced
+	}
+	if signed, err := a.listPairs(ctx, signaturesDir, 0, 1); err != nil || len(signed) > 0 {
+		return 0, cmp.Or(err, unannounced)
+	}
+	listed, err := a.Ranges(ctx, log.VerifiedIn(origin.Mark)+1, math.MaxInt)
+	for _, r := range listed {
+		if r.First < held {
+			own = r.Last
+		}
+	}
+	return own, err
+}
+
 // Sign records which branch is about to write segments.
 func (a Archive) Sign(ctx context.Context, log *statemachine.Archive) error {
 	own := log.Signatures()
@@ -115,6 +135,34 @@ func (a Archive) CheckSigned(ctx context.Context, log *statemachine.Archive, mar
 		}
 	}
 	return naming(a.Dir(signaturesDir), ErrForked)
+}
+
+// checkSignedForHeir is CheckSigned for a log that has ended. Its heir may not know the log's last signatures and segments,
+// so the archive may go on beyond the last segment that the heir knows. A pruning may also have deleted that segment.
+func (a Archive) checkSignedForHeir(ctx context.Context, log *statemachine.Archive, mark uint64) error {
+	end, isOwn := log.LastWritten(mark)
+	if end == 0 {
+		return nil
+	}
+	foreign := a.CheckSigned(ctx, log, mark)
+	if !errors.Is(foreign, ErrForked) {
+		return foreign
+	}
+	found, err := a.inventoryAt(ctx, end)
+	if err != nil || len(Holes(Range{end, end}, found.Gaps)) == 0 {
+		return err
+	}
+	if len(found.Segments) == 0 {
+		return foreign
+	} else if found.Segments[0].First > end {
+		return nil // the descriptor is lost, which is no sign of a branch
+	}
+	switch s, err := a.Segment(ctx, found.Segments[0]); {
+	case IsLost(err), err == nil && isOwn(s.Blob):
+		return nil
+	default:
+		return cmp.Or(err, foreign)
+	}
 }
 
 // beyondLog returns the error for an object that is later than all that a replica knows of its log.

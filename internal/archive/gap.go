@@ -21,6 +21,12 @@ func (a Archive) RecordGap(ctx context.Context, gap Gap) error {
 	return err
 }
 
+// InRecordedGap reports whether a gap that has an object includes a position.
+func (a Archive) InRecordedGap(ctx context.Context, p order.Position) (bool, error) {
+	gaps, err := a.listRanges(ctx, gapsDir, p, math.MaxInt)
+	return len(Holes(Range{p, p}, gaps)) == 0, err
+}
+
 // TimeOfPruned returns the time of the record at which a gap ends, in this log or an earlier one. It returns zero if that is not known.
 func (a Archive) TimeOfPruned(ctx context.Context, last order.Position) (int64, error) {
 	chain, chainErr := a.predecessors(ctx)

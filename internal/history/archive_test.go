@@ -364,6 +364,8 @@ func TestACheckNamesEveryListWithADamagedOrMissingPart(t *testing.T) {
 	}
 	f.must(f.bucket.Delete(t.Context(), parts[0]))
 	wantProblems(1, "the loss of "+parts[0])
+	f.must(f.reader.Archive.RecordGap(t.Context(), archive.Gap{Range: archive.Range{First: 1, Last: f.through()}}))
+	wantProblems(0, "a pruning that has left the lists' descriptors")
 }
 
 // Another branch of the log may have written such a segment.

@@ -19,6 +19,7 @@ type Archive struct {
 	// Restarts counts the requests to archive all that is retained again. A new URL implies such a request.
 	Restarts uint64
 	// SkipThrough is the last position that an operator has allowed to expire unarchived.
+	// Under [Rules.RemembersArchives], the next progress that reaches this position clears it.
 	SkipThrough ledger.Position
 	// Progress and Memory are changed by entries of [vsr.KindArchive], whatever a change of settings proposes.
 	Progress ArchiveProgress

@@ -109,6 +109,9 @@ func (a *Archive) updateMemory(before ArchiveProgress, e *groupEntry) {
 		m.released = max(m.released, note.Released)
 	}
 	m.released = min(m.released, now.Through)
+	if now.Serial != before.Serial && now.Through >= a.SkipThrough {
+		a.SkipThrough = 0 // the bucket works again, so history must be read back again before it expires
+	}
 }
 
 // sign is given each entry that has a note. A copy of the cluster begins a view of its own, so its signatures differ from then on.

@@ -75,8 +75,9 @@ func (s Settings) After(entries []*vsr.Entry) Settings {
 func (s Settings) after(kind vsr.Kind, proposed Settings) Settings {
 	if kind == vsr.KindFounding {
 		proposed.Version, proposed.changes = 1, [rememberedChanges]ChangeID{}
-		// Each log has its own part of the bucket, and inherits only what its predecessors have verified in theirs.
-		proposed.Archive = Archive{URL: proposed.Archive.URL, Memory: ArchiveMemory{archives: proposed.Archive.Memory.archives}}
+		// Each log has its own part of the bucket, and inherits only what its predecessors have verified and signed in theirs.
+		memory := proposed.Archive.Memory
+		proposed.Archive = Archive{URL: proposed.Archive.URL, Memory: ArchiveMemory{archives: memory.archives, signatures: memory.signatures}}
 		return proposed
 	}
 	if proposed.Version != s.Version+1 {

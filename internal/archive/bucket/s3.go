@@ -119,6 +119,9 @@ func (s *s3) List(ctx context.Context, dir, after string, limit int) (names []st
 		if object.Err != nil {
 			return nil, s.translate(object.Err)
 		}
+		if object.Key == options.Prefix {
+			continue // the marker of a folder, which consoles make; its empty name sorts after no other
+		}
 		names = append(names, strings.TrimPrefix(object.Key, options.Prefix))
 		noteProgress(ctx)
 		if len(names) == limit {

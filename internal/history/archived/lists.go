@@ -125,6 +125,11 @@ func CheckLists(ctx context.Context, a archive.Archive, r archive.Range) (proble
 				continue
 			}
 			if err := openList(ctx, a, d).Check(partBytes / postings.PageBytes); errors.Is(err, postings.ErrDamaged) {
+				if pruned, err := a.InRecordedGap(ctx, d.Last); err != nil {
+					return problems, err
+				} else if pruned { // a pruning may leave a descriptor without its parts
+					continue
+				}
 				problems = append(problems, fmt.Errorf("%s/%s: this posting list is damaged, which only slows old statements: "+
 					"put its parts under %s back, or delete this object", dir, name, a.Dir(partsDir)))
 			} else if err != nil {

@@ -3,6 +3,7 @@ package archiver
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -77,7 +78,7 @@ func (j *job) checkBranch(ctx context.Context, own *checkpoint.Manifest) error {
 	}
 	ownThrough, err := j.archive.CompareBranch(ctx, own, *log)
 	if err == nil && ownThrough == 0 && j.remembers && !forgotten {
-		ownThrough, err = j.archive.CheckAnnounced(ctx, log, origin.Mark, own.FirstRecord())
+		ownThrough, err = j.archive.CheckExpired(ctx, log, origin, own.FirstRecord())
 	}
 	if err == nil && ownThrough == 0 && j.remembers && p.Mark == 0 {
 		err = j.archive.CheckSigned(ctx, log, origin.Mark)
@@ -102,8 +103,13 @@ func (j *job) release(ctx context.Context, own *checkpoint.Manifest) (order.Posi
 	work.Parallel(j.streams(backlog), count, func(_, i int) {
 		errs[i] = retry(ctx, func() error { return j.archive.CheckSegment(ctx, due[i]) })
 	})
-	if lost, err := firstLost(due, errs); lost != 0 || err != nil {
+	lost, err := firstLost(due, errs)
+	if lost != 0 || errors.Is(err, archive.ErrForked) {
 		return lost, err
+	}
+	if err != nil {
+		count = slices.IndexFunc(errs, func(err error) bool { return err != nil })
+		j.unreadable = fmt.Errorf("history cannot expire until it has been read back: %w", err)
 	}
 	if count > 0 {
 		j.note.Released, j.note.Serial = due[count-1].End()-1, p.Serial

@@ -37,6 +37,7 @@ type job struct {
 	oldest     storage.Position         // the first that this replica retains
 	remembers  bool                     // see [statemachine.Rules.RemembersArchives]
 	note       statemachine.ArchiveNote // what an uploader has found so far
+	unreadable error                    // why the audit could not read back history that is due to expire
 	blobs      *blob.Store
 	freshMark  uint64 // for an archive that has none yet
 	meter      *meter
@@ -69,6 +70,8 @@ func (j *job) run(ctx context.Context, buckets *buckets, result *Message) (err e
 		if result.Batch, err = j.upload(ctx, own, batch, segments); err == nil {
 			j.note.Announce(segments)
 		}
+	} else {
+		err = j.unreadable // which holds back only expiry, so new history goes first
 	}
 	if j.remembers && j.note != (statemachine.ArchiveNote{Mark: j.note.Mark}) {
 		result.Note = j.note
@@ -145,7 +148,11 @@ func (j *job) findMark(ctx context.Context, own *checkpoint.Manifest) (uint64, e
 	if mark := j.order.Progress.Mark; mark != 0 {
 		return mark, nil // the audit has checked it
 	}
-	origin := archive.Origin{Mark: j.freshMark, Cluster: j.config.Cluster, Remembered: j.remembers}
+	existing, err := j.archive.Ranges(ctx, 0, 1) // written under a lost origin, and so announced under another mark
+	if err != nil {
+		return 0, err
+	}
+	origin := archive.Origin{Mark: j.freshMark, Cluster: j.config.Cluster, Remembered: j.remembers && len(existing) == 0}
 	chain, err := j.predecessors(ctx, own)
 	if err == nil {
 		chain, err = j.archive.TrimChain(ctx, chain, own, &j.settings.Archive)
