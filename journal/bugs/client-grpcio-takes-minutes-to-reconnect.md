@@ -1,6 +1,6 @@
 # Python's grpcio takes minutes to reconnect, unless a call waits for the connection
 
-**Status: fixed** by the manual's advice. The fault is in grpcio, and the product is unchanged.
+**Status: fixed.** The manual's advice works. The fault is in grpcio, and the product is unchanged.
 
 **How it showed.** [A check of the client port](../checks/check-of-payments-and-the-client-port.md) saw nine TLS channels of grpcio 1.51 fail for over a minute after all replicas had restarted.
 
