@@ -25,7 +25,7 @@ func TestAReadThroughAnExpiredPositionIsNotEmpty(t *testing.T) {
 				}
 			}
 			err = c.ReadLog(w.Context(), client.LogQuery{Through: 5, Follow: true}, func(client.LogPage) error { return nil })
-			if _, ok := errors.AsType[*client.ExpiredError](err); !ok {
+			if got, ok := errors.AsType[*client.ExpiredError](err); !ok || got.Oldest != uint64(expired)+1 {
 				w.Errorf("with %d expired, a follower gets %v", expired, err)
 			}
 		})

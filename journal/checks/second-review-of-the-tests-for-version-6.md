@@ -2,7 +2,7 @@
 
 **Status: current.**
 
-An independent review read every change to an existing test, script, trace, scenario, checker or mutant from ac8362ae to 8fd99b6a, and the changes to the manual.
+An independent review read every change to an existing test, script, trace, scenario, checker or mutant from ac8362ae to 53af1bfe, and the changes to the manual.
 It also read six changes that came after [the first review](review-of-the-tests-for-version-6.md). It did not judge new test files.
 
 ## Weaker, and mended or marked
@@ -15,6 +15,10 @@ It also read six changes that came after [the first review](review-of-the-tests-
 | The restore's property test at version 5 | Any limits, if the plan called them unknown | It may do so only up to the log's first snapshot. |
 | The same | An unused id that the restored log calls expired | The test without both allowances is [marked](../bugs/archive-of-version-5-lacks-changes-between-snapshots.md). The third allowance, for settings in an outage, had a marked test already. |
 | `ForkedAt` in the test of `migrate` | Any time after the last record | It must also be before the new log's own entry. |
+| A follower's read through an expired position | An error with any oldest position | The position is compared again. |
+
+One change is still too generous. The simulator's watchdog now counts a stuttering process's pauses toward its 3 s. A server's watchdog counts thirty of its own checks, and makes only one after each pause.
+So `TestAFollowerThatFinishesNoTurnLosesItsClients` does not show that a real follower loses its clients in time. That is by reading, and was not run.
 
 ## What the first review had left
 
@@ -39,7 +43,7 @@ No check yet sees an expiry out of turn in a log's last entry, and `revoked` tri
 
 ## Right corrections
 
-- The scripts and traces of membership cut their links after the heartbeat. `isolating=` fails if the change is never appended. Each changed script still kills a mutant that it killed before, and the four changed mutants are caught.
+- The scripts and traces of membership cut their links after the heartbeat. `isolating=` fails if the change is never appended. Each changed script still kills a mutant that it killed before, and four changed mutants are caught. Two mutants of removals changed later, and were not run.
 - `signatures/` holds only names, and no restore may need them. `archive verify` does not notice their loss, and no pruning removes them.
 - The test of a version 5 predecessor runs an audit first. Before that audit, deleting the predecessor was the documented way to drop it.
 - The test of 1,024 missed cold starts had seated the absent replica in each. What remains of that bug is marked.
