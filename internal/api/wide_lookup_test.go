@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"net/http"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
 	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
@@ -44,7 +46,22 @@ func (r *readCounter) Read(query replica.Query, done func(replica.Answer, error)
 
 // An encoding takes a processor, and keeps its memory even if the quota closes its connection.
 func TestACertificateEncodesOneWideLookupAtATime(t *testing.T) {
-	const connections = 16
+	if count := encodingsAtOnce(t, 16, 16); count != 2 {
+		t.Errorf("two certificates have %d responses being encoded", count)
+	}
+}
+
+func TestOneCertificatesCallsLeaveAProcessorForOthers(t *testing.T) {
+	knownbug.Open(t, "ports-one-certificate-takes-the-processors")
+	processors := max(runtime.GOMAXPROCS(0), 2)
+	if count := encodingsAtOnce(t, 4*processors, 1); count > processors {
+		t.Errorf("%d responses are being encoded on %d processors, and all but one are one certificate's", count, processors)
+	}
+}
+
+// encodingsAtOnce looks up some ids on each of one certificate's connections, and on one of another's.
+// It returns how many of the responses are being encoded before any is finished.
+func encodingsAtOnce(t *testing.T, connections, ids int) int {
 	var encodings atomic.Int64
 	finish := make(chan struct{})
 	backend := &readCounter{Replica: &apitest.Replica{Log: apitest.NewLog(1)}}
@@ -54,7 +71,7 @@ func TestACertificateEncodesOneWideLookupAtATime(t *testing.T) {
 			<-finish
 		})
 	})
-	body, err := protojson.Marshal(d.wideLookup(16))
+	body, err := protojson.Marshal(d.wideLookup(ids))
 	d.must(err)
 	var calls sync.WaitGroup
 	lookUp := func(certificate string) {
@@ -67,7 +84,7 @@ func TestACertificateEncodesOneWideLookupAtATime(t *testing.T) {
 				return
 			}
 			defer response.Body.Close()
-			if answer, err := io.ReadAll(response.Body); err != nil || bytes.Count(answer, []byte(`"debit"`)) != 16*256 {
+			if answer, err := io.ReadAll(response.Body); err != nil || bytes.Count(answer, []byte(`"debit"`)) != ids*256 {
 				t.Errorf("got %v and %.200s", err, answer)
 			}
 		})
@@ -76,15 +93,14 @@ func TestACertificateEncodesOneWideLookupAtATime(t *testing.T) {
 		lookUp("read")
 	}
 	d.eventually("every call was read", func() bool {
-		return backend.reads.Load() == connections && encodings.Load() >= 1
+		return backend.reads.Load() == int64(connections) && encodings.Load() >= 1
 	})
 	lookUp("write")
 	d.eventually("another certificate had its turn", func() bool { return encodings.Load() >= 2 })
-	if count := encodings.Load(); count != 2 {
-		t.Errorf("two certificates have %d responses being encoded", count)
-	}
+	count := encodings.Load()
 	close(finish)
 	calls.Wait()
+	return int(count)
 }
 
 // The answers fit in the quota once they are encoded, but not while they are messages.
