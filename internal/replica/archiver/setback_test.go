@@ -131,3 +131,19 @@ func TestAnotherBranchsCopyOfTheBucketIsRefusedAtTheSameURL(t *testing.T) {
 		t.Errorf("archiving says %v", err)
 	}
 }
+
+func TestOneDamagedOldObjectDoesNotSendTheArchiveBackOverSoundHistory(t *testing.T) {
+	knownbug.Open(t, "archive-one-damaged-object-delays-backups-behind-all-retained-history")
+	f := newFixture(t, 4096)
+	f.pay(2)
+	f.pay(2)
+	f.backUp()
+	found := f.inventory()
+	f.bucket.Object(found.SegmentName(found.Segments[0]))[40] ^= 1
+	f.pay(50)
+	result, err := f.task(f.bucket, uploading, Batch{})
+	f.must(err)
+	if p := result.Progress; p.Serial != 0 && p.Through < found.End() {
+		t.Errorf("new payments wait until positions %d to %d have all been read again", p.Through+1, found.End())
+	}
+}
