@@ -25,9 +25,15 @@ But single runs are chaotic: a change of a few bytes in the beacon flipped three
 | eacbf6fb, with clients that hedge | 0 | 0 | 0 | 1 | 0 |
 | eacbf6fb, new seeds | 9 | 3 | 2,788 | not run | not run |
 | eacbf6fb, new seeds, with clients that hedge; stopped after 148 runs | 5 | 1 | 884 | not run | not run |
+| 71e1e28b, the same new seeds | 8 | 2 | 1,654 | not run | not run |
+| With the five commits through 53af1bfe, before their last rebase; unused seeds, at offset 37000 | 6 | 2 | 767 | not run | not run |
 
 The aim was at most four misses, and no stall. Clients that hedge meet it on the seeds that guided the fixes, and **miss it on new seeds** (`-grey-seed-offset 1000`).
-There 2040 and 2111 have a follower with a fifth of its processor, 2037 loses frames, and 2030 and 2127 are late by 0.2 s or less. None was traced.
+There 2040 and 2111 have a follower with a fifth of its processor, 2037 loses frames, and 2030 and 2127 are late by 0.2 s or less. [The misses at 71e1e28b have been traced](bugs/stall-random-grey-faults-outlast-five-seconds.md).
+
+The last row's seeds guided no fix, and **still miss the aim.** They are other seeds, so that row shows no gain by itself.
+Seeds 38080, 38121 and 38139 have 753 of its 767 late failures, and none with `max_follower_lag = 0`: writes wait for a slow spare.
+Seeds 38004, 38050 and 38094 fail four or five late writes each, and were not traced.
 
 ## Its cost
 
