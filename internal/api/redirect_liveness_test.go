@@ -11,19 +11,31 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/api"
 	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 func TestARecoveringReplicaPassesGRPCLivenessChecksWhileAClientCallsIt(t *testing.T) {
+	requireLivenessBesideACaller(t, false)
+}
+
+func TestARecoveringReplicaPassesTheChecksOfACallersOwnCertificate(t *testing.T) {
+	knownbug.Open(t, "client-health-checker-with-a-busy-certificate-is-turned-away")
+	requireLivenessBesideACaller(t, true)
+}
+
+func requireLivenessBesideACaller(t *testing.T, sharesCertificate bool) {
 	d := open(t, api.Options{}, func(s *api.Server) {
 		path, handler := grpchealth.NewHandler(grpchealth.NewStaticChecker("liveness"))
 		s.Handle(path, api.Anyone, handler)
 	})
 	d.replica.Set(apitest.Recovering)
-	anonymous, caller := d.credentials("read").Clone(), d.h2(d.credentials("read"))
-	anonymous.Certificates, anonymous.GetClientCertificate = nil, nil
+	checker, caller := d.credentials("read").Clone(), d.h2(d.credentials("read"))
+	if !sharesCertificate {
+		checker.Certificates, checker.GetClientCertificate = nil, nil
+	}
 	const callsPerCheck = 50
 	for refused := 0; refused < 1000; refused += callsPerCheck {
-		conn, err := grpc.NewClient(d.address, grpc.WithTransportCredentials(credentials.NewTLS(anonymous)))
+		conn, err := grpc.NewClient(d.address, grpc.WithTransportCredentials(credentials.NewTLS(checker)))
 		d.must(err)
 		answer, err := grpc_health_v1.NewHealthClient(conn).Check(t.Context(), &grpc_health_v1.HealthCheckRequest{Service: "liveness"})
 		conn.Close()

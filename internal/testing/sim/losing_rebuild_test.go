@@ -1,0 +1,137 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+)
+
+func (c receiptsRace) copyReport() status.Rebuild { return c.wiped.process.replica.Status().Rebuild }
+
+// requireVote keeps the load up until the wiped replica votes, and otherwise says how its copy went.
+func (c receiptsRace) requireVote(t *testing.T, limit time.Duration) {
+	t.Helper()
+	var first, last status.Rebuild
+	began, lostPins := c.now, 0
+	voted := c.payUntil(limit, func() bool {
+		report := c.copyReport()
+		if last.Phase == status.Checkpoint && report.Phase == status.Segments {
+			lostPins++
+		}
+		if first.BytesDone == 0 {
+			first = report
+		}
+		last = report
+		return c.seated(c.wiped.slot)
+	})
+	if !voted {
+		t.Fatalf("the replica has no vote; its copy began with %d bytes left, and lost %d pinned targets: %+v", first.BytesLeft, lostPins, last)
+	}
+	t.Logf("it voted after %v, and lost %d pinned targets", c.now-began, lostPins)
+}
+
+// newHoldsRace is like newReceiptsRace, without retention. Its load is holds of 16 legs, each posted some seconds later.
+func newHoldsRace(t *testing.T, timesTheLog float64) receiptsRace {
+	const accountCount, legCount, openHolds, measuredSpan = 100, 16, 200, 12 * time.Second
+	c := receiptsRace{perSecond: 100, overloadCluster: newOverloadCluster(t, func(p *plan) {
+		p.settings = statemachine.Settings{SegmentBytes: 32 << 10, CheckpointBytes: 128 << 10, ChunkBytes: 4 << 10}
+		p.replica = replica.Config{Cluster: "sim", Sites: p.replica.Sites}
+		p.replica.Log.FileBytes, p.replica.Protocol.WindowBytes = 32<<10, 32<<10
+	})}
+	var accounts, holds []ledger.ID
+	for i := range accountCount {
+		accounts = append(accounts, c.newID())
+		c.write(c.primary(), c.clients.operation(ledger.Op{
+			Kind: ledger.OpenAccount, ID: accounts[i], Currency: ledger.Currency{'E', 'U', 'R'}, Overdraft: ledger.Unlimited,
+		}))
+	}
+	valid := func(op ledger.Op, err error) *operation {
+		if err != nil {
+			t.Fatal(err)
+		}
+		return c.clients.operation(op)
+	}
+	c.next = func() *operation {
+		id := c.newID()
+		if len(holds) > openHolds {
+			oldest := holds[0]
+			holds = holds[1:]
+			return valid(ledger.NewResolve(id, ledger.ResolveTerms{Hold: oldest, Action: ledger.Post}))
+		}
+		terms := ledger.TransactionTerms{Expires: epoch.Add(c.now + time.Hour).UnixNano()}
+		parties := c.rand.Perm(accountCount)
+		for i := range legCount {
+			terms.Legs = append(terms.Legs, ledger.Leg{Debit: accounts[parties[2*i]], Credit: accounts[parties[2*i+1]], Amount: 1 + c.rand.Int64N(99999)})
+		}
+		holds = append(holds, id)
+		return valid(ledger.NewTransaction(id, terms))
+	}
+	c.payUntil(4*time.Second, func() bool { return false })
+	before := c.primary().state.AppendedBytes
+	c.payUntil(measuredSpan, func() bool { return false })
+	logRate := float64(c.primary().state.AppendedBytes-before) / measuredSpan.Seconds()
+
+	c.wiped = c.machines[(c.primary().slot+1)%3]
+	c.wipe(c.wiped)
+	c.plan.replica.Rebuild.MaxRate = int64(timesTheLog * logRate)
+	c.start(c.wiped, 0)
+	return c
+}
+
+func TestARebuildEndsAlthoughSegmentsStoreEachHoldTwice(t *testing.T) {
+	knownbug.Open(t, "storage-holds-outrun-a-rebuild")
+	newHoldsRace(t, 1.35).requireVote(t, 150*time.Second)
+}
+
+// Without retention, the same rebuild ends in under half of the time allowed.
+func TestARebuildEndsWithAFewCheckpointsOfRetention(t *testing.T) {
+	knownbug.Open(t, "storage-short-retention-still-loses-the-pin")
+	c := newReceiptsRace(t, 1.2, 500, 24*time.Second,
+		statemachine.Settings{SegmentBytes: 16 << 10, CheckpointBytes: 128 << 10, ChunkBytes: 4 << 10, RetainAge: 15 * time.Second})
+	c.requireVote(t, 300*time.Second)
+}
+
+func TestStatusSaysThatARebuildFallsBehindWritesInBatches(t *testing.T) {
+	knownbug.Open(t, "storage-batches-hide-a-rebuild-that-falls-behind")
+	requireFallingBehind(t, 20)
+}
+
+func TestStatusSaysThatARebuildFallsBehindEvenWrites(t *testing.T) { requireFallingBehind(t, 1) }
+
+// requireFallingBehind reads the status of a copy that can never end, ten times a second.
+func requireFallingBehind(t *testing.T, reportsPerBatch int) {
+	t.Parallel()
+	const reports = 400
+	c := newReceiptsRace(t, 0.75, 500, 12*time.Second, statemachine.Settings{SegmentBytes: 32 << 10, CheckpointBytes: 64 << 10, ChunkBytes: 4 << 10})
+	c.payUntil(5*time.Second, func() bool { return false })
+	before := c.copyReport().BytesLeft
+	var warnings, estimates int
+	for n := range reports {
+		if n%reportsPerBatch == 0 {
+			ops := make([]*operation, reportsPerBatch*c.perSecond/10)
+			for i := range ops {
+				ops[i] = c.next()
+			}
+			c.write(c.primary(), ops...)
+		}
+		c.runFor(100 * time.Millisecond)
+		if report := c.copyReport(); report.FallingBehind {
+			warnings++
+		} else if report.TimeLeft > 0 {
+			estimates++
+		}
+	}
+	after := c.copyReport().BytesLeft
+	t.Logf("the bytes left went from %d to %d; of %d reports, %d said falling behind and %d gave a time left", before, after, reports, warnings, estimates)
+	if after <= before {
+		t.Fatal("the copy should have lost ground")
+	}
+	if warnings < reports/2 {
+		t.Error("most reports hide that the copy is falling behind")
+	}
+}
