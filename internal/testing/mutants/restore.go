@@ -24,7 +24,7 @@ func init() {
 			patch{"restore/present.go", `slices.Concat(successors, []*tip{own}`, `slices.Concat(successors[:0], []*tip{own}`}),
 		restore("drill-revives-an-old-token", "NeitherRevives",
 			patch{"restore/present.go", `news = news.Minus(had)`, `_ = had`}),
-		restore("new-log-forgets-earlier-logs", "NeverArchived",
+		restore("new-log-forgets-earlier-logs", "NeverArchived|ANewLogIsRestoredToAPointBeforeItsFirstSnapshot",
 			patch{"statemachine/predecessors.go", `= string(b), forkedAt`, `= string(b[:0]), forkedAt`}),
 	)
 }
