@@ -135,3 +135,29 @@ func requireFallingBehind(t *testing.T, reportsPerBatch int) {
 		t.Error("most reports hide that the copy is falling behind")
 	}
 }
+
+// Memos make the log about four times as large as the receipts that it leaves. On a large disk, this rebuild ends within 180 s.
+func TestASlowRebuildEndsWithoutRoomForTheLogThatGrowsMeanwhile(t *testing.T) {
+	knownbug.Open(t, "storage-slow-rebuild-needs-room-for-the-log")
+	const timesTheLog, diskBytes, retainAge = 1.25, 9 * mebibyte, 20 * time.Second
+	c := newReceiptsRace(t, 1, 1000, 30*time.Second,
+		statemachine.Settings{SegmentBytes: 16 << 10, CheckpointBytes: 64 << 10, ChunkBytes: 4 << 10, RetainAge: retainAge})
+	c.wipe(c.wiped)
+	transfer := c.next().Op
+	c.perSecond = 300
+	c.next = func() *operation {
+		transfer.ID, transfer.Memo = c.newID(), make([]byte, 80)
+		for i := range transfer.Memo {
+			transfer.Memo[i] = byte(c.rand.Uint32())
+		}
+		return c.clients.operation(transfer)
+	}
+	before := c.primary().state.AppendedBytes
+	c.payUntil(retainAge, func() bool { return false })
+	c.plan.replica.Rebuild.MaxRate = int64(timesTheLog * float64(c.primary().state.AppendedBytes-before) / retainAge.Seconds())
+	c.plan.replica.Rebuild.StageMemoryBytes, c.plan.replica.SpaceMarginBytes = 64<<10, 2*spaceMarginBytes
+	c.everFinite = true
+	c.wiped.disk.fs.SetCapacity(diskBytes)
+	c.start(c.wiped, 0)
+	c.requireVote(t, 210*time.Second)
+}
