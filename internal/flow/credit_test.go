@@ -390,3 +390,14 @@ func TestSlowingWritesForAReturningReplicaSustainsNoOverload(t *testing.T) {
 		}
 	}
 }
+
+func TestWritesWaitForNoSpareOnAThinLinkWhateverTheLeastPace(t *testing.T) {
+	level := Follower{Lag: Lag{WorkingFor: time.Minute}, Votes: true}
+	spare := level
+	spare.Delay, spare.BytesPerSecond, spare.Thin = 2*time.Second, MinSparePace/2, true
+	c := NewCredit(Tuning{LeastSparePace: 1}.WithDefaults(), 4)
+	c.Tick(time.Minute, Activity{Elapsed: tick}, 3, []Follower{level, level, spare, spare})
+	if room := c.Room(time.Minute); room != math.MaxInt {
+		t.Errorf("there is room for only %d bytes", room)
+	}
+}
