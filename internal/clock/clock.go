@@ -75,7 +75,7 @@ type Clock struct {
 
 	// These bound the time of day from above, as of updatedAt, in Unix nanoseconds.
 	ceiling int64 // a time that f+1 clocks once had not reached, plus the monotonic time since; zero until then
-	latest  int64 // the earliest time that f+1 of the wall clocks that are heard have not passed, or that none has if there are fewer
+	latest  int64 // the earliest time that f+1 of the wall clocks that are heard have not passed, or at least the ceiling if there are fewer
 }
 
 // A peer is what is known of another replica's clocks.
@@ -227,7 +227,8 @@ func (c *Clock) update() {
 		c.latest = walls[min(c.faults, len(walls)-1)]
 	}
 	if len(walls) <= c.faults {
-		return // without a quorum the agreed time stands still
+		c.latest = max(c.latest, c.ceiling) // so few clocks bound nothing
+		return                              // without a quorum the agreed time stands still
 	}
 	c.agreed = max(c.reached(walls), c.reached(holdovers))
 	c.own.Holdover = max(c.own.Holdover, c.agreed)
@@ -259,6 +260,9 @@ func (c *Clock) Time() int64 { return min(max(c.own.Wall, c.agreed), c.agreed+in
 func (c *Clock) Latest() int64 {
 	return max(min(c.latest, cmp.Or(c.ceiling, c.latest))-int64(MaxLead), c.Time())
 }
+
+// LatestByPresentClocks is [Clock.Latest] without what the clocks have shown earlier, since they may have been corrected.
+func (c *Clock) LatestByPresentClocks() int64 { return max(c.latest-int64(MaxLead), c.Time()) }
 
 // Running returns the running time. It never goes back, and only its differences have meaning.
 func (c *Clock) Running() time.Duration { return c.stopwatch.elapsed }

@@ -51,11 +51,12 @@ func (r *Replica) anyInDoubt(ids []ledger.ID, holds Answer, ops []ledger.Op) boo
 	doubtful := func(op *ledger.Op) bool { return op.IsHold() && r.inDoubt(op.Transaction().Expires) }
 	for i, hold := range holds.Operations {
 		open := hold != nil && hold.Outcome == ledger.Applied && holds.Endings[i] == nil
-		if open && doubtful(&hold.Op) {
+		makesIt := func(op ledger.Op) bool { return op.ID == ids[i] && doubtful(&op) }
+		if open && doubtful(&hold.Op) || hold == nil && slices.ContainsFunc(ops, makesIt) {
 			return true
 		}
 	}
-	return slices.ContainsFunc(ops, func(op ledger.Op) bool { return doubtful(&op) && slices.Contains(ids, op.ID) })
+	return false
 }
 
 // inDoubt reports whether a time may have come, although the next entry would be dated before it.

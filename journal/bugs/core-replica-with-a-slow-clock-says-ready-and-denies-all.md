@@ -13,3 +13,5 @@
 **Test.** `TestCertificatesAreJudgedByTheClockAsAQuorumCorrectsIt` in `internal/pki`, and `TestAReplicaLearnsTheErrorOfItsClockOnlyFromAQuorum` in `internal/replica`.
 
 **Cost.** If most clocks are wrong, the other replicas now misjudge certificates too.
+
+**A gap in the first fix.** An independent check booted three slow clocks, and corrected two. The replicas set those two back again, by a bound from before the correction. Certificates now go only by the clocks as they are (`TestACorrectedClockIsNotSetBackForCertificates`).

@@ -23,3 +23,6 @@ or if that replica hears a fourth member which the primary cannot hear. Receipts
 **Test.** `deadlines_test.go` in `internal/replica`, and `TestAHoldInDoubtSparesTheOtherCallsOfTheBatch` in `client`. The first script waits for a receipt that now does not come. A copy of it that expects the refusal gets `HOLD_EXPIRED` once the clock is corrected.
 
 **Cost.** A disagreement of clocks can now delay one kind of commit. That includes a sound post beside one *fast* clock, if the replica has heard only a bare quorum since its start. While the interval is open, a write with resolves takes one more round trip.
+
+**Gaps in the first fix.** An independent check found that the retry of a committed hold with its post was refused (`TestTheRetryOfAHoldWithItsPostIsAnsweredWhateverTheClocksSay`),
+and that a replica which heard too few clocks took those for a bound (`TestFewerClocksThanAQuorumDoNotBoundTheTime`). Both are fixed. [An outdated bound](core-outdated-bound-on-the-time-posts-an-expired-hold.md) is not.

@@ -12,3 +12,5 @@ The guarantees say that no disagreement between clocks stops a commit. Correct t
 **Test.** `TestOneFastClockInABareQuorumStopsNoPostOfAHold`, in `internal/replica`, is expected to fail.
 
 **Cost.** None, since nothing has changed.
+
+The Go client of e27a0155 resends the whole batch, so the refusal also fails the other calls in that batch. A void is refused too, although it frees the money whichever clock is right.
