@@ -23,8 +23,9 @@ import (
 func (m *Forward) IsRecall() bool { return m.View == 0 }
 
 // recallUnplaced recalls the oldest attempt of which the primary has said nothing for over a round trip, unless the gateway is busy sending.
+// A gateway that keeps refusing writes is not quiet either: its batches wait in queues, and recalls would only add to its work.
 func (g *Gateway) recallUnplaced(now time.Duration, state *vsr.State, route Route) {
-	quiet := now-g.lastSentAt > g.reorderWindow()
+	quiet := now-g.lastSentAt > g.reorderWindow() && !g.KeepsShedding(now)
 	remote := state.InTouch && !state.Leading && route.Measured
 	if !quiet || !remote {
 		return

@@ -37,3 +37,5 @@ Three runs of [the score](../grey-score.md) had failed a few writes beside such 
 **Cost.** While a primary pauses, or holds writes back, each quiet gateway sends it 25 small frames a second.
 
 **Limits.** The primary still stays, since it now serves its writes in time. Losses are random, so enough of them in a row can still use up any deadline. How rare that is among random seeds has not been measured.
+
+**A gap in the first fix.** Under overload, a slow spare whose gateway was full sent a recall at every tick. One point of the sweep of slow spares then swung between 28 and 42% of capacity, and failed: seven replicas, with processors at 50%. A gateway that keeps refusing writes now sends no recall, and that point holds 35 to 39%.
