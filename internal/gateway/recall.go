@@ -19,13 +19,17 @@ import (
 //
 // So, unlike a retransmission timer, a recall puts no copy on a link that is merely slow.
 
+// quietBytes is the size of the unanswered writes from which a cluster counts as busy. With it, three
+// overloaded points of the sweep of slow spares run exactly as they do without recalls.
+const quietBytes = 16 << 10
+
 // IsRecall reports whether the message only asks what became of its attempt.
 func (m *Forward) IsRecall() bool { return m.View == 0 }
 
 // recallUnplaced recalls the oldest attempt of which the primary has said nothing for over a round trip, unless the gateway is busy sending.
-// A gateway that keeps refusing writes is not quiet either: its batches wait in queues, and recalls would only add to its work.
+// A busy cluster needs no recall either: its queues explain the wait, and later batches expose a loss.
 func (g *Gateway) recallUnplaced(now time.Duration, state *vsr.State, route Route) {
-	quiet := now-g.lastSentAt > g.reorderWindow() && !g.KeepsShedding(now)
+	quiet := now-g.lastSentAt > g.reorderWindow() && max(g.shares.ClusterBytes(), g.UnansweredBytes()) < quietBytes
 	remote := state.InTouch && !state.Leading && route.Measured
 	if !quiet || !remote {
 		return
