@@ -84,6 +84,9 @@ func TestABatchFromBeforeAChangeOfBucketDoesNotCount(t *testing.T) {
 	if f.machine.State().Oldest != 1 {
 		t.Error("history has expired that the new bucket lacks")
 	}
+	if through := f.machine.State().Settings.Archive.Progress.Through; through != 0 {
+		t.Errorf("the log relies on the new bucket through position %d", through)
+	}
 }
 
 func TestAnotherBranchOfTheLogOverwritesNothing(t *testing.T) {
