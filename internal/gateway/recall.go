@@ -40,7 +40,8 @@ func (g *Gateway) recallUnplaced(now time.Duration, state *vsr.State, route Rout
 	if i < 0 {
 		return
 	}
-	if b := g.batches[i]; now-max(b.SentAt+route.LatestRTT, b.recalledAt) > g.reorderWindow() {
+	// A handover holds batches back for a moment, so a wait of under a heartbeat is no sign of a loss.
+	if b := g.batches[i]; now-b.SentAt > route.Heartbeat && now-max(b.SentAt+route.LatestRTT, b.recalledAt) > g.reorderWindow() {
 		b.recalledAt = now
 		g.host.Forward(Forward{Attempt: Attempt{g.id, b.id, b.serial}, To: state.PrimaryIncarnation, Kind: b.kind}, nil)
 	}

@@ -39,3 +39,4 @@ Three runs of [the score](../grey-score.md) had failed a few writes beside such 
 **Limits.** The primary still stays, since it now serves its writes in time. Losses are random, so enough of them in a row can still use up any deadline. How rare that is among random seeds has not been measured.
 
 **A gap in the first fix.** Under overload, a slow spare whose gateway was full sent a recall at every tick. One point of the sweep of slow spares then swung between 28 and 42% of capacity, and failed: seven replicas, with processors at 50%. Sparing only the gateways that keep refusing writes mended that point, and broke two others. Now no recall is sent while the cluster has 16 KiB of unanswered writes, and all three run as they did before. No other size was tried. In a busy cluster, a loss is therefore still found only by a later batch of the same gateway.
+A handover also drew needless recalls, after which seed 40 of the score of loads had a needless change of view. No recall is now sent within a heartbeat. Why that run's primary took its disk for slow was not traced.
