@@ -6,7 +6,7 @@
 
 **Cause.** Such a log has no marks at the ends of its writes. Padding before a frame proved that a new write began there, but only if the frame before was intact.
 
-**Fix.** The size that the corrupt frame states is enough to find the padding. Damage to that frame's first 36 bytes can still [pass for a power cut](core-one-bad-bit-in-the-log-loses-writes-at-resume.md).
+**Fix.** The size that the corrupt frame states is enough to find the padding. Damage to that frame's first 36 bytes needed [a later fix](core-damaged-header-in-an-unmarked-log-passes-for-a-power-cut.md).
 
 **Test.** `TestDamageBeforeTheLastWriteOfAnUnmarkedLogCostsTheHistory`.
 

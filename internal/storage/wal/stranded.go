@@ -75,12 +75,27 @@ func writeMark(number uint64, start int64) []byte {
 	return binary.LittleEndian.AppendUint64(nil, mix(^mix(number)+uint64(start)))
 }
 
-// beginsWrite reports whether a frame is known to be the first of its write. data is the file's contents.
-func (f frame) beginsWrite(data []byte, number uint64) bool {
+// hasMark reports whether any mark lies at or after an offset, as for markedWrites.
+func hasMark(data []byte, number uint64, from int64) bool {
+	for range markedWrites(data, number, from) {
+		return true
+	}
+	return false
+}
+
+// beginsWrite reports whether a frame counts as the first of its write. data is the file's contents.
+//
+// Every write begins on a block, and about one in 256 of the other frames does. Only marks tell those apart. A file that has had
+// a synced write and has no mark is an earlier release's. There the doubt costs the disk its history, and so loses no write.
+func (r *replay) beginsWrite(f frame, data []byte, number uint64) bool {
 	if f.offset%vfs.BlockSize != 0 {
 		return false
 	}
-	return f.offset == 0 || f.followsPadding(data, number) || bytes.Contains(data[f.offset:], writeMark(number, f.offset))
+	if unmarked := number <= r.newestFile && !hasMark(data, number, 0); unmarked || f.offset == 0 {
+		return true
+	}
+	followsWrite := hasMark(data[:f.offset], number, f.offset-vfs.BlockSize) || f.followsPadding(data, number)
+	return followsWrite || bytes.Contains(data[f.offset:], writeMark(number, f.offset))
 }
 
 // followsPadding reports whether the frame of this entry's parent ends before this frame begins. The
