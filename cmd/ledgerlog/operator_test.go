@@ -57,7 +57,7 @@ func TestAnInterruptEndsALongReadOfADirectory(t *testing.T) {
 	must(t, err)
 	must(t, lock.Close())
 	ctx, interrupt := context.WithCancel(t.Context())
-	_, err = examine(ctx, dir, func(vfs.FS) (statemachine.Report, error) {
+	_, err = examine(ctx, dir, watermarkFlag{}, func(vfs.FS) (statemachine.Report, error) {
 		interrupt()
 		<-t.Context().Done()
 		return statemachine.Report{}, t.Context().Err()

@@ -9,10 +9,11 @@ import (
 
 type verifyVerb struct {
 	Dir string `arg:"" type:"existingdir" help:"The data directory. Nothing in it is changed."`
+	watermarkFlag
 }
 
 func (v *verifyVerb) Run(ctx context.Context) error {
-	problems, err := examine(ctx, v.Dir, statemachine.Verify)
+	problems, err := examine(ctx, v.Dir, v.watermarkFlag, statemachine.Verify)
 	if err != nil {
 		return err
 	}

@@ -139,6 +139,12 @@ func (r *Replica) reaches(mark Watermark) bool {
 	return r.hardState.View >= mark.View && !r.lacks(mark.Stored)
 }
 
+// LacksCommitsOf reports whether a watermark of the disk's own log names a commit that the disk lacks, as a start would find.
+func (d *Disk) LacksCommitsOf(mark Watermark) bool {
+	r := Replica{log: newLogTail(d.Base, d.Tail)}
+	return mark.Log == r.log.roster().Log && r.lacks(mark.Stored)
+}
+
 // contradictsWatermark reports whether a sender's log lacks the commit that this replica's watermark names. A disk
 // with history has a standing that is as good. Any other disk would join a copy of the cluster, if it reached only that.
 func (r *Replica) contradictsWatermark(from Sender) bool {
