@@ -43,8 +43,11 @@ func (c legColumns) findsLegIn(row csvRow) bool {
 	return err == nil
 }
 
-// numberWithComma matches text that begins with a number in groups of thousands, or with two decimals after a comma.
-var numberWithComma = regexp.MustCompile(`^\+?(\d{1,3},\d{3}(\D|$)|\d+,\d{2}( |$))`)
+var (
+	// restOfAmount matches what can follow a comma in a sum of money. A group of digits has at most three, and so have the decimals.
+	restOfAmount = regexp.MustCompile(`^\d{1,3}(\D|$)`)
+	dateOrTime   = regexp.MustCompile(`^\d{1,2}([-./]\w+[-./]\d|:\d\d)`)
+)
 
 // checkSplitAmounts refuses an amount such as 1,000 or 25,00 whose second half would pass for the next column.
 func (c legColumns) checkSplitAmounts(text string, rows []csvRow) error {
@@ -53,8 +56,9 @@ func (c legColumns) checkSplitAmounts(text string, rows []csvRow) error {
 		if len(row.fields) <= c.amount+1 {
 			continue
 		}
-		joined := row.fields[c.amount] + "," + row.fields[c.amount+1]
-		if numberWithComma.MatchString(joined) && strings.Contains(lines[row.line-1], joined) {
+		next := row.fields[c.amount+1]
+		joined := row.fields[c.amount] + "," + next
+		if restOfAmount.MatchString(next) && !dateOrTime.MatchString(next) && strings.Contains(lines[row.line-1], joined) {
 			return fmt.Errorf("line %d: %q may be one amount or two fields: write an amount in digits alone, or put the second field in quotation marks", row.line, joined)
 		}
 	}

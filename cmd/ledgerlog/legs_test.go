@@ -19,6 +19,9 @@ func TestLegsAreReadAsSpreadsheetsSaveThem(t *testing.T) {
 		utf16,
 		"debit,credit,amount,note\na,b,1\nb,c,20,wages",
 		"debit,credit,amount,invoice\na,b,1,\"999\"\nb,c,20,1000",
+		"debit,credit,amount,date\na,b,1,9/1/2027\nb,c,20,09-Jan-27",
+		"debit,credit,amount,when\na,b,1,2027-01-09\nb,c,20,9:30",
+		"debit;credit;amount;count\na;b;1;5\nb;c;20;50",
 	} {
 		if legs, err := readLegs(strings.NewReader(text)); err != nil || fmt.Sprint(legs) != "[{a b 1} {b c 20}]" {
 			t.Errorf("%q gives %v and %v", text, legs, err)

@@ -36,8 +36,8 @@ func (v *memberListVerb) Run(ctx context.Context) error {
 		list.Replicas = append(list.Replicas, listedReplica{m.Slot, m.Standby, m.Site, m.PeerAddress, m.ClientAddress, m.Role})
 	}
 	if v.Tables {
-		fmt.Print(list.tables())
-		return nil
+		_, err := fmt.Print(list.tables())
+		return err
 	}
 	return v.print(os.Stdout, list)
 }

@@ -52,6 +52,9 @@ func (v *statusVerb) Run(ctx context.Context) error {
 		return v.serve(ctx, c)
 	}
 	o := fetchOverview(ctx, c, v.Timeout)
+	if o.Available && !reachesQuorum(ctx, c) {
+		o = fetchOverview(ctx, c, v.Timeout)
+	}
 	if ctx.Err() != nil {
 		return errInterrupted
 	}
@@ -62,6 +65,15 @@ func (v *statusVerb) Run(ctx context.Context) error {
 		return err
 	}
 	return errors.New("the cluster is not taking writes")
+}
+
+// reachesQuorum reports whether a linearizable read succeeds. Reports can predate the loss of a quorum, but such a read cannot.
+// By the time that the read has failed, the replicas have noticed the loss, and their reports explain it.
+func reachesQuorum(ctx context.Context, c *client.Client) bool {
+	ctx, cancel := context.WithTimeout(ctx, watchPeriod)
+	defer cancel()
+	_, err := c.Membership(ctx)
+	return err == nil
 }
 
 // judgeStop answers --safe-to-stop. Only a replica's own answer counts for that, so if the overview shows

@@ -111,10 +111,7 @@ func (b *Bench) measure(ctx context.Context, watcher *watcher) (*Result, error) 
 	if w.processes() == 1 {
 		command = nil
 	}
-	if err := b.Plan.FixPace(); err != nil {
-		return nil, err
-	}
-	run, err := Start(ctx, b.Plan, command)
+	run, err := Start(ctx, &b.Plan, command)
 	if err != nil {
 		return nil, err
 	}

@@ -21,24 +21,32 @@ func (w Workload) paymentCost() float64 {
 	return 2*(w.Payments.Transactions+w.Payments.Holds) + 3*w.Payments.Holds
 }
 
-// FixPace records that the load begins now, which fixes the deadlines of its holds. If the workload has payments,
-// call FixPace just before [Start], and give the same plan to [Dump].
-func (p *Plan) FixPace() error {
+// choosePace sets the pace of the payments, all but the time at which they begin.
+func (p *Plan) choosePace() error {
 	w := &p.Workload
 	if !w.hasPayments() {
 		return nil
 	}
-	w.Pace = recording.Pace{First: max(p.Preloaded, w.Accounts), Began: recording.Now(), PerSecond: w.Rate * w.calls(), Admin: true}
+	w.Pace = recording.Pace{First: max(p.Preloaded, w.Accounts), PerSecond: w.Rate * w.calls(), Admin: true}
 	if p.Certificates != "" {
 		w.Pace.Writer, w.Pace.Admin = cmp.Or(p.CertificateName, "write"), p.CertificateName == "admin"
 	}
 	if w.Payments.Amendments > 0 && !w.Pace.Admin {
 		return errors.New("amendments need plain text, or the certificate named admin")
 	}
+	return nil
+}
+
+// recordPace notes when the load begins, which fixes the deadlines of its holds.
+func (p *Plan) recordPace(began int64) error {
+	if !p.Workload.hasPayments() {
+		return nil
+	}
+	p.Workload.Pace.Began = began
 	if p.RecordingDir == "" {
 		return nil
 	}
-	return recording.SetPace(p.RecordingDir, w.Pace)
+	return recording.SetPace(p.RecordingDir, p.Workload.Pace)
 }
 
 // paymentSpace is the memory that one operation of a call reuses.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/recording"
 	"github.com/ledgerlog/ledgerlog/internal/testing/checker"
@@ -91,6 +92,21 @@ func paymentPlants(script *recording.Script) []plant {
 				r.Time = script.Shape.Pace.Began
 			}
 		}),
+	}
+}
+
+func TestHoldsAreNotOverdueBecauseTheLoadStartedSlowly(t *testing.T) {
+	b := found(t)
+	b.Plan.Workload.Payments = recording.Payments{Holds: 0.5, Legs: 1, HoldSeconds: 1.5}
+	b.Plan.RecordingDir = t.TempDir()
+	result, err := b.Run(t.Context())
+	must(t, err)
+	recorded, err := recording.Open(b.Plan.RecordingDir)
+	must(t, err)
+	defer recorded.Close()
+	sinceLoadBegan := time.Duration(recording.Now() - recorded.Meta.Shape.Pace.Began)
+	if early := sinceLoadBegan - time.Since(result.Began); early > 0 {
+		t.Errorf("the deadlines of holds count from %v before the load began", early)
 	}
 }
 

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -34,12 +35,12 @@ type Run struct {
 }
 
 // Start connects the plan's clients and begins the load. The accounts must be
-// open. Ending ctx stops the load, as [Run.Stop] does.
+// open. Ending ctx stops the load, as [Run.Stop] does. Start adds the pace of the payments to the plan, which [Dump] needs.
 //
 // If command is empty the load runs in this process. Otherwise it is shared by
 // processes of that command, each of which must call [Child].
-func Start(ctx context.Context, plan Plan, command []string) (*Run, error) {
-	if err := plan.validate(); err != nil {
+func Start(ctx context.Context, plan *Plan, command []string) (*Run, error) {
+	if err := cmp.Or(plan.choosePace(), plan.validate()); err != nil {
 		return nil, err
 	}
 	r := &Run{parts: make([]part, 1)}
@@ -49,14 +50,15 @@ func Start(ctx context.Context, plan Plan, command []string) (*Run, error) {
 	var group errgroup.Group
 	for i := range r.parts {
 		group.Go(func() (err error) {
-			r.parts[i], err = newPart(ctx, plan, command, i, len(r.parts))
+			r.parts[i], err = newPart(ctx, *plan, command, i, len(r.parts))
 			return err
 		})
 	}
 	err := group.Wait()
 
-	at := recording.Now() + int64(leadTime)
 	r.Began = time.Now().Add(leadTime)
+	at := recording.Now() + int64(leadTime)
+	err = cmp.Or(err, plan.recordPace(at))
 	for _, p := range r.parts {
 		if p != nil {
 			if err != nil {

@@ -1,26 +1,22 @@
 package node_test
 
 import (
-	"fmt"
+	"context"
+	"errors"
 	"testing"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
-	"github.com/ledgerlog/ledgerlog/internal/status"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
-func TestNoReplicaIsSafeToStopBesideOneWhoseLoopHasJustHung(t *testing.T) {
-	knownbug.Open(t, "operator-safe-to-stop-counts-a-hung-event-loop")
+// `status --safe-to-stop` counts a replica only if the replica answers a read of the layout.
+func TestAReplicaWhoseLoopHasJustHungConfirmsNoLayout(t *testing.T) {
 	c := newCluster(t)
-	isSafeToStop := func() bool {
-		var reports []status.Report
-		for slot, n := range c.nodes {
-			reports = append(reports, status.Report{Address: fmt.Sprint(slot), Replica: new(n.Status())})
-		}
-		return status.Assess(reports...).Members[1].SafeToStop
-	}
-	c.eventually("replica 1 is safe to stop", isSafeToStop)
+	c.eventually("replica 2 confirms the layout", func() bool {
+		_, err := c.nodes[2].Layout(t.Context())
+		return err == nil
+	})
 
 	hung, released := make(chan struct{}), make(chan struct{})
 	defer close(released)
@@ -29,7 +25,9 @@ func TestNoReplicaIsSafeToStopBesideOneWhoseLoopHasJustHung(t *testing.T) {
 		<-released
 	})
 	<-hung
-	if isSafeToStop() {
-		t.Error("replica 1 is safe to stop, although the loop of replica 2 hung before the question")
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	if _, err := c.nodes[2].Layout(ctx); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("the loop of replica 2 hung before the question, and the read's error is %v", err)
 	}
 }

@@ -1,13 +1,14 @@
-# In a file for `--legs`, an amount with a decimal comma can pass for two fields
+# In a file for `--legs`, an amount with a decimal comma could pass for two fields
 
-**Status: partly fixed.**
+**Status: fixed.** Found by two independent checks of the commands.
 
-**How it showed.** Two independent checks of the commands typed such amounts under the header `debit,credit,amount,note`, and left the note out. `25,00` paid 25. It is now refused, as `1,000` is. But `25,5`, `25,00€` and `1234,567` still pay their first halves.
+**How it showed.** Under the header `debit,credit,amount,note`, and with the note left out, `25,5`, `25,00€` and `1234,567` paid their first halves.
 
-**Cause.** Such a row is well-formed CSV, with a note that begins with digits.
+**Cause.** Such a row is well-formed CSV, with a note that begins with digits. The first fix listed two shapes of number, and missed the others.
 
-**Fix to try.** Refuse any unquoted field that follows the amount and begins with a digit. That would also refuse exported files whose next column is a date or an invoice number.
+**Fix.** In a sum of money, a comma is followed by one to three digits, whether they are a group or decimals. A row is refused if an unquoted field that begins so follows its amount and a comma, unless that field is a date or a time.
+Four digits or more, as in an invoice's number, are taken for a field.
 
-**Test.** `TestNoRowOfLegsIsGuessedOrPassedOver` has the case that is fixed. `TestNoAmountWithADecimalCommaPassesForTwoFields` is expected to fail.
+**Test.** `TestNoAmountWithADecimalCommaPassesForTwoFields`. `TestLegsAreReadAsSpreadsheetsSaveThem` has the files that must still work.
 
-**Cost.** A field after the amount needs quotation marks if its first word is two digits.
+**Cost.** A field after the amount needs quotation marks if it begins with a number below 1,000.

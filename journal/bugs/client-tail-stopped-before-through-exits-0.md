@@ -1,13 +1,14 @@
-# `tail --follow --through N` exits with 0 if it is stopped before N
+# `tail --follow --through N` exited with 0 if it was stopped before N
 
-**Status: open.** Found by an independent check. It loses no write.
+**Status: fixed.** Found by an independent check.
 
-**How it shows.** `ledgerlog tail --follow --through 100` is interrupted when the log has one record. It exits with 0 and no message, so a script takes a part of the range for the whole.
+**How it showed.** `ledgerlog tail --follow --through 100` was interrupted when the log had one record. It exited with 0 and no message, so a script took a part of the range for the whole.
+`member list --tables` likewise exited with 0 if its output could not be written.
 
-**Cause.** `tailVerb.Run` in `cmd/ledgerlog` counts every interruption of `--follow` as success. That is right only if no end was asked for.
+**Cause.** `tail` counted every interruption of `--follow` as success. That is right only if no end was asked for. `member list` dropped the error.
 
-**Fix to try.** Count an interruption as success only without `--through` and `--limit`. Otherwise fail, and say which position was not reached. No fix was tried.
+**Fix.** With `--through` or `--limit`, an interruption fails, and says what was not reached. `member list` returns the error.
 
-**Test.** The script `tail-stopped-early`, in `cmd/ledgerlog/testdata`, is expected to fail.
+**Test.** The script `tail-stopped-early`, in `cmd/ledgerlog/testdata`.
 
-**Cost.** None, since nothing has changed.
+**Cost.** None.

@@ -32,3 +32,13 @@ Earlier checks had left these suspicions of a loss or a wrong answer.
 | Long names become one writer | Already fixed. |
 
 Of the leads to a crash or a stall, four were reproduced: a replaced machine's address, the limit of 30 s on a call, unscrubbed posting lists, and simultaneous `dev wipe`s. The others were already fixed, or were ruled out.
+
+## Observations that break no promise
+
+These had been listed as known issues.
+
+| Observation | Verdict |
+|---|---|
+| A proxy that repeats requests commits a write that the Go client called refused | Such a proxy must read the requests. TLS rules that out, and the manual forbids a proxy before a plain-text port. The write still runs at most once. |
+| Reads call the id of all zeros absent | The answer is true, since no operation or account can have that id. |
+| Ten million holds that expired at once took over a minute to free | The manual's "some seconds" was wrong, and now gives the rate. The work of each commit is bounded on purpose. No overdue hold can be posted meanwhile, and a resolve frees its money at once. |
