@@ -18,6 +18,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/history/archived"
 	"github.com/ledgerlog/ledgerlog/internal/order"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
@@ -177,8 +178,19 @@ func (s *clusterArchive) openWith(ctx context.Context, c *client.Client) (archiv
 			end := max(o.Position, fetchOverview(ctx, c, s.Timeout).Position)
 			err = found.CheckAdoptable(ctx, verified, order.Position(end))
 		}
+		err = cmp.Or(err, checkAnchored(ctx, found, o.Archive.Anchor))
 	}
 	return found, err
+}
+
+// checkAnchored fails if an archive has another segment in the place of the cluster's anchor. An anchor that is lost counts as any other loss.
+func checkAnchored(ctx context.Context, found archive.Inventory, anchor statemachine.Anchor) error {
+	for _, r := range found.Overlapping(archive.Range{First: anchor.Last(), Last: anchor.Last()}) {
+		if err := found.CheckAnchor(ctx, r, anchor); !archive.IsLost(err) {
+			return err
+		}
+	}
+	return nil
 }
 
 var errArchiveNotBegun = errors.New("the cluster has finished no upload since this archive was chosen or repaired: run `ledgerlog backup`, and then verify again")

@@ -21,10 +21,7 @@ import (
 // and never moves its progress past that segment. The branch that wrote the segment is past it, and goes on.
 // That branch remembers having been past it when its progress is reset: see statemachine.Archive.VerifiedIn.
 
-const (
-	disputesDir   = "disputes"
-	signaturesDir = "signatures"
-)
+const disputesDir = "disputes"
 
 // maxCompared is how many segments one comparison covers. That is one page of a listing, and far more than a batch.
 const maxCompared = ListingPage
@@ -106,63 +103,6 @@ func (a Archive) CheckExpired(ctx context.Context, log *statemachine.Archive, or
 		}
 	}
 	return own, err
-}
-
-// Sign records which branch is about to write segments.
-func (a Archive) Sign(ctx context.Context, log *statemachine.Archive) error {
-	own := log.Signatures()
-	if len(own) == 0 {
-		return nil
-	}
-	return publish(ctx, a, a.Dir(signaturesDir)+"/"+fmt.Sprintf(pairLayout, own[0][0], own[0][1]), struct{}{})
-}
-
-// CheckSigned returns [ErrForked] if another branch has signed the archive last, and the last segment is not known to be this branch's.
-// Copies of a bucket share its mark, so nothing else tells a copy that lags from one in which another branch went on,
-// if the copy ends before any history that can be compared.
-func (a Archive) CheckSigned(ctx context.Context, log *statemachine.Archive, mark uint64) error {
-	listed, err := a.listPairs(ctx, signaturesDir, 0, math.MaxInt)
-	if len(listed) == 0 || slices.Contains(log.Signatures(), listed[len(listed)-1]) {
-		return err
-	}
-	end, isOwn := log.LastWritten(mark)
-	last, err := a.Ranges(ctx, end, 2)
-	if err != nil {
-		return err
-	} else if len(last) == 1 {
-		if s, err := a.Segment(ctx, last[0]); err != nil || isOwn(s.Blob) {
-			return err
-		}
-	}
-	return naming(a.Dir(signaturesDir), ErrForked)
-}
-
-// checkSignedForHeir is CheckSigned for a log that has ended. Its heir may not know the log's last signatures and segments,
-// so the archive may go on beyond the last segment that the heir knows. A pruning may also have deleted that segment.
-func (a Archive) checkSignedForHeir(ctx context.Context, log *statemachine.Archive, mark uint64) error {
-	end, isOwn := log.LastWritten(mark)
-	if end == 0 {
-		return nil
-	}
-	foreign := a.CheckSigned(ctx, log, mark)
-	if !errors.Is(foreign, ErrForked) {
-		return foreign
-	}
-	found, err := a.inventoryAt(ctx, end)
-	if err != nil || len(Holes(Range{end, end}, found.Gaps)) == 0 {
-		return err
-	}
-	if len(found.Segments) == 0 {
-		return foreign
-	} else if found.Segments[0].First > end {
-		return nil // the descriptor is lost, which is no sign of a branch
-	}
-	switch s, err := a.Segment(ctx, found.Segments[0]); {
-	case IsLost(err), err == nil && isOwn(s.Blob):
-		return nil
-	default:
-		return cmp.Or(err, foreign)
-	}
 }
 
 // beyondLog returns the error for an object that is later than all that a replica knows of its log.

@@ -39,12 +39,16 @@ func (a Archive) TrimChain(ctx context.Context, chain []Relative, own *checkpoin
 func (a Archive) sharedWithHeir(ctx context.Context, origin Origin, shared order.Position, heir *checkpoint.Manifest, log *statemachine.Archive) (order.Position, error) {
 	verified := log.VerifiedIn(origin.Mark)
 	compared, err := a.lastOf(ctx, heir.SealedFrom(heir.FirstRecord()))
-	if err == nil && compared == 0 { // nothing says where another branch began in a copy of the bucket, so no part of that copy will do
-		if err := a.checkSignedForHeir(ctx, log, origin.Mark); err != nil {
-			return shared, err
-		}
+	if err != nil {
+		return shared, err
 	}
-	if err == nil && compared == 0 && (verified != 0 || origin.Remembered && heir.Base.Roster.Version > statemachine.BeforeTimelines) {
+	// Only a comparison says where another branch began in a copy of the bucket. Without one, no part of that copy will do.
+	if err := a.CheckOwn(ctx, log, origin.Mark); errors.Is(err, ErrForked) && compared != 0 {
+		return min(shared, compared), nil
+	} else if err != nil {
+		return shared, err
+	}
+	if compared == 0 && (verified != 0 || origin.Remembered && heir.Base.Roster.Version > statemachine.BeforeTimelines) {
 		_, err = a.CheckAnnounced(ctx, log, origin.Mark, min(heir.FirstRecord(), shared+1))
 	}
 	if errors.Is(err, ErrForked) {

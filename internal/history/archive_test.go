@@ -31,7 +31,7 @@ func newArchivedFixture(t *testing.T, seed uint64) *archivedFixture {
 	f := &archivedFixture{fixture: newFixture(t, seed, 20_000), bucket: new(membucket.Bucket), first: 1}
 	f.reader = archived.Reader{
 		Context: t.Context(), Archive: archive.Archive{Bucket: f.bucket, Log: testLog}, Mark: 1, Cache: archived.NewCache(),
-		Scheduler: func(_ string, choices int) int { return f.IntN(choices) },
+		Log: new(statemachine.Archive), Scheduler: func(_ string, choices int) int { return f.IntN(choices) },
 	}
 	f.builder = &archived.Builder{Geometry: f.lists.Geometry()}
 	_, err := f.reader.Archive.Begin(t.Context(), archive.Origin{Mark: 1})

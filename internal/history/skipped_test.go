@@ -23,7 +23,7 @@ func TestNothingIsReadInARangeThatTheLogHasSkipped(t *testing.T) {
 		e := vsr.Entry{Point: vsr.Point{Index: last.Index + 1, View: last.View}, Kind: vsr.KindArchive, Parent: last.Hash, Time: last.Time + 1, Age: last.Age}
 		f.must(salvage.Execute(f.machine, []*vsr.Entry{e.Seal(p.Encode())}))
 	}
-	f.reader.Log, f.reader.Cache = f.machine.State().Settings.Archive.Memory, archived.NewCache()
+	f.reader.Log, f.reader.Cache = f.machine.Past().Archive(), archived.NewCache()
 	for p := ledger.Position(1); p <= end; p++ {
 		_, next, err := f.view().Records(ledger.ID{}, p, 1<<20)
 		gone, _ := errors.AsType[*storage.ExpiredError](err)

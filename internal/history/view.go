@@ -46,6 +46,17 @@ type Archive interface {
 	Reject(*postings.List) error
 	// Parallel runs some pieces of work that wait for the bucket.
 	Parallel(pieces int, do func(piece int))
+	// Confirm fails unless all that the other methods have returned so far came from the log's own bucket.
+	Confirm() error
+}
+
+// Read runs one step of a read. Neither the step's result nor its error counts until the archive has confirmed it.
+func (v *View) Read(step func(*View) error) error {
+	err := step(v)
+	if v.Archive == nil {
+		return err
+	}
+	return cmp.Or(v.fromArchive(v.Archive.Confirm()), err)
 }
 
 // archived reports whether a position must be read from the archive.

@@ -87,6 +87,7 @@ func NewPlan(ctx context.Context, v archive.Inventory, to archive.Target, maxFro
 	if err := p.scanLastSegment(ctx); err != nil {
 		return nil, err
 	}
+	p.SourceAnchor = p.lastWholeSegment()
 	if err := p.findTerms(ctx, snapshots); err != nil {
 		return nil, err
 	}
@@ -156,6 +157,19 @@ func (p *Plan) findSegments(ctx context.Context, origin archive.Origin, maxFrom 
 	segments, errs := p.Describe(ctx, p.Overlapping(needed))
 	p.redone = segments
 	return cmp.Or(errs...)
+}
+
+// lastWholeSegment returns the last archived segment that the new log has unchanged.
+func (p *Plan) lastWholeSegment() (last statemachine.Anchor) {
+	for _, s := range p.base.SealedFrom(max(p.From, p.base.Oldest)) {
+		last = statemachine.AnchorOf(s.End()-1, s.Ref)
+	}
+	for _, s := range p.redone {
+		if s.Last <= p.Target {
+			last = statemachine.AnchorOf(s.Last, s.Blob)
+		}
+	}
+	return last
 }
 
 func (p *Plan) holderOf(s archive.Segment) archive.Archive {

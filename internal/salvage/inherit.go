@@ -17,6 +17,8 @@ import (
 type Present struct {
 	// SourceMark is that of the archive from which a restore has read the history. It is zero for a salvage.
 	SourceMark uint64
+	// SourceAnchor is the last whole segment of that history.
+	SourceAnchor statemachine.Anchor
 
 	Members, Standbys vsr.SlotSet
 	Directory         statemachine.Directory
@@ -26,7 +28,7 @@ type Present struct {
 
 // PresentOf returns the part of a log's state that belongs to the present.
 func PresentOf(roster vsr.Roster, settings statemachine.Settings) Present {
-	return Present{0, roster.Members, roster.Standbys, settings.Directory, settings.Revoked, settings.Archive.URL}
+	return Present{Members: roster.Members, Standbys: roster.Standbys, Directory: settings.Directory, Revoked: settings.Revoked, ArchiveURL: settings.Archive.URL}
 }
 
 // onlyRemovals strikes the addresses from a directory, so that the new log's replicas go by their cluster files.
@@ -58,7 +60,7 @@ func BeginLog(machine *statemachine.Machine, id vsr.LogID, view vsr.View, predec
 	settings := state.Settings.Continuing(predecessor, forkedAt, rules)
 	settings.Directory, settings.Revoked, settings.Archive.URL = onlyRemovals(present), present.Revoked, present.ArchiveURL
 	if rules.RemembersArchives {
-		settings.Archive.RestoredFrom(present.SourceMark, predecessor.Position)
+		settings.Archive.RestoredFrom(present.SourceMark, predecessor.Position, present.SourceAnchor)
 	}
 	roster := state.Applied.Roster.Vacated()
 	roster.Members, roster.Standbys = present.Members, present.Standbys

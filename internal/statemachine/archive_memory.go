@@ -29,7 +29,7 @@ type rememberedArchive struct {
 	mark      uint64          // see [ArchiveProgress.Mark]
 	through   ledger.Position // any segment up to here is this branch's
 	announced pairs           // the later segments that this branch may have written, the latest first; see [fingerprint]
-	last      pair            // the last announced segment that is within through
+	last      Anchor          // the last announced segment that is within through, and was not skipped
 }
 
 // An ArchiveNote is what an uploader tells the log before its batch is verified. Executing a note twice, or late, does no harm.
@@ -59,6 +59,16 @@ func fingerprint(last ledger.Position, ref blob.Ref) pair {
 	return pair{uint64(last), xxh3.Hash(ref.Append(nil))}
 }
 
+// An Anchor is the fingerprint of the last segment that a branch is known to have in an archive. Branches never
+// meet again, so an archive that has this segment has the branch's history before it too. The zero Anchor names no segment.
+type Anchor pair
+
+// AnchorOf returns the anchor of the segment that ends at a position.
+func AnchorOf(last ledger.Position, ref blob.Ref) Anchor { return fingerprint(last, ref) }
+
+// Last returns the segment's last position.
+func (a Anchor) Last() ledger.Position { return ledger.Position(a[0]) }
+
 func (m *ArchiveMemory) of(mark uint64) rememberedArchive {
 	if i := slices.IndexFunc(m.archives[:], func(each rememberedArchive) bool { return each.mark == mark }); i >= 0 {
 		return m.archives[i]
@@ -76,7 +86,7 @@ func (m *ArchiveMemory) remember(mark uint64, through ledger.Position, announced
 	older := slices.DeleteFunc(known.announced.list(), func(p pair) bool { return slices.Contains(fresh, p) })
 	all := append(fresh, older...)
 	for _, p := range all {
-		if known.last[0] < p[0] && p[0] <= uint64(known.through) {
+		if end := ledger.Position(p[0]); known.last.Last() < end && end <= known.through && m.SkippedWithin(end, end) == 0 {
 			known.last = p
 		}
 	}
@@ -126,8 +136,8 @@ func (m *ArchiveMemory) sign(e *vsr.Entry) {
 func (a *Archive) Signatures() [][2]uint64 { return a.Memory.signatures.list() }
 
 // RestoredFrom records, for a new log's founding entry, that history through a position has come from the archive that has a mark.
-func (a *Archive) RestoredFrom(mark uint64, through ledger.Position) {
-	a.Memory.remember(mark, through, "")
+func (a *Archive) RestoredFrom(mark uint64, through ledger.Position, last Anchor) {
+	a.Memory.remember(mark, through, pairsOf([]pair{last}))
 }
 
 // Released returns the last position that may expire at the next checkpoint without an operator's leave.
@@ -147,12 +157,8 @@ func (a *Archive) VouchesFor(mark uint64, last ledger.Position, ref blob.Ref) bo
 	return a.Memory.of(mark).vouchesFor(fingerprint(last, ref))
 }
 
-// LastWritten returns the end of the last segment that this branch is known to have written under a mark, and a test of that segment's blob.
-func (a *Archive) LastWritten(mark uint64) (ledger.Position, func(blob.Ref) bool) {
-	last := a.Memory.of(mark).last
-	end := ledger.Position(last[0])
-	return end, func(ref blob.Ref) bool { return fingerprint(end, ref) == last }
-}
+// AnchorIn returns this branch's anchor in the archive that has a mark.
+func (a *Archive) AnchorIn(mark uint64) Anchor { return a.Memory.of(mark).last }
 
 // Knows reports whether the log remembers all that a note says of segments.
 func (a *Archive) Knows(n ArchiveNote) bool {

@@ -15,6 +15,8 @@ type Archive struct {
 	SkipThrough uint64 `json:"skip_through"` // the last position that may expire unarchived
 	// OwnThrough is the last position through which the archive is known to hold no other branch. It may exceed Through, as during a repair.
 	OwnThrough uint64 `json:"own_through,omitempty"`
+	// Anchor is the last position and a hash of the last segment that the cluster has archived. It is zero before cluster version 6.
+	Anchor [2]uint64 `json:"anchor,omitzero"`
 	// Expired is the last position that the cluster no longer retains.
 	Expired uint64 `json:"expired_through,omitempty"`
 	// Restorable says that the archive has a snapshot, which every restore needs.

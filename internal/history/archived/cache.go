@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -31,6 +32,9 @@ type Cache struct {
 	rejected *lru.Cache[postings.Descriptor, struct{}]
 	segments rangeCache[vsr.LogID]                                  // of the archive that has each
 	lists    [postings.Levels - narrowestLevel]rangeCache[listName] // from the narrowest level on
+
+	// These count the bucket's answers: all, and those that are known to be from the log's own bucket. See confirm.go.
+	answers, confirmed atomic.Uint64
 }
 
 // NewCache returns an empty cache.

@@ -76,7 +76,7 @@ func (r Reader) cacheLists(level int, p order.Position) error {
 	if err != nil {
 		return err
 	}
-	lists, err := listsFrom(r.Context, archive.Archive{Bucket: r.Archive.Bucket, Log: segment.value}, level, p)
+	lists, err := listsFrom(r.Context, archive.Archive{Bucket: r.uncached().Bucket, Log: segment.value}, level, p)
 	if err == nil && len(lists) > 0 && segment.value != r.Archive.Log {
 		lists = lists[:1]
 		if last, err := r.locate(lists[0].Last); err != nil || last.value != segment.value {

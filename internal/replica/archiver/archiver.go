@@ -149,7 +149,7 @@ func (a *Archiver) Describe() *status.Archive {
 		URL: settings.URL, Through: uint64(progress.Through), SkipThrough: uint64(settings.SkipThrough), LagBytes: a.store.UnarchivedBytes(),
 		Restorable: progress.Snapshot.Entry != 0, SnapshotPosition: uint64(progress.Snapshot.Position), Problem: a.heard.Problem,
 		SnapshotEntry: uint64(progress.Snapshot.Entry), Checkpointing: a.host.Stored().Checkpointing,
-		OwnThrough: uint64(settings.VerifiedIn(progress.Mark)), Expired: uint64(a.host.Stored().Oldest - 1),
+		OwnThrough: uint64(settings.VerifiedIn(progress.Mark)), Expired: uint64(a.host.Stored().Oldest - 1), Anchor: settings.AnchorIn(progress.Mark),
 	}
 	if out.LagBytes > 0 {
 		out.Lag = max(a.host.LogAge()-max(a.caughtUpAge, progress.ThroughAge), 0)

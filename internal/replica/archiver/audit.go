@@ -54,20 +54,23 @@ func (j *job) audit(ctx context.Context, own *checkpoint.Manifest, beforeSnapsho
 	return statemachine.ArchiveProgress{Serial: p.Serial + 1, Mark: p.Mark, From: p.From, Through: next - 1}, nil
 }
 
-// checkBranch fails if another branch of the log has written beyond the progress.
+// checkBranch fails if another branch of the log has written beyond the progress, or if the bucket is that branch's copy.
 func (j *job) checkBranch(ctx context.Context, own *checkpoint.Manifest) error {
 	p := j.order.Progress
-	if own.End() <= p.Through || own.Base.Index < p.Snapshot.Entry {
-		return nil // this replica's checkpoint is behind the progress, so it can neither tell nor move that progress
-	}
 	origin, err := j.archive.Origin(ctx)
 	if err != nil && !archive.IsLost(err) {
 		return err
 	}
+	log := &j.settings.Archive
+	if err := j.archive.CheckContinuable(ctx, own, log, origin.Mark); err != nil {
+		return err
+	}
+	if own.End() <= p.Through || own.Base.Index < p.Snapshot.Entry {
+		return nil // this replica's checkpoint is behind the progress, so it can neither tell nor move that progress
+	}
 	if err := j.archive.RecordInheritance(ctx, origin); err != nil {
 		return err
 	}
-	log := &j.settings.Archive
 	verified := log.VerifiedIn(origin.Mark)
 	// Before cluster version 6, a reset of the progress left no memory. Only the request for that reset could judge disputes.
 	forgotten := verified == 0 && p.Mark == 0 && !origin.Remembered

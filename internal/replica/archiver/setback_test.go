@@ -115,7 +115,6 @@ func TestASalvagedLogRefusesACopyOfTheBucketOnlyIfAnotherBranchWentOnThere(t *te
 }
 
 func TestAnotherBranchsCopyOfTheBucketIsRefusedAtTheSameURL(t *testing.T) {
-	knownbug.Open(t, "archive-test-copys-bucket-at-the-same-url-is-served")
 	live, other := newFixture(t, 1024), newFixture(t, 1024)
 	live.backUp()
 	other.bucket = live.mirror()
