@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
 	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
@@ -39,6 +41,9 @@ func (v *salvageVerb) checkArchive(ctx context.Context, plan *salvage.Plan) (rev
 	if ahead := surplus.Writes || len(surplus.Later) > 0; ahead && !v.BehindArchive {
 		return revoked, fmt.Errorf("the archive holds more than this disk: salvage a better survivor, or see `ledgerlog restore --from '%s' --log %v --to latest`; "+
 			"to give those writes up, add --behind-archive", url, newest)
+	}
+	for _, name := range slices.Sorted(maps.Keys(surplus.Unordered.Cutoffs())) {
+		fmt.Printf("Revoked: every certificate of %s, because this disk and the archive have different revocations of that name, in no known order.\n", name)
 	}
 	return surplus.Revoked, nil
 }

@@ -163,17 +163,22 @@ func (s *survey) mergeRevocations(ctx context.Context, logs, family []*tip) (mer
 // newsIn returns a branch's revocations, without those that the surveyed log has had too, and may have lifted or renewed.
 func (s *survey) newsIn(ctx context.Context, t *tip) (statemachine.Revocations, error) {
 	news, fork := t.present.Revoked.Minus(s.own.present.Revoked), t.SharedWith(s.own.Branch)
-	for _, at := range s.own.Snapshots[max(len(s.own.SnapshotsThrough(max(fork, 1)-1))-1, 0):] {
-		if news == (statemachine.Revocations{}) {
+	return s.own.absentFrom(ctx, s.own.Snapshots[max(len(s.own.SnapshotsThrough(max(fork, 1)-1))-1, 0):], news)
+}
+
+// absentFrom returns those of some revocations that none of some snapshots has.
+func (t *tip) absentFrom(ctx context.Context, snapshots []archive.Moment, list statemachine.Revocations) (statemachine.Revocations, error) {
+	for _, at := range slices.Backward(snapshots) {
+		if list == (statemachine.Revocations{}) {
 			break
 		}
-		had, err := s.own.revokedAt(ctx, at)
+		had, err := t.revokedAt(ctx, at)
 		if err != nil {
-			return news, err
+			return list, err
 		}
-		news = news.Minus(had)
+		list = list.Minus(had)
 	}
-	return news, nil
+	return list, nil
 }
 
 // revokedAt returns a snapshot's revocations, or none if the snapshot is lost.

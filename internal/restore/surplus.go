@@ -2,6 +2,7 @@ package restore
 
 import (
 	"context"
+	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
 	"github.com/ledgerlog/ledgerlog/internal/salvage"
@@ -16,6 +17,8 @@ type Surplus struct {
 	Later []Undone
 	// Revoked has the revocations that the disk may lack.
 	Revoked statemachine.Revocations
+	// Unordered has the disk's revocations that may be earlier or later than the archive's. Revoked admits neither's certificates.
+	Unordered statemachine.Revocations
 	// Lost names the objects that could not be compared.
 	Lost []error
 }
@@ -32,6 +35,24 @@ func FindSurplus(ctx context.Context, v archive.Inventory, disk *salvage.Plan) (
 	} else if len(s.later) > 0 {
 		surplus.Revoked = s.present.Revoked.Minus(s.own.present.Revoked)
 	}
+	news := surplus.Revoked.Minus(disk.Revoked) // the disk's log may have replaced what its checkpoint has
+	if surplus.Unordered, err = s.neverArchived(ctx, disk.Revoked.Unordered(news)); err != nil {
+		surplus.Lost = append(surplus.Lost, err)
+	}
+	if surplus.Revoked, err = news.Superseding(surplus.Unordered); err != nil {
+		return surplus, err
+	}
 	surplus.Later, err = s.undoneLater(ctx)
 	return surplus, err
+}
+
+// neverArchived returns those of some revocations that no snapshot has. The archive is known to have replaced any other.
+// With an error, it returns those that it has not found so far.
+func (s *survey) neverArchived(ctx context.Context, list statemachine.Revocations) (_ statemachine.Revocations, err error) {
+	for _, t := range slices.Concat(s.later, []*tip{s.own}) {
+		if list, err = t.absentFrom(ctx, t.Snapshots, list); err != nil {
+			break
+		}
+	}
+	return list, err
 }

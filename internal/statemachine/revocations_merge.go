@@ -1,6 +1,8 @@
 package statemachine
 
 import (
+	"crypto/sha256"
+	"encoding/base32"
 	"maps"
 	"strings"
 )
@@ -28,6 +30,31 @@ func (l Revocations) Then(later Revocations) (Revocations, error) {
 		byName[name] = revocation{max(r.cutoff, held.cutoff), r.exemptions}
 	}
 	return encodeRevocations(byName)
+}
+
+// Unordered returns the revocations for whose names another list has another token, if neither token shows that it is the later.
+func (l Revocations) Unordered(other Revocations) Revocations {
+	byName, others := l.decode(), other.decode()
+	maps.DeleteFunc(byName, func(name string, r revocation) bool { return r.follows(others[name]) || others[name].follows(r) })
+	shorter, _ := encodeRevocations(byName) // only a longer list can be too long
+	return shorter
+}
+
+// Superseding returns a list in which each name of some rival revocations has a token that no certificate of either list holds.
+// That token is a hash of the two, so that a plan and its execution agree.
+func (l Revocations) Superseding(rivals Revocations) (Revocations, error) {
+	byName := l.decode()
+	for name, rival := range rivals.decode() {
+		sum := sha256.Sum256([]byte(byName[name].exemptions + rival.exemptions))
+		token := strings.ToLower(base32.StdEncoding.EncodeToString(sum[:])[:tokenPartLength])
+		byName[name] = revocation{byName[name].cutoff, token + " "}
+	}
+	return encodeRevocations(byName)
+}
+
+// follows reports whether a revocation's exemptions are known to be no earlier than another's.
+func (r revocation) follows(other revocation) bool {
+	return other.exemptions == "" || r.exemptions == other.exemptions || r.hasReplaced(other)
 }
 
 // hasReplaced reports whether a revocation's token goes on after the last part of another's.
