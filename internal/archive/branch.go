@@ -35,10 +35,11 @@ func (a Archive) CompareBranch(ctx context.Context, own *checkpoint.Manifest, lo
 		return 0, err
 	}
 	for i, r := range listed {
-		if r.First >= own.End() {
+		held := own.SealedFrom(r.First)
+		if len(held) == 0 {
 			return 0, beyondLog(a.SegmentName(r), own.End()-1)
 		}
-		ours := own.SealedFrom(r.First)[0]
+		ours := held[0]
 		same := r == Range{ours.First, ours.End() - 1}
 		if last := i == len(listed)-1 || listed[i+1].First >= own.End(); same && last { // branches never meet again
 			s, err := a.Segment(ctx, r)

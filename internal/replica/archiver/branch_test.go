@@ -242,3 +242,17 @@ func checkOwnerBeforeVersion6(t *testing.T, whileOff func(*fixture)) {
 	owner.pay(1)
 	owner.backUp()
 }
+
+func TestAnotherBranchsSegmentMaySpanTheEndOfALogThatHoldsNoRecord(t *testing.T) {
+	live, other := newFixture(t, 1024), newFixture(t, 1024)
+	other.bucket = live.bucket
+	live.backUp()
+	other.backUp()
+	other.pay(2)
+	other.backUp()
+	live.pay(1)
+	live.skipAll()
+	if err := live.catchUp(); !errors.Is(err, archive.ErrForked) {
+		t.Errorf("archiving says %v", err)
+	}
+}
