@@ -16,12 +16,13 @@ import (
 )
 
 // The log's progress says what the bucket once held. A bucket can lose objects later, as when it fails over to a mirror that lags.
-// So an uploader audits the bucket before it builds on that progress. If something is missing, the primary commits a lower
+// So an uploader audits the bucket before it builds on that progress. If the end is missing, the primary commits a lower
 // progress. That stops the missing history from expiring, and ordinary batches then upload it again.
 //
 // Nor does the progress let history expire. The audit reads that history back once it is due, and only then is it released.
+// So from cluster version 6, a loss before the end needs no lower progress: a batch of just the lost segments mends it in place.
 
-// audit returns the progress to go back to, or the zero progress if the bucket holds what the log says.
+// audit returns the progress to go back to, or the zero progress if the bucket holds what the log says, apart from [job.mend].
 // It looks at the archive's end. Before a snapshot, or if that end is missing, it looks for all that is retained.
 func (j *job) audit(ctx context.Context, own *checkpoint.Manifest, beforeSnapshot bool) (none statemachine.ArchiveProgress, _ error) {
 	p := j.order.Progress
@@ -47,11 +48,31 @@ func (j *job) audit(ctx context.Context, own *checkpoint.Manifest, beforeSnapsho
 		if held, err := j.holdsSnapshot(ctx, beforeSnapshot); held || err != nil {
 			return none, err
 		}
+	} else if j.mend, err = j.lostRun(ctx, own, next); len(j.mend) > 0 || err != nil {
+		return none, err
 	}
 	if err := j.archive.RecordEnd(ctx, p.Through); err != nil {
 		return none, err
 	}
 	return statemachine.ArchiveProgress{Serial: p.Serial + 1, Mark: p.Mark, From: p.From, Through: next - 1}, nil
+}
+
+// lostRun returns up to a batch of consecutive lost segments, from one that is known to be lost. It returns none if the progress must go back.
+func (j *job) lostRun(ctx context.Context, own *checkpoint.Manifest, first order.Position) ([]checkpoint.Segment, error) {
+	through := j.order.Progress.Through
+	if !j.remembers || first <= j.settings.Archive.Released() {
+		return nil, nil // only a lower progress keeps that history from expiring
+	}
+	if lacking, err := j.archive.Lacking(ctx, archive.Range{First: through, Last: through}); len(lacking) > 0 || err != nil {
+		return nil, err
+	}
+	_, run := firstBatch(own.SealedFrom(first))
+	for i, s := range run {
+		if s.First > through || s.First > first && !archive.IsLost(j.archive.CheckSegment(ctx, s)) {
+			return run[:i], nil
+		}
+	}
+	return run, nil
 }
 
 // checkBranch fails if another branch of the log has written beyond the progress, or if the bucket is that branch's copy.

@@ -38,6 +38,7 @@ type job struct {
 	remembers  bool                     // see [statemachine.Rules.RemembersArchives]
 	note       statemachine.ArchiveNote // what an uploader has found so far
 	unreadable error                    // why the audit could not read back history that is due to expire
+	mend       []checkpoint.Segment     // archived segments that the audit has found lost, and that this batch uploads again
 	blobs      *blob.Store
 	freshMark  uint64 // for an archive that has none yet
 	meter      *meter
@@ -66,6 +67,9 @@ func (j *job) run(ctx context.Context, buckets *buckets, result *Message) (err e
 	if err != nil || result.Progress.Serial != 0 {
 		return err
 	}
+	if len(j.mend) > 0 {
+		batch, segments = firstBatch(j.mend)
+	}
 	if batch != (Batch{}) {
 		if result.Batch, err = j.upload(ctx, own, batch, segments); err == nil {
 			j.note.Announce(segments)
@@ -90,6 +94,9 @@ func (c *Config) snapshotDue(p *statemachine.ArchiveProgress, at vsr.Base, setti
 // withSegments returns the progress once some consecutive segments are archived too.
 func withSegments(p statemachine.ArchiveProgress, segments []checkpoint.Segment) statemachine.ArchiveProgress {
 	for _, s := range segments {
+		if s.End() <= p.Through+1 {
+			continue // the segment is mended in place
+		}
 		if p.From == 0 || s.First != p.Through+1 {
 			p.From = s.First
 		}
@@ -98,15 +105,20 @@ func withSegments(p statemachine.ArchiveProgress, segments []checkpoint.Segment)
 	return p
 }
 
-// choose returns the next batch and its segments, or the zero Batch if there is nothing to do.
-func (j *job) choose(ctx context.Context, own *checkpoint.Manifest) (batch Batch, segments []checkpoint.Segment, err error) {
-	backlog := own.SealedFrom(max(j.order.Progress.Through+1, own.Oldest))
+// firstBatch returns as many of some consecutive segments as one batch takes.
+func firstBatch(backlog []checkpoint.Segment) (batch Batch, segments []checkpoint.Segment) {
 	for bytes := int64(0); len(segments) < min(len(backlog), maxBatchSegments) && bytes < maxBatchBytes; {
 		next := backlog[len(segments)]
 		batch.First, batch.End = backlog[0].First, next.End()
 		segments, bytes = append(segments, next), bytes+next.Ref.Size
 	}
 	batch.Hurried = len(segments) < len(backlog)
+	return batch, segments
+}
+
+// choose returns the next batch and its segments, or the zero Batch if there is nothing to do.
+func (j *job) choose(ctx context.Context, own *checkpoint.Manifest) (Batch, []checkpoint.Segment, error) {
+	batch, segments := firstBatch(own.SealedFrom(max(j.order.Progress.Through+1, own.Oldest)))
 	after := withSegments(j.order.Progress, segments)
 	settings, err := statemachine.DecodeSettings(own.Settings)
 	if !batch.Hurried && (j.config.snapshotDue(&after, own.Base, settings.Version) || j.membersHaveChanged(ctx, own.Base)) {

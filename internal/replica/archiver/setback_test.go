@@ -7,7 +7,6 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 var errRefused = errors.New("the bucket refuses this object")
@@ -132,17 +131,25 @@ func TestAnotherBranchsCopyOfTheBucketIsRefusedAtTheSameURL(t *testing.T) {
 }
 
 func TestOneDamagedOldObjectDoesNotSendTheArchiveBackOverSoundHistory(t *testing.T) {
-	knownbug.Open(t, "archive-one-damaged-object-delays-backups-behind-all-retained-history")
-	f := newFixture(t, 4096)
-	f.pay(2)
-	f.pay(2)
-	f.backUp()
-	found := f.inventory()
-	f.bucket.Object(found.SegmentName(found.Segments[0]))[40] ^= 1
-	f.pay(50)
-	result, err := f.task(f.bucket, uploading, Batch{})
-	f.must(err)
-	if p := result.Progress; p.Serial != 0 && p.Through < found.End() {
-		t.Errorf("new payments wait until positions %d to %d have all been read again", p.Through+1, found.End())
+	for name, fault := range segmentFaults {
+		f := newFixture(t, 4096)
+		f.pay(2)
+		f.pay(2)
+		f.backUp()
+		found := f.inventory()
+		oldest, err := found.SegmentAt(t.Context(), 1)
+		f.must(err)
+		fault(f, found.SegmentName(oldest.Range), found.BlobName(oldest.Blob))
+		f.pay(50)
+		f.configure(func(*statemachine.Archive) {})
+		result, err := f.task(f.bucket, uploading, Batch{})
+		f.must(err)
+		if b := result.Batch; result.Progress.Serial != 0 || b.First != 1 || b.End != oldest.Last+1 {
+			t.Errorf("after a %s for %v, the batch is %+v, and the progress goes back to %+v", name, oldest.Range, b, result.Progress)
+		}
+		f.must(f.catchUp())
+		if problems, end := f.problems(), f.inventory().End(); len(problems) > 0 || end != f.machine.State().Position {
+			t.Errorf("after a %s, the archive ends at %d, and has %v", name, end, problems)
+		}
 	}
 }

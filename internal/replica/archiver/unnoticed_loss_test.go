@@ -37,13 +37,15 @@ func checkNothingLostExpires(t *testing.T, f *fixture) {
 	}
 }
 
+var segmentFaults = map[string]func(f *fixture, descriptor, blob string){
+	"lost descriptor":    func(f *fixture, descriptor, _ string) { f.lose(descriptor) },
+	"lost blob":          func(f *fixture, _, blob string) { f.lose(blob) },
+	"damaged descriptor": func(f *fixture, descriptor, _ string) { f.bucket.Object(descriptor)[40] ^= 1 },
+	"damaged blob":       func(f *fixture, _, blob string) { f.bucket.Object(blob)[40] ^= 1 },
+}
+
 func TestHistoryIsMendedInTheBucketBeforeItExpires(t *testing.T) {
-	for name, fault := range map[string]func(f *fixture, descriptor, blob string){
-		"lost descriptor":    func(f *fixture, descriptor, _ string) { f.lose(descriptor) },
-		"lost blob":          func(f *fixture, _, blob string) { f.lose(blob) },
-		"damaged descriptor": func(f *fixture, descriptor, _ string) { f.bucket.Object(descriptor)[40] ^= 1 },
-		"damaged blob":       func(f *fixture, _, blob string) { f.bucket.Object(blob)[40] ^= 1 },
-	} {
+	for name, fault := range segmentFaults {
 		f := newFixture(t, 4096)
 		f.pay(5)
 		f.backUp()
