@@ -23,7 +23,7 @@ func init() {
 		restore("restore-trusts-a-successors-clocks", "ClocksAreBehind",
 			patch{"restore/present.go", `slices.Concat(successors, []*tip{own}`, `slices.Concat(successors[:0], []*tip{own}`}),
 		restore("drill-revives-an-old-token", "NeitherRevives",
-			patch{"restore/present.go", `news = news.Minus(had)`, `_ = had`}),
+			patch{"restore/present.go", `list = list.Minus(had)`, `_ = had`}),
 		restore("new-log-forgets-earlier-logs", "NeverArchived|ANewLogIsRestoredToAPointBeforeItsFirstSnapshot",
 			patch{"statemachine/predecessors.go", `= string(b), forkedAt`, `= string(b[:0]), forkedAt`}),
 	)
