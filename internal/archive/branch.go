@@ -161,16 +161,20 @@ func (a Archive) CheckAdoptable(ctx context.Context, verified, end order.Positio
 	return a.CheckUndisputed(ctx, verified, end+1)
 }
 
-// OwnedThrough shows a log to be past every dispute without a [statemachine.ArchiveMemory]. It compares the time of one later record
-// that the log retains, from its oldest position on, and returns that record's position or zero. Audits then compare the bytes.
-func (a Archive) OwnedThrough(ctx context.Context, oldest order.Position, read func(order.Position, int) ([]ledger.Record, error)) (order.Position, error) {
+// OwnedThrough shows a log to be past every dispute without a [statemachine.ArchiveMemory]. It compares the time of one later record that the log
+// retains, from its oldest position on, or else with a kept receipt. It returns that record's position or zero. Audits then compare the bytes.
+func (a Archive) OwnedThrough(ctx context.Context, oldest order.Position, read func(order.Position, int) ([]ledger.Record, error), lookUp LookUp) (order.Position, error) {
 	disputed, err := a.Disputes(ctx, 0)
 	if err != nil || len(disputed) == 0 {
 		return 0, err
 	}
-	later, err := a.Ranges(ctx, max(oldest, disputed[len(disputed)-1].Last), 1)
-	if err != nil || len(later) == 0 {
+	lastDisputed := disputed[len(disputed)-1].Last
+	later, err := a.Ranges(ctx, max(oldest, lastDisputed), 1)
+	if err != nil {
 		return 0, err
+	} else if len(later) == 0 {
+		compared, err := a.compareReceipts(ctx, Range{lastDisputed, oldest - 1}, lookUp)
+		return compared.own, err
 	}
 	s, err := a.Segment(ctx, later[0])
 	if err != nil {

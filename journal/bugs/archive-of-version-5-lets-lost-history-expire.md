@@ -6,7 +6,16 @@
 
 **Cause.** Expiry goes by the progress in the log, which says what the bucket held at the upload.
 
-**Why it is not fixed.** Expiry is part of the replicated state, so at version 5 it must follow the same rule as in e27a0155. Finalise version 6, and keep the bucket's versioning on.
+**Why it is not fixed.** Expiry is part of the replicated state, so at version 5 it must follow the same rule as in e27a0155. Once a progress has committed, payments alone expire that history, and the bucket is no input to their execution.
+So a later build can only choose which entries to propose, or keep files outside the state. None of these was built:
+
+| Option | Why it fails |
+|---|---|
+| Commit a progress only after the read-back before expiry. | `backup` waits for that same progress, so it would take a whole retention period. |
+| Read history back shortly before it is due, and lower the progress. | Payments race with that reading. Only holding them back would decide the race, and commits never wait for the bucket. |
+| Keep expired segments on the disk until they are read back. | No checkpoint lists them, so no peer could verify their upload, no rebuild would copy them, and e27a0155 would delete them. |
+
+Finalise version 6, and keep the bucket's versioning on.
 
 **Test.** `TestNothingExpiresThatABucketHasJustLostBeforeVersion6`, in `internal/replica/archiver`, is expected to fail.
 

@@ -9,6 +9,10 @@
 **Fix.** A pruning stores that record's time with its gap. A search by time reads the gap, also from an earlier log.
 The gap of a skip, or of a pruning by an earlier release, has no time. A statement from before the next record may need what such a gap covers, and is refused as before.
 
+**Why the rest cannot be fixed.** Take two logs that differ only in the time of the last pruned record, a payment with a UUIDv7 in a closed second: just before the statement's start in one, and just after it in the other.
+The first statement is whole, and the second lacks a payment. That time was stored in the segment and its descriptor, and e27a0155's pruning has deleted both. Such an id leaves no kept receipt, and a snapshot of version 5 has no time of an expired record.
+So the two archives differ only in hashes, and a rule that served the first statement would serve the second with a payment missing. Begin such a statement at the error's `oldest` position instead.
+
 **Test.** `TestAStatementMayBeginInTheQuietSpellAfterPrunedHistory` in `internal/history`, and `TestAPruningRecordsTheTimeOfItsLastRecord` in `internal/replica/archiver`.
 `TestAStatementMayBeginInTheQuietSpellAfterAnEarlierReleasesPruning` shows what remains, and is expected to fail.
 

@@ -22,7 +22,9 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica/loop"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
@@ -48,6 +50,8 @@ type Store interface {
 	Unpin(storage.Checkpoint)
 	UnarchivedBytes() int64
 	RemembersArchives() bool
+	Past() statemachine.Past
+	Lookup([]ledger.ID) ([]*ledger.Record, ledger.Position, error)
 	DueForRelease(age time.Duration) storage.Position
 }
 

@@ -101,14 +101,30 @@ func (j *job) checkBranch(ctx context.Context, own *checkpoint.Manifest) error {
 		}
 	}
 	ownThrough, err := j.archive.CompareBranch(ctx, own, *log)
-	if err == nil && ownThrough == 0 && j.remembers && !forgotten {
-		ownThrough, err = j.archive.CheckExpired(ctx, log, origin, own.FirstRecord())
-	}
-	if err == nil && ownThrough == 0 && j.remembers && p.Mark == 0 {
-		err = j.archive.CheckSigned(ctx, log, origin.Mark)
+	if err == nil && ownThrough == 0 {
+		ownThrough, err = j.checkExpired(ctx, origin, own.FirstRecord(), forgotten)
 	}
 	j.note.Mark, j.note.Own = origin.Mark, ownThrough
 	return err
+}
+
+// checkExpired judges an archive in which no segment beyond the progress can be compared, since none is held any more.
+// It returns the end of the last segment that it has found to be this branch's, or zero.
+func (j *job) checkExpired(ctx context.Context, origin archive.Origin, held order.Position, forgotten bool) (ownThrough order.Position, err error) {
+	log := &j.settings.Archive
+	if !origin.Remembered && !j.store.Past().ForgetsIDs() {
+		err = j.archive.CheckReceipts(ctx, archive.Range{First: log.VerifiedIn(origin.Mark) + 1, Last: held - 1}, j.store.Lookup)
+	}
+	if err != nil || !j.remembers {
+		return 0, err
+	}
+	if !forgotten {
+		ownThrough, err = j.archive.CheckExpired(ctx, log, origin, held)
+	}
+	if err == nil && ownThrough == 0 && j.order.Progress.Mark == 0 {
+		err = j.archive.CheckSigned(ctx, log, origin.Mark)
+	}
+	return ownThrough, err
 }
 
 // release reads back the first segments that are due to expire, and notes how far they are intact.

@@ -31,6 +31,7 @@ var (
 // A job is one task, as it runs on the lane.
 type job struct {
 	config     Config
+	store      Store
 	order      Message
 	settings   statemachine.Settings
 	checkpoint storage.Checkpoint       // this replica's newest that is confirmed; it is pinned

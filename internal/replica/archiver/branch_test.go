@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
@@ -70,9 +71,19 @@ func TestASkipDuringAnOutageDoesNotAdoptAnotherBranch(t *testing.T) {
 }
 
 func TestASkipDuringAnOutageDoesNotAdoptAnotherBranchBeforeVersion6(t *testing.T) {
-	knownbug.Open(t, "archive-of-version-5-adopts-a-copys-uploads-after-a-skip")
 	live, _ := diverge(newFixtureAt(t, beforeTimelines), newFixtureAt(t, beforeTimelines))
 	checkSkipDuringAnOutage(t, live)
+}
+
+func TestASkipDuringAnOutageDoesNotAdoptAnotherBranchBeforeVersion6WithoutReceipts(t *testing.T) {
+	knownbug.Open(t, "archive-of-version-5-adopts-a-copys-uploads-after-a-skip")
+	live, _ := diverge(newFixtureAt(t, beforeTimelines), newFixtureAt(t, beforeTimelines))
+	live.keepNoReceipts()
+	checkSkipDuringAnOutage(t, live)
+}
+
+func (f *fixture) keepNoReceipts() {
+	f.set(func(s *statemachine.Settings) { s.RetainIDs = time.Minute })
 }
 
 func checkSkipDuringAnOutage(t *testing.T, live *fixture) {
@@ -214,8 +225,15 @@ func TestTheOwnerOfADisputedArchiveIsRecognisedBeforeVersion6(t *testing.T) {
 }
 
 func TestTheOwnerOfADisputedArchiveIsRecognisedBeforeVersion6OnceAllHasExpired(t *testing.T) {
-	knownbug.Open(t, "archive-a-copys-dispute-locks-the-owner-out")
 	checkOwnerBeforeVersion6(t, (*fixture).expireAll)
+}
+
+func TestTheOwnerOfADisputedArchiveIsRecognisedBeforeVersion6WithoutReceipts(t *testing.T) {
+	knownbug.Open(t, "archive-a-copys-dispute-locks-the-owner-out")
+	checkOwnerBeforeVersion6(t, func(f *fixture) {
+		f.keepNoReceipts()
+		f.expireAll()
+	})
 }
 
 func checkOwnerBeforeVersion6(t *testing.T, whileOff func(*fixture)) {
@@ -232,7 +250,7 @@ func checkOwnerBeforeVersion6(t *testing.T, whileOff func(*fixture)) {
 		f.configure(func(a *statemachine.Archive) { a.URL = "" })
 		whileOff(f)
 		state := f.machine.State()
-		owned, err := f.inventory().OwnedThrough(t.Context(), state.Oldest, f.machine.Records)
+		owned, err := f.inventory().OwnedThrough(t.Context(), state.Oldest, f.machine.Records, f.machine.Lookup)
 		f.must(err)
 		if err := f.inventory().CheckAdoptable(t.Context(), owned, state.Position); !errors.Is(err, want) {
 			t.Errorf("turning the archive on gets %v, want %v", err, want)

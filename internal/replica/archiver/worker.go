@@ -64,7 +64,7 @@ func (w *worker) start(m Message) {
 	ctx, cancel := context.WithCancel(w.lifetime)
 	j := &job{
 		config: w.config, order: m, settings: stored.Settings, checkpoint: stored.Checkpoint, blobs: w.store.Blobs(),
-		oldest: stored.Oldest, remembers: w.store.RemembersArchives(),
+		store: w.store, oldest: stored.Oldest, remembers: w.store.RemembersArchives(),
 		freshMark: w.config.Rand.Uint64() | 1, meter: &meter{sleep: w.config.Sleep}, cancel: cancel,
 	}
 	j.archive = archive.Archive{Bucket: j.meter, Log: stored.Applied.Roster.Log}

@@ -1,0 +1,92 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/order"
+	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
+)
+
+// Before cluster version 6, a log keeps no record of what it has archived. Once history has expired, only its kept receipts can
+// tell its own segments from another branch's. Ids in closed seconds leave no receipts, so they show nothing either way.
+
+// A LookUp returns what a log knows of some ids, as statemachine.Machine.Lookup does.
+type LookUp func([]ledger.ID) ([]*ledger.Record, order.Position, error)
+
+// A receiptComparison is what a log's receipts say of an archive's records.
+type receiptComparison struct {
+	segment Range
+	own     order.Position // the last record that has a receipt with the same position and time, or zero
+	unknown bool           // some payment has no such receipt, although its second is not closed
+}
+
+// CheckReceipts returns [ErrForked] if the last segment within a range has a payment that a log has not made. The log must have forgotten no id.
+func (a Archive) CheckReceipts(ctx context.Context, r Range, lookUp LookUp) error {
+	c, err := a.compareReceipts(ctx, r, lookUp)
+	if c.unknown {
+		return naming(a.SegmentName(c.segment), ErrForked)
+	}
+	return err
+}
+
+// compareReceipts looks up the last records of the last intact segment that ends within a range. Branches never meet again, so those records decide.
+func (a Archive) compareReceipts(ctx context.Context, r Range, lookUp LookUp) (c receiptComparison, _ error) {
+	if r.First > r.Last {
+		return c, nil
+	}
+	listed, err := a.Ranges(ctx, r.First, math.MaxInt)
+	for _, c.segment = range slices.Backward(listed) {
+		if c.segment.Last > r.Last {
+			continue
+		}
+		records, err := a.lastRecords(ctx, c.segment)
+		if IsLost(err) || errors.Is(err, segment.ErrDamaged) {
+			continue
+		} else if err != nil {
+			return c, err
+		}
+		ids := make([]ledger.ID, len(records))
+		for i := range records {
+			ids[i] = records[i].id
+		}
+		receipts, _, err := lookUp(ids)
+		for i, receipt := range receipts {
+			if receipt != nil && receipt.Position == records[i].position && receipt.Time == records[i].time {
+				c.own = receipt.Position
+			} else if records[i].isPayment && (receipt == nil || receipt.Outcome != ledger.IDExpired) {
+				c.unknown = true
+			}
+		}
+		return c, err
+	}
+	return c, err
+}
+
+type recordSummary struct {
+	id        ledger.ID
+	position  order.Position
+	time      int64 // in Unix nanoseconds
+	isPayment bool
+}
+
+// lastRecords reads up to a block of records at a segment's end.
+func (a Archive) lastRecords(ctx context.Context, r Range) (last []recordSummary, _ error) {
+	s, err := a.Segment(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	count := min(s.Listing().Count, segment.BlockRecords)
+	err = a.File(ctx, s).Read(r.Last+1-order.Position(count), count, math.MaxInt32, func(b segment.Block) ([]byte, bool) {
+		records, rest, ok := ledger.DecodeRecords(nil, b.Data, b.First, b.Skip, b.Count)
+		for i := 0; ok && i < len(records); i++ {
+			record := &records[i].Record
+			last = append(last, recordSummary{record.Op.ID, record.Position, record.Time, IsPayment(record)})
+		}
+		return rest, ok
+	})
+	return last, err
+}
