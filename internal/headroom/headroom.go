@@ -122,8 +122,9 @@ func (n Needs) Ballast(space vfs.Space, falling bool) int64 {
 
 // CompactionLimit returns how many more bytes compactions of the id index may write. They may not
 // use the floor or the ballast, because a compaction can wait and a change of retention cannot.
-func (n Needs) CompactionLimit(space vfs.Space) int64 {
-	return space.UsableBytes() - n.floorBytes() - n.ballastBytes()
+// Nor may they use pendingBytes, which is as for [Gauge.UpdateFull].
+func (n Needs) CompactionLimit(space vfs.Space, pendingBytes int64) int64 {
+	return space.UsableBytes() - pendingBytes - n.floorBytes() - n.ballastBytes()
 }
 
 // CopyLimit returns how many bytes a rebuild may store before the disk is measured again.
@@ -167,9 +168,10 @@ func (g *Gauge) UpdateFull(pendingBytes int64) {
 }
 
 // EntryLimit returns how many more entries, and how many bytes of them, would surely not make the disk full.
-// pendingBytes is as for [Gauge.UpdateFull].
+// pendingBytes is as for [Gauge.UpdateFull]. The limit leaves out what compactions may write meanwhile.
 func (g *Gauge) EntryLimit(pendingBytes int64) (entries, bytes int64) {
 	room := min(g.space.UsableBytes()-g.needs.floorBytes(), g.space.FreeBytes) - g.needs.MarginBytes/2 - pendingBytes
+	room -= max(min(g.needs.CompactionBytes, g.needs.CompactionLimit(g.space, pendingBytes)), 0)
 	return room / 2 / EntryCost(1, 0), room / 2 / EntryCost(0, 1)
 }
 

@@ -97,6 +97,21 @@ func TestGaugeLeavesAStateAboveWhereItEntered(t *testing.T) {
 	}
 }
 
+func TestEntriesAndCompactionsAreNotGrantedTheSameSpace(t *testing.T) {
+	n := Needs{MarginBytes: 8 << 20, LogBytes: 1 << 20, Footprint: statemachine.Footprint{SegmentBytes: 64 << 20, CompactionBytes: 1 << 30}}
+	for usable := int64(0); usable < 1<<30; usable += 1 << 20 {
+		for _, pending := range []int64{0, 200 << 20} {
+			var g Gauge
+			space := settle(n, usable, 0)
+			g.Measure(0, space, n)
+			granted := max(EntryCost(g.EntryLimit(pending)), 0) + max(n.CompactionLimit(space, pending), 0)
+			if granted > max(usable-pending-n.floorBytes(), 0) {
+				t.Fatalf("%d bytes are granted of %+v, beside %d pending", granted, space, pending)
+			}
+		}
+	}
+}
+
 func TestJudge(t *testing.T) {
 	kinds := map[rune]Voter{
 		'o': {Disk: status.Disk{State: status.DiskOK, FreeBytes: 100, HeadroomBytes: 50}, PendingBytes: 57},

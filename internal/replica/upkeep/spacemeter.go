@@ -45,7 +45,7 @@ func (m spaceMeter) measure(pendingBytes int64, falling bool) (got measurement, 
 	if got.Space, err = m.fs.Space(); err != nil {
 		return got, err
 	}
-	m.store.LimitCompactions(got.needs.CompactionLimit(got.Space))
+	m.store.LimitCompactions(got.needs.CompactionLimit(got.Space, pendingBytes))
 	expected := got.Space
 	expected.FreeBytes -= pendingBytes
 	if ballast := got.needs.Ballast(expected, falling); ballast != got.BallastBytes {

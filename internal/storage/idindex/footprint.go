@@ -41,10 +41,10 @@ func (x *Index) Footprint() Footprint {
 }
 
 // LimitCompactions says how many more bytes compactions may write. No compaction begins that would
-// not fit, and a negative limit abandons the unfinished ones. There is no limit until the first
+// not fit, and the unfinished ones are abandoned once they have passed the limit. There is no limit until the first
 // call.
 func (x *Index) LimitCompactions(bytes int64) {
-	x.compactionLimit.Store(&bytes)
+	x.compactionLimit.Store(new(x.compactedBytes.Load() + bytes))
 	if bytes < 0 && x.compactedBytes.Load() > 0 {
 		x.changed.Store(true)
 	}
@@ -56,7 +56,7 @@ func (x *Index) compactableIDs() int64 {
 	if limit == nil {
 		return math.MaxInt64
 	}
-	bytes := *limit + x.compactedBytes.Load()
+	bytes := *limit
 	for _, b := range x.background.compactions {
 		bytes -= DiskBytes(b.expectedIDs)
 	}
@@ -66,7 +66,7 @@ func (x *Index) compactableIDs() int64 {
 // abortCompactions abandons all unfinished compactions if the disk needs their space back.
 func (x *Index) abortCompactions() (more bool, err error) {
 	limit := x.compactionLimit.Load()
-	if limit == nil || *limit >= 0 || len(x.background.compactions) == 0 {
+	if limit == nil || *limit >= x.compactedBytes.Load() || len(x.background.compactions) == 0 {
 		return false, nil
 	}
 	x.background.split = split{}

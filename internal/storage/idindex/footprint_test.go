@@ -49,3 +49,19 @@ func TestCompactionsGiveTheirSpaceBack(t *testing.T) {
 	}
 	check(t, findAll(t, x, 1, ids))
 }
+
+func TestACompactionKeepsToALimitThatHasFallen(t *testing.T) {
+	const stepBytes, limitBytes = 8 << 10, 16 << 10
+	fs, ids := memfs.New(), sameSecondIDs(newRand(), 250_000)
+	x := open(t, fs, Options{Secret: 1, StepBytes: stepBytes})
+	x.LimitCompactions(0)
+	feed(t, x, 1, ids, 5000)
+	x.LimitCompactions(1 << 30)
+	for before := fs.Bytes(); fs.Bytes() == before; {
+		check(t, x.Work())
+	}
+	x.LimitCompactions(limitBytes)
+	fs.SetCapacity(fs.Bytes() + limitBytes + maxParallelism*stepBytes) // the limit is checked between steps
+	finishWork(t, x)
+	check(t, findAll(t, x, 1, ids))
+}

@@ -53,7 +53,7 @@ type Index struct {
 	lost    atomic.Pointer[span]    // the positions of lost runs, until scrubSuspects has finished
 	backlog atomic.Pointer[Backlog] // what Work last found, or nil
 
-	compactionLimit atomic.Pointer[int64] // bytes last given to LimitCompactions, or nil
+	compactionLimit atomic.Pointer[int64] // the most that compactedBytes may reach, or nil
 	compactedBytes  atomic.Int64          // bytes that unfinished compactions have written
 
 	background backgroundState

@@ -8,7 +8,6 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // A receiptsRace is a wiped replica whose copy is limited to a multiple of the log's rate. The ids are random
@@ -88,7 +87,6 @@ func TestASlowRebuildNeedsNoMoreDiskThanItsPeers(t *testing.T) {
 }
 
 func TestASlowRebuildNeverRunsOutOfSpaceWithTheSimulatorsUsualMargin(t *testing.T) {
-	knownbug.Open(t, "storage-catching-up-can-overrun-the-space-margin")
 	checkSlowRebuildFits(t, 17*mebibyte, spaceMarginBytes)
 }
 
