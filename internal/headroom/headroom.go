@@ -15,7 +15,7 @@
 // lines are far apart so that a replica whose disk is low can keep working meanwhile. A disk
 // becomes full only if it is smaller than the disks of a quorum, or if another program fills it.
 // A disk that is low or full is called short. One that another program has filled so far that the
-// replica must also stop executing is called exhausted.
+// replica must also stop executing is called exhausted. A lack of inodes leads to the same states.
 //
 // Retention never frees the kept receipts of undated ids. So before those take the room that history needs, a
 // disk is called crowded: the replica asks for no more new undated ids, and UUIDv7 ids go on.
@@ -36,6 +36,10 @@ import (
 // DefaultMarginBytes covers the largest entry, and what is written to a disk between two
 // measurements. Measurements are 10 ms apart when the disk is nearly full.
 const DefaultMarginBytes = 8 << 20
+
+// A replica makes few files, so as a rule only another program uses up the inodes. floorInodes covers the files that are made between
+// two measurements. headroomInodes leaves some for a restart and its checkpoints, and is below the constant 1,000 that some shared folders report.
+const floorInodes, headroomInodes = 32, 512
 
 // EntryCost returns an upper bound on the disk space for storing and executing a number of entries
 // with the given total size.
@@ -76,6 +80,11 @@ func (n Needs) ballastBytes() int64 { return n.coreBytes() + n.LogBytes }
 // headroomBytes is the free space below which a replica asks for no more writes.
 func (n Needs) headroomBytes() int64 {
 	return n.floorBytes() + n.ballastBytes() + 2*n.MarginBytes + n.LogFileBytes + n.CompactionBytes
+}
+
+// stateHeadroomBytes is the part of the headroom that is for checkpoints.
+func (n Needs) stateHeadroomBytes() int64 {
+	return Needs{Footprint: statemachine.Footprint{CheckpointBytes: n.CheckpointBytes}}.headroomBytes()
 }
 
 // owedCostFactor allows for what grows along with the receipts that history owes: the id index's entries of expired
@@ -151,7 +160,7 @@ func (g *Gauge) Measure(now time.Duration, space vfs.Space, needs Needs) {
 	g.levelBytes = max(g.levelBytes, usable)
 	g.space, g.needs = space, needs
 	wasLow := g.low
-	g.low = g.below(g.low, usable, needs.headroomBytes())
+	g.low = g.below(g.low, usable, needs.headroomBytes()) || !space.HasInodes(headroomInodes)
 	g.crowded = needs.crowds(usable, g.crowded && !wasLow)
 }
 
@@ -164,7 +173,7 @@ func (g *Gauge) UpdateFull(pendingBytes int64) {
 	floor := g.needs.floorBytes()
 	// Space in the ballast cannot be written until the ballast has been released.
 	awaitsBallast := g.space.FreeBytes < max(floor, pendingBytes)
-	g.full = awaitsBallast || g.below(g.full, g.space.UsableBytes()-pendingBytes, floor)
+	g.full = awaitsBallast || g.below(g.full, g.space.UsableBytes()-pendingBytes, floor) || !g.space.HasInodes(floorInodes)
 }
 
 // EntryLimit returns how many more entries, and how many bytes of them, would surely not make the disk full.
@@ -189,14 +198,14 @@ func (g *Gauge) Full() bool { return g.full }
 // Exhausted reports whether the replica must not even execute the entries that it holds. Only
 // another program can leave a disk with so little space.
 func (g *Gauge) Exhausted() bool {
-	return g.space.FreeBytes < g.needs.finishBytes()+g.needs.MarginBytes/4
+	return g.space.FreeBytes < g.needs.finishBytes()+g.needs.MarginBytes/4 || !g.space.HasInodes(floorInodes)
 }
 
 // MayFlush reports whether the history that waits in memory would fit on the disk. A restart always
 // begins with some unflushed history, so a replica that flushed without this check would fail at
 // every start.
 func (g *Gauge) MayFlush() bool {
-	return g.space.FreeBytes >= g.needs.UnwrittenBytes+g.needs.MarginBytes/4
+	return g.space.FreeBytes >= g.needs.UnwrittenBytes+g.needs.MarginBytes/4 && g.space.HasInodes(floorInodes)
 }
 
 // Disk returns the disk's status, without the forecast that a [Trend] gives.
@@ -204,6 +213,7 @@ func (g *Gauge) Disk() status.Disk {
 	disk := status.Disk{
 		State: status.DiskOK, TotalBytes: g.space.TotalBytes, FreeBytes: g.space.UsableBytes(),
 		BallastBytes: g.space.BallastBytes, HeadroomBytes: g.needs.headroomBytes(), Crowded: g.crowded,
+		StateHeadroomBytes: g.needs.stateHeadroomBytes(), ShortOfInodes: !g.space.HasInodes(headroomInodes),
 	}
 	switch {
 	case g.full:

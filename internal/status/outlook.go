@@ -72,11 +72,15 @@ func (s Shortage) remedy(add string) string {
 	if s.NeededBytes <= 0 {
 		return "Limit history with `ledgerlog set retention`"
 	}
-	size := fmt.Sprintf("%dMiB", s.NeededBytes>>20+1)
-	if s.NeededBytes > 4<<30 {
-		size = fmt.Sprintf("%dGiB", s.NeededBytes>>30+1)
+	return fmt.Sprintf(add, sizeAbove(s.NeededBytes)) + ", or keep less history with `ledgerlog set retention`"
+}
+
+// sizeAbove rounds a size up, and spells it as a setting would.
+func sizeAbove(bytes int64) string {
+	if bytes > 4<<30 {
+		return fmt.Sprintf("%dGiB", bytes>>30+1)
 	}
-	return fmt.Sprintf(add, size) + ", or keep less history with `ledgerlog set retention`"
+	return fmt.Sprintf("%dMiB", bytes>>20+1)
 }
 
 // adviseOnOutlook names the replicas whose memory or disk will soon be outgrown by history, or by kept receipts.

@@ -31,11 +31,39 @@ func (o *Overview) disks() (disks []Disk) {
 	return disks
 }
 
+// spaceRemedy says how to gain room, given what takes the space.
+func (o *Overview) spaceRemedy() string {
+	var historyBytes, stateBytes int64
+	for _, r := range o.Replicas {
+		if r.Replica == nil {
+			continue
+		}
+		if r.Outlook.Kept.LastingShare > mostUsefulLastingShare {
+			return "Less history would free little or nothing, because its expiry would leave receipts that are about as large. Add space"
+		}
+		historyBytes, stateBytes = max(historyBytes, r.RetainedBytes), max(stateBytes, r.Disk.StateHeadroomBytes)
+	}
+	if stateBytes > historyBytes {
+		return fmt.Sprintf("Checkpoints of the accounts and the open holds need up to %s of headroom, and `ledgerlog set retention` "+
+			"could delete at most %s of history. Add space", sizeAbove(stateBytes), sizeAbove(historyBytes))
+	}
+	return "Add space, or keep less history with `ledgerlog set retention`"
+}
+
 // adviseOnSpace says which disks are short of space, or soon will be.
 func (o *Overview) adviseOnSpace() {
-	remedy := "Add space, or keep less history with `ledgerlog set retention`"
-	if slices.ContainsFunc(o.Replicas, func(r Report) bool { return r.Replica != nil && r.Outlook.Kept.LastingShare > mostUsefulLastingShare }) {
-		remedy = "Less history would free little or nothing, because its expiry would leave receipts that are about as large. Add space"
+	remedy := o.spaceRemedy()
+	var lackInodes []int
+	for _, m := range o.Members {
+		if m.Disk.ShortOfInodes {
+			lackInodes = append(lackInodes, m.Slot)
+		}
+	}
+	if len(lackInodes) > 0 {
+		o.advise("The file system of %s has few or no inodes left: see `df -i`.", Name(lackInodes))
+		if !slices.ContainsFunc(o.disks(), func(d Disk) bool { return d.RoomBytes() < 0 }) {
+			remedy = "Remove other programs' files, or enlarge the file system"
+		}
 	}
 	var low, full, filling, tooSmall []int
 	for _, m := range o.Members {

@@ -11,7 +11,12 @@ type Space struct {
 	TotalBytes   int64
 	FreeBytes    int64 // bytes that can be written now
 	BallastBytes int64 // bytes that the ballast holds; see [FS.SetBallast]
+
+	TotalInodes, FreeInodes uint64 // both zero if the file system does not limit the number of files
 }
+
+// HasInodes reports whether so many more files can be made.
+func (s Space) HasInodes(count uint64) bool { return s.TotalInodes == 0 || s.FreeInodes >= count }
 
 // UsableBytes returns how much could be written if the ballast were released.
 func (s Space) UsableBytes() int64 { return s.FreeBytes + s.BallastBytes }
@@ -31,7 +36,7 @@ func (fs osFS) Space() (Space, error) {
 		return Space{}, &os.PathError{Op: "statfs", Path: fs.root, Err: err}
 	}
 	block := spaceUnit(&stat)
-	space := Space{TotalBytes: int64(stat.Blocks * block), FreeBytes: int64(stat.Bavail * block)}
+	space := Space{TotalBytes: int64(stat.Blocks * block), FreeBytes: int64(stat.Bavail * block), TotalInodes: stat.Files, FreeInodes: stat.Ffree}
 
 	info, err := os.Stat(fs.path(BallastName))
 	if errors.Is(err, os.ErrNotExist) {

@@ -46,6 +46,7 @@ func (m *FS) emptyCopy() *FS {
 		names:    make(map[string]*inode, len(m.names)),
 		durable:  make(map[string]*inode, len(m.names)),
 		capacity: m.capacity,
+		inodes:   m.inodes,
 		ballast:  m.ballast,
 	}
 }

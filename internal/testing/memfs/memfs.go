@@ -31,6 +31,7 @@ type FS struct {
 	scratch  int64 // bytes written to open files that have none
 	ballast  int64 // bytes; see vfs.FS.SetBallast
 	capacity int64 // bytes, or 0 for no limit
+	inodes   int   // the most files, or 0 for no limit
 	locked   bool
 
 	calls   int   // calls so far; see FailAfter
@@ -135,6 +136,8 @@ func (m *FS) Create(name string, mode vfs.Mode) (vfs.File, error) {
 	}
 	if old := m.names[name]; old != nil {
 		m.change(nameChange{from: name, node: old})
+	} else if m.inodes > 0 && len(m.names) >= m.inodes {
+		return nil, &fs.PathError{Op: "create", Path: name, Err: syscall.ENOSPC}
 	}
 	node := new(inode)
 	m.change(nameChange{to: name, node: node})

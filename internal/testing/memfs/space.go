@@ -15,7 +15,17 @@ func (m *FS) Space() (vfs.Space, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	total := cmp.Or(m.capacity, unlimitedBytes)
-	return vfs.Space{TotalBytes: total, FreeBytes: max(total-m.used-m.scratch-m.ballast, 0), BallastBytes: m.ballast}, nil
+	return vfs.Space{
+		TotalBytes: total, FreeBytes: max(total-m.used-m.scratch-m.ballast, 0), BallastBytes: m.ballast,
+		TotalInodes: uint64(m.inodes), FreeInodes: uint64(max(m.inodes-len(m.names), 0)),
+	}, nil
+}
+
+// LeaveInodes limits the disk to so many more files than it has now.
+func (m *FS) LeaveInodes(count int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.inodes = len(m.names) + count
 }
 
 // SetBallast implements [vfs.FS]. The ballast is only a number, so it takes no memory.

@@ -7,11 +7,9 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 func TestLessHistoryIsAdvisedOnlyIfItMakesRoomBesideWideHolds(t *testing.T) {
-	knownbug.Open(t, "storage-wide-holds-stop-writes-on-a-small-disk")
 	const maxHolds, legCount = 3000, 256
 	c := newFiniteClusterOf(t, steadyPlan(3), 0)
 	c.retain(512 << 10)
@@ -40,7 +38,8 @@ func TestLessHistoryIsAdvisedOnlyIfItMakesRoomBesideWideHolds(t *testing.T) {
 	fill()
 	c.retain(128 << 10) // one segment
 	fill()
-	if advice := strings.Join(c.overview().Advice, "\n"); c.outOfSpace() && strings.Contains(advice, "keep less history") {
+	advice := strings.Join(c.overview().Advice, "\n")
+	if misleads := strings.Contains(advice, "keep less history") || !strings.Contains(advice, "open holds"); c.outOfSpace() && misleads {
 		s := c.primary().replica.Status()
 		t.Fatalf("%d holds stop writes, with %d bytes of history and the disk at %+v, yet the advice is:\n%s", holds, s.RetainedBytes, s.Disk, advice)
 	}
