@@ -146,6 +146,7 @@ func (b *builder) rank() int64 {
 // advanceCompactions takes some steps of each of the count smallest compactions, in parallel.
 func (x *Index) advanceCompactions(count, steps int) (err error) {
 	bg := &x.background
+	steps = x.stepsWithinLimit(count, steps)
 	done, errs := make([]bool, count), make([]error, count)
 	x.scheduler.Parallel("compactions of the index", count, count, func(_, i int) {
 		for step := 0; step < steps && !done[i] && errs[i] == nil; step++ {

@@ -63,6 +63,16 @@ func (x *Index) compactableIDs() int64 {
 	return max(bytes, 0) / diskBytesPerID
 }
 
+// stepsWithinLimit returns how many of the wanted steps each of count compactions may take. They pass the limit by one step at most.
+func (x *Index) stepsWithinLimit(count, wanted int) int {
+	limit := x.compactionLimit.Load()
+	if limit == nil {
+		return wanted
+	}
+	steps := (*limit - x.compactedBytes.Load()) / int64(count*x.disk.stepBytes)
+	return int(min(max(steps, 1), int64(wanted)))
+}
+
 // abortCompactions abandons all unfinished compactions if the disk needs their space back.
 func (x *Index) abortCompactions() (more bool, err error) {
 	limit := x.compactionLimit.Load()
