@@ -82,11 +82,6 @@ func (n Needs) headroomBytes() int64 {
 	return n.floorBytes() + n.ballastBytes() + 2*n.MarginBytes + n.LogFileBytes + n.CompactionBytes
 }
 
-// stateHeadroomBytes is the part of the headroom that is for checkpoints.
-func (n Needs) stateHeadroomBytes() int64 {
-	return Needs{Footprint: statemachine.Footprint{CheckpointBytes: n.CheckpointBytes}}.headroomBytes()
-}
-
 // owedCostFactor allows for what grows along with the receipts that history owes: the id index's entries of expired
 // UUIDv7 ids, until they are compacted, and the headroom for those compactions. Without it, a disk of 400 MB filled.
 const owedCostFactor = 1.5
@@ -208,12 +203,17 @@ func (g *Gauge) MayFlush() bool {
 	return g.space.FreeBytes >= g.needs.UnwrittenBytes+g.needs.MarginBytes/4 && g.space.HasInodes(floorInodes)
 }
 
+// StateHeadroomBytes returns the part of the headroom that is for checkpoints.
+func (g *Gauge) StateHeadroomBytes() int64 {
+	return Needs{Footprint: statemachine.Footprint{CheckpointBytes: g.needs.CheckpointBytes}}.headroomBytes()
+}
+
 // Disk returns the disk's status, without the forecast that a [Trend] gives.
 func (g *Gauge) Disk() status.Disk {
 	disk := status.Disk{
 		State: status.DiskOK, TotalBytes: g.space.TotalBytes, FreeBytes: g.space.UsableBytes(),
 		BallastBytes: g.space.BallastBytes, HeadroomBytes: g.needs.headroomBytes(), Crowded: g.crowded,
-		StateHeadroomBytes: g.needs.stateHeadroomBytes(), ShortOfInodes: !g.space.HasInodes(headroomInodes),
+		ShortOfInodes: !g.space.HasInodes(headroomInodes),
 	}
 	switch {
 	case g.full:

@@ -25,10 +25,8 @@ type Disk struct {
 	BallastBytes int64 `json:"ballast_bytes"`
 	// HeadroomBytes is the part of the free space that new writes may not use.
 	HeadroomBytes int64 `json:"headroom_bytes"`
-	// StateHeadroomBytes is the part of the headroom that is for checkpoints of the accounts and the open holds. ShortOfInodes
-	// says that the file system has room for few more files. Beacons carry neither.
-	StateHeadroomBytes int64 `json:"state_headroom_bytes,omitzero"`
-	ShortOfInodes      bool  `json:"short_of_inodes,omitzero"`
+	// ShortOfInodes says that the file system has room for few more files.
+	ShortOfInodes bool `json:"short_of_inodes,omitzero"`
 	// TimeUntilFull is how long free space will stay above the headroom, at the pace of
 	// the last hour. It is zero if the disk is not filling, or is already low.
 	TimeUntilFull time.Duration `json:"time_until_full_ns"`

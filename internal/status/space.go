@@ -41,7 +41,7 @@ func (o *Overview) spaceRemedy() string {
 		if r.Outlook.Kept.LastingShare > mostUsefulLastingShare {
 			return "Less history would free little or nothing, because its expiry would leave receipts that are about as large. Add space"
 		}
-		historyBytes, stateBytes = max(historyBytes, r.RetainedBytes), max(stateBytes, r.Disk.StateHeadroomBytes)
+		historyBytes, stateBytes = max(historyBytes, r.RetainedBytes), max(stateBytes, r.StateHeadroomBytes)
 	}
 	if stateBytes > historyBytes {
 		return fmt.Sprintf("Checkpoints of the accounts and the open holds need up to %s of headroom, and `ledgerlog set retention` "+
