@@ -390,11 +390,7 @@ var episodes = map[string]func(c *cluster, s []int){
 		stop()
 		c.start(s[0])
 		c.alter(c.all(), c.all(), func(l *link) { l.cut = false })
-		excused := c.all() // an open bug; s[0] may be rebuilding in any case
-		if selected("stall-replica-refuses-clients-for-seconds-after-a-surge") {
-			excused = s[:1]
-		}
-		c.expectCalmExcusing(excused)
+		c.expectCalmExcusing(s[:1]) // which may be rebuilding
 	},
 	"thin": func(c *cluster, s []int) {
 		defer c.surge(c.surgers, 8, 16, 100*time.Millisecond, false)() // 1.3 MB/s
