@@ -47,3 +47,5 @@ Dropping that condition would make every replica whose disk is simply too small 
 holds only while nobody writes. With no expiry, a disk that fits so narrowly is full again after a few checkpoints. The prototype ran on seven sizes of disk at each of four rates, for 20 s each.
 In the 13 loaded runs in which it discarded, the replica then served for 5 s at most, and ended full. One of them ended with nothing that `salvage` could use. At 2 TB the replica would first index for an hour,
 while the log grows by far more than was freed. A few seconds of votes are not worth a copy of the ledger.
+
+A second prototype deleted nothing, and cut the margin in the floor to a quarter. The replica stayed `full` in that test.

@@ -30,5 +30,7 @@ In that test, and with a checkpoint on the disk too, only `wal/` changes: the ne
 but would not fix the bug, since a replica that replays a longer log also writes segments, checkpoints and its index. Holding all writes in memory would cover those, up to some size. But every restart would then begin
 with syncs that are not real, and one message sent too early could lose a write. That risk was judged far worse than this bug.
 
+A prototype opened a directory only once some peer had answered from the same log. It passed the marked test, and failed two tests that start a replica with no answer. A replica answers only after it has opened its own disk, so no cluster would have restarted after a power cut.
+
 No rule can *recognise* the directory sooner. With no watermark and no answer, the replica has the same files and the same silence as the first replica to return after a power cut, and it writes only what that replica would.
 `TestADiskOfAnotherLogKeepsItsLogAndItsIdentityIfThePeersAnswerLate` checks that the log and the hard state are as they were, except that no watermark vouches for the disk. With either kind of evidence, the two tests above find every file unchanged.
