@@ -1,0 +1,92 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
+)
+
+// offer makes a call of 100 payments every 10 ms, and returns how many calls it made.
+func offer(c *client.Client, span, timeout time.Duration, ends *tally) (calls int64) {
+	for range span / (10 * time.Millisecond) {
+		c.SubmitAsync(time.Now().Add(timeout), payments(100), ends.count)
+		time.Sleep(10 * time.Millisecond)
+		calls++
+	}
+	return calls
+}
+
+// pause has the replica hold a call for a second, and refuse every call afterwards.
+func (w *world) pause(c *client.Client) {
+	w.machines[0].Set(apitest.Hung)
+	time.AfterFunc(time.Second, func() { w.machines[0].Set(apitest.Healthy) })
+	_, err := c.Transfer(w.Context(), payment())
+	w.must(err)
+	w.machines[0].Set(apitest.Overloaded)
+}
+
+func TestCallsThatHaveTheTimeOutlastTheRefusalsAfterAPause(t *testing.T) {
+	inWorld(t, alone, func(w *world) {
+		c, m := w.connected(client.Options{}), w.machines[0]
+		w.pause(c)
+		var patient, hurried tally
+		c.SubmitAsync(time.Now().Add(900*time.Millisecond), payments(300), hurried.count)
+		calls := offer(c, 2*time.Second, 10*time.Second, &patient)
+		m.Set(apitest.Healthy)
+		time.Sleep(time.Second)
+		if patient.answered.Load() != calls || hurried.refused.Load() != 1 {
+			w.Errorf("%d of %d patient calls were answered, and %d hurried calls refused", patient.answered.Load(), calls, hurried.refused.Load())
+		}
+	})
+}
+
+func TestABacklogIsNotSentAllAtOnceToAReplicaThatRefusesIt(t *testing.T) {
+	inWorld(t, alone, func(w *world) {
+		c, m := w.connected(client.Options{}), w.machines[0]
+		w.pause(c)
+		offer(c, time.Second, 10*time.Second, new(tally))
+		m.Set(apitest.Hung)
+		before, _ := m.Seen()
+		time.Sleep(400 * time.Millisecond)
+		if after, _ := m.Seen(); after != before+1 {
+			w.Errorf("%d requests were sent, want 1", after-before)
+		}
+	})
+}
+
+func TestAnOverloadThatOutlastsAPausesBacklogFailsCallsAtOnce(t *testing.T) {
+	inWorld(t, alone, func(w *world) {
+		c := w.connected(client.Options{})
+		w.pause(c)
+		var ends tally
+		// A few answers show that the cluster is working.
+		for range 30 {
+			w.machines[0].Set(apitest.Healthy)
+			_, err := c.Transfer(w.Context(), payment())
+			w.must(err)
+			w.machines[0].Set(apitest.Overloaded)
+			time.Sleep(400 * time.Millisecond)
+		}
+		calls := offer(c, 2*time.Second, time.Minute, &ends)
+		time.Sleep(100 * time.Millisecond)
+		if ends.refused.Load() != calls {
+			w.Errorf("%d of %d calls were refused", ends.refused.Load(), calls)
+		}
+	})
+}
+
+func TestAPauseDuringAnOverloadMakesNoCallWait(t *testing.T) {
+	inWorld(t, alone, func(w *world) {
+		c := w.connected(client.Options{})
+		w.overload(c)
+		w.pause(c)
+		var ends tally
+		calls := offer(c, time.Second, time.Minute, &ends)
+		time.Sleep(100 * time.Millisecond)
+		if ends.refused.Load() != calls {
+			w.Errorf("%d of %d calls were refused", ends.refused.Load(), calls)
+		}
+	})
+}

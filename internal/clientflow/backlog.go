@@ -1,0 +1,56 @@
+package clientflow
+
+import "time"
+
+const (
+	// shortestPause is the wait without any answer that overload does not explain. An overloaded cluster answers in 0.3 to 0.5 s.
+	shortestPause = 600 * time.Millisecond
+	// drainPauses is how many times its own length a pause's backlog takes to drain, at a load of 90% of the capacity.
+	drainPauses = 9
+)
+
+// A Backlog tells a pause of the cluster from an overload, and is the send window for the calls that a pause has left waiting.
+//
+// An overloaded cluster keeps answering, and will never have room for all calls, so the excess must fail. A cluster that has
+// paused refuses calls too, but will catch up. So while a backlog drains, calls that have the time wait in the client.
+// A refusal cuts the window to what the cluster has accepted, and answers widen the window as in TCP's slow start.
+//
+// The zero value has seen no pause.
+type Backlog struct {
+	waitingSince time.Duration // the last answer, or when the wait for one began
+	overloaded   bool          // the cluster was overloaded at waitingSince, and so will not catch up
+	drainedBy    time.Duration // when the last pause ceases to explain refusals
+	refused      bool          // there has been a refusal in this backlog, so the window applies
+	windowItems  int
+}
+
+// BeginWait records that the wait for the next answer begins now.
+func (b *Backlog) BeginWait(overloaded bool, now time.Duration) {
+	b.waitingSince, b.overloaded = now, overloaded
+}
+
+// ObserveWait is told of each response, and of its calls' timeout. No backlog holds more than a timeout's worth of calls.
+func (b *Backlog) ObserveWait(timeout, now time.Duration) {
+	pause := min(now-b.waitingSince, timeout)
+	if pause < shortestPause || b.overloaded {
+		return
+	}
+	if !b.Draining(now) {
+		b.refused = false
+	}
+	b.drainedBy = max(b.drainedBy, now+drainPauses*pause)
+}
+
+// Draining reports whether the cluster is paused, or may still be catching up.
+func (b *Backlog) Draining(now time.Duration) bool { return now < b.drainedBy }
+
+// Decrease records a refusal that came while the cluster had accepted this many other items.
+func (b *Backlog) Decrease(accepted int) { b.refused, b.windowItems = true, accepted }
+
+// Increase widens the window by the items in an answer.
+func (b *Backlog) Increase(answered int) { b.windowItems += answered }
+
+// HasRoom reports whether one more batch of the backlog may be sent, whatever its size.
+func (b *Backlog) HasRoom(inFlight InFlight) bool {
+	return !b.refused || inFlight.Batches == 0 || inFlight.Items < b.windowItems
+}
