@@ -13,8 +13,14 @@ type interceptor struct{}
 
 func (interceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		callerOf(ctx).reachedMethod = true
-		return next(ctx, request)
+		c := callerOf(ctx)
+		c.enterMethod()
+		response, err := next(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		// The work is done, so a deadline that passes now must not replace the answer.
+		return response, c.takeTurn(c.memory.tenant.encodings)
 	}
 }
 
@@ -24,7 +30,7 @@ func (interceptor) WrapStreamingClient(next connect.StreamingClientFunc) connect
 
 func (interceptor) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
-		callerOf(ctx).reachedMethod = true
+		callerOf(ctx).enterMethod()
 		return next(ctx, streamingCall{conn, callerOf(ctx)})
 	}
 }

@@ -49,6 +49,8 @@ type tenant struct {
 	nextArchiveReader *semaphore.Weighted       // the same, for reads of the archive
 	nextSeenCheck     *semaphore.Weighted       // the same, for [Server.checkRecord]
 	encoder           *semaphore.Weighted       // held while a wide response is built and encoded; see [caller.awaitEncoder]
+	decodings         *semaphore.Weighted       // held while the RPC library decodes a request; see [caller.takeTurn]
+	encodings         *semaphore.Weighted       // the same, while it encodes a response
 	reservations      map[*reservation]struct{} // guarded by the quota's lock
 
 	since      time.Time // the origin of the pacer's clock
@@ -88,7 +90,9 @@ func (q *quota) open(name string, socket io.Closer) *reservation {
 		t = &tenant{
 			name: name, id: id, since: time.Now(),
 			nextReader: semaphore.NewWeighted(1), nextArchiveReader: semaphore.NewWeighted(1), nextSeenCheck: semaphore.NewWeighted(1),
-			encoder: semaphore.NewWeighted(1), reservations: map[*reservation]struct{}{},
+			encoder:   semaphore.NewWeighted(1),
+			decodings: semaphore.NewWeighted(int64(portProcessors())), encodings: semaphore.NewWeighted(int64(portProcessors())),
+			reservations: map[*reservation]struct{}{},
 		}
 		q.tenants[id] = t
 	}

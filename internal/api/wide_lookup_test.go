@@ -19,7 +19,6 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
 	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
@@ -52,7 +51,6 @@ func TestACertificateEncodesOneWideLookupAtATime(t *testing.T) {
 }
 
 func TestOneCertificatesCallsLeaveAProcessorForOthers(t *testing.T) {
-	knownbug.Open(t, "ports-one-certificate-takes-the-processors")
 	processors := max(runtime.GOMAXPROCS(0), 2)
 	if count := encodingsAtOnce(t, 4*processors, 1); count > processors {
 		t.Errorf("%d responses are being encoded on %d processors, and all but one are one certificate's", count, processors)
