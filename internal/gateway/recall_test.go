@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/flow"
 )
 
 // idle lets time pass, and returns what the gateway sends meanwhile.
@@ -60,5 +62,62 @@ func TestARecallThatCrossesThePlacementBringsNoCopy(t *testing.T) {
 	f.OnResult(f.now, &f.state, Result{Attempt: placed.Attempt, Verdict: Proposed})
 	if sent := f.idle(200 * time.Millisecond); len(sent) > 0 {
 		t.Errorf("the gateway sent %+v", sent)
+	}
+}
+
+// besideAQueue is idle for a cluster in which another gateway always holds 1 MiB, and whose log grows at a steady pace.
+func (f *fixture) besideAQueue(ticks int, bytesPerTick int64) (sent []Forward) {
+	for range ticks {
+		f.OnUsage(f.now, 2, Usage{Holdings: []flow.Holding{{Tenant: 1, Bytes: 1 << 20}}})
+		f.state.AppendedBytes += bytesPerTick
+		sent = append(sent, f.idle(tuning.Tick)...)
+	}
+	return sent
+}
+
+func TestInABusyClusterABatchIsRecalledOnceItsTurnHasPassed(t *testing.T) {
+	const ticksOfQueue = 32
+	f := newFixture(t)
+	f.besideAQueue(1, 0)
+	f.submit(prepare(1))
+	lost := f.forward()
+	if sent := f.besideAQueue(ticksOfQueue-1, 1<<20/ticksOfQueue); len(sent) > 0 {
+		t.Errorf("while the batch may have been queued, the gateway sent %+v", sent)
+	}
+	if sent := f.besideAQueue(1, 1<<20/ticksOfQueue); len(sent) != 1 || !sent[0].IsRecall() || sent[0].Attempt != lost.Attempt {
+		t.Errorf("after the batch's turn, the gateway sent %+v", sent)
+	}
+}
+
+func TestABatchIsRecalledIfTheQueueAheadOfItNeverReachesTheLog(t *testing.T) {
+	f := newFixture(t)
+	f.besideAQueue(1, 0)
+	f.submit(prepare(1))
+	f.forward()
+	if sent := f.idle(200 * time.Millisecond); len(sent) == 0 {
+		t.Error("the attempt was never recalled")
+	}
+}
+
+func TestALargeBatchIsRecalled(t *testing.T) {
+	f := newFixture(t)
+	f.submit(prepare(2000))
+	f.forward()
+	if sent := f.idle(200 * time.Millisecond); len(sent) == 0 {
+		t.Error("the attempt was never recalled")
+	}
+}
+
+func TestNoBatchIsRecalledWithinAHeartbeat(t *testing.T) {
+	f := newFixture(t)
+	f.submit(prepare(1))
+	f.forward()
+	route := Route{Heartbeat: 100 * time.Millisecond, Measured: true, LeastRTT: time.Millisecond, LatestRTT: time.Millisecond}
+	for want, wait := range []time.Duration{route.Heartbeat, route.Heartbeat + tuning.Tick} {
+		f.sent = nil
+		f.Tick(f.now+wait, &f.state, route)
+		if len(f.sent) != want {
+			t.Errorf("after %v, the gateway sent %+v", wait, f.sent)
+		}
 	}
 }
