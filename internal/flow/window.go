@@ -44,6 +44,9 @@ type Window struct {
 	baseLatency   time.Duration // of an entry that meets no queue
 	latestLatency time.Duration
 	queue         queueSample
+
+	confirmedAt time.Duration // when an entry was last confirmed
+	resumedAt   time.Duration // when the last pause ended; see [Window.notePause]
 }
 
 // A queueSample says how long some bytes in flight took to be confirmed.
@@ -118,6 +121,7 @@ func (w *Window) Confirm(now time.Duration, index uint64) {
 		w.unconfirmed = w.unconfirmed[1:]
 		w.unconfirmedBytes -= p.bytes
 
+		w.notePause(now, p)
 		latency := max(now-p.at, 1)
 		w.latestLatency = latency
 		if 2*p.flightBytes >= w.queue.bytes || now > w.queue.expiresAt {
@@ -129,6 +133,17 @@ func (w *Window) Confirm(now time.Duration, index uint64) {
 		w.bytes = min(w.bytes+w.earned(p, latency), maxWindowBytes)
 		w.draining = (w.draining || latency > w.span() && w.bytes < restingWindowBytes) && len(w.unconfirmed) > 0
 	}
+}
+
+// notePause records the end of a pause, if an entry's confirmation is the first for a whole span.
+//
+// A stall that outlasts a batch's lifetime is no mere pause. Its callers are about to retry, and the queue is refused to make way
+// for them. Before cluster version 5, that queue could push their records out of history, and a retry would then run twice.
+func (w *Window) notePause(now time.Duration, confirmed proposal) {
+	if now-max(confirmed.at, w.confirmedAt) > w.span() && now-confirmed.at <= w.maxSpan {
+		w.resumedAt = now
+	}
+	w.confirmedAt = now
 }
 
 // earned returns the bytes that a confirmed entry adds. That is its size, or less if the entry took longer than a span. It is more
@@ -159,12 +174,13 @@ func (w *Window) Tick(now, elapsed time.Duration) {
 
 // ExpectedLatency returns how long an entry would take to be confirmed, if it were proposed now. The latest entry may
 // have met a pause that is over. So its latency counts only as far as an earlier or a later entry has waited as long.
+// The later entry may have met the same pause, so its wait counts only from that pause's end.
 func (w *Window) ExpectedLatency(now time.Duration) time.Duration {
 	if len(w.unconfirmed) == 0 {
 		return 0
 	}
 	queued := w.queue.latency * time.Duration(min(w.unconfirmedBytes, w.queue.bytes)) / time.Duration(max(w.queue.bytes, 1))
-	return max(queued, min(w.latestLatency, now-w.unconfirmed[0].at))
+	return max(queued, min(w.latestLatency, now-max(w.unconfirmed[0].at, w.resumedAt)))
 }
 
 // reaches reports whether an entry at or before an index is unconfirmed.

@@ -61,7 +61,7 @@ func (g *Gateway) admit(now time.Duration, req *request) error {
 		return errOverShare
 	}
 	timeLeft := req.deadline - now
-	if timeLeft <= g.queueWait(now, req.tenant)+g.expectedLatency(now) {
+	if timeLeft <= g.expectedWait(now, req.tenant) {
 		return ErrDeadline
 	}
 	// Callers whose deadlines are near the usual latency would fill the queue until all of them
@@ -73,14 +73,34 @@ func (g *Gateway) admit(now time.Duration, req *request) error {
 	return nil
 }
 
+// expectedWait estimates how long a tenant's next write would take, with its time in the send queue.
+func (g *Gateway) expectedWait(now time.Duration, t flow.Tenant) time.Duration {
+	queued, latency := g.queueWait(now, t), g.expectedLatency(now)
+	if g.paused(now) {
+		return max(queued, latency) // both measure the same pause
+	}
+	return queued + latency
+}
+
+// paused reports whether the oldest batch is waiting in a pause.
+func (g *Gateway) paused(now time.Duration) bool {
+	return len(g.batches) > 0 && g.batches[0].inFlight && g.pausedSince(now, g.batches[0].SentAt)
+}
+
+// pausedSince reports whether a batch that was sent at a given time is waiting in a pause, in which no batch commits.
+// A queue delays the next write as it did the last, but a pause that is over delays nothing.
+func (g *Gateway) pausedSince(now, sentAt time.Duration) bool {
+	return now-max(sentAt, g.committedAt) >= g.tuning.BatchOverdue
+}
+
 // expectedLatency estimates how long a write would take now, by Little's law. That law needs the
 // cluster's capacity, which an idle cluster does not show. So the estimate is never more
-// than some batch has actually waited.
+// than some batch has actually waited since the last pause.
 func (g *Gateway) expectedLatency(now time.Duration) time.Duration {
 	if len(g.batches) == 0 || !g.batches[0].inFlight {
 		return 0
 	}
-	return min(now-g.batches[0].SentAt, g.admission.TimeToCommit(g.shares.ClusterBytes()))
+	return min(now-max(g.batches[0].SentAt, g.resumedAt), g.admission.TimeToCommit(g.shares.ClusterBytes()))
 }
 
 // refuse ends a request that has not been sent.

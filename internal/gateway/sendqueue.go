@@ -44,10 +44,10 @@ func (g *Gateway) enqueueWrite(req request) {
 	g.shares.Add(req.tenant, len(req.ops))
 }
 
-// queueWait returns how long the oldest write in a tenant's send queue has waited.
+// queueWait returns how long the oldest write in a tenant's send queue has waited since the last pause.
 func (g *Gateway) queueWait(now time.Duration, t flow.Tenant) time.Duration {
 	if q := g.sendQueueOf(t); q != nil {
-		return now - q.requests[0].arrivedAt
+		return now - max(q.requests[0].arrivedAt, g.resumedAt)
 	}
 	return 0
 }
@@ -62,13 +62,16 @@ func (g *Gateway) latencyAfterQueue(now time.Duration) time.Duration {
 }
 
 // releaseQueued moves writes from the send queues to batches, as far as the windows allow. It
-// refuses those that would be answered after their deadlines.
+// refuses those that would be answered after their deadlines. During a pause those stay queued, since the pause may end at any moment.
 func (g *Gateway) releaseQueued(now time.Duration) {
 	var late []request
 	answeredAt := now + g.latencyAfterQueue(now)
 	g.sendQueues = slices.DeleteFunc(g.sendQueues, func(q *sendQueue) bool {
 		for len(q.requests) > 0 && g.windowIsOpen(q.tenant) {
 			req := q.requests[0]
+			if req.deadline <= answeredAt && g.paused(now) {
+				break
+			}
 			q.requests[0], q.requests = request{}, q.requests[1:]
 			g.shares.Add(req.tenant, -len(req.ops))
 			req.queuedFor = now - req.arrivedAt

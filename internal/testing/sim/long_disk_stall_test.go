@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
@@ -28,6 +27,6 @@ func TestABatchThatIsOverdueInTheLogDoesNotCloseAdmission(t *testing.T) {
 
 // The stall ends well before a gateway must give up on a write.
 func TestALongerStallOfEveryDiskRefusesNoWrite(t *testing.T) {
-	knownbug.Open(t, "stall-of-the-disks-refuses-patient-writes")
+	t.Parallel()
 	rideOutStall(t, 1500*time.Millisecond)
 }
