@@ -10,12 +10,14 @@ Nothing is lost or paid twice, and other certificates are not affected.
 Also, a request is answered or refused whole, and only the disk can tell a chance match from a retry.
 
 **The fix.** Small and large requests of old retries go first in alternate jobs. Requests that are mostly new still go before both.
+A request that also holds a certainly new operation has a quota and a turn apart from requests of old retries alone. Before that, a storm of its own size refused it.
 
-**The tests** are `TestAStormOfSmallRequestsDoesNotStarveALargeOne`, and a new case of `TestWritesDoNotWaitBehindAStormOfOldRetries`, in `internal/gateway`.
+**The tests** are `TestAStormOfSmallRequestsDoesNotStarveALargeOne`, `TestAStormOfMixedRequestsDoesNotStarveOldRetries`, and the mixed cases of `TestWritesDoNotWaitBehindAStormOfOldRetries`, in `internal/gateway`.
 
 **The cost.** While both kinds are queued, a small request may wait for one more job of 128 look-ups, and small requests get half of the certificate's look-ups.
+With mixed requests of both sizes queued too, each of the four kinds leads one job in four. There are five quotas of look-ups, where there were three.
 
-**What remains.** A write that looks just like the storm's requests shares their fate: a mixed request in a storm of large requests, or a chance match in a storm of single calls.
+**What remains.** A write that looks just like the storm's requests shares their fate: a mixed request in a storm of mixed requests, or a chance match in a storm of single calls.
 The first needs answers to parts of a request, which would change the API. In the second, the gateway has nothing to tell the transfer from the storm by. A lasting storm would fill a reserved share too,
 and serving the newest request first would change only which requests are refused. `TestNoNewTransferIsCrowdedOutByItsOwnTenantsOldRetries` shows both, and is expected to fail.
 Replay old transfers with a certificate of their own.

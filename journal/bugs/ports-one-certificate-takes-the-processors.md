@@ -1,13 +1,23 @@
 # One certificate's valid calls can take most of a replica's processors
 
-**Status: open.**
+**Status: fixed.**
 
-**How it shows.** [The manual](../../docs/deploying.md) warns of it. A certificate with many calls in progress has as many responses being encoded at once. The delay to other certificates was not measured.
+**How it showed.** The manual warned of it. A certificate with many calls in progress had as many responses being encoded at once.
 
-**Cause.** Each call through the RPC library is decoded and encoded on its own goroutine, and Go shares processors among goroutines, not among certificates. Readers of the log and [wide look-ups](ports-wide-look-ups-escape-the-quota.md) take turns, but smaller responses do not.
+**Cause.** Each call through the RPC library is decoded and encoded on its own goroutine, and Go shares processors among goroutines, not among certificates. Readers of the log and [wide look-ups](ports-wide-look-ups-escape-the-quota.md) took turns, but smaller responses did not.
 
-**Fix to try.** Let certificates take turns at all decoding and encoding. No attempt has been made yet.
+**Fix.** A certificate may decode as many requests at once as half of the processors, and encode as many responses (`internal/api/turns.go`). Its other calls wait without using a processor.
+One set of turns for both stages was tried first, but slow encodings then kept the certificate's requests from being read.
 
-**Test.** `TestOneCertificatesCallsLeaveAProcessorForOthers`, in `internal/api`, is marked as expected to fail. It counts encodings, and not processor time.
+One certificate kept 256 look-ups of 768 legs in progress, as JSON, for 4 s. These are single runs on four busy cores, with a stand-in for the replica.
 
-**Cost.** None yet.
+| | Another certificate's look-up: median, and slowest | The first certificate's calls |
+|---|---|---|
+| Before | 144 ms; 552 ms | 2,005 |
+| After | 6 ms; 47 ms | 2,369 |
+
+**Test.** `TestOneCertificatesCallsLeaveAProcessorForOthers`, in `internal/api`, fails without the fix. It counts encodings, and not processor time.
+
+**Cost.** A certificate's small calls can wait behind its own large calls. A lone certificate whose work is nearly all encoding, or all decoding, gets half of the processors for it.
+
+**Limits.** The batch stream, TLS and the methods' own work take no turns. So a certificate with many connections can still keep the processors busy, as [the manual](../../docs/deploying.md) says.

@@ -38,5 +38,13 @@ Three runs of [the score](../grey-score.md) had failed a few writes beside such 
 
 **Limits.** The primary still stays, since it now serves its writes in time. Losses are random, so enough of them in a row can still use up any deadline. How rare that is among random seeds has not been measured.
 
-**A gap in the first fix.** Under overload, a slow spare whose gateway was full sent a recall at every tick. One point of the sweep of slow spares then swung between 28 and 42% of capacity, and failed: seven replicas, with processors at 50%. Sparing only the gateways that keep refusing writes mended that point, and broke two others. Now no recall is sent while the cluster has 16 KiB of unanswered writes, and all three run as they did before. No other size was tried. In a busy cluster, a loss is therefore still found only by a later batch of the same gateway.
-A handover also drew needless recalls, after which seed 40 of the score of loads had a needless change of view. No recall is now sent within a heartbeat. Why that run's primary took its disk for slow was not traced.
+**A gap in the first fix.** Under overload, a slow spare whose gateway was full sent a recall at every tick. One point of the sweep of slow spares then swung between 28 and 42% of capacity, and failed: seven replicas, with processors at 50%. Sparing only the gateways that keep refusing writes mended that point, and broke two others. Sending no recall while the cluster had 16 KiB of unanswered writes mended all three. But that size was fitted to the sweep, and a quiet gateway of a busy cluster then never recalled.
+
+The rule now has no threshold. The primary proposes in order of arrival, so a batch is recalled once the log has grown by the queue that the batch joined, or once that queue is gone.
+Counting only the other gateways' writes failed two points of the sweep, on the status of the spares. The gateway's own earlier batches are in that queue too, and with those counted the sweep passed.
+`TestInABusyClusterABatchIsRecalledOnceItsTurnHasPassed` and `TestALargeBatchIsRecalled` fail with the threshold.
+
+A handover also drew needless recalls, after which seed 40 of the score of loads had a needless change of view. No recall is sent within a heartbeat (`TestNoBatchIsRecalledWithinAHeartbeat`). Why that run's primary took its disk for slow was not traced.
+
+**Older primaries.** Recalls were fed, as frames, to a primary in the simulator of e27a0155, at version 5. That primary refused the recall of a lost attempt, and ignored the attempt when it came late.
+It also ignored a second recall, and the recall of an attempt that it had proposed. So during an upgrade a lost batch is sent again, but a lost answer is still found only by a later batch.

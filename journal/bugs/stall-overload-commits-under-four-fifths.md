@@ -21,7 +21,18 @@ With the whole fix, the scenario's own ten million accounts and 20 s of overload
   Capacity is also the best three seconds of the climb, and not a sustained rate. 21020fdc falls short in the same way. Only separate machines can show whether the promise holds without those effects.
 - **The disk is full.** In the three other runs, the log's writes and the thinning's reads at times saturated the one disk, and execution waited for either. With a backlog of expired history, a checkpoint demands two bytes of thinning for each byte of log, even under overload.
 
-**What was tried.** Only the fix of the pauses. Demanding less of a thinning changes the replicated state, and needs another bound on the disk that the backlog takes. That was not built.
+**What was tried.** Besides the fix of the pauses, these ways to demand less of a thinning were built, and judged by the unit tests of thinning alone.
+
+| Change | The marked test | The other tests |
+|---|---|---|
+| One byte of thinning for each byte of log, and not two | Still 18,202 records | Pass |
+| That, and next to no allowance for the log's age | Still 18,202 | Two fail |
+| A thinning may write half as many receipts | Passes | `TestAThinningNeedsNoMoreRoomThanACheckpointInterval` fails |
+| A thinning may read a quarter as much | Passes | The same test fails |
+
+So in that test the demand is set by the size of one thinning (`MaxReceiptBytes`), all of which is due at the next checkpoint. The ratio does not bind there.
+Neither smaller size was kept. Half of 18,202 records is less than the 10,000 that were written meanwhile, so under a lasting load the backlog would grow until the disks were full.
+A fix needs a size that keeps level with the log and grows when the log is slow, in a new cluster version. It would leave the first cause: with nothing expiring, goodput is still only 74 to 76%.
 
 **Test.** `TestAFastLogNeedNotWaitForABacklogOfThinning` counts the second cause: 10,000 transfers wait for the thinning of 18,202 records. It is marked as expected to fail.
 

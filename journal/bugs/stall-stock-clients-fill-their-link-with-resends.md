@@ -31,6 +31,11 @@ With it they had dialled 500 times after 30 s, and still got a fifth of their an
 `TestAClientThatMayDialRatherThanWaitIsNeverPaused` fails without that. In the same setting grpc-go, at 90% of its link, recovered in 10 s with the pauses and in 28 s without.
 A cut of 2.5 s on a wide link, in one direction or both, paused nobody. Node and curl wait properly while they may open no stream, but were not tried on a full link.
 
+**A second attempt.** The random pause was replaced by a congestion window on streams. A drained connection was allowed one stream, then one more for each prompt acknowledgement of `SETTINGS`, and half as many after a late one.
+In the marked test, 204 and 185 of 3,200 writes got a receipt, against 202 and 149 with the pauses. The link was full for all 15 s in each run, on a busy machine. The window was not kept.
+The likely reason is that both act too late. The sessions resend about five seconds' worth of the link every second, and the server learns of that only from cancellations that wait in the same queue.
+Only a low limit from a connection's start could prevent that backlog, and it would slow every healthy client's first burst. That was not built.
+
 **What remains.**
 
 - Recovery takes longer than the 5 s that is promised. In the runs above, the south's backlog lasted until about 12 s after the partition had ended.
