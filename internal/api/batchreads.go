@@ -72,12 +72,12 @@ func (c *caller) awaitEncoder(ctx context.Context, records []*ledger.Record) err
 		}
 	}
 	if messages > streamcodec.MaxIDs {
-		held, turn := bytesOfRecords(records), c.memory.tenant.encoder
+		held, turn := bytesOfRecords(records), c.memory.tenant.encoder.of(messages, 1)
 		if !c.memory.Take(held) {
 			return errEvicted
 		}
 		if err := turn.Acquire(ctx, 1); err != nil {
-			return err
+			return rpcError(readFailure(err))
 		}
 		c.encoded = func() {
 			c.memory.Give(held + cost)

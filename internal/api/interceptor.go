@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 )
 
 // An interceptor runs between the RPC library and the services' methods.
@@ -19,8 +20,9 @@ func (interceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		if err != nil {
 			return nil, err
 		}
+		message, _ := response.Any().(proto.Message)
 		// The work is done, so a deadline that passes now must not replace the answer.
-		return response, c.takeTurn(c.memory.tenant.encodings)
+		return response, c.takeTurn(c.memory.tenant.encodings.of(proto.Size(message), portProcessors()))
 	}
 }
 

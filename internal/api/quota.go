@@ -48,9 +48,9 @@ type tenant struct {
 	nextReader        *semaphore.Weighted       // held by the one reader that is queued in the [pageScheduler]
 	nextArchiveReader *semaphore.Weighted       // the same, for reads of the archive
 	nextSeenCheck     *semaphore.Weighted       // the same, for [Server.checkRecord]
-	encoder           *semaphore.Weighted       // held while a wide response is built and encoded; see [caller.awaitEncoder]
-	decodings         *semaphore.Weighted       // held while the RPC library decodes a request; see [caller.takeTurn]
-	encodings         *semaphore.Weighted       // the same, while it encodes a response
+	encoder           sizedTurns                // held while a wide response is built and encoded; see [caller.awaitEncoder]
+	decodings         sizedTurns                // held while the RPC library decodes a request; see [caller.takeTurn]
+	encodings         sizedTurns                // the same, while it encodes a response
 	reservations      map[*reservation]struct{} // guarded by the quota's lock
 
 	since      time.Time // the origin of the pacer's clock
@@ -90,8 +90,6 @@ func (q *quota) open(name string, socket io.Closer) *reservation {
 		t = &tenant{
 			name: name, id: id, since: time.Now(),
 			nextReader: semaphore.NewWeighted(1), nextArchiveReader: semaphore.NewWeighted(1), nextSeenCheck: semaphore.NewWeighted(1),
-			encoder:   semaphore.NewWeighted(1),
-			decodings: semaphore.NewWeighted(int64(portProcessors())), encodings: semaphore.NewWeighted(int64(portProcessors())),
 			reservations: map[*reservation]struct{}{},
 		}
 		q.tenants[id] = t

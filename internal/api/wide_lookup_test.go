@@ -45,21 +45,27 @@ func (r *readCounter) Read(query replica.Query, done func(replica.Answer, error)
 
 // An encoding takes a processor, and keeps its memory even if the quota closes its connection.
 func TestACertificateEncodesOneWideLookupAtATime(t *testing.T) {
-	if count := encodingsAtOnce(t, 16, 16); count != 2 {
+	if count := encodingsAtOnce(t, 16, 16, "write", 16); count != 2 {
 		t.Errorf("two certificates have %d responses being encoded", count)
 	}
 }
 
 func TestOneCertificatesCallsLeaveAProcessorForOthers(t *testing.T) {
 	processors := max(runtime.GOMAXPROCS(0), 2)
-	if count := encodingsAtOnce(t, 4*processors, 1); count > processors {
+	if count := encodingsAtOnce(t, 4*processors, 1, "write", 1); count > processors {
 		t.Errorf("%d responses are being encoded on %d processors, and all but one are one certificate's", count, processors)
 	}
 }
 
-// encodingsAtOnce looks up some ids on each of one certificate's connections, and on one of another's.
+func TestASmallLookupDoesNotWaitBehindItsCertificatesWideOnes(t *testing.T) {
+	if count := encodingsAtOnce(t, 4, 64, "read", 16); count != 2 {
+		t.Errorf("%d responses of two sizes are being encoded", count)
+	}
+}
+
+// encodingsAtOnce looks up some ids on each connection of the certificate "read", and then lastIDs with the certificate last.
 // It returns how many of the responses are being encoded before any is finished.
-func encodingsAtOnce(t *testing.T, connections, ids int) int {
+func encodingsAtOnce(t *testing.T, connections, ids int, last string, lastIDs int) int {
 	var encodings atomic.Int64
 	finish := make(chan struct{})
 	backend := &readCounter{Replica: &apitest.Replica{Log: apitest.NewLog(1)}}
@@ -69,10 +75,11 @@ func encodingsAtOnce(t *testing.T, connections, ids int) int {
 			<-finish
 		})
 	})
-	body, err := protojson.Marshal(d.wideLookup(ids))
-	d.must(err)
+	request, lastRequest := d.wideLookup(ids), d.wideLookup(lastIDs)
 	var calls sync.WaitGroup
-	lookUp := func(certificate string) {
+	lookUp := func(certificate string, request *pb.BatchLookupRequest) {
+		body, err := protojson.Marshal(request)
+		d.must(err)
 		caller := &http.Client{Transport: &http.Transport{TLSClientConfig: d.credentials(certificate), ForceAttemptHTTP2: true}}
 		calls.Go(func() {
 			defer caller.CloseIdleConnections()
@@ -82,19 +89,19 @@ func encodingsAtOnce(t *testing.T, connections, ids int) int {
 				return
 			}
 			defer response.Body.Close()
-			if answer, err := io.ReadAll(response.Body); err != nil || bytes.Count(answer, []byte(`"debit"`)) != ids*256 {
+			if answer, err := io.ReadAll(response.Body); err != nil || bytes.Count(answer, []byte(`"debit"`)) != len(request.GetIds())*256 {
 				t.Errorf("got %v and %.200s", err, answer)
 			}
 		})
 	}
 	for range connections {
-		lookUp("read")
+		lookUp("read", request)
 	}
 	d.eventually("every call was read", func() bool {
 		return backend.reads.Load() == int64(connections) && encodings.Load() >= 1
 	})
-	lookUp("write")
-	d.eventually("another certificate had its turn", func() bool { return encodings.Load() >= 2 })
+	lookUp(last, lastRequest)
+	d.eventually("the last call had its turn", func() bool { return encodings.Load() >= 2 })
 	count := encodings.Load()
 	close(finish)
 	calls.Wait()
