@@ -88,19 +88,32 @@ func TestAClientWhoseClockIsBehindByMoreThanRetentionCommits(t *testing.T) {
 }
 
 func TestAForgottenUUIDv7FromAFastClockDoesNotLookAbsent(t *testing.T) {
+	lookUpForgottenID(t, time.Hour, 0)
+}
+
+func TestAForgottenUUIDv7FromAClockOverAYearAheadDoesNotLookAbsent(t *testing.T) {
 	knownbug.Open(t, "storage-forgotten-id-from-a-fast-clock-looks-absent")
+	lookUpForgottenID(t, maxIDLag+time.Hour, 2*time.Hour)
+}
+
+func lookUpForgottenID(t *testing.T, lead, wait time.Duration) {
 	l := newDatedLog(t, 6, Settings{RetainAge: MinRetainIDs, RetainIDs: MinRetainIDs})
 	early := transfer(1, 0, 1)
-	early.ID = datedID(l.rng, l.head.Time+int64(time.Hour))
+	early.ID = datedID(l.rng, l.head.Time+int64(lead))
 	paid := l.submit(early)
 	l.checkpointAfter(0)
-	l.wait(30 * time.Minute)
+	l.wait(30*time.Minute + wait)
 	l.submit(l.transfers(1)...)
 	l.checkpointAfter(MinRetainIDs - 20*time.Minute)
 	l.thinAll()
+	l.disk = l.disk.Clone()
+	l.Machine = open(t, l.disk, tiny)
 	records, _, err := l.Lookup([]ledger.ID{early.ID})
 	check(t, err)
 	if records[0] == nil && !must(l.Forgotten()).MayInclude(early.ID, 0) {
 		t.Errorf("the payment at position %d looks absent", paid.Position)
+	}
+	if must(l.Forgotten()).MayInclude(datedID(l.rng, l.head.Time+int64(time.Minute)), 0) {
+		t.Error("an id of another second is doubted")
 	}
 }
