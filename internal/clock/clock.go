@@ -14,7 +14,7 @@
 package clock
 
 import (
-	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -72,10 +72,6 @@ type Clock struct {
 	updatedAt time.Duration // when agreed was computed, on the monotonic clock
 	outdated  bool          // a peer's clocks have advanced since updatedAt
 	stopwatch stopwatch
-
-	// These bound the time of day from above, as of updatedAt, in Unix nanoseconds.
-	ceiling int64 // a time that f+1 clocks once had not reached, plus the monotonic time since; zero until then
-	latest  int64 // the earliest time that f+1 of the wall clocks that are heard have not passed, or at least the ceiling if there are fewer
 }
 
 // A peer is what is known of another replica's clocks.
@@ -198,9 +194,6 @@ func (c *Clock) leastWall(p *peer) int64 {
 
 // update corrects the holdover clock and selects the agreed time.
 func (c *Clock) update() {
-	if c.ceiling != 0 {
-		c.ceiling += int64(c.own.Monotonic - c.updatedAt)
-	}
 	c.updatedAt = c.own.Monotonic
 	c.outdated = false
 	var space [3][8]int64     // keeps the slices off the heap
@@ -222,13 +215,8 @@ func (c *Clock) update() {
 			ceilings = append(ceilings, p.timed.Wall+int64(p.roundTrip)+c.since(p.timed))
 		}
 	}
-	if len(walls) > 0 {
-		slices.Sort(walls)
-		c.latest = walls[min(c.faults, len(walls)-1)]
-	}
 	if len(walls) <= c.faults {
-		c.latest = max(c.latest, c.ceiling) // so few clocks bound nothing
-		return                              // without a quorum the agreed time stands still
+		return // without a quorum the agreed time stands still
 	}
 	c.agreed = max(c.reached(walls), c.reached(holdovers))
 	c.own.Holdover = max(c.own.Holdover, c.agreed)
@@ -238,7 +226,6 @@ func (c *Clock) update() {
 		notReached := ceilings[c.faults]
 		c.agreed = min(c.agreed, notReached)
 		c.own.Holdover = min(c.own.Holdover, notReached)
-		c.ceiling = max(min(cmp.Or(c.ceiling, notReached), notReached), c.agreed)
 	}
 }
 
@@ -255,14 +242,26 @@ func (c *Clock) Time() int64 { return min(max(c.own.Wall, c.agreed), c.agreed+in
 
 // Latest returns the latest that the time of day can be, in Unix nanoseconds, to within MaxLead and the network's delay.
 //
-// That is the cluster time, unless the clocks disagree and this process has never heard enough of them to tell which are
-// wrong. In a bare quorum, one clock that is behind looks just like f clocks that are ahead.
+// That is the earliest time that f+1 wall clocks have not passed, or [Unbounded] if fewer are heard. It is the cluster time
+// unless too few clocks agree. What clocks showed earlier is no bound: they may have been corrected, or this machine suspended.
 func (c *Clock) Latest() int64 {
-	return max(min(c.latest, cmp.Or(c.ceiling, c.latest))-int64(MaxLead), c.Time())
+	walls := make([]int64, 0, vsr.MaxSlots)
+	for slot := range c.members.All {
+		if p := &c.peers[slot]; slot == c.self {
+			walls = append(walls, c.own.Wall)
+		} else if c.fresh(p.latest) {
+			walls = append(walls, c.leastWall(p))
+		}
+	}
+	if len(walls) <= c.faults {
+		return Unbounded
+	}
+	slices.Sort(walls)
+	return max(walls[c.faults]-int64(MaxLead), c.Time())
 }
 
-// LatestByPresentClocks is [Clock.Latest] without what the clocks have shown earlier, since they may have been corrected.
-func (c *Clock) LatestByPresentClocks() int64 { return max(c.latest-int64(MaxLead), c.Time()) }
+// Unbounded is later than any clock shows. Only math.MaxInt64, which stands for never, is later still.
+const Unbounded = math.MaxInt64 - 1
 
 // Running returns the running time. It never goes back, and only its differences have meaning.
 func (c *Clock) Running() time.Duration { return c.stopwatch.elapsed }

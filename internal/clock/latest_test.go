@@ -3,8 +3,6 @@ package clock
 import (
 	"testing"
 	"time"
-
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 func (c *cluster) wantTimeBounded(t *testing.T, slot int) {
@@ -27,7 +25,6 @@ func TestFewerClocksThanAQuorumDoNotBoundTheTime(t *testing.T) {
 }
 
 func TestASuspendedMachineDoesNotUnderestimateTheTime(t *testing.T) {
-	knownbug.Open(t, "core-outdated-bound-on-the-time-posts-an-expired-hold")
 	c := newCluster(5)
 	c.run(time.Second)
 	c.machines[3].up, c.machines[4].up = false, false

@@ -93,6 +93,9 @@ func (op *Op) Transaction() TransactionTerms {
 	return TransactionTerms{Legs: legs, Memo: op.Memo, Reference: string(reference), RefersTo: refersTo, Expires: int64(expires)}
 }
 
+// IsPost reports whether the operation is a resolve that posts its hold.
+func (op *Op) IsPost() bool { return op.Kind == Resolve && op.Resolve().Action == Post }
+
 // IsHold reports whether a valid operation is a [Transaction] with a deadline.
 func (op *Op) IsHold() bool {
 	return op.Kind == Transaction && op.afterLegs()[0] != 0

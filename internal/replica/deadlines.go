@@ -1,65 +1,80 @@
 package replica
 
 import (
-	"slices"
+	"errors"
+	"math"
 
 	"github.com/ledgerlog/ledgerlog/internal/gateway"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 )
 
-// ErrTimeInDoubt is the kind of [ErrNotReady] for a write that resolves a hold which has expired by some clocks only.
-var ErrTimeInDoubt error = timeInDoubtError{}
-
-type timeInDoubtError struct{}
-
-func (timeInDoubtError) Unwrap() error { return ErrNotReady }
-func (timeInDoubtError) Error() string {
-	return "the replicas' clocks disagree on whether the hold has expired; an operator must correct them, as `ledgerlog status` advises"
-}
-
-// submitInTime gives a write to the gateway, unless it resolves an open hold whose deadline lies between the cluster time and
-// the latest that the time can be. The log's time only shows that a deadline has passed, and not that it is still to come.
+// submitInTime gives a write to the gateway. If the primary cannot tell whether the write's posts are in time, it looks up
+// their holds, and sends the write once more with its [gateway.PreparedWrite.PostsBy].
 func (r *Replica) submitInTime(w gateway.PreparedWrite, done func([]ledger.Receipt, error)) {
-	var ops []ledger.Op
-	if r.inDoubt(r.clock.Latest()) && w.Checksum.Syndrome(w.Ops) == 0 { // the gateway refuses a corrupt write
-		ops = r.expand(w)
-	}
-	query := Query{Holds: true, Tenant: w.Tenant, Timeout: w.Timeout}
-	for i := range ops {
-		if ops[i].Kind == ledger.Resolve {
-			query.Operations = append(query.Operations, ops[i].Resolve().Hold)
-		}
-	}
-	if len(query.Operations) == 0 {
-		r.gateway.Submit(r.now, r.Position(), w, done)
-		return
-	}
-	r.Read(query, func(holds Answer, err error) {
+	r.gateway.Submit(r.now, r.Position(), w, func(receipts []ledger.Receipt, err error) {
 		switch {
-		case err != nil, !r.Ready(), r.executor.MayHaveInstalledSince(w.ArrivedAt):
+		case !errors.Is(err, ErrTimeInDoubt):
+			done(receipts, err)
+		case w.PostsBy != 0:
+			r.refuse(w.Count, err, done)
+		case w.Checksum.Syndrome(w.Ops) != 0, !r.maySubmit(w):
 			r.refuse(w.Count, ErrNotReady, done)
-		case r.anyInDoubt(query.Operations, holds, ops):
-			r.refuse(w.Count, ErrTimeInDoubt, done)
 		default:
-			r.gateway.Submit(r.now, r.Position(), w, done)
+			r.submitWithDeadline(w, done)
 		}
 	})
 }
 
-// anyInDoubt reports whether any of some holds has a deadline that is in doubt, and is open or is made by one of the operations.
-func (r *Replica) anyInDoubt(ids []ledger.ID, holds Answer, ops []ledger.Op) bool {
-	doubtful := func(op *ledger.Op) bool { return op.IsHold() && r.inDoubt(op.Transaction().Expires) }
-	for i, hold := range holds.Operations {
-		open := hold != nil && hold.Outcome == ledger.Applied && holds.Endings[i] == nil
-		makesIt := func(op ledger.Op) bool { return op.ID == ids[i] && doubtful(&op) }
-		if open && doubtful(&hold.Op) || hold == nil && slices.ContainsFunc(ops, makesIt) {
-			return true
+func (r *Replica) submitWithDeadline(w gateway.PreparedWrite, done func([]ledger.Receipt, error)) {
+	ops := r.expand(w)
+	query := Query{Holds: true, Tenant: w.Tenant, Timeout: w.Timeout}
+	for i := range ops {
+		if ops[i].IsPost() {
+			query.Operations = append(query.Operations, ops[i].Resolve().Hold)
 		}
 	}
-	return false
+	r.Read(query, func(holds Answer, err error) {
+		if err != nil || !r.maySubmit(w) {
+			r.refuse(w.Count, ErrNotReady, done)
+			return
+		}
+		w.PostsBy = earliestDeadline(ops, holds, r.machineState.Applied.Time)
+		if w.PostsBy == 0 {
+			r.refuse(w.Count, ErrTimeInDoubt, done)
+			return
+		}
+		r.submitInTime(w, done)
+	})
 }
 
-// inDoubt reports whether a time may have come, although the next entry would be dated before it.
-func (r *Replica) inDoubt(time int64) bool {
-	return max(r.clock.Time(), r.protocol.HeadTime()) < time && time <= r.clock.Latest()
+// earliestDeadline returns the first deadline after the log's time among the open holds that some operations post, given the
+// hold of each post. It returns zero if a hold is unknown, since another request may yet make that hold, with any deadline.
+func earliestDeadline(ops []ledger.Op, holds Answer, logTime int64) int64 {
+	earliest, made, posts := int64(math.MaxInt64), map[ledger.ID][]int64{}, 0
+	for i := range ops {
+		op := &ops[i]
+		if op.IsHold() {
+			made[op.ID] = append(made[op.ID], op.Transaction().Expires)
+		}
+		if !op.IsPost() {
+			continue
+		}
+		var deadlines []int64
+		switch hold := holds.Operations[posts]; {
+		case hold == nil:
+			deadlines = made[op.Resolve().Hold]
+			if deadlines == nil {
+				return 0
+			}
+		case hold.Op.IsHold() && hold.Outcome == ledger.Applied && holds.Endings[posts] == nil:
+			deadlines = []int64{hold.Op.Transaction().Expires}
+		}
+		for _, deadline := range deadlines {
+			if deadline > logTime {
+				earliest = min(earliest, deadline)
+			}
+		}
+		posts++
+	}
+	return earliest
 }

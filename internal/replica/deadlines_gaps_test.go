@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // correctTwoOfThreeClocks restarts three replicas with slow clocks, after a hold's deadline, and then corrects replicas 0 and 1.
@@ -29,7 +28,6 @@ func TestACorrectedClockIsNotSetBackForCertificates(t *testing.T) {
 }
 
 func TestCorrectedClocksLetNoExpiredHoldBePosted(t *testing.T) {
-	knownbug.Open(t, "core-outdated-bound-on-the-time-posts-an-expired-hold")
 	c, post := correctTwoOfThreeClocks(t)
 	if receipts, err := c.machines[0].submitAsAnn(post); err == nil && receipts[0].Outcome == ledger.Applied {
 		t.Error("the hold was posted after its deadline")

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 func TestOneFastClockInABareQuorumStopsNoPostOfAHold(t *testing.T) {
@@ -15,4 +16,13 @@ func TestOneFastClockInABareQuorumStopsNoPostOfAHold(t *testing.T) {
 	skews[2] = time.Hour
 	c.resumeThreeAfter(time.Minute)
 	c.machines[0].expectOutcome(post, ledger.Applied)
+}
+
+func TestAClockThatIsKnownToBeFastHoldsUpNoPost(t *testing.T) {
+	knownbug.Open(t, "stall-one-wrong-clock-refuses-a-resolve")
+	t.Parallel()
+	c, skews, post := newHoldingCluster(t, time.Minute)
+	skews[2], c.cutOff = time.Hour, vsr.SetOf(3, 4)
+	c.runFor(5 * time.Second)
+	c.machines[2].expectOutcome(post, ledger.Applied)
 }

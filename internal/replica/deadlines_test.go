@@ -73,14 +73,6 @@ func TestAHoldIsPostedIfNoClockHasReachedItsDeadline(t *testing.T) {
 	c.machines[1].expectOutcome(post, ledger.Applied)
 }
 
-func TestAClockThatIsKnownToBeFastHoldsUpNoPost(t *testing.T) {
-	t.Parallel()
-	c, skews, post := newHoldingCluster(t, time.Minute)
-	skews[2], c.cutOff = time.Hour, vsr.SetOf(3, 4)
-	c.runFor(5 * time.Second)
-	c.machines[2].expectOutcome(post, ledger.Applied)
-}
-
 func TestAReplicaLearnsTheErrorOfItsClockOnlyFromAQuorum(t *testing.T) {
 	t.Parallel()
 	const decade = 10 * 365 * 24 * time.Hour

@@ -7,10 +7,11 @@ import (
 
 // These errors are refusals: the attempt has certainly not committed, and never will.
 var (
-	ErrNotReady   = gateway.ErrNotReady
-	ErrOverloaded = gateway.ErrOverloaded
-	ErrStale      = gateway.ErrStale
-	ErrNoSpace    = gateway.ErrNoSpace
+	ErrNotReady    = gateway.ErrNotReady
+	ErrTimeInDoubt = gateway.ErrTimeInDoubt
+	ErrOverloaded  = gateway.ErrOverloaded
+	ErrStale       = gateway.ErrStale
+	ErrNoSpace     = gateway.ErrNoSpace
 )
 
 // ErrNoSpaceForUndated is the kind of [ErrNoSpace] for a write with a new id that is not a UUIDv7.
