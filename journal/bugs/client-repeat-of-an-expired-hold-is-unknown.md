@@ -6,7 +6,7 @@
 
 **Cause.** A relative expiry gives each run another deadline, and so an id conflict. `adoptExpiry` then reads the first deadline from the record, which a kept receipt lacks.
 
-**Fix to try.** Leave the deadline out of a kept receipt's fingerprint, in a new cluster version. Until then, give `--expires` an absolute time.
+**Fix to try.** Leave the deadline out of a kept receipt's fingerprint, in a new cluster version. That was not built: a hold with another absolute deadline would then pass as a duplicate, which is a wrong answer. A right fix must keep the deadline in the receipt, and so needs a new file format. Until then, give `--expires` an absolute time.
 
 **Test.** `hold-repeated-after-expiry.txtar`, in `cmd/ledgerlog/testdata`, is marked as expected to fail.
 

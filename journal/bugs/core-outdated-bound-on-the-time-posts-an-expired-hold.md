@@ -1,13 +1,25 @@
 # In a bare quorum, an outdated bound on the time lets an expired hold be posted
 
-**Status: open.**
+**Status: fixed.** One limit is below.
 
 **How it showed.** An independent check of the clocks stopped two replicas of five, and suspended a third for 30 s, clocks included. That replica then posted a hold 17 s late. The same happened after three clocks had booted slow and two were corrected.
 
 **Cause.** A replica remembers a time that f+1 clocks had not reached, and advances that bound by its monotonic clock. The bound is too low after a suspension, or once the clocks that vouched for it have stepped forward.
 
-**Fix to try.** Drop the bound if a peer's monotonic clock outruns this one, or if most of the clocks that are heard step forward.
+**Fix.** One rule replaces the remembered bound and the check on arrival: *the primary judges a post as it dates the entry, by the clocks that it hears then.*
+If the time may be later than the entry's, the primary refuses a batch with posts, unless the batch names their earliest deadline and that is later still (`internal/gateway/posts.go`).
+The gateway sends the batch's other writes again at once. It looks up the holds of each refused write, and sends that write once more with its deadline. A post of an unknown hold is refused, since another request may yet make that hold.
 
-**Test.** `TestASuspendedMachineDoesNotUnderestimateTheTime` and `TestCorrectedClocksLetNoExpiredHoldBePosted` are expected to fail.
+The rule also covers a post that is delayed, one that overlaps the making of its hold, and one whose gateway hears more clocks than the primary.
 
-**Cost.** None yet.
+| Option | Why not |
+|---|---|
+| Drop the bound when a peer's monotonic clock runs ahead, or most clocks step forward | Three machines can be suspended together, and one corrected first. That looks just like one clock that jumps ahead. |
+| The primary reads the holds itself | Its loop would wait for execution, and would miss holds in entries that have not run. |
+
+**Test.** `TestASuspendedMachineDoesNotUnderestimateTheTime`, `TestCorrectedClocksLetNoExpiredHoldBePosted`, and `deadlines_primary_test.go` in `internal/replica`. The scripts for real processes were not run again.
+
+**Cost.** A clock that jumps ahead in a bare quorum now [holds up posts](stall-one-wrong-clock-refuses-a-resolve.md), even if all five agreed earlier. While the clocks disagree, a write with posts takes two more round trips, and the writes batched with it one more.
+Two messages gain a field. A gateway of e27a0155 takes the refusal for overload, and refuses its whole batch. A primary of that build checks nothing.
+
+**Limit.** Found by reading, and not reproduced: a primary that is suspended with both its clocks takes its old readings for fresh ones, until its peers' next messages arrive.

@@ -17,12 +17,11 @@ The failure is `NOT_READY` with `time_in_doubt`, and the Go client sends the bat
 | Refuse all writes while the clocks disagree | A broken time service would stop payments. |
 | Refuse at the primary | It sees batches that mix many clients' requests. |
 
-**Limits.** The replica that takes a request judges it, on arrival. A post can still be applied late if it arrives in time and is then delayed, if it overlaps another request that makes a hold which is already overdue,
-or if that replica hears a fourth member which the primary cannot hear. Receipts are still dated late, and overdue holds keep their money, until the clock is corrected or a fourth member returns.
+**Limits.** That fix judged a request on arrival. [The primary now judges it](core-outdated-bound-on-the-time-posts-an-expired-hold.md), and carries no bound forward. Receipts are still dated late, and overdue holds keep their money, until the clock is corrected or a fourth member returns.
 
 **Test.** `deadlines_test.go` in `internal/replica`, and `TestAHoldInDoubtSparesTheOtherCallsOfTheBatch` in `client`. The first script waits for a receipt that now does not come. A copy of it that expects the refusal gets `HOLD_EXPIRED` once the clock is corrected.
 
 **Cost.** A disagreement of clocks can now delay one kind of commit. That includes a sound post beside one *fast* clock, if the replica has heard only a bare quorum since its start. While the interval is open, a write with resolves takes one more round trip.
 
 **Gaps in the first fix.** An independent check found that the retry of a committed hold with its post was refused (`TestTheRetryOfAHoldWithItsPostIsAnsweredWhateverTheClocksSay`),
-and that a replica which heard too few clocks took those for a bound (`TestFewerClocksThanAQuorumDoNotBoundTheTime`). Both are fixed. [An outdated bound](core-outdated-bound-on-the-time-posts-an-expired-hold.md) is not.
+and that a replica which heard too few clocks took those for a bound (`TestFewerClocksThanAQuorumDoNotBoundTheTime`). Both are fixed.
