@@ -142,7 +142,7 @@ type Client struct {
 	http    func() *http.Client // for the admin service; made on first use
 	// archiveLookups is a semaphore of maxArchiveLookups.
 	archiveLookups *semaphore.Weighted
-	watchlist      pki.Watchlist // the replicas that the client has heard to be revoked
+	watchlist      *pki.Watchlist // the replicas that the client or its readers have heard to be revoked
 
 	// One lock guards the batcher, the balancer and the timer that they share.
 	// No caller's callback runs under the lock.
@@ -153,7 +153,9 @@ type Client struct {
 
 // New returns a client, which connects in the background. New fails only if the options are
 // invalid. Call [Client.Close] when the client is no longer needed.
-func New(options Options) (*Client, error) {
+func New(options Options) (*Client, error) { return newClient(options, new(pki.Watchlist)) }
+
+func newClient(options Options, watchlist *pki.Watchlist) (*Client, error) {
 	if err := options.check(); err != nil {
 		return nil, err
 	}
@@ -161,7 +163,7 @@ func New(options Options) (*Client, error) {
 	options.MaxPending = cmp.Or(options.MaxPending, 1<<17)
 	logID, _ := hex.DecodeString(options.LogID) // checked above
 
-	c := &Client{options: options, clock: timing.NewClock(), archiveLookups: semaphore.NewWeighted(maxArchiveLookups)}
+	c := &Client{options: options, watchlist: watchlist, clock: timing.NewClock(), archiveLookups: semaphore.NewWeighted(maxArchiveLookups)}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.http = sync.OnceValue(c.newHTTPClient)
 	c.batcher = newBatcher(c.ctx, &c.mu, c.clock, options.MaxPending)
@@ -217,7 +219,7 @@ func (o *Options) mayDial(address string) bool {
 }
 
 func (c *Client) transport() balancer.Transport {
-	return balancer.Transport{TLS: c.options.TLS, Dial: c.options.Dial, Watchlist: &c.watchlist}
+	return balancer.Transport{TLS: c.options.TLS, Dial: c.options.Dial, Watchlist: c.watchlist}
 }
 
 // Connect waits until the client is connected to a replica that is ready. It is optional,

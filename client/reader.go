@@ -79,7 +79,7 @@ type fetched struct {
 }
 
 // newReader returns a second client of the same log, which starts from all the addresses that this
-// client knows. It first waits until this client has a log.
+// client knows, and shares its watchlist. It first waits until this client has a log.
 func (c *Client) newReader(ctx context.Context) (*Client, error) {
 	for c.LogID() == "" {
 		wait, cancel := context.WithTimeout(ctx, c.options.Timeout)
@@ -94,7 +94,7 @@ func (c *Client) newReader(ctx context.Context) (*Client, error) {
 	}
 	options := c.options
 	options.Addresses, options.LogID = c.knownAddresses(), c.LogID()
-	return New(options)
+	return newClient(options, c.watchlist)
 }
 
 // awaitPage waits for a reader's next page. It gives up if the cluster rejects the reader for a whole timeout.
