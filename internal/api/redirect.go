@@ -2,6 +2,7 @@ package api
 
 import (
 	"crypto/tls"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,12 +24,20 @@ const (
 // there. So it would be out of service for a whole rebuild, and its retries would slow that rebuild. It
 // tries its next address only if it cannot connect. So the port asks the clients that it has to
 // reconnect, and for a few seconds closes their connections before HTTP/2 begins. It knows those
-// clients by their certificates, and so spares health checkers and operators.
+// clients by their certificates and hosts, and so spares health checkers and operators.
 type redirect struct {
 	refusals atomic.Int64 // of unary calls as not ready, since the recovery or the last redirect began
-	sentAway sync.Map     // the set of the tenants that have been asked to reconnect, by name
+	sentAway sync.Map     // the set of the gRPC clients that have been asked to reconnect, by redirectKey
 	active   atomic.Bool
 	until    time.Time // only followRedirect uses it
+}
+
+// A redirectKey is what a new connection shows of its client before HTTP/2 begins.
+type redirectKey struct{ tenant, host string }
+
+func redirectKeyOf(c *clientConn) redirectKey {
+	host, _, _ := net.SplitHostPort(c.RemoteAddr().String())
+	return redirectKey{c.tenant, host}
 }
 
 // followRedirect begins and ends redirects. It must be called regularly.
@@ -50,10 +59,13 @@ func (s *Server) followRedirect() {
 	r.until = time.Now().Add(redirectTime)
 	r.active.Store(true)
 	for conn, socket := range s.listHTTP2() {
-		if socket.admitted.Load() { // it uses the ledger, and is not just an operator's
-			r.sentAway.Store(socket.tenant, nil)
-			conn.Shutdown()
+		if !socket.admitted.Load() { // it is just an operator's, and does not use the ledger
+			continue
 		}
+		if socket.offeredOnlyHTTP2 {
+			r.sentAway.Store(redirectKeyOf(socket), nil)
+		}
+		conn.Shutdown()
 	}
 }
 
@@ -62,7 +74,7 @@ func (r *redirect) turnsAway(c *clientConn) bool {
 	if !r.active.Load() || !c.offeredOnlyHTTP2 {
 		return false
 	}
-	_, sentAway := r.sentAway.Load(c.tenant)
+	_, sentAway := r.sentAway.Load(redirectKeyOf(c))
 	return sentAway
 }
 

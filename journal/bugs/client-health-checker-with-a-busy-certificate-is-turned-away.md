@@ -1,13 +1,15 @@
 # A rebuilding replica turns away a gRPC health checker that shares a busy client's certificate
 
-**Status: open.** It is what [the fix for liveness checks](client-grpc-liveness-fails-during-a-rebuild.md) leaves. It loses no write.
+**Status: partly fixed.** It is what [the fix for liveness checks](client-grpc-liveness-fails-during-a-rebuild.md) leaves. It loses no write.
 
 **How it shows.** A client keeps calling a rebuilding replica. A gRPC check of `liveness` with the same certificate then fails, so a supervisor that trusts the check restarts the replica. A checker with no certificate, or with its own, is spared.
 
-**Cause.** After 256 refused calls, the port in `internal/api` turns away new gRPC connections of the certificates that it has asked to reconnect, so that stock clients move to another replica. gRPC sends nothing until the port has accepted it, so the port cannot tell the checker from the client.
+**Cause.** After 256 refused calls, the port in `internal/api` turns away new gRPC connections of the clients that it has asked to reconnect, so that stock clients move to another replica. It knew them by their certificates alone.
 
-**Fix to try.** Count only refused gRPC calls against a certificate, which would spare a checker beside a client of JSON. Beside a client of gRPC, the checker needs a mark that shows in the handshake, such as a server name of its own. No fix was tried.
+**Fix.** The port marks only gRPC clients, and knows them by certificate and host. That spares a checker beside a client of JSON, and a checker on another host.
 
-**Test.** `TestARecoveringReplicaPassesTheChecksOfACallersOwnCertificate`, in `internal/api`, is expected to fail.
+**What is left.** A checker that shares both the certificate and the source address of a busy gRPC client, as behind one proxy. gRPC sends no call until the port has accepted the connection, and a client that has been accepted stays. So the port must decide while the two look the same.
 
-**Cost.** None, since nothing has changed.
+**Tests.** `TestARecoveringReplicaPassesTheChecksOfACallersOwnCertificate` and `TestARecoveringReplicaPassesTheChecksOfAGRPCCallersCertificateFromAnotherHost`. `TestARecoveringReplicaPassesTheChecksOfAGRPCCallersCertificateAndHost`, in `internal/api`, is expected to fail.
+
+**Cost.** A client whose source address changes between connections may be asked to reconnect once for each address before it moves.
