@@ -45,7 +45,7 @@ var copyTransitions = [...][]copyPhase{
 		fetchingManifest, // the manifest could not be read
 	},
 	copyingSegments: {
-		copyingState,     // all the segments are on the disk
+		copyingState,     // all the segments are on the disk, or the copy pins early
 		fetchingManifest, // the copy changes target, or a copied blob is corrupt
 		idle,             // the copy is abandoned
 	},
@@ -74,7 +74,7 @@ var copyTransitions = [...][]copyPhase{
 // the balances (the plan's State). Meanwhile the [logPull] stages the log that follows the
 // target, so donors are free to trim that log. If the target or its log becomes unavailable all
 // the same, the copy goes back to following the latest checkpoint. A copy may also pin its target while
-// it still lacks kept receipts: see [receiptGrowth].
+// it is still far behind: see early_pin.go.
 //
 // Invariants: in copyingSegments, pinned is false. In copyingState and installing, pinned is
 // true. In those three phases, planned equals target.
@@ -83,12 +83,18 @@ type checkpointCopy struct {
 	target storage.Checkpoint
 	donors vsr.SlotSet // the peers that offered the target when it was chosen
 	pinned bool        // the copy means to install the target, and no longer follows the latest checkpoint
+	// pinnedEarly says that the target was pinned from far behind. A fresh checkpoint would then
+	// save little, and only cost time that the copy may need to keep up with its target.
+	pinnedEarly bool
 
 	// After a change of target, downloads go on under the old plan until the new plan is ready.
 	plan    copyPlan           // the blobs of the planned checkpoint
 	planned storage.Checkpoint // the latest target whose manifest has been read, or noCheckpoint
 	trail   trail              // how far the copy was behind, a short while ago
-	growth  receiptGrowth
+	growth  historyGrowth
+
+	recordTrail     trail // like trail, for the whole segments alone
+	recordsTrailing bool  // following has brought the plan's whole segments as near to complete as it can
 
 	lostTarget     bool // a target has become unavailable since the plan was made
 	everLostTarget bool // that has happened during this copy, so even a target that isn't pinned is leased

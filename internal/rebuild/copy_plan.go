@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage"
@@ -11,6 +12,15 @@ import (
 // when the queue is shorter than that, so the active downloads never run out.
 const queueWindow = 2 * maxOpenDownloads
 
+// A receiptsOrder says when a plan's files of kept receipts are fetched.
+type receiptsOrder uint8
+
+const (
+	receiptsFollow  receiptsOrder = iota // they are requested straight after the whole segments
+	receiptsWait                         // they are not requested until the whole segments are on the disk
+	receiptsGoFirst                      // they come before the whole segments, oldest first, since the newest are soon merged
+)
+
 // A copyPlan is a checkpoint's blobs, and a sliding window over the segments that the disk lacks.
 //
 // 2 TB is 32,000 segments. The plan is made off the replica's loop, and the loop handles only the
@@ -20,34 +30,41 @@ type copyPlan struct {
 	storage.Plan
 	segments map[blob.Ref]bool // Plan.Segments as a set
 
-	missing       []blob.Ref // the segments that are not known to be on the disk, newest first
+	missing       []blob.Ref // the segments that are not known to be on the disk, newest first unless receipts go first
 	queued        int        // how many of missing, from the first, belong in the download queue
 	unqueuedBytes int64      // the size of the rest
 	// overdue is those of missing that the earlier plan had too. The others are new, though
 	// they need not be the newest: each checkpoint may have new files of kept receipts.
 	overdue []blob.Ref
 
+	receipts receiptsOrder
+
 	// These are as of when the plan was made.
-	missingBytes int64 // the size of missing
-	missingKept  int   // how many of missing, from the last, are files of kept receipts
-	newKeptBytes int64 // the size of those that are not overdue
-	reachedKept  bool  // the oldest whole segment, which is copied last, is on the disk
-	recordBytes  int64 // the size of the whole segments among missing
-	olderBytes   int64 // the size of the whole segments that are older than all of those, and so expire first
+	missingBytes   int64 // the size of missing
+	missingKept    int   // how many of missing, from the last, are files of kept receipts
+	newKeptBytes   int64 // the size of the missing files of kept receipts that are not overdue
+	reachedKept    bool  // the oldest whole segment, which is copied last, is on the disk
+	wholeBytes     int64 // the size of all the whole segments
+	recordBytes    int64 // the size of the whole segments among missing
+	newRecordBytes int64 // the size of those that are not overdue
+	olderBytes     int64 // the size of the whole segments that are older than all the missing ones, and so expire first
 }
 
 // newCopyPlan compares a checkpoint's segments with the disk. earlier is the last plan's segments.
-func newCopyPlan(listed storage.Plan, earlier map[blob.Ref]bool, blobs *blob.Store) copyPlan {
-	p := copyPlan{Plan: listed, segments: make(map[blob.Ref]bool, len(listed.Segments))}
+// Receipts go first only while some of the last plan's kept receipts are missing.
+func newCopyPlan(listed storage.Plan, earlier map[blob.Ref]bool, blobs *blob.Store, receipts receiptsOrder) copyPlan {
+	p := copyPlan{Plan: listed, segments: make(map[blob.Ref]bool, len(listed.Segments)), receipts: receipts}
 	whole := len(listed.Segments) - listed.Kept
 	p.reachedKept = whole == 0 || blobs.Has(listed.Segments[whole-1])
+	keptOverdue := false
 	for i, ref := range listed.Segments {
 		p.segments[ref] = true
 		kept := i >= whole
+		if !kept {
+			p.wholeBytes += ref.Size
+			p.olderBytes += ref.Size
+		}
 		if blobs.Has(ref) {
-			if !kept {
-				p.olderBytes += ref.Size
-			}
 			continue
 		}
 		p.missing = append(p.missing, ref)
@@ -58,11 +75,23 @@ func newCopyPlan(listed storage.Plan, earlier map[blob.Ref]bool, blobs *blob.Sto
 			p.recordBytes += ref.Size
 			p.olderBytes = 0
 		}
-		if earlier[ref] {
+		switch {
+		case earlier[ref]:
 			p.overdue = append(p.overdue, ref)
-		} else if kept {
+			keptOverdue = kept
+		case kept:
 			p.newKeptBytes += ref.Size
+		default:
+			p.newRecordBytes += ref.Size
 		}
+	}
+	if receipts == receiptsGoFirst && !keptOverdue {
+		p.receipts = receiptsFollow
+	}
+	if p.receipts == receiptsGoFirst {
+		slices.Reverse(p.missing)
+		slices.Reverse(p.missing[p.missingKept:])
+		p.missingKept = 0
 	}
 	p.missingBytes = p.unqueuedBytes
 	p.queueMore(0)
@@ -83,10 +112,13 @@ func (p *copyPlan) dropHeld(blobs *blob.Store) {
 
 // queueMore moves the end of the window if the window or the download queue is short, and reports whether it did.
 func (p *copyPlan) queueMore(queueLength int) bool {
-	if p.allQueued() || min(queueLength, p.queued) >= queueWindow {
+	end := min(p.queued+queueWindow, len(p.missing))
+	if records := len(p.missing) - p.missingKept; records > 0 && p.receipts == receiptsWait {
+		end = min(end, records)
+	}
+	if end <= p.queued || min(queueLength, p.queued) >= queueWindow {
 		return false
 	}
-	end := min(p.queued+queueWindow, len(p.missing))
 	for _, ref := range p.missing[p.queued:end] {
 		p.unqueuedBytes -= ref.Size
 	}
@@ -105,13 +137,14 @@ type trail struct {
 	missing   int               // how many of them the disk lacked
 }
 
-// stoppedGaining samples a new plan, if a sample is due. It reports whether the plan lacks only
-// segments that are newer than the last sample, and yet no fewer than that sample did.
-func (t *trail) stoppedGaining(now time.Duration, plan *copyPlan) bool {
+// stoppedGaining samples a new plan's segments, and some that it lacks, if a sample is due. It reports
+// whether the missing segments are all newer than the last sample, and yet no fewer than that sample's.
+func (t *trail) stoppedGaining(now time.Duration, segments map[blob.Ref]bool, missing []blob.Ref) bool {
 	if t.segments != nil && now-t.sampledAt < checkpointTime {
 		return false
 	}
-	last, missing := *t, len(plan.missing)
-	*t = trail{sampledAt: now, segments: plan.segments, missing: missing}
-	return last.segments != nil && missing > 0 && missing >= last.missing && !last.segments[plan.missing[missing-1]]
+	last := *t
+	*t = trail{sampledAt: now, segments: segments, missing: len(missing)}
+	lacksSampled := slices.ContainsFunc(missing, func(ref blob.Ref) bool { return last.segments[ref] })
+	return last.segments != nil && len(missing) >= max(last.missing, 1) && !lacksSampled
 }

@@ -108,16 +108,17 @@ func (r *Receiver) report() status.Rebuild {
 	}
 	report.BytesLeft = r.bytesLeft()
 	report.BytesPerSecond = int64(p.throughput.Rate())
-	report.FallingBehind = p.throughput.FallingBehind() || !r.copy.pinned && r.copy.growth.outrunsTheCopy(r.now)
+	report.FallingBehind = p.throughput.FallingBehind()
 	report.AllowedRate = int64(r.scheduler.Paced.Rate())
 	for _, donor := range r.peers.all {
 		allowed, backingOff := donor.flow.State()
 		report.AllowedRate += int64(allowed)
 		report.BackingOff = report.BackingOff || backingOff
 	}
-	// The estimate assumes that all of the log's growth must be copied too. It errs on the late
+	// The estimate assumes that all of history's growth must be copied too. It errs on the late
 	// side, because retention may expire old segments as fast as the log adds new ones.
-	if gain := p.throughput.Rate() - r.scheduler.LogRate(r.now); gain > 1 && !report.FallingBehind {
+	_, logRate := p.throughput.MeanRates()
+	if gain := p.throughput.Rate() - r.copy.amplification()*logRate; gain > 1 && !report.FallingBehind {
 		report.TimeLeft = time.Duration(min(float64(report.BytesLeft)/gain, 1e9) * float64(time.Second))
 	}
 	if r.copy.active() && (report.TimeLeft > 0 || r.copy.hasSegments()) {

@@ -1,6 +1,6 @@
 # A rebuild at 1.6 times the log's rate could lose ground for as long as the load lasted
 
-**Status: partly fixed.**
+**Status: fixed.**
 
 **Who found it.** An independent check of rebuilds.
 
@@ -13,7 +13,7 @@ So the copy lost each of its 17 targets, although the segments would have stayed
 **Fix.** The copy fetches first what donors will drop first. It stages the log from the moment of the pin, if the rest of the link will bring the missing segments before they expire.
 With only a few checkpoints of retention the segments still go first.
 
-**What remains.** With only a few checkpoints of retention, and a link of 1.1 to 1.25 times the log's rate, neither order fits. Such a copy [can still lose every target that it pins](storage-short-retention-still-loses-the-pin.md).
+**A later fix.** With only a few checkpoints of retention, and a link of 1.1 to 1.25 times the log's rate, neither order fitted. Such a copy [still lost every target that it pinned](storage-short-retention-still-loses-the-pin.md).
 
 **Test.** `TestARebuildEndsAlthoughManySegmentsAreRetained` in the simulator, at 1.4 times the log's rate.
 

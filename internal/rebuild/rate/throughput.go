@@ -1,6 +1,7 @@
 package rate
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -10,6 +11,8 @@ const (
 	throughputPeriod = 500 * time.Millisecond
 	// tooSlowPeriods is how many periods in a row a copy must be slow before that counts.
 	tooSlowPeriods = 6
+	// meanTime is the time constant of the mean rates. It spans many batches of a client that writes every few seconds.
+	meanTime = 30 * time.Second
 )
 
 // A Throughput is a moving average of the rate at which data reaches the receiver. It also
@@ -19,9 +22,33 @@ type Throughput struct {
 	periodAt    time.Duration // when this period began
 	periodBytes int64         // received in this period
 
-	losingRun int // periods in a row with requests outstanding, and a rate below the log's growth
+	logBytes float64 // the log's growth over all periods
+	mean     meanRates
+
+	losingRun int // periods in a row with requests outstanding, and a present or mean rate below the log's amplified growth
 	slowRun   int // periods in a row with a window full, and a rate below the log's growth plus half of MinRate
 }
+
+// meanRates holds exponentially weighted sums over the present rebuild.
+type meanRates struct{ copiedBytes, logBytes, seconds float64 }
+
+func (m *meanRates) add(elapsed time.Duration, copiedBytes, logBytes float64) {
+	weight := math.Exp(-elapsed.Seconds() / meanTime.Seconds())
+	m.copiedBytes = weight*m.copiedBytes + copiedBytes
+	m.logBytes = weight*m.logBytes + logBytes
+	m.seconds = weight*m.seconds + elapsed.Seconds()
+}
+
+// MeanRates returns how fast data has arrived and the log has grown, over about the last meanTime of this rebuild.
+func (t *Throughput) MeanRates() (copyRate, logRate float64) {
+	if t.mean.seconds == 0 {
+		return 0, 0
+	}
+	return t.mean.copiedBytes / t.mean.seconds, t.mean.logBytes / t.mean.seconds
+}
+
+// LogBytes returns the total growth of the log that donors have reported.
+func (t *Throughput) LogBytes() float64 { return t.logBytes }
 
 // Add counts bytes that have arrived.
 func (t *Throughput) Add(bytes int) { t.periodBytes += int64(bytes) }
@@ -29,7 +56,7 @@ func (t *Throughput) Add(bytes int) { t.periodBytes += int64(bytes) }
 // Rate returns the bytes that arrived in about the last second.
 func (t *Throughput) Rate() float64 { return t.rate }
 
-// FallingBehind reports whether the log has been growing faster than data arrives.
+// FallingBehind reports whether what must be fetched has been growing faster than data arrives.
 func (t *Throughput) FallingBehind() bool { return t.losingRun >= tooSlowPeriods }
 
 // Tick ends the period if it is over, and then reports whether the donors are too slow. They
@@ -41,12 +68,21 @@ func (t *Throughput) Tick(now time.Duration, s *Scheduler, rebuilding bool) (don
 		return false
 	}
 	t.rate = (t.rate + float64(t.periodBytes)/elapsed.Seconds()) / 2
+	logRate := s.LogRate(now)
+	t.logBytes += logRate * elapsed.Seconds()
+	t.mean.add(elapsed, float64(t.periodBytes), logRate*elapsed.Seconds())
+	if !rebuilding {
+		t.mean = meanRates{}
+	}
 	t.periodAt = now
 	t.periodBytes = 0
 
-	logRate := s.LogRate(now)
+	// The present rates show a sudden change within seconds. The mean rates see through writes that come in batches.
+	meanRate, meanLogRate := t.MeanRates()
+	meanNeeded := s.amplification * meanLogRate
+	losesNow, losesOnAverage := t.rate < logRate, meanRate < meanNeeded
 	outstanding := slices.ContainsFunc(s.flows, (*Flow).Busy)
-	if rebuilding && outstanding && t.rate < logRate {
+	if rebuilding && outstanding && (losesNow || losesOnAverage) {
 		t.losingRun++
 	} else {
 		t.losingRun = 0
@@ -62,7 +98,7 @@ func (t *Throughput) Tick(now time.Duration, s *Scheduler, rebuilding bool) (don
 	}
 
 	allowed := func(rate float64) bool { return s.Limits.MaxRate <= 0 || float64(s.Limits.MaxRate) > rate }
-	losing := t.FallingBehind() && allowed(logRate)
+	losing := t.FallingBehind() && allowed(max(logRate, meanNeeded))
 	slow := t.slowRun >= tooSlowPeriods && allowed(acceptable)
 	return losing || slow
 }

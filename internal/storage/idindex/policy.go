@@ -160,7 +160,10 @@ func (p *planner) assess() {
 	// Shared times make nothing urgent while the index serves, since one batch of late ids can mark every run.
 	tooManyChecks := presentWeightOf(young)+partitionWeight > urgentChecks ||
 		p.mode == settling && weightOf(young)+partitionWeight > urgentChecksSettling
-	n.urgent = p.mode == ingesting || tooManyChecks || tooManyFiles || overdue
+	// Each run takes some blocks however few its ids. A compaction frees those, but only while it still has the space to run.
+	wastesSpace := int64(len(young)*blocksPerRun*p.disk.blockBytes)/diskBytesPerID > p.diskIDs
+	tooManyRuns := tooManyChecks || tooManyFiles || wastesSpace
+	n.urgent = p.mode == ingesting || tooManyRuns || overdue
 	n.crowded = tooManyFiles || weightOf(young) > 2*maxUnpartitionedChecksIngesting || partitionWeight > 1.2*maxPartitionChecksIngesting
 	p.need = n
 }

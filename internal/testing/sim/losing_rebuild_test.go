@@ -35,11 +35,11 @@ func (c receiptsRace) requireVote(t *testing.T, limit time.Duration) {
 	t.Logf("it voted after %v, and lost %d pinned targets", c.now-began, lostPins)
 }
 
-// newHoldsRace is like newReceiptsRace, without retention. Its load is holds of 16 legs, each posted some seconds later.
-func newHoldsRace(t *testing.T, timesTheLog float64) receiptsRace {
+// newHoldsRace is like newReceiptsRace. Its load is holds of 16 legs, each posted some seconds later.
+func newHoldsRace(t *testing.T, timesTheLog float64, retainAge time.Duration) receiptsRace {
 	const accountCount, legCount, openHolds, measuredSpan = 100, 16, 200, 12 * time.Second
 	c := receiptsRace{perSecond: 100, overloadCluster: newOverloadCluster(t, func(p *plan) {
-		p.settings = statemachine.Settings{SegmentBytes: 32 << 10, CheckpointBytes: 128 << 10, ChunkBytes: 4 << 10}
+		p.settings = statemachine.Settings{SegmentBytes: 32 << 10, CheckpointBytes: 128 << 10, ChunkBytes: 4 << 10, RetainAge: retainAge}
 		p.replica = replica.Config{Cluster: "sim", Sites: p.replica.Sites}
 		p.replica.Log.FileBytes, p.replica.Protocol.WindowBytes = 32<<10, 32<<10
 	})}
@@ -84,20 +84,42 @@ func newHoldsRace(t *testing.T, timesTheLog float64) receiptsRace {
 }
 
 func TestARebuildEndsAlthoughSegmentsStoreEachHoldTwice(t *testing.T) {
-	knownbug.Open(t, "storage-holds-outrun-a-rebuild")
-	newHoldsRace(t, 1.35).requireVote(t, 150*time.Second)
+	t.Parallel()
+	newHoldsRace(t, 1.35, 0).requireVote(t, 150*time.Second)
+}
+
+// At 1.9 times the log's rate the rebuild ends.
+func TestARebuildEndsAlthoughHoldsOutrunItAndExpire(t *testing.T) {
+	knownbug.Open(t, "storage-holds-with-retention-outrun-a-rebuild")
+	newHoldsRace(t, 1.25, 15*time.Second).requireVote(t, 300*time.Second)
+}
+
+func TestStatusSaysThatARebuildFallsBehindHoldsThatExpire(t *testing.T) {
+	t.Parallel()
+	c := newHoldsRace(t, 1.25, 15*time.Second)
+	c.payUntil(25*time.Second, func() bool { return false })
+	if c.payUntil(20*time.Second, func() bool { return !c.copyReport().FallingBehind }) {
+		t.Errorf("status hides that the copy cannot end: %+v", c.copyReport())
+	}
 }
 
 // Without retention, the same rebuild ends in under half of the time allowed.
 func TestARebuildEndsWithAFewCheckpointsOfRetention(t *testing.T) {
-	knownbug.Open(t, "storage-short-retention-still-loses-the-pin")
+	t.Parallel()
 	c := newReceiptsRace(t, 1.2, 500, 24*time.Second,
 		statemachine.Settings{SegmentBytes: 16 << 10, CheckpointBytes: 128 << 10, ChunkBytes: 4 << 10, RetainAge: 15 * time.Second})
 	c.requireVote(t, 300*time.Second)
 }
 
+// The link brings a checkpoint's segments only just before the next checkpoint, so it has no time to spare for receipts.
+func TestARebuildKeepsItsPinWithTwoCheckpointsOfRetention(t *testing.T) {
+	t.Parallel()
+	c := newReceiptsRace(t, 1.15, 500, 24*time.Second,
+		statemachine.Settings{SegmentBytes: 16 << 10, CheckpointBytes: 128 << 10, ChunkBytes: 4 << 10, RetainAge: 10 * time.Second})
+	c.requireVote(t, 500*time.Second)
+}
+
 func TestStatusSaysThatARebuildFallsBehindWritesInBatches(t *testing.T) {
-	knownbug.Open(t, "storage-batches-hide-a-rebuild-that-falls-behind")
 	requireFallingBehind(t, 20)
 }
 
@@ -138,7 +160,7 @@ func requireFallingBehind(t *testing.T, reportsPerBatch int) {
 
 // Memos make the log about four times as large as the receipts that it leaves. On a large disk, this rebuild ends within 180 s.
 func TestASlowRebuildEndsWithoutRoomForTheLogThatGrowsMeanwhile(t *testing.T) {
-	knownbug.Open(t, "storage-slow-rebuild-needs-room-for-the-log")
+	t.Parallel()
 	const timesTheLog, diskBytes, retainAge = 1.25, 9 * mebibyte, 20 * time.Second
 	c := newReceiptsRace(t, 1, 1000, 30*time.Second,
 		statemachine.Settings{SegmentBytes: 16 << 10, CheckpointBytes: 64 << 10, ChunkBytes: 4 << 10, RetainAge: retainAge})
