@@ -86,16 +86,15 @@ func (a Archive) CheckOwn(ctx context.Context, log *statemachine.Archive, mark u
 		return err
 	}
 	found, err := a.inventoryAt(ctx, anchor.Last())
-	switch end := (Range{anchor.Last(), anchor.Last()}); {
-	case err != nil:
+	if err != nil || len(Holes(Range{1, anchor.Last()}, found.Gaps)) == 0 { // all that history is pruned
 		return err
-	case len(found.Overlapping(end)) > 0:
-		if err := a.CheckAnchor(ctx, found.Segments[0], anchor); !IsLost(err) {
+	}
+	for _, r := range found.Overlapping(Range{anchor.Last(), anchor.Last()}) {
+		if err := a.CheckAnchor(ctx, r, anchor); !IsLost(err) {
 			return err
 		}
-	case len(Holes(Range{1, end.Last}, found.Gaps)) == 0: // all that history is pruned
-	case len(found.Segments) > 0 && len(Holes(end, found.Gaps)) > 0: // the descriptor is lost, which is no sign of a branch
-	case by == unknownBranch:
+	}
+	if by == unknownBranch {
 		return naming(a.Dir(signaturesDir), ErrForked)
 	}
 	return nil

@@ -63,7 +63,7 @@ type Config struct {
 	Cluster string
 	Rand    *rand.Rand
 	Open    func(url string) (bucket.Bucket, error)
-	// Sleep pauses a job, to pace a transfer. If it is nil, transfers are not paced.
+	// Sleep pauses a job, to pace a transfer. If it is nil, jobs use no real clock: transfers are not paced, and checks have no timeout.
 	Sleep func(time.Duration)
 	// Streams is how many blobs of a backlog move side by side. Zero is one, which keeps a job on one goroutine.
 	Streams int

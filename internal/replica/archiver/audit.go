@@ -139,10 +139,7 @@ func (j *job) release(ctx context.Context, own *checkpoint.Manifest) (order.Posi
 	}
 	backlog := Batch{Hurried: bytes > maxBatchBytes || count > maxBatchSegments}
 	j.meter.plan(bytes, backlog.Hurried)
-	errs := make([]error, count)
-	work.Parallel(j.streams(backlog), count, func(_, i int) {
-		errs[i] = retry(ctx, func() error { return j.archive.CheckSegment(ctx, due[i]) })
-	})
+	errs := j.checkEach(ctx, j.streams(backlog), due[:count], j.archive.CheckSegment)
 	lost, err := firstLost(due, errs)
 	if lost != 0 || errors.Is(err, archive.ErrForked) {
 		return lost, err
@@ -197,7 +194,7 @@ func (j *job) holdsSnapshot(ctx context.Context, thorough bool) (bool, error) {
 }
 
 // firstMissingBlob returns the position of the first segment whose blob is absent, or zero. It asks for the newest
-// blobs one by one, which also finds those that are too short. A listing covers the rest.
+// blobs one by one, which also finds those that are too short. A listing covers the rest, and any that cannot be read.
 func (j *job) firstMissingBlob(ctx context.Context, segments []checkpoint.Segment) (order.Position, error) {
 	older := max(len(segments)-archive.ListingPage, 0)
 	unlisted, err := j.archive.Unlisted(ctx, segments[:older])
@@ -205,15 +202,42 @@ func (j *job) firstMissingBlob(ctx context.Context, segments []checkpoint.Segmen
 		return 0, err
 	}
 	segments = append(unlisted, segments[older:]...)
-	errs := make([]error, len(segments))
 	requests := 1
 	if j.config.Streams > 1 {
 		requests = archive.Parallelism // each moves one byte
 	}
-	work.Parallel(requests, len(segments), func(_, i int) {
-		errs[i] = retry(ctx, func() error { return j.archive.CheckBlobExists(ctx, segments[i].Ref) })
+	errs := j.checkEach(ctx, requests, segments, func(ctx context.Context, s checkpoint.Segment) error { return j.archive.CheckBlobExists(ctx, s.Ref) })
+	var unreadable []checkpoint.Segment
+	var lost order.Position
+	for i := 0; i < len(errs) && lost == 0; i++ {
+		if archive.IsLost(errs[i]) {
+			lost = segments[i].First
+		} else if errs[i] != nil {
+			unreadable = append(unreadable, segments[i])
+		}
+	}
+	if unlisted, err = j.archive.Unlisted(ctx, unreadable); len(unlisted) > 0 {
+		lost = unlisted[0].First
+	}
+	return lost, err
+}
+
+// checkEach checks some old segments side by side. If those checks hang, they fail
+// well before the primary would give the task up, so that new history is still uploaded.
+func (j *job) checkEach(ctx context.Context, streams int, segments []checkpoint.Segment, check func(context.Context, checkpoint.Segment) error) []error {
+	if j.config.Sleep != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = j.meter.withIdleTimeout(ctx, stallIntervals*j.config.Interval/2)
+		defer cancel()
+	}
+	errs := make([]error, len(segments))
+	work.Parallel(streams, len(segments), func(_, i int) {
+		errs[i] = context.Cause(ctx)
+		if errs[i] == nil {
+			errs[i] = retry(ctx, func() error { return check(ctx, segments[i]) })
+		}
 	})
-	return firstLost(segments, errs)
+	return errs
 }
 
 // firstLost is given the result of each segment's check, and returns the position of the first that is lost, or zero.

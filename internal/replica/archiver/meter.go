@@ -2,6 +2,7 @@ package archiver
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"sync/atomic"
 	"time"
@@ -30,6 +31,24 @@ type meter struct {
 func (m *meter) plan(bytes int64, hurried bool) {
 	m.planned.Store(m.done.Load() + bytes)
 	m.hurried.Store(hurried)
+}
+
+// withIdleTimeout returns a context that ends once the task has moved no byte for some time.
+func (m *meter) withIdleTimeout(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
+	const polls = 10
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		for idle := 0; idle < polls && ctx.Err() == nil; {
+			before := m.done.Load()
+			m.sleep(limit / polls)
+			idle++
+			if m.done.Load() != before {
+				idle = 0
+			}
+		}
+		cancel(fmt.Errorf("the bucket has moved no data for %v", limit))
+	}()
+	return ctx, func() { cancel(nil) }
 }
 
 func (m *meter) count(bytes int64) {

@@ -98,6 +98,32 @@ func TestARestoredLogRefusesTheBucketOfACopyThatBeganAfterItsSnapshot(t *testing
 	}
 }
 
+func TestASalvagedLogRefusesACopysBucketThatHasNoSegmentAtItsAnchor(t *testing.T) {
+	for name, fault := range map[string]func(other *fixture){
+		"skipped": (*fixture).skipAll,
+		"lost": func(other *fixture) {
+			other.backUp()
+			s, err := other.inventory().SegmentAt(t.Context(), 102)
+			other.must(err)
+			other.lose(other.inventory().SegmentName(s.Range))
+			other.expireAll()
+		},
+	} {
+		live, other := withTestCopy(t, 5)
+		other.pay(20)
+		fault(other)
+		other.backUp()
+		live.pay(10)
+		live.backUp()
+		live.expireAll()
+		live.salvageAs(8)
+		live.bucket = other.bucket
+		if err := live.catchUp(); !errors.Is(err, archive.ErrForked) {
+			t.Errorf("if the copy has %s that position, archiving says %v", name, err)
+		}
+	}
+}
+
 func TestNoOldReadIsServedFromAMixtureOfTwoBuckets(t *testing.T) {
 	knownbug.Open(t, "archive-test-copys-bucket-at-the-same-url-is-served")
 	live, other := withTestCopy(t, 5)
