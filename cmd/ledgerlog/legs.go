@@ -73,7 +73,7 @@ func readLegs(file io.Reader) (legs []client.Leg, _ error) {
 		if err != nil && i == 0 && !columns.named {
 			err = fmt.Errorf("%w; or, if the file has a header, name its columns debit, credit and amount", err)
 		}
-		if err != nil {
+		if err := cmp.Or(err, columns.checkSplitNumbers(row, leg)); err != nil {
 			return nil, fmt.Errorf("line %d: %w", row.line, err)
 		}
 		legs = append(legs, leg)
@@ -81,7 +81,7 @@ func readLegs(file io.Reader) (legs []client.Leg, _ error) {
 	if len(legs) == 0 {
 		return nil, errors.New("the file has no legs")
 	}
-	return legs, cmp.Or(columns.checkUnreadLines(lines, rows), columns.checkSplitAmounts(lines, rows))
+	return legs, columns.checkUnreadLines(lines, rows)
 }
 
 // separators are those that spreadsheets and databases put between fields.
@@ -92,6 +92,8 @@ type csvRow struct {
 	line   int      // counted from 1
 	fields []string // without the empty ones at the end
 	width  int      // the number of fields, with those
+
+	afterBareComma []int // the indexes of the fields that follow a comma, with no space or quotation mark between
 }
 
 // findTable returns the rows that must be legs. The separator is the one that shows a header or,
@@ -121,6 +123,7 @@ func findTable(text string) (legColumns, []csvRow, error) {
 func splitRows(text string, separator rune) (rows []csvRow, _ error) {
 	reader := csv.NewReader(strings.NewReader(text))
 	reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = separator, -1, separator != '\t'
+	lines := strings.Split(text, "\n")
 	for {
 		fields, err := reader.Read()
 		if errors.Is(err, io.EOF) {
@@ -130,6 +133,12 @@ func splitRows(text string, separator rune) (rows []csvRow, _ error) {
 		}
 		if row := newRow(fields); len(row.fields) > 0 {
 			row.line, _ = reader.FieldPos(0)
+			for i := 1; i < len(row.fields); i++ {
+				line, column := reader.FieldPos(i)
+				if strings.HasPrefix(lines[line-1][column-2:], ","+row.fields[i]) {
+					row.afterBareComma = append(row.afterBareComma, i)
+				}
+			}
 			rows = append(rows, row)
 		}
 	}

@@ -3,7 +3,10 @@ package main
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
+
+	"github.com/ledgerlog/ledgerlog/client"
 )
 
 // This file refuses a table of legs that is valid CSV, but may have been meant to pay something else.
@@ -43,23 +46,24 @@ func (c legColumns) findsLegIn(row csvRow) bool {
 	return err == nil
 }
 
-var (
-	// restOfAmount matches what can follow a comma in a sum of money. A group of digits has at most three, and so have the decimals.
-	restOfAmount = regexp.MustCompile(`^\d{1,3}(\D|$)`)
-	dateOrTime   = regexp.MustCompile(`^\d{1,2}([-./]\w+[-./]\d|:\d\d)`)
-)
+// numberWithComma matches a sum of money with one comma, alone or before a unit or a word.
+// A group of digits has at most three, and so have the decimals.
+var numberWithComma = regexp.MustCompile(`^[-+]?\d+,\d{1,3}(\.\d*)?(\D*$| )`)
 
-// checkSplitAmounts refuses an amount such as 1,000 or 25,00 whose second half would pass for the next column.
-func (c legColumns) checkSplitAmounts(text string, rows []csvRow) error {
-	lines := strings.Split(text, "\n")
-	for _, row := range rows {
-		if len(row.fields) <= c.amount+1 {
+// checkSplitNumbers refuses a row in which two fields may be one number, such as 1,000 or 25,00, if that would change the leg.
+func (c legColumns) checkSplitNumbers(row csvRow, leg client.Leg) error {
+	for _, i := range row.afterBareComma {
+		number := row.fields[i-1] + "," + row.fields[i]
+		if !numberWithComma.MatchString(number) {
 			continue
 		}
-		next := row.fields[c.amount+1]
-		joined := row.fields[c.amount] + "," + next
-		if restOfAmount.MatchString(next) && !dateOrTime.MatchString(next) && strings.Contains(lines[row.line-1], joined) {
-			return fmt.Errorf("line %d: %q may be one amount or two fields: write an amount in digits alone, or put the second field in quotation marks", row.line, joined)
+		joined := slices.Replace(slices.Clone(row.fields), i-1, i+1, number)
+		isAmount := i-1 == c.amount
+		if isAmount {
+			joined[c.amount] = row.fields[c.amount] // so that only the accounts are checked
+		}
+		if other, err := c.parse(newRow(joined)); err == nil && (isAmount || other != leg) {
+			return fmt.Errorf("%q may be one amount or two fields: write an amount in digits alone, or put the second field in quotation marks", number)
 		}
 	}
 	return nil

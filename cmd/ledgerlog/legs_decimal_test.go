@@ -12,3 +12,17 @@ func TestNoAmountWithADecimalCommaPassesForTwoFields(t *testing.T) {
 		}
 	}
 }
+
+func TestARowIsRefusedOnlyIfACommaInANumberCouldChangeItsLeg(t *testing.T) {
+	for text, inDoubt := range map[string]bool{
+		"debit,credit,address,amount,note\na,b,\"one\ntwo\",1,000": true,
+		"debit,credit,fee,amount,note\na,b,1,50,2500":              true,
+		"amount,debit,credit\n5,101,202":                           false,
+		"debit,credit,amount,invoice\n101,202,500,4711":            false,
+		"debit,credit,amount,note,x,y\na,b,5,wages,1,50":           false,
+	} {
+		if legs, err := readLegs(strings.NewReader(text)); (err != nil) != inDoubt {
+			t.Errorf("%q gives %v and %v", text, legs, err)
+		}
+	}
+}

@@ -21,6 +21,8 @@ func TestLegsAreReadAsSpreadsheetsSaveThem(t *testing.T) {
 		"debit,credit,amount,invoice\na,b,1,\"999\"\nb,c,20,1000",
 		"debit,credit,amount,date\na,b,1,9/1/2027\nb,c,20,09-Jan-27",
 		"debit,credit,amount,when\na,b,1,2027-01-09\nb,c,20,9:30",
+		"debit,credit,amount,ref\na,b,1,01a2fb5b-0000-7000-8000-00000000000a\nb,c,20,x",
+		"debit,credit,fee,amount,note\na,b,0,1,x\nb,c,1,20",
 		"debit;credit;amount;count\na;b;1;5\nb;c;20;50",
 	} {
 		if legs, err := readLegs(strings.NewReader(text)); err != nil || fmt.Sprint(legs) != "[{a b 1} {b c 20}]" {

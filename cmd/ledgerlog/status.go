@@ -51,10 +51,7 @@ func (v *statusVerb) Run(ctx context.Context) error {
 	case v.Serve != "":
 		return v.serve(ctx, c)
 	}
-	o := fetchOverview(ctx, c, v.Timeout)
-	if o.Available && !reachesQuorum(ctx, c) {
-		o = fetchOverview(ctx, c, v.Timeout)
-	}
+	o := v.confirmedOverview(ctx, c)
 	if ctx.Err() != nil {
 		return errInterrupted
 	}
@@ -67,13 +64,21 @@ func (v *statusVerb) Run(ctx context.Context) error {
 	return errors.New("the cluster is not taking writes")
 }
 
-// reachesQuorum reports whether a linearizable read succeeds. Reports can predate the loss of a quorum, but such a read cannot.
-// By the time that the read has failed, the replicas have noticed the loss, and their reports explain it.
-func reachesQuorum(ctx context.Context, c *client.Client) bool {
+// confirmedOverview is [fetchOverview], but repeats until the timeout while the reports say "available" and yet a
+// linearizable read gets no answer. Reports can predate the loss of a quorum, and such a read cannot.
+func (v *statusVerb) confirmedOverview(ctx context.Context, c *client.Client) status.Overview {
+	o, began := fetchOverview(ctx, c, v.Timeout), time.Now()
+	for o.Available && time.Since(began) < v.Timeout && !answersRead(ctx, c) {
+		o = fetchOverview(ctx, c, v.Timeout)
+	}
+	return o
+}
+
+func answersRead(ctx context.Context, c *client.Client) bool {
 	ctx, cancel := context.WithTimeout(ctx, watchPeriod)
 	defer cancel()
 	_, err := c.Membership(ctx)
-	return err == nil
+	return err == nil || ctx.Err() == nil
 }
 
 // judgeStop answers --safe-to-stop. Only a replica's own answer counts for that, so if the overview shows

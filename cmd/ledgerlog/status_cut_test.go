@@ -13,34 +13,34 @@ import (
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
-// An isolatedMember is one of three replicas that have all just lost their links. Each notices while a read waits for a quorum.
+// An isolatedMember is one of three replicas that have all just lost their links. None has noticed until it has given four reports.
 type isolatedMember struct {
 	fakeAdmin
 	slot    int
-	noticed *atomic.Bool
+	reports atomic.Int64
 }
 
 func (a *isolatedMember) GetStatus(context.Context, *connect.Request[pb.GetStatusRequest]) (*connect.Response[pb.GetStatusResponse], error) {
 	peers := []status.Peer{{Slot: 0, Role: status.Primary}, {Slot: 1, Role: status.Follower}, {Slot: 2, Role: status.Follower}}
 	report := status.Replica{Cluster: "test", LogID: "01", Slot: a.slot, Role: peers[a.slot].Role, History: true, Ready: true, Quorum: 2, Peers: peers}
+	noticed := a.reports.Add(1) > 4
 	for i := range peers {
-		peers[i].Reachable = i == a.slot || !a.noticed.Load()
+		peers[i].Reachable = i == a.slot || !noticed
 	}
-	if a.noticed.Load() {
+	if noticed {
 		report.Role, report.Primary, report.Ready = status.Electing, -1, false
 	}
 	return statusResponse(&report)
 }
 
 func (a *isolatedMember) GetMembership(context.Context, *connect.Request[pb.GetMembershipRequest]) (*connect.Response[pb.GetMembershipResponse], error) {
-	a.noticed.Store(true)
 	return nil, connect.NewError(connect.CodeUnavailable, errors.New("no quorum answers"))
 }
 
 func TestAClusterThatHasJustLostItsQuorumIsNotAvailable(t *testing.T) {
-	cluster, noticed := target{access: access{Timeout: 20 * time.Second}}, new(atomic.Bool)
+	cluster := target{access: access{Timeout: time.Minute}}
 	for slot := range 3 {
-		cluster.Address = append(cluster.Address, listenAsReplica(t, &isolatedMember{slot: slot, noticed: noticed}))
+		cluster.Address = append(cluster.Address, listenAsReplica(t, &isolatedMember{slot: slot}))
 	}
 	if err := (&statusVerb{target: cluster}).Run(t.Context()); err == nil {
 		t.Error("status succeeds, although no quorum has answered since before it was asked")

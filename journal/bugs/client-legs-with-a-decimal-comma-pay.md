@@ -6,9 +6,10 @@
 
 **Cause.** Such a row is well-formed CSV, with a note that begins with digits. The first fix listed two shapes of number, and missed the others.
 
-**Fix.** In a sum of money, a comma is followed by one to three digits, whether they are a group or decimals. A row is refused if an unquoted field that begins so follows its amount and a comma, unless that field is a date or a time.
-Four digits or more, as in an invoice's number, are taken for a field.
+**Fix.** A row is refused if two of its fields read as one sum of money, and the row with those joined is a leg too, but another one. In a sum, a comma is followed by one to three digits. Four or more, as in an invoice's number, are taken for a field, and so are digits after a space.
 
-**Test.** `TestNoAmountWithADecimalCommaPassesForTwoFields`. `TestLegsAreReadAsSpreadsheetsSaveThem` has the files that must still work.
+A first version looked only at how the field after the amount begins. A third check found that it refused every UUIDv7 there, and missed a comma in an earlier column, or after a field of two lines.
 
-**Cost.** A field after the amount needs quotation marks if it begins with a number below 1,000.
+**Test.** `TestNoAmountWithADecimalCommaPassesForTwoFields` and `TestARowIsRefusedOnlyIfACommaInANumberCouldChangeItsLeg`. `TestLegsAreReadAsSpreadsheetsSaveThem` has the files that must still work.
+
+**Cost.** A number below 1,000 needs quotation marks if it follows the amount.

@@ -6,9 +6,9 @@
 
 **Cause.** A report says what a replica's failure detector believes, and so may be an election timeout old.
 
-**Fix.** Before it says "available", the command tries a linearizable read for up to a second. If that fails, the command asks for the reports again, and shows those.
+**Fix.** Before it says "available", the command tries a linearizable read. While none is answered, the command asks for the reports again, until they show the loss or `--timeout` has passed. A first version asked again only once, which a check defeated with a longer `election`.
 `--watch` and the page need no such read, since they ask again every second.
 
 **Test.** `TestAClusterThatHasJustLostItsQuorumIsNotAvailable`.
 
-**Cost.** One read for each `status`, which can take a second under overload.
+**Cost.** One read for each `status`, and a longer wait if reads hang.

@@ -57,6 +57,7 @@ type Terms struct {
 	MaxAccounts, MaxHolds int    // zero is no limit
 	Oldest                uint64 // records before this position may have expired
 	Version               int    // of the cluster; zero allows the results of any version
+	TimeStoodStill        bool   // much more real time than the log's time has passed since the previous cut
 }
 
 // Cluster version 6 bounds net changes and the cuts of one entry, counts legs toward the pause between cuts, and lets a resolve hasten an expiry.

@@ -65,7 +65,8 @@ func (b *Books) Results(r *Record, terms Terms) []Result {
 		must = b.declineAmend(&r.Op)
 	case Cut: // the documents don't say whether the previous cut's rows count, or this one's
 		rows, gap := len(b.opened)+len(b.open), int(time.Duration(r.Time-b.cutTime).Microseconds())
-		must.add(gap < min(rows, b.cutRows)/1000*1000, TooManyCuts, ID{})
+		endedByAge := terms.TimeStoodStill && terms.mayBeFromVersion6()
+		must.add(gap < min(rows, b.cutRows)/1000*1000 && !endedByAge, TooManyCuts, ID{})
 		may.add(gap < max(rows, b.cutRows) || b.Partial, TooManyCuts, ID{})
 		if terms.mayBeFromVersion6() {
 			entryIsFull := r.Time == b.cutTime && b.cutsAtOnce >= maxCutsAtOnce

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"hash"
 	"slices"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/recording"
 	"github.com/ledgerlog/ledgerlog/internal/testing/books"
@@ -73,6 +74,7 @@ func (m *paymentModel) enter(position uint64, s step) error {
 	m.checkHoldsBefore(position)
 	r := m.record(position, s.held)
 	terms := books.Terms{Admin: m.script.Shape.Pace.Admin, Version: m.meta.ClusterVersion}
+	terms.TimeStoodStill = r.Kind == books.Cut && m.timeStoodStill(&r)
 	if r.Outcome == books.UnknownHold {
 		if end := m.books.Hold(r.Hold).End; m.mayHaveExpired(end, moment{position, r.Time, m.firstSeen(position)}) {
 			terms.Oldest = end + 1
@@ -91,6 +93,17 @@ func (m *paymentModel) enter(position uint64, s step) error {
 		m.digest.Write(m.encoded)
 	}
 	return err
+}
+
+// timeStoodStill reports whether the log's time has lost half a second since the previous cut. The pause between cuts
+// also ends after a whole second of the log's age, and the other half allows for a late sighting of the previous cut.
+func (m *paymentModel) timeStoodStill(cut *books.Record) bool {
+	if len(m.cuts) == 0 {
+		return false
+	}
+	previous := m.cuts[len(m.cuts)-1].position
+	elapsed := m.firstSeen(cut.Position) - m.firstSeen(previous)
+	return time.Duration(elapsed-(cut.Time-m.timestamp(previous))) > time.Second/2
 }
 
 // record derives a position's whole record from the script. Each witness has compared what it read with the same script.
