@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,17 +12,17 @@ import (
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
-// An isolatedMember is one of three replicas that have all just lost their links. None has noticed until it has given four reports.
+// An isolatedMember is one of three replicas that have all just lost their links.
 type isolatedMember struct {
 	fakeAdmin
-	slot    int
-	reports atomic.Int64
+	slot      int
+	noticesAt time.Time
 }
 
 func (a *isolatedMember) GetStatus(context.Context, *connect.Request[pb.GetStatusRequest]) (*connect.Response[pb.GetStatusResponse], error) {
 	peers := []status.Peer{{Slot: 0, Role: status.Primary}, {Slot: 1, Role: status.Follower}, {Slot: 2, Role: status.Follower}}
 	report := status.Replica{Cluster: "test", LogID: "01", Slot: a.slot, Role: peers[a.slot].Role, History: true, Ready: true, Quorum: 2, Peers: peers}
-	noticed := a.reports.Add(1) > 4
+	noticed := time.Now().After(a.noticesAt)
 	for i := range peers {
 		peers[i].Reachable = i == a.slot || !noticed
 	}
@@ -40,7 +39,7 @@ func (a *isolatedMember) GetMembership(context.Context, *connect.Request[pb.GetM
 func TestAClusterThatHasJustLostItsQuorumIsNotAvailable(t *testing.T) {
 	cluster := target{access: access{Timeout: time.Minute}}
 	for slot := range 3 {
-		cluster.Address = append(cluster.Address, listenAsReplica(t, &isolatedMember{slot: slot}))
+		cluster.Address = append(cluster.Address, listenAsReplica(t, &isolatedMember{slot: slot, noticesAt: time.Now().Add(2 * watchPeriod)}))
 	}
 	if err := (&statusVerb{target: cluster}).Run(t.Context()); err == nil {
 		t.Error("status succeeds, although no quorum has answered since before it was asked")

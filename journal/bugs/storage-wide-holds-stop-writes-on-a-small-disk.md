@@ -1,6 +1,6 @@
 # Wide holds stopped writes on a small disk that was mostly free, and status advised less history
 
-**Status: fixed.** Found by an independent check. It lost no write.
+**Status: partly fixed.** Found by an independent check. It lost no write.
 
 **How it showed.** 6,080 open holds of 256 legs made a disk of 250 MB refuse writes with 191 MiB free. Status advised keeping less history, which frees no holds. In the simulator, 1,646 such holds stop writes on disks of 16.8 MB that have 12.8 MB free, and 0.16 MB of history.
 
