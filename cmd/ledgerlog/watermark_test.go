@@ -46,8 +46,20 @@ func TestVerifyReportsDamageToTheLastWriteIfTheWatermarkNamesIt(t *testing.T) {
 	if (&verifyVerb{Dir: dir}).Run(t.Context()) == nil {
 		t.Error("a start has hidden the loss")
 	}
+}
 
-	// After a salvage or a restore, the watermark names another log.
-	must(t, mark.Store(vsr.Watermark{Log: vsr.LogID{2}, View: last.View, Stored: last.Point}))
-	must(t, (&verifyVerb{Dir: dir}).Run(t.Context()))
+func TestVerifyFailsAnImageWhoseWatermarkHasMovedOnToAnotherLog(t *testing.T) {
+	dir := stoppedReplica(t)
+	parent, err := vfs.OS(filepath.Dir(dir))
+	must(t, err)
+	mark := watermark.Unread(parent, filepath.Base(server.DefaultWatermark(dir, "test", 0)), watermark.Owner{Cluster: "test"})
+	must(t, mark.Store(vsr.Watermark{Log: vsr.LogID{2}, View: 16, Stored: vsr.Point{Index: 9, View: 16}}))
+	must(t, (&verifyVerb{Dir: dir}).Run(t.Context())) // as just after a salvage or a restore
+
+	disk, err := vfs.OS(dir)
+	must(t, err)
+	must(t, datadir.RecordWatermarked(disk, vsr.LogID{1}))
+	if (&verifyVerb{Dir: dir}).Run(t.Context()) == nil {
+		t.Error("verify passes a directory that a start refuses")
+	}
 }

@@ -44,8 +44,7 @@ func (c *logCheck) run(scan *wal.ScanResult) error {
 		return nil //nolint:nilerr // opening the log reports the scan's error
 	}
 	disk := scan.Disk()
-	// After a salvage or a restore, the watermark rightly names an earlier log. So the disk must show that its own log was named.
-	if log := disk.Base.Roster.Log; c.mark != nil && log != c.mark.Log && (disk.Vouched || datadir.Watermarked(c.config.FS, log)) {
+	if datadir.IsSuperseded(c.config.FS, &disk, c.mark) {
 		return fmt.Errorf("the data directory belongs to a different log than the watermark: it holds log %v, and this replica last ran log %v; "+
 			"check --dir and --watermark, and keep both; if the directory is the right one, move the watermark aside", disk.Base.Roster.Log, c.mark.Log)
 	}

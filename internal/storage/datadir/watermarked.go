@@ -21,3 +21,10 @@ func Watermarked(disk vfs.FS, log vsr.LogID) bool {
 	text, err := vfs.ReadFile(disk, watermarkedName)
 	return err == nil && string(text) == log.String()+"\n"
 }
+
+// IsSuperseded reports whether a watermark has moved on from a disk's log to another log.
+// After a salvage or a restore, the watermark rightly names an earlier log. So the disk must show that its own log was named.
+func IsSuperseded(fs vfs.FS, disk *vsr.Disk, mark *vsr.Watermark) bool {
+	log := disk.Base.Roster.Log
+	return mark != nil && log != mark.Log && (disk.Vouched || Watermarked(fs, log))
+}
