@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/health"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 )
 
@@ -30,34 +30,35 @@ func crashOnPanic() {
 // ErrStuck reports that a node could not stop in an orderly way.
 var ErrStuck = errors.New("stopped without handing over, because the replica's event loop is stuck: this is a bug, so please report it with the log")
 
-// A healthy loop publishes its status every 50 ms. It counts as stuck once the watchdog has found
-// the same status for [replica.StuckAfter]. The watchdog counts its own checks and not elapsed time, so
-// that it does not mistake a pause of the whole process for a stuck loop.
-const (
-	watchdogInterval = 100 * time.Millisecond
-	stuckAfterChecks = int(replica.StuckAfter / watchdogInterval)
-)
-
-// watchLoop is a watchdog. It replaces the status of a stuck loop, which would otherwise say
-// "ready" for ever. If the loop runs again, its next status replaces the watchdog's.
+// watchLoop runs a [health.Watchdog]. It replaces the status of a loop that finishes no turn, which
+// would otherwise say "ready" for ever. If the loop runs again, its next status replaces the watchdog's.
 func (n *Node) watchLoop(logger *slog.Logger) {
-	ticker := time.NewTicker(watchdogInterval)
+	ticker := time.NewTicker(health.WatchdogInterval)
 	defer ticker.Stop()
-	var last *snapshot
-	unchangedChecks := 0
+	var watchdog health.Watchdog
 	for {
 		select {
 		case <-n.loop.closed:
 			return
 		case <-ticker.C:
 		}
-		unchangedChecks++
-		if current := n.published.Load(); current != last {
-			last, unchangedChecks = current, 0
-		}
-		if unchangedChecks == stuckAfterChecks && last.status.Role != status.Stuck {
+		last := n.published.Load()
+		switch state := watchdog.Check(time.Since(n.began), n.ticks.Load()); {
+		case state == health.LoopStarved && last.status.Ready:
+			n.reportStarved(last, logger)
+		case state == health.LoopStuck && last.status.Role != status.Stuck:
 			n.reportStuck(last, logger)
 		}
+	}
+}
+
+func (n *Node) reportStarved(last *snapshot, logger *slog.Logger) {
+	starved := *last
+	starved.status.Ready = false
+	starved.status.Notice = "its event loop is not keeping up: check whether its process is being paused, or is short of processors"
+	if n.published.CompareAndSwap(last, &starved) {
+		n.advanced.notify()
+		logger.Warn("the event loop is not keeping up; this replica now reports that it is not ready")
 	}
 }
 

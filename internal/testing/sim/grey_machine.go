@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/health"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
@@ -18,11 +18,19 @@ type processorLimit struct {
 // one turn, inputs wait, and the next turn takes all of them.
 type slowLoop struct {
 	busy    bool
-	inTurn  bool          // the inputs of a turn are being handled
-	began   time.Duration // when the loop became busy with the inputs that wait
-	cutOff  bool          // a pause kept the last turn from handling its inputs, so a watchdog has seen no turn
+	inTurn  bool // the inputs of a turn are being handled
 	waiting []func()
 	bytes   int // of the frames that the next turn must pay for
+	watch   loopWatch
+}
+
+// A loopWatch runs a real server's watchdog for a simulated process. Its checks are made up for
+// whenever their inputs are about to change, so they need no events.
+type loopWatch struct {
+	watchdog health.Watchdog
+	turns    uint64
+	checkAt  time.Duration    // when the next check is due
+	state    health.LoopState // the last check's, unless the loop has turned since
 }
 
 // slowProcessor slows the loop and the jobs of whatever process runs on a machine.
@@ -51,7 +59,9 @@ func (w *world) slowWrites(m *machine, bytesPerSecond int64) (end func()) {
 func (p *process) waitsForProcessor(do func()) bool {
 	l := &p.loop
 	if l.inTurn || !l.busy && p.machine.processor == (processorLimit{}) {
-		l.cutOff = false
+		p.runWatchdog()
+		l.watch.turns++
+		l.watch.state = health.LoopTurns
 		return false
 	}
 	l.waiting = append(l.waiting, do)
@@ -64,13 +74,10 @@ func (p *process) waitsForProcessor(do func()) bool {
 func (p *process) beginTurn() {
 	l, limit := &p.loop, p.machine.processor
 	takes := limit.stepTime + timeFor(l.bytes, limit.bytesPerSecond)
-	if !l.cutOff {
-		l.began = p.w.now
-	}
 	l.busy, l.bytes = true, 0
 	p.w.afterSlowWork(takes, func() bool { return p.machine.processor == limit }, func() {
 		inputs := l.waiting
-		l.waiting, l.inTurn, l.cutOff = nil, true, p.paused > 0
+		l.waiting, l.inTurn = nil, true
 		for _, do := range inputs {
 			p.input(do)
 		}
@@ -92,7 +99,16 @@ func (w *world) afterSlowWork(takes time.Duration, stillSlow func() bool, do fun
 
 // stuck reports whether the watchdog of a real server would report the process as not ready.
 func (p *process) stuck() bool {
-	return (p.loop.busy || p.loop.cutOff) && p.w.now-p.loop.began > replica.StuckAfter
+	p.runWatchdog()
+	return p.loop.watch.state != health.LoopTurns
+}
+
+// runWatchdog makes the checks that are due. Of those that fell into a pause, one is made when the pause ends.
+func (p *process) runWatchdog() {
+	for w := &p.loop.watch; p.paused == 0 && w.checkAt <= p.w.now; w.checkAt += health.WatchdogInterval {
+		w.checkAt = max(w.checkAt, p.resumedAt)
+		w.state = w.watchdog.Check(w.checkAt, w.turns)
+	}
 }
 
 // chargeFrame makes a slow processor pay for a frame that its process sends or receives.

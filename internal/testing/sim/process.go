@@ -276,6 +276,7 @@ func (p *process) Pace(to vsr.Slot, bytesPerSecond int64) {
 // pause freezes the process, but not its clock.
 func (p *process) pause() (resume func()) {
 	p.w.note("%v is paused", p)
+	p.runWatchdog()
 	p.paused++
 	return func() {
 		p.paused--
