@@ -26,4 +26,18 @@ the follower had under half of the log when the others failed.
 
 A count of that test's frames shows why. Before the failure, the link of 8.2 KB/s is offered 19.4 KB/s: 9.0 of beacons, 5.0 of entries, 3.1 of heartbeats and keepalives, 1.4 of reports, and 1.0 of probes and hashes.
 Even with no beacon at all, the link would be full. The follower has 21 entries of 67 when the others fail, and no primary is elected in the next 5 s.
-[Smaller messages and fewer copies in a bare quorum](stall-grey-primary-of-a-bare-quorum-stays.md) did not help, since the queue forms earlier. A fix must make every periodic message wait until the last has arrived. That was not built.
+[Smaller messages and fewer copies in a bare quorum](stall-grey-primary-of-a-bare-quorum-stays.md) did not help, since the queue forms earlier. A fix must make every periodic message wait until the last has arrived.
+
+**That was then built,** in two parts. On a congested stream, a heartbeat waits for the reply to the last for up to 1 s, and a keepalive for up to 0.2 s. Beacons to a peer whose round trip exceeds 0.1 s are spaced by up to 0.7 s.
+
+| Rule | Writes stop at 8 KiB/s for |
+|---|---|
+| Either part alone | Over 5 s |
+| Both, and a beacon waits for the echo of the last | 4.5 s |
+| Both, and beacons are two of the worst recent round trips apart | 2.8 s, and 1.3 s at 16 KiB/s |
+
+The last rule was not kept, because it worsens [a fault on a faster link](stall-grey-primary-of-a-bare-quorum-stays.md). In three of the five runs of `TestTrialsEndAfterAHandoverOnAVeryThinLink`, writes still failed at the end, after 50 s.
+Without the rule, one run fails, for 46 s. Why was not traced.
+
+The second rule is the fix left to try. With it, both of those marked tests pass, and so do 22 other tests of thin links and jitter. It was not kept, because it changes the messages on every congested link,
+and has not been through the sweeps of credit and grey faults, or the score. One hazard is known: beacons 0.7 s apart are too rare for `Monitor.Alive`, which needs one in each election timeout.

@@ -22,10 +22,10 @@ CI runs its 168 points, with the 72 of `TestADistantReplicaRegainsItsVote` and t
 
 **Cost.** A spare that works in steps is held nearer to the primary. The rate at which writes settle is the same. If slow spares hang, writes stay at their old pace for 9 s, and not 3.
 
-**What remains.** Seven points fail, and `TestVerySlowSparesSetASteadyPaceAndStaySpares` has them, as expected to fail. At each, writes are slowed and status often allows no failure, so it errs on the safe side.
+**What remains.** `TestVerySlowSparesSetASteadyPaceAndStaySpares` is expected to fail. Of its seven points, the two with processors at 25% now pass. At the other five, status allows no failure, so it errs on the safe side.
 
 - Disks at 10% stall for over two seconds at each segment, whatever the rate of writes.
-- Processors at 10 and 25% spend so much on their own clients' writes that they stay too far behind.
+- Followers with processors at 10% lose touch with the primary. Writes are then not slowed at all, and no spare is kept.
 - Seven replicas with links at 10% are at the edge of the 1.3 Mbit/s that a spare needs. An independent review found that this point is a cost of [timing the links between followers](known-status-overstates-spares-on-thin-links.md).
   Before that, and with the trains switched off, status allows a failure 50 times of 50. With their traffic on those links it never does, even if their verdicts are ignored. The trains stay, since they prevent a wrong answer.
   Smaller trains did not help. Sending none while an end of the link lags or is thin changed nothing at all.
@@ -51,3 +51,7 @@ Seven replicas with processors at 35% failed in 6 of 24 random streams, at e27a0
 Applied to any follower with a backlog, the rule left two streams of the 24 failing, and two points with slow execution failed.
 It now holds for a follower with a backlog that also lacks entries. The sweep passes with that, but other streams were not tried.
 The cost is that such a follower refuses a flood's writes sooner.
+
+**A harder limit was tried** on five replicas. A spare that is too far behind held the log to 40% of its pace, and not 75%, and a follower with a backlog took no writes at all.
+Status still allowed no failure in 50 answers of 50. With disks at 10%, commits fell from about 7% of the capacity to 4%. With processors at 10%, they fell from 99% to about 3%.
+So neither the load nor the spare's own clients are all that keeps it from counting, and the change was not kept.

@@ -30,3 +30,7 @@ So one second of waking leaves at least 12 s, where the test allows 10. Only slo
 **Review.** An independent review found that the rule ended only once the follower was level. One that came back slow, or that kept stalling, never is. It then set the pace for good, long after the overload, and at as little as a quarter.
 Now the help lasts for at most four times as long as the follower was away during the overload, and for at most four minutes. That is about what the slowest follower that is helped at all needs.
 `TestWritesStopSlowingForAReturningSpareThatNeverBecomesLevel` fails without that bound. A follower that keeps pausing *during* an overload still slows writes after each pause, until the overload ends.
+
+**Slowing writes during the pause was tried.** While a voter was silent and no spare worked, credit held the log to 60% of the overload's measured capacity. The marked test then passed, as it did at 25%.
+The rule was not kept. It cannot tell a pause from a death, so one dead follower of three would cost an overloaded cluster 40% of its writes, although one follower must never set the pace.
+By the arithmetic above, any fixed share also fails for a longer pause: 60% covers about 18 s.

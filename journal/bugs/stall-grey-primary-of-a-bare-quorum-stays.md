@@ -78,3 +78,10 @@ At 35 KB/s that happened with 3 streams of 16. `TestTrialsEndAfterAHandoverOnAVe
 So it stayed ready, and some of its clients' writes failed for as long as its link could not carry them. With a link of a fifth of the load they still failed after 30 s. None failed if clients avoided that replica, and none after 1.5 s if every member ran.
 That is fixed, since [one rule](../judge-the-primary-by-its-service.md) now counts only live followers: `TestAThinFollowerOfABareQuorumSendsItsClientsAway`.
 A former primary also no longer tests whether it could lead while only a quorum runs, so it stays degraded until another member returns.
+
+**The remainder at 35 KB/s, traced.** One of the marked test's five runs fails. Its first handover ends with the same primary elected again, and the second succeeds. The successor then finds its links slow,
+since every commit needs the old primary's acknowledgement. It asks for 13 trials in 18 s, and each fails at its first packet. Two fixes were built, and neither was kept.
+
+- In a bare quorum, the pause between trials doubled with each trial. Writes failed for 46.0 s, against 45.8 s. So the trials are a symptom, and the link is full without them.
+- [Heartbeats, keepalives and beacons were spaced out on a late link](known-election-polls-flood-a-thin-link.md). With beacons spaced by the round trip, three runs failed, each to its end at 50 s.
+  With each beacon waiting for the echo of the last, all five passed. That page says what this rule still needs.

@@ -29,5 +29,7 @@ From about 45 ms, admission control also refuses a write with a deadline of a se
 That part was undone. `TestTrialsSpareAFloodedLinkThatJitters` failed with it.
 
 **Tests.** `TestAMendedGatewayServesAgainDespiteJitter`, `TestJitterDoesNotKeepAPrimaryWithHalfTheLinkItNeeds` and `TestHeavyJitterAloneChangesNoPrimary` in the simulator, and `TestTrialsAllowForJitterOnlyJustAfterCommitsHaveSlowed`.
-`TestASlightlyThinPrimaryIsReplacedInTimeDespiteHeavyJitter` is expected to fail. So is `TestAGreyPrimaryIsReplacedDespiteHeavyJitter`, whose primary is now replaced in time, but which meets one of those refusals in one of its eight runs:
+`TestASlightlyThinPrimaryIsReplacedInTimeDespiteHeavyJitter` is expected to fail. So is `TestAGreyPrimaryIsReplacedDespiteHeavyJitter`, whose primary is now replaced in time, but which still fails a late write in four of its eight runs:
 `scripts/known-bugs -v stall-jitter-fails-every-pilot`.
+
+A trace of the handovers separates the two tests. At 85% of the need there is none in 15 s. At 50% each run has exactly one, and the last writes fail 7 to 14 s after the fault began, under the new primary.

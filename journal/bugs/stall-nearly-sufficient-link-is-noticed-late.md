@@ -17,3 +17,5 @@ A handover at the first sign of a queue would change the primary in every burst.
 that load the link all the time.
 
 **Test.** `TestALinkThatNearlyCarriesTheLoadFailsNoLateWrite` in the simulator, which is expected to fail: `scripts/known-bugs -v stall-nearly-sufficient-link-is-noticed-late`.
+
+Five of its 13 points fail: links at 74, 76, 77, 79 and 80% of the load, after 6, 9, 11, 17 and 18 s. The nearer the link is to the need, the later the queue forms.

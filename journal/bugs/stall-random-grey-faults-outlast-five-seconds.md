@@ -26,3 +26,8 @@ In 2111 the spare keeps up until a replica whose link blocks large frames begins
 `TestAFollowerThatFinishesNoTurnLosesItsClients` runs seed 2146. The score itself only guards against getting worse.
 
 **Cost.** None beyond that of the fix for lost frames.
+
+**Seed 2068, traced.** Of the test's eight seeds, 2007, 2111 and 2068 now miss, with 148, 771 and 4 late failures. In 2068 the pauses are blamed on the link, because
+[a paused process seems idle](stall-stuttering-primary-is-replaced-late.md), and a trial of the link can then pass. Both rules on that page bring this seed within the bound.
+So does a third: a gateway begins no trial while its loop keeps having turns of over 235 ms. No write of that seed then fails, where they had failed for 22.9 s.
+None of the three helps 2007 or 2111. The third was not kept, because it has not been through the sweep and the score of grey faults.

@@ -30,3 +30,17 @@ All 84 of those runs with pauses of over 400 ms now replace the primary in about
 `TestNoLateWriteFailsBesideAPrimaryWithManyShorterPauses` is expected to fail: `scripts/known-bugs -v stall-stuttering-primary-is-replaced-late`.
 A limit of 300 ms replaced the primary in all 112 runs. It was not kept, because it is untested where [every replica is short of processors](stall-overload-deposes-every-slow-primary.md).
 [An independent check](../checks/verdicts-on-the-promises.md#a-stuttering-primary) reran seed 9709 after the fix, and it passed. Another seed, with pauses of 359 ms, showed this remainder on real processes.
+
+**Why shorter pauses go unnoticed.** Below the limit for crawling, a late loop is blamed only if its execution is three times as busy as a quorum's (`executionCheck` in `internal/health/pace.go`).
+A paused process starts no job, so under a light load it seems as idle as its peers. Seed 2068 of [the random faults](stall-random-grey-faults-outlast-five-seconds.md) has the same cause at a follower.
+
+**What was tried.** Both rules apply to a turn of over 235 ms, at which a write's four waits for the loop exceed the monitor's patience.
+
+| Rule | Cases of the marked test that fail | Seed 2068 | `TestAnOverloadOfEveryProcessorChangesNoPrimary` |
+|---|---|---|---|
+| None | 3 of 28 | Misses | Passes |
+| Such a turn counts as busy time. | 0, and 0 of 56 more with pauses of 150 to 359 ms | In time | Fails: the primary is replaced |
+| Such a turn counts as crawling if a quorum's execution is under 5% busy. | 0 | In time | Passes |
+
+The first cannot tell a pause from a turn that is long because a primary has more to send. The second is the fix left to try, although it helps only under a light load.
+It was not kept, because it has not been through the sweep and the score of grey faults. To tell a pause from work under any load, the monitor would need a measure from outside the loop, such as the gaps between the watchdog's checks.
