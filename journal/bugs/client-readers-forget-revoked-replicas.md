@@ -6,7 +6,7 @@
 
 **Cause.** Each paged read makes a second client, which began with an empty watchlist.
 
-**Fix.** A client and its readers share one watchlist. `status --safe-to-stop` and the census of a salvage still make separate clients to ask single replicas, and each knows only what it hears itself.
+**Fix.** A client and its readers share one watchlist. `status --safe-to-stop` and the census of a salvage still make separate clients to ask single replicas, and [each knows only what it hears itself](operator-commands-forget-revoked-replicas.md).
 
 **Test.** `TestAReaderRefusesAReplicaThatItsClientKnowsToBeRevoked`. Without the fix, `ReadLog` returns the revoked replica's records.
 
