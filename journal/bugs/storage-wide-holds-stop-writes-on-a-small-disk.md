@@ -11,6 +11,6 @@
 **The headroom is unchanged,** so such a disk refuses writes as early as before. The reserve is what lets a full cluster restart and delete history. Counting a cut's copy in only one of the two checkpoints would save a quarter.
 Leaving it out would save half, but the primary would then need a second admission rule, for cuts. Either way most of this disk would stay reserved, so neither was built.
 
-**Test.** `TestLessHistoryIsAdvisedOnlyIfItMakesRoomBesideWideHolds`, in `internal/testing/sim`.
+**Test.** `TestLessHistoryIsAdvisedOnlyIfItMakesRoomBesideWideHolds`, in `internal/testing/sim`. `TestWideHoldsStopNoWritesOnADiskThatIsMostlyFree` is expected to fail.
 
 **Cost.** None.

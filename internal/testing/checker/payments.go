@@ -97,13 +97,22 @@ func (m *paymentModel) enter(position uint64, s step) error {
 
 // timeStoodStill reports whether the log's time has lost half a second since the previous cut. The pause between cuts
 // also ends after a whole second of the log's age, and the other half allows for a late sighting of the previous cut.
+// A late sighting of the new cut looks the same, so some clock must also have been changed.
 func (m *paymentModel) timeStoodStill(cut *books.Record) bool {
-	if len(m.cuts) == 0 {
+	seen := m.firstSeen(cut.Position)
+	if len(m.cuts) == 0 || !m.clockChangedBy(seen) {
 		return false
 	}
 	previous := m.cuts[len(m.cuts)-1].position
-	elapsed := m.firstSeen(cut.Position) - m.firstSeen(previous)
+	elapsed := seen - m.firstSeen(previous)
 	return time.Duration(elapsed-(cut.Time-m.timestamp(previous))) > time.Second/2
+}
+
+// clockChangedBy reports whether any replica's clock had been set or stepped by a moment.
+func (c *checker) clockChangedBy(moment int64) bool {
+	return slices.ContainsFunc(slices.Concat(c.journal.Events, c.journal.ClockSteps), func(e recording.Event) bool {
+		return (e.Kind == recording.ClockSet || e.Kind == recording.ClockStepped) && e.Time <= moment
+	})
 }
 
 // record derives a position's whole record from the script. Each witness has compared what it read with the same script.

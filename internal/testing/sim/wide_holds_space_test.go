@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
-func TestLessHistoryIsAdvisedOnlyIfItMakesRoomBesideWideHolds(t *testing.T) {
+// fillWithWideHolds places holds on small disks until writes are refused, even with the least retention.
+func fillWithWideHolds(t *testing.T) (_ *finiteCluster, holds int) {
 	const maxHolds, legCount = 3000, 256
 	c := newFiniteClusterOf(t, steadyPlan(3), 0)
 	c.retain(512 << 10)
@@ -21,7 +23,6 @@ func TestLessHistoryIsAdvisedOnlyIfItMakesRoomBesideWideHolds(t *testing.T) {
 	for _, m := range c.machines {
 		m.disk.fs.SetCapacity(16 * mebibyte)
 	}
-	holds := 0
 	fill := func() {
 		for ; holds < maxHolds && !c.outOfSpace(); holds++ {
 			hold, err := ledger.NewTransaction(c.newID(), ledger.TransactionTerms{
@@ -38,6 +39,19 @@ func TestLessHistoryIsAdvisedOnlyIfItMakesRoomBesideWideHolds(t *testing.T) {
 	fill()
 	c.retain(128 << 10) // one segment
 	fill()
+	return c, holds
+}
+
+func TestWideHoldsStopNoWritesOnADiskThatIsMostlyFree(t *testing.T) {
+	knownbug.Open(t, "storage-wide-holds-stop-writes-on-a-small-disk")
+	c, holds := fillWithWideHolds(t)
+	if disk := c.primary().replica.Status().Disk; c.outOfSpace() && disk.FreeBytes > disk.TotalBytes/2 {
+		t.Errorf("%d holds stop writes, with the disk at %+v", holds, disk)
+	}
+}
+
+func TestLessHistoryIsAdvisedOnlyIfItMakesRoomBesideWideHolds(t *testing.T) {
+	c, holds := fillWithWideHolds(t)
 	advice := strings.Join(c.overview().Advice, "\n")
 	if misleads := strings.Contains(advice, "keep less history") || !strings.Contains(advice, "open holds"); c.outOfSpace() && misleads {
 		s := c.primary().replica.Status()
