@@ -94,10 +94,12 @@ func (a Archive) CheckOwn(ctx context.Context, log *statemachine.Archive, mark u
 			return err
 		}
 	}
-	if by == unknownBranch {
-		return naming(a.Dir(signaturesDir), ErrForked)
+	if by == unsigned {
+		if segments, err := a.Ranges(ctx, 0, 1); len(segments) == 0 {
+			return err // an empty archive has no branch
+		}
 	}
-	return nil
+	return naming(a.Dir(signaturesDir), ErrForked)
 }
 
 // CheckContinuable is [Archive.CheckOwn] for a log that is about to write. A bucket that has lost the

@@ -13,8 +13,6 @@ If the copy ended where retained history began, `backup` and `archive verify` pa
 - Each audit checks the tie before it writes anything. `archive verify` and `archive prune` get the anchor from the cluster.
 - A restore gives the new log the last whole segment that it has read as an anchor.
 
-A bucket that lacks the anchor and has no foreign signature passes for a mirror that lags.
-
 **What is open.** The tie covers a bucket, not each object. If the copy's objects are copied over the real ones, and the real anchor survives, the overwritten segments are served.
 A signature in each descriptor was rejected: the log remembers only 256, and a copy may rightly have written a segment from before the fork. A full fix needs a hash tree over all segments, whose root is in the state.
 

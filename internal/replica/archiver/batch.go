@@ -161,9 +161,21 @@ func (j *job) findMark(ctx context.Context, own *checkpoint.Manifest) (uint64, e
 	if mark := j.order.Progress.Mark; mark != 0 {
 		return mark, nil // the audit has checked it
 	}
+	origin, err := j.archive.Origin(ctx)
+	if archive.IsLost(err) {
+		origin, err = j.begin(ctx, own)
+	}
+	if err == nil && origin.Mark != j.note.Mark {
+		j.note = statemachine.ArchiveNote{Mark: origin.Mark}
+	}
+	return origin.Mark, err
+}
+
+// begin judges the log's predecessors, and writes the origin that records the judgement.
+func (j *job) begin(ctx context.Context, own *checkpoint.Manifest) (archive.Origin, error) {
 	existing, err := j.archive.Ranges(ctx, 0, 1) // written under a lost origin, and so announced under another mark
 	if err != nil {
-		return 0, err
+		return archive.Origin{}, err
 	}
 	origin := archive.Origin{Mark: j.freshMark, Cluster: j.config.Cluster, Remembered: j.remembers && len(existing) == 0}
 	chain, err := j.predecessors(ctx, own)
@@ -171,7 +183,7 @@ func (j *job) findMark(ctx context.Context, own *checkpoint.Manifest) (uint64, e
 		chain, err = j.archive.TrimChain(ctx, chain, own, &j.settings.Archive)
 	}
 	if err != nil {
-		return 0, err
+		return archive.Origin{}, err
 	}
 	if len(chain) > 0 {
 		origin.Predecessor, origin.Shared = chain[0].Log.String(), chain[0].Shared
@@ -180,18 +192,14 @@ func (j *job) findMark(ctx context.Context, own *checkpoint.Manifest) (uint64, e
 		}
 		inherits, err := j.archive.Inheritable(ctx, chain)
 		if err != nil {
-			return 0, err
+			return archive.Origin{}, err
 		}
 		if inherits == 0 && j.order.Progress.Serial == 0 {
 			inherits = origin.Shared // the URL came with the history, so the bucket should have had that history
 		}
 		origin.Inherits = &inherits
 	}
-	origin, err = j.archive.Begin(ctx, origin)
-	if origin.Mark != j.note.Mark {
-		j.note = statemachine.ArchiveNote{Mark: origin.Mark}
-	}
-	return origin.Mark, err
+	return j.archive.Begin(ctx, origin)
 }
 
 // predecessors returns the earlier logs, from the nearest on. Before cluster version 6 the settings name only the nearest, which the bucket may never have seen.

@@ -3,12 +3,14 @@ package archiver
 import (
 	"bytes"
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
 	"github.com/ledgerlog/ledgerlog/internal/history"
 	oldreads "github.com/ledgerlog/ledgerlog/internal/history/archived"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
@@ -66,6 +68,44 @@ func TestNoOldReadIsServedFromATestCopysBucket(t *testing.T) {
 		}
 		live.backUp()
 	}
+}
+
+func TestNoOldReadIsServedFromTheBucketOfACopyThatSignedNothing(t *testing.T) {
+	live, other := withTestCopy(t, 5)
+	for _, name := range other.bucket.Names() {
+		if strings.Contains(name, "/signatures/") { // as before cluster version 6
+			other.lose(name)
+		}
+	}
+	live.pay(20)
+	live.backUp()
+	live.expireAll()
+	live.bucket = other.bucket
+	if id, err := live.idAt(3, oldreads.NewCache()); !errors.Is(err, archive.ErrForked) {
+		t.Errorf("the copy gives %v, with %v", id, err)
+	}
+	if err := live.catchUp(); !errors.Is(err, archive.ErrForked) {
+		t.Errorf("archiving says %v", err)
+	}
+}
+
+func TestARepairDoesNotJudgeARestoredLogsPredecessorAgain(t *testing.T) {
+	live := newFixture(t, 1024)
+	live.backUp()
+	live.pay(5)
+	live.pay(20)
+	live.must(live.catchUp())
+	live.elections++
+	live.pay(5)
+	live.must(live.catchUp())
+	restored := live.restoresTo(195)
+	restored.backUp()
+	restored.expireAll()
+	for _, r := range live.inventory().Segments {
+		restored.lose(live.inventory().SegmentName(r))
+	}
+	restored.configure(func(a *statemachine.Archive) { a.Restarts++ })
+	restored.backUp()
 }
 
 func TestOldReadsGoOnAfterATestCopyHasWrittenToTheLogsOwnBucket(t *testing.T) {
