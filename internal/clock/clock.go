@@ -42,6 +42,7 @@ type Reading struct {
 	Monotonic time.Duration // since an origin that differs in each process
 	Wall      int64         // the operating system's time of day, in Unix nanoseconds
 	Holdover  int64         // the replica's holdover clock, in Unix nanoseconds; see [Clock]
+	Reached   int64         // see [Clock.ReachedFor]; only in beacons, from cluster version 6
 }
 
 // Walk walks the fields of r.
@@ -49,6 +50,7 @@ func (r *Reading) Walk(c *wire.Codec) {
 	wire.Number(c, 1, &r.Monotonic)
 	wire.Number(c, 2, &r.Wall)
 	wire.Number(c, 3, &r.Holdover)
+	wire.Number(c, 4, &r.Reached)
 }
 
 // A Clock is one replica's estimate of the cluster time and of the running time. It is not safe for
@@ -82,6 +84,10 @@ type peer struct {
 	// beforeStall is the reading that was the newest when this replica last stalled. The next ones have
 	// waited to be read, so until it expires it may be the better bound.
 	beforeStall sample
+
+	// outdatedBy has the peers whose monotonic clocks have leapt since latest arrived. If f have, this
+	// machine may have been suspended, and latest may be much older than it seems.
+	outdatedBy vsr.SlotSet
 
 	timed     sample        // the newest reading whose delay has a known upper bound
 	roundTrip time.Duration // the upper bound on the delay of timed
@@ -145,6 +151,31 @@ func (c *Clock) keepReadings() {
 // Reading returns the reading to send to peers, as of the last call of Advance.
 func (c *Clock) Reading() Reading { return c.own }
 
+// ReachedFor returns a time that f+1 wall clocks have shown, or zero unless a peer's wall clock is known to be slow.
+// That peer may hear too few clocks to set its holdover clock. No elapsed time is added, so a fast monotonic clock here misleads no peer.
+func (c *Clock) ReachedFor(to vsr.Slot) int64 {
+	if p := &c.peers[to]; !c.fresh(p.timed) || c.mostWall(p) >= c.agreed-int64(MaxLead) {
+		return 0
+	}
+	walls := c.appendWalls(nil, func(p *peer) int64 { return p.latest.Wall })
+	if len(walls) <= c.faults {
+		return 0
+	}
+	return c.reached(walls)
+}
+
+// appendWalls appends the wall clocks of the members whose readings are current.
+func (c *Clock) appendWalls(walls []int64, wallOf func(*peer) int64) []int64 {
+	for slot := range c.members.All {
+		if p := &c.peers[slot]; slot == c.self {
+			walls = append(walls, c.own.Wall)
+		} else if c.fresh(p.latest) && p.outdatedBy.Len() < c.peersNeeded() {
+			walls = append(walls, wallOf(p))
+		}
+	}
+	return walls
+}
+
 // Observe records a reading that has just arrived from a process in another slot.
 func (c *Clock) Observe(slot int, process uint64, r Reading) {
 	p := &c.peers[slot]
@@ -159,11 +190,19 @@ func (c *Clock) Observe(slot int, process uint64, r Reading) {
 		return // a later message has overtaken this one
 	default:
 		c.stopwatch.witness(slot, elapsed)
+		if elapsed-time.Duration(c.since(p.latest)) > MaxLead {
+			for other := range c.members.All {
+				c.peers[other].outdatedBy |= vsr.SetOf(vsr.Slot(slot)) & c.members
+			}
+		}
 		// Expire the timed sample by the peer's clock too, in case this replica's has stopped.
 		p.timed.valid = p.timed.valid && r.Monotonic-p.timed.Monotonic <= c.expiry
 		c.outdated = c.outdated || r.Monotonic/updateInterval != p.latest.Monotonic/updateInterval
 	}
-	p.process, p.latest = process, sample{r, c.own.Monotonic, true}
+	p.process, p.latest, p.outdatedBy = process, sample{r, c.own.Monotonic, true}, 0
+	if r.Reached > c.own.Holdover {
+		c.own.Holdover, c.outdated = r.Reached, true
+	}
 }
 
 // ObserveTimed is [Clock.Observe] for a reading that took at most roundTrip to arrive. Only a
@@ -192,6 +231,9 @@ func (c *Clock) leastWall(p *peer) int64 {
 	return c.wallBy(p.latest)
 }
 
+// mostWall returns an upper bound on the wall clock of a peer whose timed reading is fresh.
+func (c *Clock) mostWall(p *peer) int64 { return c.wallBy(p.timed) + int64(p.roundTrip) }
+
 // update corrects the holdover clock and selects the agreed time.
 func (c *Clock) update() {
 	c.updatedAt = c.own.Monotonic
@@ -212,7 +254,7 @@ func (c *Clock) update() {
 			holdovers = append(holdovers, p.latest.Holdover+c.since(p.latest))
 		}
 		if c.fresh(p.timed) {
-			ceilings = append(ceilings, p.timed.Wall+int64(p.roundTrip)+c.since(p.timed))
+			ceilings = append(ceilings, c.mostWall(p))
 		}
 	}
 	if len(walls) <= c.faults {
@@ -245,14 +287,7 @@ func (c *Clock) Time() int64 { return min(max(c.own.Wall, c.agreed), c.agreed+in
 // That is the earliest time that f+1 wall clocks have not passed, or [Unbounded] if fewer are heard. It is the cluster time
 // unless too few clocks agree. What clocks showed earlier is no bound: they may have been corrected, or this machine suspended.
 func (c *Clock) Latest() int64 {
-	walls := make([]int64, 0, vsr.MaxSlots)
-	for slot := range c.members.All {
-		if p := &c.peers[slot]; slot == c.self {
-			walls = append(walls, c.own.Wall)
-		} else if c.fresh(p.latest) {
-			walls = append(walls, c.leastWall(p))
-		}
-	}
+	walls := c.appendWalls(make([]int64, 0, vsr.MaxSlots), c.leastWall)
 	if len(walls) <= c.faults {
 		return Unbounded
 	}

@@ -3,6 +3,8 @@ package clock
 import (
 	"testing"
 	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 func (c *cluster) wantTimeBounded(t *testing.T, slot int) {
@@ -34,4 +36,35 @@ func TestASuspendedMachineDoesNotUnderestimateTheTime(t *testing.T) {
 	m.up, m.wallRate, m.monotonicRate = true, 1, 1
 	c.run(time.Second)
 	c.wantTimeBounded(t, 2)
+}
+
+func TestReadingsThatWaitedOutASuspensionDoNotBoundTheTime(t *testing.T) {
+	knownbug.Open(t, "core-suspended-primary-posts-an-expired-hold")
+	c := newCluster(5)
+	c.run(time.Second)
+	m, delayed := c.machines[0], map[int]Reading{}
+	for _, slot := range []int{3, 4} {
+		c.machines[slot].up, delayed[slot] = false, c.machines[slot].Reading()
+	}
+	m.up, m.wallRate, m.monotonicRate = false, 0, 0
+	c.run(30 * time.Second)
+	m.up, m.wallRate, m.monotonicRate = true, 1, 1
+	c.run(10 * step)
+	for slot, reading := range delayed {
+		m.Observe(slot, 1, reading)
+	}
+	c.wantTimeBounded(t, 0)
+}
+
+func TestAFastMonotonicClockTellsASlowPeerNoFutureTime(t *testing.T) {
+	c := newCluster(5)
+	c.machines[0].wall -= int64(day)
+	c.machines[1].monotonicRate = 5
+	c.run(time.Second)
+	for range 10 {
+		c.run(step)
+		if lead := time.Duration(c.machines[1].ReachedFor(0)-dawn) - c.now; lead > 0 || lead < -expiry {
+			t.Errorf("the slow peer is told a time that is off by %v", lead)
+		}
+	}
 }

@@ -4,14 +4,37 @@ import (
 	"errors"
 	"math"
 
+	"github.com/ledgerlog/ledgerlog/internal/clock"
 	"github.com/ledgerlog/ledgerlog/internal/gateway"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 )
 
-// submitInTime gives a write to the gateway. If the primary cannot tell whether the write's posts are in time, it looks up
-// their holds, and sends the write once more with its [gateway.PreparedWrite.PostsBy].
+// submitInTime gives a write to the gateway. A write with posts first waits for an empty read, whose messages carry a quorum's
+// clocks. Nothing else tells a machine that it has been suspended, and that all its readings are old.
 func (r *Replica) submitInTime(w gateway.PreparedWrite, done func([]ledger.Receipt, error)) {
-	r.gateway.Submit(r.now, r.Position(), w, func(receipts []ledger.Receipt, err error) {
+	if !w.HasPost {
+		r.gateway.Submit(r.now, r.Position(), w, done)
+		return
+	}
+	r.readBefore(w, Query{}, done, func(Answer) { r.submitPosts(w, done) })
+}
+
+// readBefore makes a read on behalf of a write. It calls next if the write may still be submitted, and otherwise refuses the write.
+func (r *Replica) readBefore(w gateway.PreparedWrite, query Query, done func([]ledger.Receipt, error), next func(Answer)) {
+	query.Tenant, query.Timeout = w.Tenant, w.Timeout
+	r.Read(query, func(answer Answer, err error) {
+		if err != nil || !r.maySubmit(w) {
+			r.refuse(w.Count, ErrNotReady, done)
+			return
+		}
+		next(answer)
+	})
+}
+
+// submitPosts gives a write with posts to the gateway. If the clocks cannot tell whether the posts are in time, it looks up
+// their holds, and tries once more with the write's [gateway.PreparedWrite.PostsBy].
+func (r *Replica) submitPosts(w gateway.PreparedWrite, done func([]ledger.Receipt, error)) {
+	judged := func(receipts []ledger.Receipt, err error) {
 		switch {
 		case !errors.Is(err, ErrTimeInDoubt):
 			done(receipts, err)
@@ -22,59 +45,51 @@ func (r *Replica) submitInTime(w gateway.PreparedWrite, done func([]ledger.Recei
 		default:
 			r.submitWithDeadline(w, done)
 		}
-	})
+	}
+	switch entry, latest := r.timeOfDay(); {
+	case r.state.Version >= gateway.PrimaryJudgesPostsFrom, !gateway.DeadlineInDoubt(w.PostsBy, entry, latest):
+		r.gateway.Submit(r.now, r.Position(), w, judged)
+	case latest == clock.Unbounded:
+		r.refuse(w.Count, ErrNotReady, done) // another replica may hear enough clocks
+	default:
+		judged(nil, ErrTimeInDoubt)
+	}
+}
+
+// timeOfDay returns the time that this replica would give the next entry, and the latest that the time can be, in Unix nanoseconds.
+func (r *Replica) timeOfDay() (entry, latest int64) {
+	return max(r.clock.Time(), r.protocol.HeadTime()), r.clock.Latest()
 }
 
 func (r *Replica) submitWithDeadline(w gateway.PreparedWrite, done func([]ledger.Receipt, error)) {
-	ops := r.expand(w)
-	query := Query{Holds: true, Tenant: w.Tenant, Timeout: w.Timeout}
-	for i := range ops {
-		if ops[i].IsPost() {
-			query.Operations = append(query.Operations, ops[i].Resolve().Hold)
+	query := Query{Holds: true}
+	for _, op := range r.expand(w) {
+		if op.IsPost() {
+			query.Operations = append(query.Operations, op.Resolve().Hold)
 		}
 	}
-	r.Read(query, func(holds Answer, err error) {
-		if err != nil || !r.maySubmit(w) {
-			r.refuse(w.Count, ErrNotReady, done)
-			return
-		}
-		w.PostsBy = earliestDeadline(ops, holds, r.machineState.Applied.Time)
+	r.readBefore(w, query, done, func(holds Answer) {
+		w.PostsBy = earliestDeadline(holds, r.machineState.Applied.Time)
 		if w.PostsBy == 0 {
 			r.refuse(w.Count, ErrTimeInDoubt, done)
 			return
 		}
-		r.submitInTime(w, done)
+		r.submitPosts(w, done)
 	})
 }
 
-// earliestDeadline returns the first deadline after the log's time among the open holds that some operations post, given the
-// hold of each post. It returns zero if a hold is unknown, since another request may yet make that hold, with any deadline.
-func earliestDeadline(ops []ledger.Op, holds Answer, logTime int64) int64 {
-	earliest, made, posts := int64(math.MaxInt64), map[ledger.ID][]int64{}, 0
-	for i := range ops {
-		op := &ops[i]
-		if op.IsHold() {
-			made[op.ID] = append(made[op.ID], op.Transaction().Expires)
+// earliestDeadline returns the first deadline after the log's time among those of some holds that are open. It returns zero
+// if a hold is unknown, even one that the same write makes: another request may make that hold first, with any deadline.
+func earliestDeadline(holds Answer, logTime int64) int64 {
+	earliest := int64(math.MaxInt64)
+	for i, hold := range holds.Operations {
+		if hold == nil {
+			return 0
 		}
-		if !op.IsPost() {
-			continue
+		open := hold.Op.IsHold() && hold.Outcome == ledger.Applied && holds.Endings[i] == nil
+		if open && hold.Op.Transaction().Expires > logTime {
+			earliest = min(earliest, hold.Op.Transaction().Expires)
 		}
-		var deadlines []int64
-		switch hold := holds.Operations[posts]; {
-		case hold == nil:
-			deadlines = made[op.Resolve().Hold]
-			if deadlines == nil {
-				return 0
-			}
-		case hold.Op.IsHold() && hold.Outcome == ledger.Applied && holds.Endings[posts] == nil:
-			deadlines = []int64{hold.Op.Transaction().Expires}
-		}
-		for _, deadline := range deadlines {
-			if deadline > logTime {
-				earliest = min(earliest, deadline)
-			}
-		}
-		posts++
 	}
 	return earliest
 }

@@ -21,7 +21,12 @@ func (m skewed) Wall() time.Time { return m.machine.Wall().Add(m.skews[m.slot]) 
 func newHoldingCluster(t *testing.T, lifetime time.Duration) (c *restartable, skews *[5]time.Duration, post ledger.Op) {
 	c, skews = &restartable{cluster: cluster{t: t, now: time.Second}, release: releaseFor(t)}, new([5]time.Duration)
 	c.env = func(m *machine) Env { return skewed{m, skews} }
-	m := c.found().primary()
+	return c, skews, c.found().primary().openHold(lifetime)
+}
+
+// openHold commits a hold, and returns an operation that posts the hold.
+func (m *machine) openHold(lifetime time.Duration) ledger.Op {
+	t := m.c.t
 	if _, err := m.submitAsAnn(holdsUntil(t, m.Wall().Add(lifetime), 1)...); err != nil {
 		t.Fatal(err)
 	}
@@ -29,7 +34,7 @@ func newHoldingCluster(t *testing.T, lifetime time.Duration) (c *restartable, sk
 	if err != nil {
 		t.Fatal(err)
 	}
-	return c, skews, post
+	return post
 }
 
 func (c *restartable) resumeThreeAfter(outage time.Duration) {

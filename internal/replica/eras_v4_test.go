@@ -22,7 +22,11 @@ func releaseFor(t *testing.T) *statemachine.Release {
 	if inVersion4(t) {
 		return version4()
 	}
-	return statemachine.ThisRelease()
+	release := statemachine.ThisRelease()
+	if strings.HasPrefix(t.Name(), "TestInVersion5") {
+		release.Rules = release.Rules[:5-release.Oldest+1]
+	}
+	return release
 }
 
 func newRestartableOf(t *testing.T, release *statemachine.Release) *restartable {

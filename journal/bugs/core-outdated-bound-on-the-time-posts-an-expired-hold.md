@@ -1,6 +1,6 @@
 # In a bare quorum, an outdated bound on the time lets an expired hold be posted
 
-**Status: fixed.** One limit is below.
+**Status: fixed.** The primary judges from cluster version 6. [Version 5 guards less.](core-version-5-judges-a-post-only-on-arrival.md)
 
 **How it showed.** An independent check of the clocks stopped two replicas of five, and suspended a third for 30 s, clocks included. That replica then posted a hold 17 s late. The same happened after three clocks had booted slow and two were corrected.
 
@@ -20,6 +20,8 @@ The rule also covers a post that is delayed, one that overlaps the making of its
 **Test.** `TestASuspendedMachineDoesNotUnderestimateTheTime`, `TestCorrectedClocksLetNoExpiredHoldBePosted`, and `deadlines_primary_test.go` in `internal/replica`. The scripts for real processes were not run again.
 
 **Cost.** A clock that jumps ahead in a bare quorum now [holds up posts](stall-one-wrong-clock-refuses-a-resolve.md), even if all five agreed earlier. While the clocks disagree, a write with posts takes two more round trips, and the writes batched with it one more.
-Two messages gain a field. A gateway of e27a0155 takes the refusal for overload, and refuses its whole batch. A primary of that build checks nothing.
+Two messages gain a field at version 6.
 
-**Limit.** Found by reading, and not reproduced: a primary that is suspended with both its clocks takes its old readings for fresh ones, until its peers' next messages arrive.
+**Gaps in the first fix.** [A suspended primary](core-suspended-primary-posts-an-expired-hold.md) took its old readings for fresh ones.
+And a write with a new hold and its post was judged by that hold's deadline, although another request could make an overdue hold with the same id just after the look-up. That hold was then posted.
+Such a write is now refused while the clocks disagree, like any post of an unknown hold (`TestAHoldInAPostsWriteDoesNotVouchForARivalWithItsID`).

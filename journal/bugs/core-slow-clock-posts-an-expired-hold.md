@@ -17,7 +17,7 @@ The failure is `NOT_READY` with `time_in_doubt`, and the Go client sends the bat
 | Refuse all writes while the clocks disagree | A broken time service would stop payments. |
 | Refuse at the primary | It sees batches that mix many clients' requests. |
 
-**Limits.** That fix judged a request on arrival. [The primary now judges it](core-outdated-bound-on-the-time-posts-an-expired-hold.md), and carries no bound forward. Receipts are still dated late, and overdue holds keep their money, until the clock is corrected or a fourth member returns.
+**Limits.** That fix judged a request on arrival. From cluster version 6, [the primary judges it](core-outdated-bound-on-the-time-posts-an-expired-hold.md), and carries no bound forward. Receipts are still dated late, and overdue holds keep their money, until the clock is corrected or a fourth member returns.
 
 **Test.** `deadlines_test.go` in `internal/replica`, and `TestAHoldInDoubtSparesTheOtherCallsOfTheBatch` in `client`. The first script waits for a receipt that now does not come. A copy of it that expects the refusal gets `HOLD_EXPIRED` once the clock is corrected.
 

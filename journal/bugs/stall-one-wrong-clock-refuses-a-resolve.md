@@ -3,6 +3,7 @@
 **Status: partly fixed.** A void is no longer refused. Found by [a review of the tests](../checks/second-review-of-the-tests-for-version-6.md).
 
 **How it shows.** Three replicas of five restart, one with a clock that is an hour fast. The post of a hold that has nine minutes left is refused as `NOT_READY`.
+So is a write that makes a hold and posts it, whatever the deadline.
 The guarantees say that no disagreement between clocks stops a commit. Correct the clock, or start a fourth member.
 
 **Cause.** It is the price of [not posting an expired hold beside a slow clock](core-slow-clock-posts-an-expired-hold.md).
