@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/health"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -79,7 +80,34 @@ func TestAReplacedMachineThatWasOnlyCutOffExits(t *testing.T) {
 	}
 }
 
-// The successor is down, and the peers dial the old machine.
+// moveSlot3 logs the address "logged:1" for slot 3, and returns the old machine's disk. If replaced is set, a successor is rebuilt and seated.
+func (c *restartable) moveSlot3(replaced bool) *memfs.FS {
+	c.mayExit = true
+	oldDisk, primary := c.disks[3].Clone(), c.primary()
+	next := primary.replica.machineState.Settings.Successor(1)
+	next.Directory = next.Directory.With(3, statemachine.Location{Site: "d", Peer: "logged:1"})
+	primary.after(0, func() { primary.replica.Configure(next, func(error) {}) })
+	c.pay(1)
+	if replaced {
+		c.start(3, memfs.New())
+	}
+	c.runFor(10 * time.Second)
+	return oldDisk
+}
+
+// returnToSlot3 starts the old machine, whose cluster file gives it an address. The successor is down, and the peers dial the old machine.
+func (c *restartable) returnToSlot3(disk *memfs.FS, address string) (seated bool, _ error) {
+	c.start(3, disk)
+	var file statemachine.Directory
+	for slot, site := range c.primary().replica.config.Sites {
+		file = file.With(vsr.Slot(slot), statemachine.Location{Site: site, Peer: address})
+	}
+	old := c.machines[3].replica
+	old.SetClusterFile(file)
+	c.runFor(10 * time.Second)
+	return c.primary().replica.state.Roster.Has(3, old.state.Incarnation), old.Err()
+}
+
 func TestAnOldDiskGetsItsSlotBackUnlessTheSlotHasMovedToAnother(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
@@ -88,28 +116,32 @@ func TestAnOldDiskGetsItsSlotBackUnlessTheSlotHasMovedToAnother(t *testing.T) {
 		want     error
 	}{{"old:1", true, vsr.ErrMoved}, {"logged:1", true, nil}, {"old:1", false, nil}} {
 		c := newRestartable(t)
-		c.mayExit = true
-		oldDisk, primary := c.disks[3].Clone(), c.primary()
-		next := primary.replica.machineState.Settings.Successor(1)
-		next.Directory = next.Directory.With(3, statemachine.Location{Site: "d", Peer: "logged:1"})
-		primary.after(0, func() { primary.replica.Configure(next, func(error) {}) })
-		c.pay(1)
-		if test.replaced {
-			c.start(3, memfs.New())
+		seated, err := c.returnToSlot3(c.moveSlot3(test.replaced), test.address)
+		if !errors.Is(err, test.want) || seated != (test.want == nil) {
+			t.Errorf("%+v: the old machine has the error %v, and is seated: %v", test, err, seated)
 		}
-		c.runFor(10 * time.Second)
-		c.start(3, oldDisk)
-		var file statemachine.Directory
-		for slot, site := range primary.replica.config.Sites {
-			file = file.With(vsr.Slot(slot), statemachine.Location{Site: site, Peer: test.address})
-		}
-		old := c.machines[3].replica
-		old.SetClusterFile(file)
-		c.runFor(10 * time.Second)
-		seated := primary.replica.state.Roster.Has(3, old.state.Incarnation)
-		if !errors.Is(old.Err(), test.want) || seated != (test.want == nil) {
-			t.Errorf("%+v: the old machine has the error %v, and is seated: %v", test, old.Err(), seated)
-		}
+	}
+}
+
+func TestAReplacedMachineNeverTakesItsSlotBack(t *testing.T) {
+	knownbug.Open(t, "core-replaced-machine-passes-for-its-successor")
+	for name, comeBack := range map[string]func(*restartable) (bool, error){
+		"its disk is blank": func(c *restartable) (bool, error) {
+			c.moveSlot3(true)
+			return c.returnToSlot3(memfs.New(), "old:1")
+		},
+		"its file has the new address": func(c *restartable) (bool, error) {
+			return c.returnToSlot3(c.moveSlot3(true), "logged:1")
+		},
+		"its successor never voted": func(c *restartable) (bool, error) {
+			return c.returnToSlot3(c.moveSlot3(false), "old:1")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if seated, err := comeBack(newRestartable(t)); seated {
+				t.Errorf("the old machine is seated, with the error %v", err)
+			}
+		})
 	}
 }
 
