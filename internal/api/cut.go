@@ -47,7 +47,7 @@ func (q *cutQuery) offset() (_ uint64, ok bool) {
 
 // readCut returns a page of a cut. A cut never changes, so a later page needs a linearizable read only to
 // show that the cut is missing.
-func (s *Server) readCut(ctx context.Context, memory *reservation, q cutQuery) (*ledger.CutPage, error) {
+func (s *Server) readCut(ctx context.Context, memory *reservation, q *cutQuery) (*ledger.CutPage, error) {
 	ctx, end, err := s.beginPage(ctx, memory, q.seen)
 	if err != nil {
 		return nil, err
@@ -77,7 +77,7 @@ func (s *Server) readCut(ctx context.Context, memory *reservation, q cutQuery) (
 
 // narrowToAccount replaces the contents of a cut's page by the query's account. The cut is already known
 // to exist, so an account that a linearizable read does not find is not in the cut.
-func (s *Server) narrowToAccount(ctx context.Context, t *tenant, q cutQuery, page *ledger.CutPage) error {
+func (s *Server) narrowToAccount(ctx context.Context, t *tenant, q *cutQuery, page *ledger.CutPage) error {
 	page.OpenHolds, page.Accounts, page.Next = nil, nil, 0
 	answer, err := s.awaitRead(ctx, replica.Query{Accounts: []ledger.ID{q.account}, Tenant: t.id})
 	if err != nil || answer.Accounts[0] == nil {
@@ -98,16 +98,17 @@ func (s *Server) narrowToAccount(ctx context.Context, t *tenant, q cutQuery, pag
 }
 
 // awaitCut reads a page, and waits for up to readWait if the cut is still being stored.
-func (s *Server) awaitCut(ctx context.Context, t *tenant, q cutQuery) (*ledger.CutPage, error) {
+func (s *Server) awaitCut(ctx context.Context, t *tenant, q *cutQuery) (*ledger.CutPage, error) {
 	offset, ok := q.offset()
 	if !ok {
 		return nil, errWrongToken
 	}
+	format := q.format
 	if q.account != (ledger.ID{}) {
-		q.format.maxBytes = 1 // only the header is wanted
+		format.maxBytes = 1 // only the header is wanted
 	}
 	for began := time.Now(); ; time.Sleep(cutPoll) {
-		page, err := inTurn(ctx, s.pages, t, q.format, func() (*ledger.CutPage, int, error) {
+		page, err := inTurn(ctx, s.pages, t, format, func() (*ledger.CutPage, int, error) {
 			page, err := s.backend.ReadCut(q.id, offset, q.format.maxBytes)
 			return &page, len(page.Accounts)/accountsPerRecord + messagesIn(page.OpenHolds), err
 		})

@@ -103,7 +103,7 @@ func (s *Server) beginPage(ctx context.Context, memory *reservation, seen *pb.Se
 // readPage returns a page of the log. Unless the query only follows the log, the read is linearizable.
 // At the end of the log readPage waits for up to pageWait, and then returns no records and no error. Without
 // a filter, it never returns an empty page for any other reason.
-func (s *Server) readPage(ctx context.Context, memory *reservation, q pageQuery) (logPage, error) {
+func (s *Server) readPage(ctx context.Context, memory *reservation, q *pageQuery) (logPage, error) {
 	ctx, done, err := s.beginPage(ctx, memory, q.seen)
 	if err != nil {
 		return logPage{}, err
@@ -121,11 +121,11 @@ func (s *Server) readPage(ctx context.Context, memory *reservation, q pageQuery)
 			return logPage{next: next, atEnd: !q.follow, idle: true}, err
 		}
 		page, err := inTurn(ctx, s.pages, memory.tenant, q.format, func() (logPage, int, error) {
-			page, err := fillPage(&q, next, last, s.scan)
+			page, err := fillPage(q, next, last, s.scan)
 			return page, messagesIn(page.records), err
 		})
 		if q.from != 0 && s.mayBeArchived(err) {
-			page, err = s.readArchivedPage(ctx, memory.tenant, &q, next)
+			page, err = s.readArchivedPage(ctx, memory.tenant, q, next)
 		}
 		switch expired, ok := errors.AsType[*storage.ExpiredError](err); {
 		case ok && q.from == 0 && expired.Oldest > next:

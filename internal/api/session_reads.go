@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"encoding/binary"
+	"reflect"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
@@ -12,7 +13,7 @@ import (
 )
 
 // This file has the batch stream's verbs that read. Each takes the beginning of its reply, and either
-// returns a failure or posts that reply later. The request is valid only during the call.
+// returns a failure or posts that reply later.
 
 const idBytes = len(ledger.ID{})
 
@@ -27,14 +28,25 @@ func (s *session) read(r reply, request *pb.StreamRequest, timeout time.Duration
 		return f
 	}
 	r.ids = ids
-	query, each := replica.Query{Accounts: r.ids}, accountCost
-	if r.verb != pb.Verb_VERB_BALANCES {
-		query, each = replica.Query{Operations: r.ids, Holds: r.verb == pb.Verb_VERB_HOLDS, Since: lookupSince(request.After)}, recordCost
+	each, after := recordCost, request.After
+	if r.verb == pb.Verb_VERB_BALANCES {
+		each, after = accountCost, nil
 	}
-	query.Tenant, query.Timeout = s.memory.tenant.id, timeout
 	r.cost += len(ids) * each
 	if s.charge(r.cost) {
-		s.startRead(r, request.GetSeen(), query)
+		done := s.replyToRead(r, timeout)
+		s.afterSeen(request.GetSeen(), after, timeout, len(payload), func(left time.Duration, err error) {
+			if err != nil {
+				done(replica.Answer{}, err)
+				return
+			}
+			query := replica.Query{Accounts: ids}
+			if verb := request.GetVerb(); verb != pb.Verb_VERB_BALANCES {
+				query = replica.Query{Operations: ids, Holds: verb == pb.Verb_VERB_HOLDS, Since: lookupSince(request.After)}
+			}
+			query.Tenant, query.Timeout = s.memory.tenant.id, left
+			s.server.backend.Read(query, done)
+		})
 	}
 	return nil
 }
@@ -51,9 +63,10 @@ func unpackIDs(payload []byte, most int) ([]ledger.ID, *pb.Failure) {
 	return ids, nil
 }
 
-func (s *session) startRead(begun reply, seen *pb.Seen, query replica.Query) {
-	arrivedAt, timeout := time.Now(), query.Timeout
-	s.server.read(s.memory.tenant, seen, query, func(answer replica.Answer, err error) {
+// replyToRead returns the callback that posts a read's result.
+func (s *session) replyToRead(begun reply, timeout time.Duration) func(replica.Answer, error) {
+	arrivedAt := time.Now()
+	return func(answer replica.Answer, err error) {
 		begun.answer, begun.err = &answer, err
 		// The request was charged for transfers, and a transaction may be ten times as large.
 		excess := bytesOfRecords(answer.Operations) + bytesOfRecords(answer.Endings) - begun.cost
@@ -67,7 +80,7 @@ func (s *session) startRead(begun reply, seen *pb.Seen, query replica.Query) {
 				s.post(begun)
 			}
 		}()
-	})
+	}
 }
 
 func bytesOfRecords(records []*ledger.Record) (bytes int) {
@@ -79,36 +92,28 @@ func bytesOfRecords(records []*ledger.Record) (bytes int) {
 	return bytes
 }
 
-func (s *session) readLog(r reply, request *pb.StreamRequest, timeout time.Duration) *pb.Failure {
-	from, n := binary.Uvarint(request.GetPayload())
-	if n <= 0 || n != len(request.GetPayload()) {
-		return failf(pb.Reason_REASON_INVALID, "reading the log takes one position, as a varint")
-	}
-	query := pageQuery{from: ledger.Position(from), format: packedPages, follow: request.GetFollow(), seen: request.GetSeen(), understands: r.understands, timeout: timeout}
-	if f := unpackFilter(&query.account, request.GetAccount()); f != nil {
-		return f
-	}
-	s.sendPage(r, func(r *reply) int {
+func (s *session) readLog(r reply) *pb.Failure {
+	return sendPage(s, r, unpackPageQuery, func(r *reply, query *pageQuery) int {
 		r.logPage, r.err = s.server.readPage(s.server.closed, s.memory, query)
 		r.pageDigest = r.digest
 		return costOfPage(r.records)
 	})
-	return nil
 }
 
-func (s *session) readCut(r reply, request *pb.StreamRequest) *pb.Failure {
-	payload := request.GetPayload()
-	if len(payload) < idBytes {
-		return failf(pb.Reason_REASON_INVALID, "reading a cut takes its id, and then the page")
+func unpackPageQuery(request *pb.StreamRequest) (*pageQuery, *pb.Failure) {
+	from, n := binary.Uvarint(request.GetPayload())
+	if n <= 0 || n != len(request.GetPayload()) {
+		return nil, failf(pb.Reason_REASON_INVALID, "reading the log takes one position, as a varint")
 	}
-	query := cutQuery{id: ledger.ID(payload), token: bytes.Clone(payload[idBytes:]), format: packedPages, seen: request.GetSeen()}
-	if f := unpackFilter(&query.account, request.GetAccount()); f != nil {
-		return f
+	query := &pageQuery{
+		from: ledger.Position(from), format: packedPages, follow: request.GetFollow(), seen: request.GetSeen(),
+		understands: request.GetUnderstands(), timeout: timeoutOfRequest(request),
 	}
-	if _, ok := query.offset(); !ok {
-		return errWrongToken.Failure
-	}
-	s.sendPage(r, func(r *reply) int {
+	return query, unpackFilter(&query.account, request.GetAccount())
+}
+
+func (s *session) readCut(r reply) *pb.Failure {
+	return sendPage(s, r, unpackCutQuery, func(r *reply, query *cutQuery) int {
 		r.cut, r.err = s.server.readCut(s.server.closed, s.memory, query)
 		if r.err == nil {
 			r.records = r.cut.OpenHolds
@@ -116,31 +121,57 @@ func (s *session) readCut(r reply, request *pb.StreamRequest) *pb.Failure {
 		}
 		return costOfCut(r.cut)
 	})
-	return nil
+}
+
+func unpackCutQuery(request *pb.StreamRequest) (*cutQuery, *pb.Failure) {
+	payload := request.GetPayload()
+	if len(payload) < idBytes {
+		return nil, failf(pb.Reason_REASON_INVALID, "reading a cut takes its id, and then the page")
+	}
+	query := &cutQuery{id: ledger.ID(payload), token: payload[idBytes:], format: packedPages, seen: request.GetSeen()}
+	if f := unpackFilter(&query.account, request.GetAccount()); f != nil {
+		return nil, f
+	}
+	if _, ok := query.offset(); !ok {
+		return nil, errWrongToken.Failure
+	}
+	return query, nil
 }
 
 // unpackFilter is [parseFilter] for the batch stream.
 func unpackFilter(account *ledger.ID, packed []byte) *pb.Failure {
 	copy(account[:], packed)
 	if len(packed) > 0 && (len(packed) != idBytes || *account == ledger.ID{}) {
-		return failf(pb.Reason_REASON_INVALID, "the account must be an id of %d bytes, not all zeros", idBytes)
+		return invalidFilter()
 	}
 	return nil
 }
 
-// sendPage runs fill on a goroutine of its own, and posts the reply. fill returns the page's cost.
+func invalidFilter() *pb.Failure {
+	return failf(pb.Reason_REASON_INVALID, "the account must be an id of %d bytes, not all zeros", idBytes)
+}
+
+// sendPage parses the request, runs fill on a goroutine of its own, and posts the reply. fill returns the page's cost.
+// A query may wait for seconds, so afterwards it must still equal what the request gives.
 //
 // The page takes its place in the window now, but is charged to the quota only once it has
 // been read. Most readers wait at the end of the log, and hold no memory meanwhile.
-func (s *session) sendPage(r reply, fill func(*reply) int) {
-	if s.awaitWindow(pageCost) {
+func sendPage[Query any](s *session, r reply, parse func(*pb.StreamRequest) (Query, *pb.Failure), fill func(*reply, Query) int) *pb.Failure {
+	query, f := parse(r.request)
+	if f == nil && s.awaitWindow(pageCost) {
 		go func() {
-			if used := min(requestCost+fill(&r), pageCost); s.take(used) {
+			used := min(requestCost+len(r.request.GetPayload())+fill(&r, query), pageCost)
+			r.pageSum = r.sumOfPage()
+			if again, _ := parse(r.request); !reflect.DeepEqual(query, again) {
+				r.err = errCorruptResult
+			}
+			if s.take(used) {
 				r.cost, r.unused = pageCost, pageCost-used
 				s.post(r)
 			}
 		}()
 	}
+	return f
 }
 
 // describePage sets the fields of a response that go with a page of the log or of a cut. For any other reply it clears them.

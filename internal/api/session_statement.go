@@ -15,14 +15,18 @@ import (
 
 // These verbs of the batch stream work as those in session_reads.go do. They pack their own results.
 
-func (s *session) readStatement(r reply, request *pb.StreamRequest) *pb.Failure {
-	query, seen := new(pb.StatementRequest), request.GetSeen()
-	if proto.Unmarshal(request.GetPayload(), query) != nil || query.GetLogId() != "" {
-		return failf(pb.Reason_REASON_INVALID, "reading a statement takes a StatementRequest without a log_id, which belongs in the StreamRequest")
+func unpackStatementQuery(request *pb.StreamRequest) (*statementQuery, *pb.Failure) {
+	message := new(pb.StatementRequest)
+	if proto.Unmarshal(request.GetPayload(), message) != nil || message.GetLogId() != "" {
+		return nil, failf(pb.Reason_REASON_INVALID, "reading a statement takes a StatementRequest without a log_id, which belongs in the StreamRequest")
 	}
-	s.sendPage(r, func(r *reply) int {
+	return parseStatement(message)
+}
+
+func (s *session) readStatement(r reply) *pb.Failure {
+	return sendPage(s, r, unpackStatementQuery, func(r *reply, query *statementQuery) int {
 		var page statementPage
-		page, r.err = s.server.readStatement(s.server.closed, s.memory, seen, query)
+		page, r.err = s.server.readStatement(s.server.closed, s.memory, r.request.GetSeen(), query)
 		if r.err != nil {
 			return 0
 		}
@@ -36,17 +40,20 @@ func (s *session) readStatement(r reply, request *pb.StreamRequest) *pb.Failure 
 		r.packed = list.Bytes
 		return cap(r.packed)
 	})
-	return nil
 }
 
-func (s *session) readPastBalance(r reply, request *pb.StreamRequest) *pb.Failure {
-	query, seen := new(pb.GetBalanceRequest), request.GetSeen()
-	if proto.Unmarshal(request.GetPayload(), query) != nil {
-		return failf(pb.Reason_REASON_INVALID, "reading a past balance takes a GetBalanceRequest")
+func unpackPastBalanceQuery(request *pb.StreamRequest) (*statementQuery, *pb.Failure) {
+	message := new(pb.GetBalanceRequest)
+	if proto.Unmarshal(request.GetPayload(), message) != nil {
+		return nil, failf(pb.Reason_REASON_INVALID, "reading a past balance takes a GetBalanceRequest")
 	}
-	s.sendPage(r, func(r *reply) int {
+	return parsePastBalance(message)
+}
+
+func (s *session) readPastBalance(r reply) *pb.Failure {
+	return sendPage(s, r, unpackPastBalanceQuery, func(r *reply, query *statementQuery) int {
 		var response *pb.GetBalanceResponse
-		response, r.err = s.server.readPastBalance(s.server.closed, s.memory, seen, query)
+		response, r.err = s.server.readPastBalance(s.server.closed, s.memory, r.request.GetSeen(), query)
 		if r.err == nil {
 			var list streamcodec.Packer
 			r.err = list.Message(response)
@@ -54,32 +61,30 @@ func (s *session) readPastBalance(r reply, request *pb.StreamRequest) *pb.Failur
 		}
 		return cap(r.packed)
 	})
-	return nil
 }
 
-func (s *session) lookUpInArchive(r reply, request *pb.StreamRequest, timeout time.Duration) *pb.Failure {
-	ids, f := unpackIDs(request.GetPayload(), streamcodec.MaxIDs)
-	if f != nil {
-		return f
+func (s *session) lookUpInArchive(r reply, timeout time.Duration) *pb.Failure {
+	parse := func(request *pb.StreamRequest) ([]ledger.ID, *pb.Failure) {
+		return unpackIDs(request.GetPayload(), streamcodec.MaxIDs)
 	}
-	seen, t := request.GetSeen(), s.memory.tenant
-	find := func(ctx context.Context, r *reply) ([]*ledger.Record, error) {
-		ctx, end, err := s.server.beginPage(ctx, s.memory, seen)
+	t := s.memory.tenant
+	find := func(ctx context.Context, r *reply, ids []ledger.ID) ([]*ledger.Record, error) {
+		ctx, end, err := s.server.beginPage(ctx, s.memory, r.request.GetSeen())
 		if err != nil {
 			return nil, err
 		}
 		defer end()
 		answer, err := s.server.awaitRead(ctx, replica.Query{Operations: ids, Tenant: t.id})
-		if err != nil || !answer.Intact() {
-			return nil, cmp.Or(err, errCorruptResult)
+		if err != nil {
+			return nil, err
 		}
 		r.packedAt = answer.OperationsAt
 		return s.server.completeLookup(ctx, t, streamcodec.PaymentsVersion, answer.Operations)
 	}
-	s.sendPage(r, func(r *reply) int {
+	return sendPage(s, r, parse, func(r *reply, ids []ledger.ID) int {
 		ctx, cancel := context.WithTimeout(s.server.closed, cmp.Or(timeout, archiveLookupTime))
 		defer cancel()
-		records, err := find(ctx, r)
+		records, err := find(ctx, r, ids)
 		list := streamcodec.Packer{Understands: streamcodec.PaymentsVersion}
 		for _, record := range records {
 			list.Record(record)
@@ -87,5 +92,4 @@ func (s *session) lookUpInArchive(r reply, request *pb.StreamRequest, timeout ti
 		r.packed, r.err = list.Bytes, err
 		return cap(r.packed)
 	})
-	return nil
 }

@@ -26,6 +26,39 @@ const (
 
 var errWrongStatementToken = errors.New("page is not a next_page of this account's statement in this log: leave it out to start again")
 
+// A statementQuery asks for a page of a statement, or for the balance at through.
+type statementQuery struct {
+	account       ledger.ID
+	from, through history.Point
+	lines         uint32 // the most in the page
+	token         []byte // empty for the first page
+}
+
+func parseStatement(r *pb.StatementRequest) (*statementQuery, *pb.Failure) {
+	from, fromErr := parsePoint("start", r.GetStart(), 0)
+	through, throughErr := parsePoint("end", r.GetEnd(), endOfDay)
+	q := &statementQuery{from: from, through: through, lines: cmp.Or(r.GetLimit(), defaultStatementLines), token: r.GetPage()}
+	if err := errors.Join(parseID(&q.account, "account", r.GetAccount()), fromErr, throughErr); err != nil {
+		return nil, failf(pb.Reason_REASON_INVALID, "%v", err)
+	}
+	return q, nil
+}
+
+func parsePastBalance(r *pb.GetBalanceRequest) (*statementQuery, *pb.Failure) {
+	switch {
+	case r.GetAt() == nil:
+		return nil, failf(pb.Reason_REASON_INVALID, `"account" needs "at": for the present balance, give the account as "id"`)
+	case r.GetId() != "":
+		return nil, failf(pb.Reason_REASON_INVALID, `with "at", give the account as "account" and not as "id": an older server would ignore "at", and answer with the present balance`)
+	}
+	at, err := parsePoint("at", r.GetAt(), endOfDay)
+	q := &statementQuery{through: at}
+	if err := errors.Join(parseID(&q.account, "account", r.GetAccount()), err); err != nil {
+		return nil, failf(pb.Reason_REASON_INVALID, "%v", err)
+	}
+	return q, nil
+}
+
 // A statementPage is a response whose lines have not been converted yet.
 type statementPage struct {
 	*pb.StatementResponse
@@ -36,8 +69,12 @@ func (s ledgerService) Statement(ctx context.Context, r *connect.Request[pb.Stat
 	if _, err := s.checkLog(r.Msg.GetLogId()); err != nil {
 		return nil, err
 	}
+	query, f := parseStatement(r.Msg)
+	if f != nil {
+		return nil, rpcError(f)
+	}
 	memory := callerOf(ctx).memory
-	page, err := s.readStatement(ctx, memory, nil, r.Msg)
+	page, err := s.readStatement(ctx, memory, nil, query)
 	if err != nil {
 		return nil, rpcError(readFailure(err))
 	}
@@ -58,30 +95,24 @@ func costOfLines(lines []history.Line) (cost int) {
 }
 
 // readStatement returns a page of a statement. Every page begins with a linearizable read, so that this replica has all of its records.
-func (s *Server) readStatement(ctx context.Context, memory *reservation, seen *pb.Seen, r *pb.StatementRequest) (statementPage, error) {
-	var account ledger.ID
-	from, fromErr := parsePoint("start", r.GetStart(), 0)
-	through, throughErr := parsePoint("end", r.GetEnd(), endOfDay)
-	if err := errors.Join(parseID(&account, "account", r.GetAccount()), fromErr, throughErr); err != nil {
-		return statementPage{}, invalidRead(err)
-	}
+func (s *Server) readStatement(ctx context.Context, memory *reservation, seen *pb.Seen, q *statementQuery) (statementPage, error) {
 	ctx, end, err := s.beginPage(ctx, memory, seen)
 	if err != nil {
 		return statementPage{}, err
 	}
 	defer end()
-	anchor, err := s.readAnchor(ctx, memory.tenant, account)
+	anchor, err := s.readAnchor(ctx, memory.tenant, q.account)
 	if err != nil {
 		return statementPage{}, err
 	}
 	if anchor.Account == nil {
-		return statementPage{}, failureError{failf(pb.Reason_REASON_NOT_FOUND, "there is no account %s", streamcodec.FormatID(account))}
+		return statementPage{}, failureError{failf(pb.Reason_REASON_NOT_FOUND, "there is no account %s", streamcodec.FormatID(q.account))}
 	}
 	log := s.backend.LogID()
-	limits := history.PageLimits{Lines: int(min(cmp.Or(r.GetLimit(), defaultStatementLines), statementPageBytes)), Bytes: statementPageBytes}
-	statement := history.NewStatement(anchor, from, through, limits)
-	if len(r.GetPage()) > 0 {
-		cursor, ok := history.ParseToken(r.GetPage(), log, account)
+	limits := history.PageLimits{Lines: int(min(q.lines, statementPageBytes)), Bytes: statementPageBytes}
+	statement := history.NewStatement(anchor, q.from, q.through, limits)
+	if len(q.token) > 0 {
+		cursor, ok := history.ParseToken(q.token, log, q.account)
 		if !ok {
 			return statementPage{}, invalidRead(errWrongStatementToken)
 		}
@@ -102,34 +133,23 @@ func (s *Server) readStatement(ctx context.Context, memory *reservation, seen *p
 		ClosingBalance: statement.Closing.Balance, ClosingHeld: statement.Closing.Held, LogId: log.String(),
 	}
 	if !statement.Finished() {
-		response.NextPage = statement.Token(log, account)
+		response.NextPage = statement.Token(log, q.account)
 	}
 	return statementPage{response, statement.Lines}, nil
 }
 
 // readPastBalance answers a GetBalance that asks about the past.
-func (s *Server) readPastBalance(ctx context.Context, memory *reservation, seen *pb.Seen, r *pb.GetBalanceRequest) (*pb.GetBalanceResponse, error) {
-	var account ledger.ID
-	switch {
-	case r.GetAt() == nil:
-		return nil, invalidRead(errors.New(`"account" needs "at": for the present balance, give the account as "id"`))
-	case r.GetId() != "":
-		return nil, invalidRead(errors.New(`with "at", give the account as "account" and not as "id": an older server would ignore "at", and answer with the present balance`))
-	}
-	at, err := parsePoint("at", r.GetAt(), endOfDay)
-	if err := errors.Join(parseID(&account, "account", r.GetAccount()), err); err != nil {
-		return nil, invalidRead(err)
-	}
+func (s *Server) readPastBalance(ctx context.Context, memory *reservation, seen *pb.Seen, q *statementQuery) (*pb.GetBalanceResponse, error) {
 	ctx, end, err := s.beginPage(ctx, memory, seen)
 	if err != nil {
 		return nil, err
 	}
 	defer end()
-	anchor, err := s.readAnchor(ctx, memory.tenant, account)
+	anchor, err := s.readAnchor(ctx, memory.tenant, q.account)
 	if err != nil {
 		return nil, err
 	}
-	statement := history.NewPastBalance(anchor, at)
+	statement := history.NewPastBalance(anchor, q.through)
 	err = s.inSteps(ctx, memory.tenant, func(v *history.View) (bool, int, error) {
 		done, err := statement.Step(v)
 		return done, 0, err
@@ -150,9 +170,6 @@ func (s *Server) readAnchor(ctx context.Context, t *tenant, account ledger.ID) (
 	answer, err := s.awaitRead(ctx, replica.Query{Accounts: []ledger.ID{account}, Tenant: t.id})
 	if err != nil {
 		return history.Anchor{}, err
-	}
-	if !answer.Intact() {
-		return history.Anchor{}, errCorruptResult
 	}
 	return history.Anchor{Account: answer.Accounts[0], At: answer.AccountsAt}, nil
 }

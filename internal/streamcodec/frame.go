@@ -1,6 +1,7 @@
 // Package streamcodec encodes the batch stream, the API's fast path. The Go client and the replica
 // both use it. It holds the stream's limits and framing (frame.go), the packed lists in its
-// responses (packed.go), the text form of an id (id.go), and a pool of buffers (buffer.go).
+// responses (packed.go), the checksums of its messages (checksum.go), the text form of an id (id.go),
+// and a pool of buffers (buffer.go).
 //
 // The formats are specified in proto/ledgerlog/v1/stream.proto: start reading there.
 package streamcodec

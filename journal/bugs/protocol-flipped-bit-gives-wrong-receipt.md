@@ -251,6 +251,30 @@ A gRPC or JSON call got its first checksum only after it had arrived whole, wait
 
 In gRPC batches of 500, client and replica together used 4.7, 3.7 and 4.3 µs a transfer before, and 5.1, 5.9 and 5.3 µs after both changes.
 
+## The other fields of the batch stream
+
+The stream's checksums covered only payloads. An independent check found that by reading, and tests then showed what one flipped bit did to the Go client.
+In `after`, it let a forgotten id pay twice. In the id of a statement or a cut, it denied that the account or the cut existed. In a response, it gave a wrong position.
+
+**The fix** is one rule (`internal/api/transit.go`). Each message has a `fields_checksum` of all its other fields, among them the payload's checksum.
+A replica verifies a request when it arrives, and again after its last use.
+
+| A bit flips in | What finds it | Then |
+|---|---|---|
+| A request, before it is decoded | The check on arrival | The stream ends. A refusal would be unsafe, since a flipped tag may name another write. |
+| A write that waits for the window, or for the replica to catch up | `after` and the horizon are read after those waits, and the request is then verified. | It is refused. |
+| A read, until its response is encoded | The second check of the request | It is refused. |
+| The parsed query for a statement, a past balance, a cut, a page of the log or the archive | The request is parsed again after the read, and the two are compared. | It is refused. |
+| A page that waits to be sent: its packed lines, next position or cut's header | A hash from when it was made | It is refused. |
+| An encoded response, including a failure | The client's check | The client drops the connection, and retries. |
+
+The field is optional, so either end may be of e27a0155, which ignores it. A replica gives a checksum to a request that has none. Once a stream has carried one, every message must have one,
+because a flipped length can hide the checksum together with other fields. A checksum of the frame's bytes would have ended at the decoder, before the waits.
+
+**The tests** are `transit_fields_test.go` in `internal/api`, and `TestTheChecksumsCoverEveryField` in `internal/streamcodec`, which fills every field by reflection and flips every bit. Seven mutants undo parts of the fix.
+
+**The cost** is five bytes a message, and five small CRCs and a few allocations for each batch. It was not timed.
+
 ## What remains
 
 A checksum protects bytes only from the moment at which it is computed until the moment at which it is verified. What is left lies outside those moments.
@@ -259,10 +283,14 @@ A checksum protects bytes only from the moment at which it is computed until the
 - **A stock gRPC or JSON call before its first checksum, and its response.** Such a call brings no checksum but that of TLS, which ends inside the TLS library. Its bytes are bare in the buffers of TLS and HTTP, and in the RPC library's copy.
   Checksums in those buffers would shorten that time, but the first is always computed from bytes that may already have flipped, and those are then just what a client sends that means the other id.
   So an id that flips there can still pay twice, or be called absent (`TestAnIDThatFlipsBeforeItsFirstChecksumIsAnotherPayment`, and the marked `TestAnIDThatFlipsInANetworkBufferPaysNothing`). Only the caller can close this gap. The Go client and the command line send and verify checksums, and any gRPC client can, on the batch stream.
-- **Requests that are decoded only once:** those for statements, past balances, cuts and pages of the log, from any client, and the field `after` on the batch stream. A stock call's `after` is decoded twice (`TestACallIsRefusedIfItsAfterFlipsAsItIsDecoded`). An independent check found this by reading. A flip there answers another question than was asked, or changes when a write counts as stale.
+- **A stock call for a statement, a past balance, a cut or a page of the log,** which is decoded only once, as is a stock look-up's `after`. A second decoding would shorten the gap above, and not close it.
+- **The copies from which a replica computes:** `after` in the gateway's queue, in a forwarded batch and in a waiting look-up; the range and lines of a statement that is being made; a page's cursor; an answer's position.
+  A flip there answers another question than was asked, or changes when a write counts as stale. So a retry whose id has been forgotten can pay twice.
+  Checksums in the gateway and the readers would shorten that time, and have not been built. None can end it: the last check precedes the comparison that uses the value, and the comparison's result is one more bit.
+  Only a second replica could close the gap, by repeating each read of history, and by judging `after` from the log's entry.
 - **A few words of bookkeeping for each call,** such as the flag by which a gateway remembers that an attempt is in doubt. They describe one process's own past, so no peer can compute them again, and a check of them would end in one more such flag.
   At worst a write that has committed is reported as refused. A retry with the same id still pays once, and a look-up still finds the payment.
 - **The microseconds between the check of an account or a block and the digest of its copy.** A flip there can give one wrong balance, or one wrong field of a record. It cannot make a look-up call a payment absent or declined.
 - **Earlier cluster versions.** A peer on an earlier build computes its own state hash, and searches for nobody. While it may be the only other member that works, asking more of it would stop all answers.
-  So the last three sections need version 5, and the hash tree's comparison needs version 3. Once no such build runs, `upgrade finalize` closes both.
+  So the sections from "A peer confirms absence" to "A request or an answer in passing" need version 5, and the hash tree's comparison needs version 3. Once no such build runs, `upgrade finalize` closes both.
   `TestAStrayTransferGivesNoWrongBalanceAtTheFirstClusterVersion` shows the limit, and is expected to fail.

@@ -4,7 +4,17 @@ func init() {
 	request := func(name string, change patch) mutant {
 		return mutant{name: name, tests: []string{"./internal/replica", "-run=FlippedBitIn"}, patches: []patch{change}}
 	}
+	stream := func(name string, change patch) mutant {
+		return mutant{name: name, tests: []string{"./internal/api", "-run=TestFlipped"}, patches: []patch{change}}
+	}
 	mutants = append(mutants,
+		stream("corrupt-fields-are-accepted", patch{"api/session.go", `ok && !s.acceptFields(request)`, `ok && !s.acceptFields(request) && false`}),
+		stream("corrupt-fields-reach-the-client", patch{"../client/internal/balancer/connection.go", `return ErrCorruptResponse`, `return nil`}),
+		stream("waiting-write-is-trusted", patch{"api/session_writes.go", `!fieldsIntact(request)`, `false`}),
+		stream("waiting-read-is-trusted", patch{"api/session.go", `!requestIntact(r.request)`, `false`}),
+		stream("waiting-query-is-trusted", patch{"api/session_reads.go", `DeepEqual(query, again)`, `DeepEqual(again, again)`}),
+		stream("waiting-page-is-trusted", patch{"api/session_reads.go", `r.pageSum = r.sumOfPage()`, ``}),
+		stream("id-of-a-page-is-trusted", patch{"api/seen.go", `sumOfIDs() != asked`, `sumOfIDs() != asked && false`}),
 		request("corrupt-write-is-shortened", patch{"statemachine/gateway.go", `shortSum ^ syndrome`, `shortSum ^ syndrome&0`}),
 		request("corrupt-write-leaves-the-precheck", patch{"gateway/precheck.go", `rest.checksum ^= q.checksum.Syndrome(q.ops)`, ``}),
 		request("corrupt-write-joins-a-batch", patch{"gateway/forward.go", ` ^ req.checksum.Syndrome(req.ops)`, ``}),

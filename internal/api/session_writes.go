@@ -1,0 +1,61 @@
+package api
+
+import (
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+)
+
+// This file has the batch stream's verbs that write.
+
+// submit validates a batch and commits it. The client's bytes are passed on without conversion,
+// because they are already in the ledger's long encoding. The replica shortens them for the log.
+func (s *session) submit(request *pb.StreamRequest, timeout time.Duration) *pb.Failure {
+	w := replica.Write{Ops: request.GetPayload(), Checksum: ledger.Checksum(request.GetChecksum()), Writer: s.writer, Tenant: s.memory.tenant.id}
+	count, f := s.server.checkOps(&w)
+	if f != nil {
+		return f
+	}
+	if count == 0 || count > streamcodec.MaxOps {
+		return failf(pb.Reason_REASON_INVALID, "a batch takes 1 to %d operations, not %d", streamcodec.MaxOps, count)
+	}
+	w.Count = count
+	if !s.charge(requestCost + len(w.Ops)) {
+		return nil
+	}
+	arrivedAt := time.Now()
+	s.afterSeen(request.GetSeen(), request.After, timeout, len(w.Ops), func(left time.Duration, err error) {
+		w.Horizon, w.Since, w.Timeout = s.horizonFor(request), lookupSince(request.After), left
+		done := s.replyToWrite(request, &w, arrivedAt, timeout)
+		if !fieldsIntact(request) { // the primary verifies the payload
+			err = errCorruptRequest
+		}
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		s.server.backend.Submit(w, done)
+	})
+	return nil
+}
+
+// probe commits an empty write, by which a client tests that this replica can commit.
+func (s *session) probe(request *pb.StreamRequest) {
+	if s.charge(requestCost) {
+		w := replica.Write{Tenant: s.memory.tenant.id}
+		s.server.backend.Submit(w, s.replyToWrite(request, &w, time.Now(), 0))
+	}
+}
+
+// replyToWrite returns the callback that posts a write's result. The callback keeps neither the request nor the write.
+func (s *session) replyToWrite(request *pb.StreamRequest, w *replica.Write, arrivedAt time.Time, timeout time.Duration) func([]ledger.Receipt, error) {
+	tag, acceptsExpired, understands := request.GetTag(), request.GetAcceptsExpired(), request.GetUnderstands()
+	cost, bounds, sum := requestCost+len(w.Ops), boundsOf(w), w.Checksum
+	return func(receipts []ledger.Receipt, err error) {
+		r := reply{tag: tag, verb: pb.Verb_VERB_SUBMIT, cost: cost, checksum: sum, receipts: receipts, err: err, bounds: bounds, acceptsExpired: acceptsExpired, understands: understands}
+		s.postPaced(r, arrivedAt, timeout)
+	}
+}
