@@ -12,23 +12,27 @@ import (
 )
 
 // Before cluster version 6, a log keeps no record of what it has archived. Once history has expired, only its kept receipts can
-// tell its own segments from another branch's. Ids in closed seconds leave no receipts, so they show nothing either way.
+// tell its own segments from another branch's. A payment in a closed second need not leave a receipt, and an opening may since
+// have reused its id. So such a payment never shows a segment to be another branch's.
 
 // A LookUp returns what a log knows of some ids, as statemachine.Machine.Lookup does.
 type LookUp func([]ledger.ID) ([]*ledger.Record, order.Position, error)
 
 // A receiptComparison is what a log's receipts say of an archive's records.
 type receiptComparison struct {
-	segment Range
-	own     order.Position // the last record that has a receipt with the same position and time, or zero
-	unknown bool           // some payment has no such receipt, although its second is not closed
+	segment   Range
+	own       order.Position // the last record that has a receipt with the same position and time, or zero
+	unmatched []ledger.ID    // the payments that have no such receipt
 }
 
 // CheckReceipts returns [ErrForked] if the last segment within a range has a payment that a log has not made. The log must have forgotten no id.
-func (a Archive) CheckReceipts(ctx context.Context, r Range, lookUp LookUp) error {
+// After the look-up, isClosed is asked whether an id's second is closed by then.
+func (a Archive) CheckReceipts(ctx context.Context, r Range, lookUp LookUp, isClosed func(ledger.ID) bool) error {
 	c, err := a.compareReceipts(ctx, r, lookUp)
-	if c.unknown {
-		return naming(a.SegmentName(c.segment), ErrForked)
+	for _, id := range c.unmatched {
+		if !isClosed(id) {
+			return naming(a.SegmentName(c.segment), ErrForked)
+		}
 	}
 	return err
 }
@@ -57,8 +61,8 @@ func (a Archive) compareReceipts(ctx context.Context, r Range, lookUp LookUp) (c
 		for i, receipt := range receipts {
 			if receipt != nil && receipt.Position == records[i].position && receipt.Time == records[i].time {
 				c.own = receipt.Position
-			} else if records[i].isPayment && (receipt == nil || receipt.Outcome != ledger.IDExpired) {
-				c.unknown = true
+			} else if records[i].isPayment {
+				c.unmatched = append(c.unmatched, ids[i])
 			}
 		}
 		return c, err

@@ -9,6 +9,7 @@ import (
 	"sort"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/order"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
@@ -113,7 +114,8 @@ func (j *job) checkBranch(ctx context.Context, own *checkpoint.Manifest) error {
 func (j *job) checkExpired(ctx context.Context, origin archive.Origin, held order.Position, forgotten bool) (ownThrough order.Position, err error) {
 	log := &j.settings.Archive
 	if !origin.Remembered && !j.store.Past().ForgetsIDs() {
-		err = j.archive.CheckReceipts(ctx, archive.Range{First: log.VerifiedIn(origin.Mark) + 1, Last: held - 1}, j.store.Lookup)
+		isClosed := func(id ledger.ID) bool { return j.store.Past().Closes(id) }
+		err = j.archive.CheckReceipts(ctx, archive.Range{First: log.VerifiedIn(origin.Mark) + 1, Last: held - 1}, j.store.Lookup, isClosed)
 	}
 	if err != nil || !j.remembers {
 		return 0, err
