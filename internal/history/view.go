@@ -14,6 +14,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/ledgerlog/ledgerlog/internal/history/archived"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
@@ -46,17 +47,18 @@ type Archive interface {
 	Reject(*postings.List) error
 	// Parallel runs some pieces of work that wait for the bucket.
 	Parallel(pieces int, do func(piece int))
-	// Confirm fails unless all that the other methods have returned so far came from the log's own bucket.
-	Confirm() error
+	// Confirm runs a step, and fails unless all that the step has read through its argument came from the log's own bucket.
+	Confirm(step func(archived.Reader)) error
 }
 
 // Read runs one step of a read. Neither the step's result nor its error counts until the archive has confirmed it.
 func (v *View) Read(step func(*View) error) error {
-	err := step(v)
 	if v.Archive == nil {
-		return err
+		return step(v)
 	}
-	return cmp.Or(v.fromArchive(v.Archive.Confirm()), err)
+	var err error
+	refusal := v.Archive.Confirm(func(a archived.Reader) { err = step(&View{Retained: v.Retained, Lists: v.Lists, Archive: a}) })
+	return cmp.Or(v.fromArchive(refusal), err)
 }
 
 // archived reports whether a position must be read from the archive.

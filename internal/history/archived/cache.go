@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sort"
 	"sync"
-	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -33,8 +32,7 @@ type Cache struct {
 	segments rangeCache[vsr.LogID]                                  // of the archive that has each
 	lists    [postings.Levels - narrowestLevel]rangeCache[listName] // from the narrowest level on
 
-	// These count the bucket's answers: all, and those that are known to be from the log's own bucket. See confirm.go.
-	answers, confirmed atomic.Uint64
+	shared *Cache // the cache beneath an overlay, or nil
 }
 
 // NewCache returns an empty cache.
@@ -45,7 +43,57 @@ func NewCache() *Cache {
 	return c
 }
 
+// overlay returns a cache that reads through to c, and keeps additions to itself until they are committed.
+func (c *Cache) overlay() *Cache {
+	overlay := NewCache()
+	overlay.shared = c
+	return overlay
+}
+
+// commit passes an overlay's additions on. The overlay must be out of use.
+func (c *Cache) commit() {
+	for _, key := range c.reads.Keys() {
+		data, _ := c.reads.Peek(key)
+		c.shared.reads.Add(key, data)
+	}
+	for _, list := range c.rejected.Keys() {
+		c.shared.rejected.Add(list, struct{}{})
+	}
+	c.shared.segments.add(c.segments.entries)
+	for level := range c.lists {
+		c.shared.lists[level].add(c.lists[level].entries)
+	}
+}
+
+func (c *Cache) read(key readKey) ([]byte, bool) {
+	if data, ok := c.reads.Get(key); ok || c.shared == nil {
+		return data, ok
+	}
+	return c.shared.read(key)
+}
+
+func (c *Cache) segmentAt(p order.Position) (cachedSegment, bool) {
+	if s, ok := c.segments.find(p); ok || c.shared == nil {
+		return s, ok
+	}
+	return c.shared.segmentAt(p)
+}
+
+func (c *Cache) listAt(level int, p order.Position) (rangeEntry[listName], bool) {
+	if list, ok := c.lists[level-narrowestLevel].find(p); ok || c.shared == nil {
+		return list, ok
+	}
+	return c.shared.listAt(level, p)
+}
+
+func (c *Cache) isRejected(list postings.Descriptor) bool {
+	return c.rejected.Contains(list) || c.shared != nil && c.shared.isRejected(list)
+}
+
 func (c *Cache) clear() {
+	if c.shared != nil {
+		c.shared.clear()
+	}
 	c.reads.Purge()
 	c.segments.clear()
 	for level := range c.lists {
@@ -66,7 +114,7 @@ type cachingBucket struct {
 
 func (b cachingBucket) Read(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
 	key := readKey{name, offset, length}
-	data, ok := b.cache.reads.Get(key)
+	data, ok := b.cache.read(key)
 	if !ok {
 		var err error
 		if data, err = readRange(ctx, b.Bucket, name, offset, length); err != nil {
@@ -121,7 +169,7 @@ func (c *rangeCache[T]) find(p order.Position) (entry rangeEntry[T], found bool)
 func (c *rangeCache[T]) add(entries []rangeEntry[T]) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.entries) >= cachedRanges {
+	if len(entries) > 0 && len(c.entries) >= cachedRanges {
 		c.entries = nil
 	}
 	for _, entry := range entries {

@@ -3,25 +3,29 @@ package archived
 import (
 	"context"
 	"io"
+	"sync/atomic"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
 	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
 )
 
-// Reads are optimistic. Another bucket may take the archive's place at any time, so a step reads first, and then confirms that
-// the bucket is the log's own. Steps share the cache, so each must confirm all that any step has read and not yet confirmed.
-
-// Confirm implements [history.Archive]. It makes no request if the bucket has given no answer since the last confirmation.
-func (r Reader) Confirm() error {
-	answers := r.Cache.answers.Load()
-	if answers == r.Cache.confirmed.Load() {
-		return nil
+// Confirm implements [history.Archive]. Another bucket may take the archive's place, or leave it, at any time. So the bucket
+// is checked before a step's first request and after its last, and only then do other steps see what the step has cached.
+// A step that the cache answers makes no request.
+func (r Reader) Confirm(step func(Reader)) error {
+	guard := &guardedBucket{Bucket: r.Archive.Bucket, check: r.checkOwn}
+	tentative := r
+	tentative.Archive.Bucket, tentative.Cache = guard, r.Cache.overlay()
+	step(tentative)
+	if refusal := guard.refusal.Load(); refusal != nil {
+		return *refusal
 	}
-	if err := r.checkOwn(); err != nil {
-		r.Cache.clear()
-		return err
+	if guard.passed.Load() {
+		if err := r.checkOwn(); err != nil {
+			return err
+		}
 	}
-	r.Cache.confirmed.Store(answers)
+	tentative.Cache.commit()
 	return nil
 }
 
@@ -35,31 +39,40 @@ func (r Reader) checkOwn() error {
 	return r.Archive.CheckOwn(r.Context, r.Log, r.Mark)
 }
 
-// uncached returns the archive, with each answer counted as one to confirm.
-func (r Reader) uncached() archive.Archive {
-	return archive.Archive{Bucket: countingBucket{r.Archive.Bucket, r.Cache}, Log: r.Archive.Log}
-}
-
-// A countingBucket counts each answer before the cache can hold it.
-type countingBucket struct {
+// A guardedBucket reads nothing until a check has passed.
+type guardedBucket struct {
 	bucket.Bucket
-	cache *Cache
+	check   func() error
+	passed  atomic.Bool
+	refusal atomic.Pointer[error]
 }
 
-func (b countingBucket) Read(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
-	body, err := b.Bucket.Read(ctx, name, offset, length)
-	b.count(err)
-	return body, err
-}
-
-func (b countingBucket) List(ctx context.Context, dir, after string, limit int) ([]string, error) {
-	names, err := b.Bucket.List(ctx, dir, after, limit)
-	b.count(err)
-	return names, err
-}
-
-func (b countingBucket) count(err error) {
-	if err == nil || archive.IsLost(err) {
-		b.cache.answers.Add(1)
+// admit takes no lock, which a simulated scheduler could not see. So first requests that run side by side may each check.
+func (b *guardedBucket) admit() error {
+	if refusal := b.refusal.Load(); refusal != nil {
+		return *refusal
 	}
+	if b.passed.Load() {
+		return nil
+	}
+	if err := b.check(); err != nil {
+		b.refusal.Store(&err)
+		return err
+	}
+	b.passed.Store(true)
+	return nil
+}
+
+func (b *guardedBucket) Read(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+	if err := b.admit(); err != nil {
+		return nil, err
+	}
+	return b.Bucket.Read(ctx, name, offset, length)
+}
+
+func (b *guardedBucket) List(ctx context.Context, dir, after string, limit int) ([]string, error) {
+	if err := b.admit(); err != nil {
+		return nil, err
+	}
+	return b.Bucket.List(ctx, dir, after, limit)
 }

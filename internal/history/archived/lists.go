@@ -76,7 +76,7 @@ func (r Reader) cacheLists(level int, p order.Position) error {
 	if err != nil {
 		return err
 	}
-	lists, err := listsFrom(r.Context, archive.Archive{Bucket: r.uncached().Bucket, Log: segment.value}, level, p)
+	lists, err := listsFrom(r.Context, archive.Archive{Bucket: r.Archive.Bucket, Log: segment.value}, level, p)
 	if err == nil && len(lists) > 0 && segment.value != r.Archive.Log {
 		lists = lists[:1]
 		if last, err := r.locate(lists[0].Last); err != nil || last.value != segment.value {
@@ -95,7 +95,7 @@ func (r Reader) cacheLists(level int, p order.Position) error {
 
 func (r Reader) cachedList(p order.Position) *postings.List {
 	for level := postings.Levels - 1; level >= narrowestLevel; level-- {
-		if entry, ok := r.Cache.lists[level-narrowestLevel].find(p); ok && !r.Cache.rejected.Contains(entry.value.Descriptor) {
+		if entry, ok := r.Cache.listAt(level, p); ok && !r.Cache.isRejected(entry.value.Descriptor) {
 			return openList(r.Context, archive.Archive{Bucket: r.cached().Bucket, Log: entry.value.log}, entry.value.Descriptor)
 		}
 	}

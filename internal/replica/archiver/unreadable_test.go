@@ -3,12 +3,16 @@ package archiver
 import (
 	"context"
 	"io"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // An unreadableObject is a bucket in which each read of one object fails.
@@ -36,16 +40,7 @@ func TestNoUnreadableOldObjectStopsABackup(t *testing.T) {
 			found := f.inventory()
 			oldest, err := found.SegmentAt(t.Context(), 1)
 			f.must(err)
-			b := unreadableObject{f.bucket, found.SegmentName(oldest.Range), func(ctx context.Context) error {
-				if c.hangs {
-					select {
-					case <-ctx.Done():
-					case <-time.After(stallIntervals * time.Second):
-						t.Errorf("%+v: the primary has given the task up", c)
-					}
-				}
-				return errRefused
-			}}
+			b := unreadableObject{f.bucket, found.SegmentName(oldest.Range), refusal(t, c.hangs, c)}
 			if c.blob {
 				b.name = found.BlobName(oldest.Blob)
 			}
@@ -58,5 +53,50 @@ func TestNoUnreadableOldObjectStopsABackup(t *testing.T) {
 				t.Errorf("%+v: history is %d to %d, the progress is %+v, and archiving says %v", c, state.Oldest, state.Position, p, err)
 			}
 		})
+	}
+}
+
+func TestNoUnreadableSnapshotPartOrSignatureStopsABackup(t *testing.T) {
+	knownbug.Open(t, "archive-unreadable-snapshot-part-or-signature-stops-backups")
+	for kind, hangs := range map[string]bool{"/blobs/state-": false, "/signatures/": false, "/snapshots/": true} {
+		t.Run(strings.Trim(kind, "/"), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(t, 4096)
+				f.sleep = time.Sleep
+				defer time.Sleep(time.Minute) // on the fake clock, so that the timeouts' goroutines end
+				for i := range 1000 {         // idle accounts, whose pages the snapshots share
+					opening := ledger.Op{Kind: ledger.OpenAccount, ID: ledger.ID{3, byte(i >> 8), byte(i)}, Currency: ledger.Currency{'E', 'U', 'R'}}
+					f.execute(vsr.Entry{Kind: vsr.KindOperations}, opening.Append(nil))
+				}
+				f.pay(1)
+				f.backUp()
+				var b bucket.Bucket = f.bucket
+				for _, name := range f.bucket.Names() {
+					if strings.Contains(name, kind) {
+						b = unreadableObject{b, name, refusal(t, hangs, kind)}
+					}
+				}
+				f.pay(1)
+				f.configure(func(*statemachine.Archive) {})
+				err := f.catchUpTo(b)
+				if state := f.machine.State(); state.Settings.Archive.Progress.Through != state.Position {
+					t.Errorf("%s: %d of %d positions are archived, and archiving says %v", kind, state.Settings.Archive.Progress.Through, state.Position, err)
+				}
+			})
+		})
+	}
+}
+
+// refusal returns how a read fails: at once, or when its context ends, which must be before the primary gives the task up.
+func refusal(t *testing.T, hangs bool, label any) func(context.Context) error {
+	return func(ctx context.Context) error {
+		if hangs {
+			select {
+			case <-ctx.Done():
+			case <-time.After(stallIntervals * time.Second):
+				t.Errorf("%+v: the primary has given the task up", label)
+			}
+		}
+		return errRefused
 	}
 }

@@ -1,0 +1,18 @@
+# Putting the real bucket back served a test copy's payments to reads in progress
+
+**Status: partly fixed.** An independent check of [the earlier fix](archive-test-copys-bucket-at-the-same-url-is-served.md) found it.
+
+**How it showed.** A copy's bucket was at the archive's URL, and was rightly refused. Readers retried while the operator put the real bucket back. One or two pages of `ReadLog` had the copy's payments.
+
+**Cause.** The bucket was checked only after a step had read, so a step could read the copy and be confirmed against the real bucket. The copy's objects then stayed in the cache.
+Steps also shared unconfirmed objects through that cache, so one step could pass with what a refused step had fetched.
+
+**Fix.** The bucket is checked before a step's first request too. What a step caches is private until the second check has passed.
+Distrusting only the steps that follow a failed check was rejected, because the copy may leave before any check has failed.
+
+**What is open.** A copy that both arrives and leaves between the two checks of one step is still served, and cached. Like a mixture of two buckets, that needs each object to be tied to the log.
+
+**Test.** `TestPuttingTheBucketBackConfirmsNoReadOfTheCopy` and `TestNoStepSeesWhatAnotherHasReadFromTheCopy`, in `internal/replica/archiver`.
+`TestACopyThatComesAndGoesWithinOneStepIsNotServed` shows what remains, and is expected to fail.
+
+**Cost.** Two more requests for each step that reaches the bucket, or two for each of its first requests if those run side by side. Concurrent steps may fetch the same object. A failed check no longer empties the cache.
