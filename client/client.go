@@ -155,6 +155,10 @@ type Client struct {
 // invalid. Call [Client.Close] when the client is no longer needed.
 func New(options Options) (*Client, error) { return newClient(options, new(pki.Watchlist)) }
 
+// Sibling is [New] for another client of the same cluster. Each of the two refuses the replicas
+// that the other has heard to be revoked.
+func (c *Client) Sibling(options Options) (*Client, error) { return newClient(options, c.watchlist) }
+
 func newClient(options Options, watchlist *pki.Watchlist) (*Client, error) {
 	if err := options.check(); err != nil {
 		return nil, err

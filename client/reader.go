@@ -94,7 +94,7 @@ func (c *Client) newReader(ctx context.Context) (*Client, error) {
 	}
 	options := c.options
 	options.Addresses, options.LogID = c.knownAddresses(), c.LogID()
-	return newClient(options, c.watchlist)
+	return c.Sibling(options)
 }
 
 // awaitPage waits for a reader's next page. It gives up if the cluster rejects the reader for a whole timeout.

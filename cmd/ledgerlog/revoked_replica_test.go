@@ -13,7 +13,6 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/pki"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
 )
@@ -63,7 +62,6 @@ func listenWithARevokedReplica(t *testing.T) (_ target, requestsToRevoked *atomi
 }
 
 func TestSafeToStopAsksNoReplicaThatItHasHeardToBeRevoked(t *testing.T) {
-	knownbug.Open(t, "operator-commands-forget-revoked-replicas")
 	cluster, requestsToRevoked := listenWithARevokedReplica(t)
 	err := (&statusVerb{SafeToStop: new(1), target: cluster}).Run(t.Context())
 	if count := requestsToRevoked.Load(); count > 0 || err == nil {
@@ -72,7 +70,6 @@ func TestSafeToStopAsksNoReplicaThatItHasHeardToBeRevoked(t *testing.T) {
 }
 
 func TestACensusCountsNoReplicaThatItHasHeardToBeRevoked(t *testing.T) {
-	knownbug.Open(t, "operator-commands-forget-revoked-replicas")
 	cluster, _ := listenWithARevokedReplica(t)
 	options, err := cluster.options(pki.RoleRead)
 	must(t, err)

@@ -91,9 +91,14 @@ func (c *census) expect(slot int, clientAddress, peerAddress string) {
 // take asks round after round, until no more answers are to be expected or the time is up. It fails only
 // if ctx ends: the errors of an interrupted round say nothing about the replicas.
 func (c *census) take(ctx context.Context, timeout time.Duration) error {
+	first, err := client.New(c.options)
+	if err != nil {
+		return err
+	}
+	defer first.Close()
 	for deadline := time.Now().Add(timeout); ; time.Sleep(50 * time.Millisecond) {
 		asked := len(c.addresses)
-		c.askAll(ctx)
+		c.askAll(ctx, first)
 		c.dialPeers(ctx)
 		switch {
 		case ctx.Err() != nil:
@@ -105,12 +110,12 @@ func (c *census) take(ctx context.Context, timeout time.Duration) error {
 	}
 }
 
-func (c *census) askAll(ctx context.Context) {
+func (c *census) askAll(ctx context.Context, first *client.Client) {
 	addresses := slices.Sorted(maps.Keys(c.addresses))
 	reports := make([]client.Report, len(addresses))
 	var group sync.WaitGroup
 	for i, address := range addresses {
-		group.Go(func() { reports[i] = c.ask(ctx, address) })
+		group.Go(func() { reports[i] = c.ask(ctx, first, address) })
 	}
 	group.Wait()
 	c.running, c.failures, c.answered, c.heard = nil, map[string]error{}, 0, 0
@@ -155,10 +160,10 @@ func whyMayListen(ctx context.Context, address string) string {
 	return err.Error()
 }
 
-func (c *census) ask(ctx context.Context, address string) client.Report {
+func (c *census) ask(ctx context.Context, first *client.Client, address string) client.Report {
 	options := c.options
 	options.Addresses, options.FixedAddresses = []string{address}, true
-	one, err := client.New(options)
+	one, err := first.Sibling(options)
 	if err != nil {
 		return client.Report{Address: address, Err: err}
 	}

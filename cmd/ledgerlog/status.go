@@ -56,7 +56,7 @@ func (v *statusVerb) Run(ctx context.Context) error {
 		return errInterrupted
 	}
 	if v.SafeToStop != nil {
-		return v.judgeStop(ctx, o)
+		return v.judgeStop(ctx, c, o)
 	}
 	if err := v.print(os.Stdout, overview(o)); err != nil || o.Available {
 		return err
@@ -83,25 +83,24 @@ func answersRead(ctx context.Context, c *client.Client) bool {
 
 // judgeStop answers --safe-to-stop. Only a replica's own answer counts for that, so if the overview shows
 // members that were not asked, as behind a load balancer, each is asked at its own address.
-func (v *statusVerb) judgeStop(ctx context.Context, o status.Overview) error {
-	all := v.target
-	all.Address = slices.Clone(v.Address)
+func (v *statusVerb) judgeStop(ctx context.Context, c *client.Client, o status.Overview) error {
+	addresses := slices.Clone(v.Address)
 	for _, m := range o.Members {
-		if m.Counts && m.ClientAddress != "" && !slices.Contains(all.Address, m.ClientAddress) {
-			all.Address = append(all.Address, m.ClientAddress)
+		if m.Counts && m.ClientAddress != "" && !slices.Contains(addresses, m.ClientAddress) {
+			addresses = append(addresses, m.ClientAddress)
 		}
 	}
 	unasked := slices.ContainsFunc(o.Members, func(m status.Member) bool { return m.Counts && m.Address == "" })
-	if unasked && len(all.Address) > len(v.Address) {
-		c, err := all.connect(pki.RoleRead)
+	if unasked && len(addresses) > len(v.Address) {
+		all, err := connectSibling(v.target, c, pki.RoleRead, addresses...)
 		if err != nil {
 			return err
 		}
-		defer c.Close()
-		o = fetchOverview(ctx, c, v.Timeout)
+		defer all.Close()
+		o = fetchOverview(ctx, all, v.Timeout)
 	}
 	if slices.ContainsFunc(o.Members, func(m status.Member) bool { return m.Slot == *v.SafeToStop && m.SafeToStop }) {
-		o = status.Assess(v.confirmedByReads(ctx, o.Replicas)...)
+		o = status.Assess(v.confirmedByReads(ctx, c, o.Replicas)...)
 		if !o.Available && ctx.Err() == nil {
 			return fmt.Errorf("do not stop replica %d now: the cluster is not serving reads", *v.SafeToStop)
 		}
@@ -114,7 +113,7 @@ func (v *statusVerb) judgeStop(ctx context.Context, o status.Overview) error {
 
 // confirmedByReads strikes the report of each replica that cannot serve a linearizable read. A report may
 // be an election timeout old, but such a read proves that the replica reaches a quorum now.
-func (v *statusVerb) confirmedByReads(ctx context.Context, reports []status.Report) []status.Report {
+func (v *statusVerb) confirmedByReads(ctx context.Context, c *client.Client, reports []status.Report) []status.Report {
 	ctx, cancel := context.WithTimeout(ctx, v.Timeout)
 	defer cancel()
 	failures := make([]error, len(reports))
@@ -124,12 +123,10 @@ func (v *statusVerb) confirmedByReads(ctx context.Context, reports []status.Repo
 			continue
 		}
 		group.Go(func() {
-			one := v.target
-			one.Address = []string{report.Address}
-			c, err := one.connect(pki.RoleRead)
+			one, err := connectSibling(v.target, c, pki.RoleRead, report.Address)
 			if err == nil {
-				defer c.Close()
-				_, err = c.Membership(ctx)
+				defer one.Close()
+				_, err = one.Membership(ctx)
 			}
 			failures[i] = err
 		})

@@ -65,6 +65,16 @@ func (t *target) connect(role pki.Role) (*client.Client, error) {
 	return client.New(options)
 }
 
+// connectSibling connects to other addresses of a client's cluster.
+func connectSibling(t target, c *client.Client, role pki.Role, addresses ...string) (*client.Client, error) {
+	t.Address = addresses
+	options, err := t.options(role)
+	if err != nil {
+		return nil, err
+	}
+	return c.Sibling(options)
+}
+
 func (t *target) options(role pki.Role) (options client.Options, err error) {
 	if err := t.resolve(role); err != nil {
 		return options, err
