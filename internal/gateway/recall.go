@@ -35,8 +35,10 @@ func (g *Gateway) recallUnplaced(now time.Duration, state *vsr.State, route Rout
 	if i < 0 || g.mayBeQueued(g.batches[i], state) {
 		return
 	}
-	// A handover holds batches back for a moment, so a wait of under a heartbeat is no sign of a loss.
-	if b := g.batches[i]; now-b.SentAt > route.Heartbeat && now-max(b.SentAt+route.LatestRTT, b.recalledAt) > g.reorderWindow() {
+	// The probe timeout is twice the latency, as in TCP, so that recalls do not add to a link's queue.
+	// A handover holds batches back for a moment, so a wait of under a heartbeat is no sign of a loss either.
+	timeout := max(2*g.committedIn, route.Heartbeat)
+	if b := g.batches[i]; now-b.SentAt > timeout && now-max(b.SentAt+route.LatestRTT, b.recalledAt) > g.reorderWindow() {
 		b.recalledAt = now
 		g.host.Forward(Forward{Attempt: Attempt{g.id, b.id, b.serial}, To: state.PrimaryIncarnation, Kind: b.kind}, nil)
 	}
