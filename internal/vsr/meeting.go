@@ -84,14 +84,17 @@ func (r *Replica) reported(holds func(*branchReport) bool) (slots SlotSet) {
 }
 
 // forked returns the peers that have lately reported another branch of the log. A replica that has yet to reach
-// its standing cannot tell another branch from a peer that is behind, unless that peer is serving.
+// its standing cannot tell another branch from a peer that is behind, unless that peer is serving. Even then the report
+// may predate a cold start, so the log that this replica is copying must exclude the peer too, if that log is known.
 func (r *Replica) forked() SlotSet {
 	if r.now >= r.meeting.reportsUntil {
 		return 0
 	}
 	own := r.branch()
+	target := lineage.Branch{List: r.kin.takenList, Standing: own.Standing}
 	return r.reported(func(peer *branchReport) bool {
-		return own.Excludes(peer.Branch) && peer.Current() && (own.Current() || peer.serving)
+		onlyBehind := target.Current() && !target.Excludes(peer.Branch)
+		return own.Excludes(peer.Branch) && peer.Current() && (own.Current() || peer.serving && !onlyBehind)
 	})
 }
 
