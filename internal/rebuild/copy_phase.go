@@ -86,6 +86,9 @@ type checkpointCopy struct {
 	// pinnedEarly says that the target was pinned from far behind. A fresh checkpoint would then
 	// save little, and only cost time that the copy may need to keep up with its target.
 	pinnedEarly bool
+	// stateFirst says that the balances are fetched before the missing segments, which can wait. Later
+	// checkpoints keep the segments. Only the lease keeps the balances, and a donor's restart ends a lease.
+	stateFirst bool
 
 	// After a change of target, downloads go on under the old plan until the new plan is ready.
 	plan    copyPlan           // the blobs of the planned checkpoint
@@ -158,12 +161,19 @@ func (c *checkpointCopy) wantedBlobs() (refs []blob.Ref) {
 	if c.awaitsPlan() {
 		refs = append(refs, c.target.Manifest)
 	}
-	refs = slices.Concat(refs, c.plan.Shared, c.plan.missing[:c.plan.queued])
-	if c.final() && c.plan.allQueued() {
-		refs = append(refs, c.plan.State...)
+	var state []blob.Ref
+	if c.wantsState() {
+		state = c.plan.State
 	}
-	return refs
+	segments := c.plan.missing[:c.plan.queued]
+	if c.stateFirst {
+		return slices.Concat(refs, c.plan.Shared, state, segments)
+	}
+	return slices.Concat(refs, c.plan.Shared, segments, state)
 }
+
+// wantsState reports whether the plan's State belongs in the download queue.
+func (c *checkpointCopy) wantsState() bool { return c.final() && (c.stateFirst || c.plan.allQueued()) }
 
 // onDownloaded notes a complete blob for the next indexing job. If the blob is a segment that
 // is still in memory, the job won't have to read it back.

@@ -127,12 +127,15 @@ func (r *Receiver) hasRoomToPin() bool {
 // segmentsCanWait reports whether what the link carries beyond the log will bring the missing whole segments before they expire.
 // Donors drop both those segments and the log after the target, so whichever goes sooner must be fetched first.
 // The log goes after two checkpoints. Under retention, a segment goes once history has grown by as much as the older segments hold.
-func (r *Receiver) segmentsCanWait() bool {
+func (r *Receiver) segmentsCanWait() bool { return r.segmentsCanWaitFor(0) }
+
+// segmentsCanWaitFor is like segmentsCanWait, if so many bytes of other blobs are fetched before the segments.
+func (r *Receiver) segmentsCanWaitFor(bytes int64) bool {
 	plan, growth := &r.copy.plan, &r.copy.growth
 	if growth.measured() && !growth.expiring {
 		return true
 	}
-	return growth.amplification(false)*r.logGrowthWhileCopying(plan.recordBytes) < float64(plan.olderBytes)
+	return growth.amplification(false)*r.logGrowthWhileCopying(bytes+plan.recordBytes) < float64(plan.olderBytes)
 }
 
 // logGrowthWhileCopying returns by how many bytes the log grows while the link carries both that growth and so many bytes of blobs.

@@ -63,6 +63,16 @@ func (r *Receiver) reportedPhase() status.Phase {
 // blobBytesLeft returns the size of what is in the download queue, and of the segments that wait to enter it.
 func (r *Receiver) blobBytesLeft() int64 { return r.downloads.bytesLeft() + r.copy.plan.unqueuedBytes }
 
+// missingStateBytes returns the size of the plan's balances that are not on the disk.
+func (r *Receiver) missingStateBytes() (bytes int64) {
+	for _, ref := range r.copy.plan.State {
+		if !r.blobs.Has(ref) && !slices.Contains(r.copy.plan.Shared, ref) {
+			bytes += ref.Size
+		}
+	}
+	return bytes
+}
+
 // bytesLeft estimates how much is still to be fetched. It counts blobs exactly, and the log by
 // the mean size of the entries that are still to come.
 func (r *Receiver) bytesLeft() int64 {
@@ -71,12 +81,8 @@ func (r *Receiver) bytesLeft() int64 {
 	switch {
 	case c.active() && !c.hasPlan():
 		left += c.target.Bytes
-	case !c.final() || !c.plan.allQueued(): // the state is not yet in the download queue
-		for _, ref := range c.plan.State {
-			if !r.blobs.Has(ref) && !slices.Contains(c.plan.Shared, ref) {
-				left += ref.Size
-			}
-		}
+	case !c.wantsState(): // the state is not yet in the download queue
+		left += r.missingStateBytes()
 	}
 	if r.pull.active || c.active() {
 		have := max(r.pull.ranges.first()-1, c.target.Base.Index)

@@ -88,6 +88,32 @@ func TestARebuildEndsAlthoughSegmentsStoreEachHoldTwice(t *testing.T) {
 	newHoldsRace(t, 1.35, 0).requireVote(t, 150*time.Second)
 }
 
+// A donor that restarts forgets its lease, and drops the balances of the pinned checkpoint.
+func TestAnEarlyPinOutlastsARestartOfEachDonor(t *testing.T) {
+	t.Parallel()
+	c := newHoldsRace(t, 1.35, 0)
+	if !c.payUntil(60*time.Second, func() bool { return c.copyReport().Phase == status.Checkpoint }) {
+		t.Fatalf("the copy has pinned no target: %+v", c.copyReport())
+	}
+	c.payUntil(30*time.Second, func() bool { return false }) // until only the lease keeps the target
+	for _, donor := range c.machines[:3] {
+		if donor != c.wiped {
+			c.payUntil(5*time.Second, func() bool { return false })
+			c.kill(donor, killed)
+			c.start(donor, 0)
+			c.runFor(5 * time.Second)
+		}
+	}
+	if report := c.copyReport(); report.Phase != status.Checkpoint {
+		t.Fatalf("the copy should still be under way, with its target pinned: %+v", report)
+	}
+	c.payUntil(150*time.Second, func() bool { return c.copyReport().Phase != status.Checkpoint })
+	if report := c.copyReport(); report.Phase == status.Segments {
+		t.Fatalf("the copy has lost its pinned target: %+v", report)
+	}
+	c.requireVote(t, 30*time.Second)
+}
+
 // At 1.9 times the log's rate the rebuild ends.
 func TestARebuildEndsAlthoughHoldsOutrunItAndExpire(t *testing.T) {
 	knownbug.Open(t, "storage-holds-with-retention-outrun-a-rebuild")
