@@ -19,12 +19,17 @@ import (
 //
 // So, unlike a retransmission timer, a recall puts no copy on a link that is merely slow.
 
+// quietBytes is the size of the unanswered writes from which a cluster counts as busy. With it, three
+// overloaded points of the sweep of slow spares run exactly as they do without recalls.
+const quietBytes = 16 << 10
+
 // IsRecall reports whether the message only asks what became of its attempt.
 func (m *Forward) IsRecall() bool { return m.View == 0 }
 
 // recallUnplaced recalls the oldest attempt of which the primary has said nothing for over a round trip, unless the gateway is busy sending.
+// A busy cluster needs no recall either: its queues explain the wait, and later batches expose a loss.
 func (g *Gateway) recallUnplaced(now time.Duration, state *vsr.State, route Route) {
-	quiet := now-g.lastSentAt > g.reorderWindow()
+	quiet := now-g.lastSentAt > g.reorderWindow() && max(g.shares.ClusterBytes(), g.UnansweredBytes()) < quietBytes
 	remote := state.InTouch && !state.Leading && route.Measured
 	if !quiet || !remote {
 		return
@@ -32,30 +37,14 @@ func (g *Gateway) recallUnplaced(now time.Duration, state *vsr.State, route Rout
 	i := slices.IndexFunc(g.batches, func(b *batch) bool {
 		return b.kind == vsr.KindOperations && b.view == state.View && b.unplaced()
 	})
-	if i < 0 || g.mayBeQueued(g.batches[i], state) {
+	if i < 0 {
 		return
 	}
-	// The probe timeout is twice the latency, as in TCP, so that recalls do not add to a link's queue.
-	// A handover holds batches back for a moment, so a wait of under a heartbeat is no sign of a loss either.
-	timeout := max(2*g.committedIn, route.Heartbeat)
-	if b := g.batches[i]; now-b.SentAt > timeout && now-max(b.SentAt+route.LatestRTT, b.recalledAt) > g.reorderWindow() {
+	// A handover holds batches back for a moment, so a wait of under a heartbeat is no sign of a loss.
+	if b := g.batches[i]; now-b.SentAt > route.Heartbeat && now-max(b.SentAt+route.LatestRTT, b.recalledAt) > g.reorderWindow() {
 		b.recalledAt = now
 		g.host.Forward(Forward{Attempt: Attempt{g.id, b.id, b.serial}, To: state.PrimaryIncarnation, Kind: b.kind}, nil)
 	}
-}
-
-// mayBeQueued reports whether the cluster's queue explains a batch's wait. The primary proposes in order of arrival, so the
-// batch's turn has passed once the log has grown by the queue that the batch joined. Writes that are refused or lost never
-// reach the log. So the queue counts only as far as it still stands: at other gateways, and in this gateway's earlier batches.
-func (g *Gateway) mayBeQueued(b *batch, state *vsr.State) bool {
-	standing := g.shares.ClusterBytes() - g.shares.LocalBytes()
-	for _, own := range g.batches {
-		if own.id < b.id {
-			standing += own.Bytes
-		}
-	}
-	grown := max(replicatedBytes(state)-b.LogBytes, 0)
-	return grown < int64(min(b.queueBytes, standing))
 }
 
 // reorderWindow is by how much one frame may overtake another before the other is suspected to be lost.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/flow"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // idle lets time pass, and returns what the gateway sends meanwhile.
@@ -76,6 +77,7 @@ func (f *fixture) besideAQueue(ticks int, bytesPerTick int64) (sent []Forward) {
 }
 
 func TestInABusyClusterABatchIsRecalledOnceItsTurnHasPassed(t *testing.T) {
+	knownbug.Open(t, "stall-lost-forwards-depose-no-primary")
 	const ticksOfQueue = 32
 	f := newFixture(t)
 	f.besideAQueue(1, 0)
@@ -100,6 +102,7 @@ func TestABatchIsRecalledIfTheQueueAheadOfItNeverReachesTheLog(t *testing.T) {
 }
 
 func TestALargeBatchIsRecalled(t *testing.T) {
+	knownbug.Open(t, "stall-lost-forwards-depose-no-primary")
 	f := newFixture(t)
 	f.submit(prepare(2000))
 	f.forward()

@@ -1,6 +1,6 @@
 # Under a light load, a primary that misses many forwarded writes stays for long, and a few writes fail
 
-**Status: fixed.** It was seen only in the simulator. Nothing is lost, and a retry with the same id is safe.
+**Status: partly fixed.** It was seen only in the simulator. Nothing is lost, and a retry with the same id is safe.
 
 **How it showed.** Seed 1000002005 at 861e61f8 broke the bound of 5 s. The protocol connections into the primary of seven lost 30% of their frames. The primary stayed, and commits never stopped.
 But 19 of about 290 writes ended with an unknown outcome, and the last of those was sent after 5.28 s.
@@ -38,11 +38,13 @@ Three runs of [the score](../grey-score.md) had failed a few writes beside such 
 
 **Limits.** The primary still stays, since it now serves its writes in time. Losses are random, so enough of them in a row can still use up any deadline. How rare that is among random seeds has not been measured.
 
-**A gap in the first fix.** Under overload, a slow spare whose gateway was full sent a recall at every tick. One point of the sweep of slow spares then swung between 28 and 42% of capacity, and failed: seven replicas, with processors at 50%. Sparing only the gateways that keep refusing writes mended that point, and broke two others. Sending no recall while the cluster had 16 KiB of unanswered writes mended all three. But that size was fitted to the sweep, and a quiet gateway of a busy cluster then never recalled.
+**A gap in the first fix.** Under overload, a slow spare whose gateway was full sent a recall at every tick. One point of the sweep of slow spares then swung between 28 and 42% of capacity, and failed: seven replicas, with processors at 50%. Sparing only the gateways that keep refusing writes mended that point, and broke two others. Sending no recall while the cluster had 16 KiB of unanswered writes mended all three. But that size was fitted to the sweep, and a quiet gateway of a busy cluster never recalls.
 
-The rule now has no threshold. The primary proposes in order of arrival, so a batch is recalled once the log has grown by the queue that the batch joined, or once that queue is gone.
+**Two attempts to remove the threshold were undone.** The primary proposes in order of arrival, so f8143647 recalled a batch once the log had grown by the queue that the batch joined, or once that queue was gone.
 Counting only the other gateways' writes failed two points of the sweep, on the status of the spares. The gateway's own earlier batches are in that queue too, and with those counted the sweep passed.
-`TestInABusyClusterABatchIsRecalledOnceItsTurnHasPassed` and `TestALargeBatchIsRecalled` fail with the threshold.
+`TestInABusyClusterABatchIsRecalledOnceItsTurnHasPassed` and `TestALargeBatchIsRecalled` passed with that rule, and are now expected to fail.
+But with the primary's inbound link at 100% of the load, batches were recalled after about 60 ms, while writes took 60 to 140 ms. Writes then failed for 6.9 s in the sweep of grey primaries.
+5fab7403 also waited for twice the last write's latency. That sweep passed, but seed 1059 of the score with hedging clients failed writes for 40 s, beside one hung and one slow follower. How the recalls' timing brings that about was not traced.
 
 A handover also drew needless recalls, after which seed 40 of the score of loads had a needless change of view. No recall is sent within a heartbeat (`TestNoBatchIsRecalledWithinAHeartbeat`). Why that run's primary took its disk for slow was not traced.
 
