@@ -13,20 +13,20 @@ import (
 var ErrMakingRoom = upkeep.ErrMakingRoom
 
 // finishDiscarding runs before the data is opened. It returns the entry through which the log has no
-// checkpoint and no entries, or zero.
-func (r *Replica) finishDiscarding() (vsr.Index, error) {
+// checkpoint and no entries, or zero. If a checkpoint has superseded the stored base, the caller must drop that base.
+func (r *Replica) finishDiscarding() (_ vsr.Index, superseded bool, _ error) {
 	base, err := wal.StoredBase(r.config.FS)
 	if err != nil || base.Index == 0 {
-		return 0, err
+		return 0, false, err
 	}
-	superseded, err := storage.DiscardThrough(r.config.FS, base.Index)
+	superseded, err = storage.DiscardThrough(r.config.FS, base.Index)
 	if err != nil {
-		return 0, fmt.Errorf("discard the old state: %w", err)
+		return 0, false, fmt.Errorf("discard the old state: %w", err)
 	}
 	if superseded {
-		return 0, wal.DropBase(r.config.FS)
+		return 0, true, nil
 	}
-	return base.Index, nil
+	return base.Index, false, nil
 }
 
 // awaitsCheckpoint reports whether the replica has discarded its state, and has yet to install a peer's.
