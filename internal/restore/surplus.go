@@ -35,7 +35,7 @@ func FindSurplus(ctx context.Context, v archive.Inventory, disk *salvage.Plan) (
 	} else if len(s.later) > 0 {
 		surplus.Revoked = s.present.Revoked.Minus(s.own.present.Revoked)
 	}
-	news := surplus.Revoked.Minus(disk.Revoked) // the disk's log may have replaced what its checkpoint has
+	news := surplus.Revoked.Minus(disk.Revoked)
 	if surplus.Unordered, err = s.neverArchived(ctx, disk.Revoked.Unordered(news)); err != nil {
 		surplus.Lost = append(surplus.Lost, err)
 	}

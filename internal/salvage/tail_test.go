@@ -3,6 +3,7 @@ package salvage
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
@@ -41,5 +42,35 @@ func TestEntriesThatMayNotHaveCommittedStandForNoOthers(t *testing.T) {
 	}
 	if !plan.HasEntry(vsr.Point{Index: 5}) || !plan.HasEntry(plan.tail[0].Point) || !plan.HasEntryAt(50) || !plan.HasEntryAt(70) {
 		t.Error("the disk is said to lack its own entry")
+	}
+}
+
+// Each change of settings begins a checkpoint, but a replica may die before that checkpoint is written.
+func TestThePlanHasTheSettingsThatAreOnlyInTheLog(t *testing.T) {
+	for _, isCommitted := range []bool{false, true} {
+		disk := survivor(t)
+		stored, err := statemachine.Inspect(disk)
+		must(t, err)
+		next := stored.Settings.Successor(1)
+		next.Revoked, err = next.Revoked.WithCutoff("app", time.Unix(1, 0))
+		must(t, err)
+		next.Directory = next.Directory.With(1, statemachine.Location{Client: "moved:1", Peer: "moved:2"})
+		next.Archive.URL = "test:"
+
+		log, found, err := wal.Open(disk, stored.Checkpoint.Base, wal.Options{FileBytes: 8 << 10})
+		must(t, err)
+		last := found.Tail[len(found.Tail)-1]
+		change := vsr.Entry{Point: vsr.Point{Index: last.Index + 1, View: 16}, Parent: last.Hash, Kind: vsr.KindSettings, Commit: last.Commit}.Seal(next.Encode())
+		after := vsr.Entry{Point: vsr.Point{Index: change.Index + 1, View: 16}, Parent: change.Hash, Kind: vsr.KindNoop, Commit: last.Commit}
+		if isCommitted {
+			after.Commit = change.Index
+		}
+		must(t, errors.Join(log.Write(vsr.Write{HardState: found.HardState, Entries: []*vsr.Entry{change, after.Seal(nil)}}), log.Close()))
+
+		plan, err := Inspect(disk)
+		must(t, err)
+		if plan.Revoked != next.Revoked || isCommitted && plan.Locations != next.Directory.Locations() || plan.ArchiveURL != next.Archive.URL {
+			t.Errorf("committed: %v; the plan has revocations %q, addresses %v and archive %q", isCommitted, plan.Revoked, plan.Locations, plan.ArchiveURL)
+		}
 	}
 }

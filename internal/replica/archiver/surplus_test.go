@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -8,14 +9,18 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/restore"
 	"github.com/ledgerlog/ledgerlog/internal/salvage"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
+
+// listOf returns a list that revokes one name with a token.
+func listOf(token string) statemachine.Revocations {
+	list, _ := statemachine.Revocations{}.WithExemptions("app", pki.Exemptions{Token: token, Spared: "by-" + token}.Encode())
+	return list
+}
 
 func TestASalvageTakesTheArchivesTokenOnlyIfItIsKnownToBeTheLater(t *testing.T) {
 	const a, b, c, neither = "aaaaaaaaaa", "bbbbbbbbbb", "cccccccccc", ""
-	listOf := func(token string) statemachine.Revocations {
-		list, _ := statemachine.Revocations{}.WithExemptions("app", pki.Exemptions{Token: token, Spared: "by-" + token}.Encode())
-		return list
-	}
 	for name, each := range map[string]struct {
 		archived   []string
 		disk, want string
@@ -43,5 +48,37 @@ func TestASalvageTakesTheArchivesTokenOnlyIfItIsKnownToBeTheLater(t *testing.T) 
 		if each.want == neither && !isNew || each.want != neither && merged != listOf(each.want) {
 			t.Errorf("if %s, the exemptions are %+v", name, got)
 		}
+	}
+}
+
+// Two branches have revoked one name, and the salvaged disk has no checkpoint yet with its own revocation.
+func TestASalvageComparesARevocationThatIsOnlyInTheLog(t *testing.T) {
+	const archived, logged = "aaaaaaaaaa", "bbbbbbbbbb"
+	f := newFixture(t, 0)
+	f.pay(1)
+	disk, last := f.disk.Clone(), f.machine.State().Applied
+	next := f.machine.State().Settings.Successor(1)
+	next.Revoked = listOf(logged)
+	revocation := vsr.Entry{Point: vsr.Point{Index: last.Index + 1, View: last.View}, Parent: last.Hash, Kind: vsr.KindSettings, Commit: last.Index, Time: last.Time + 1, Age: last.Age}
+	log, _, err := wal.Open(disk, last, wal.Options{FileBytes: 8 << 10})
+	f.must(err)
+	f.must(errors.Join(log.Write(vsr.Write{HardState: vsr.HardState{View: last.View}, Entries: []*vsr.Entry{revocation.Seal(next.Encode())}}), log.Close()))
+	f.elections++
+	f.set(func(s *statemachine.Settings) { s.Revoked = listOf(archived) })
+	f.must(f.catchUp())
+
+	plan, err := salvage.Inspect(disk)
+	f.must(err)
+	surplus, err := restore.FindSurplus(t.Context(), f.inventory(), &plan)
+	f.must(err)
+	_, err = salvage.Run(disk, vsr.LogID{8}, smallStore, surplus.Revoked)
+	f.must(err)
+	stored, err := statemachine.Inspect(disk)
+	f.must(err)
+	if token := pki.DecodeRevocations(stored.Settings.Revoked)["app"].Exemptions.Token; token == archived || token == logged || token == "" {
+		t.Errorf("the new log admits the certificates that have the token %q", token)
+	}
+	if planned, _ := plan.Revoked.Then(surplus.Revoked); planned != stored.Settings.Revoked {
+		t.Errorf("the plan says %q, and the new log has %q", planned, stored.Settings.Revoked)
 	}
 }
