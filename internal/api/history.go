@@ -65,24 +65,40 @@ func (s *Server) takeStep(ctx context.Context, t *tenant, withArchive bool, step
 	})
 }
 
-// readArchivedPage is [fillPage] from a position that is no longer retained. The page ends after one read: to fill
-// it from small segments could take longer than a turn may last, however often the reader tried.
-func (s *Server) readArchivedPage(ctx context.Context, t *tenant, q *pageQuery, from ledger.Position) (logPage, error) {
-	var page logPage
-	_, err := s.takeStep(ctx, t, true, func(v *history.View) (_ bool, _ int, err error) {
-		page, err = fillPage(q, from, from, func(account ledger.ID, from ledger.Position, maxBytes int) ([]ledger.Record, ledger.Position, error) {
-			if from < v.Retained.Oldest() {
-				return v.Records(account, from, maxBytes)
+// readArchivedPage is [fillPage] from a position that is no longer retained. To fill a page from small segments could take
+// longer than its reader waits, however often that reader tried. So only the first read of the archive must succeed.
+// The page ends where a later one fails or runs out of time, and the next page meets any error that lasts, such as a gap.
+func (s *Server) readArchivedPage(ctx context.Context, t *tenant, q *pageQuery, from, last ledger.Position) (logPage, error) {
+	ctx, cancel := context.WithCancel(ctx) // ends the requests of a page that has been given up
+	defer cancel()
+	filling, stop := context.WithTimeout(ctx, q.spareTime(ctx))
+	defer stop()
+	return inTurn(ctx, s.archivePages, t, q.format, func() (logPage, int, error) {
+		page, err := fillPage(q, from, last, func(account ledger.ID, at ledger.Position, maxBytes int) ([]ledger.Record, ledger.Position, error) {
+			if at == from {
+				return s.scanWithArchive(ctx, account, at, maxBytes)
 			}
-			records, next, err := s.scan(account, from, maxBytes)
-			return records, next, v.UnlessMoved(err)
+			records, next, err := s.scanWithArchive(filling, account, at, maxBytes)
+			if err != nil && !errors.Is(err, history.ErrMoved) {
+				err = errEndOfPage
+			}
+			return records, next, err
 		})
-		return true, messagesIn(page.records) * int(q.format.recordTime) / int(messagePages.recordTime), err
+		return page, messagesIn(page.records), err
 	})
-	if err != nil {
-		return logPage{}, err
-	}
-	return page, nil
+}
+
+// scanWithArchive is like [Server.scan], for a position that may be archived.
+func (s *Server) scanWithArchive(ctx context.Context, account ledger.ID, from ledger.Position, maxBytes int) (records []ledger.Record, next ledger.Position, _ error) {
+	err := s.backend.ReadHistory(ctx, true, func(v *history.View) (err error) {
+		if from >= v.Retained.Oldest() {
+			records, next, err = s.scan(account, from, maxBytes)
+			return v.UnlessMoved(err)
+		}
+		records, next, err = v.Records(account, from, maxBytes)
+		return err
+	})
+	return records, next, err
 }
 
 // archiveMayKnowMore reports whether the result of a look-up has a kept receipt or an expired id, and there is an archive.

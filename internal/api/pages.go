@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// pageWait is how long a reader at the end of the log waits for more.
+	// pageWait is how long a reader waits for more, at the end of the log or from the archive.
 	pageWait = time.Second
 	// confirmWait is how long a reader waits for a second replica to compute the latest records.
 	confirmWait = 2 * time.Second
@@ -51,8 +51,8 @@ type pageQuery struct {
 	timeout time.Duration // of a reader whose context has no deadline; 0 for none
 }
 
-// idleWait returns how long to wait for more at the end of the log. It leaves half of the reader's time for the answer.
-func (q *pageQuery) idleWait(ctx context.Context) time.Duration {
+// spareTime returns how long to wait for more, at the end of the log or from the archive. It leaves half of the reader's time for the answer.
+func (q *pageQuery) spareTime(ctx context.Context) time.Duration {
 	left := q.timeout
 	if deadline, ok := ctx.Deadline(); ok {
 		left = time.Until(deadline)
@@ -117,7 +117,7 @@ func (s *Server) readPage(ctx context.Context, memory *reservation, q *pageQuery
 	}
 	for next := max(q.from, 1); ; {
 		last := min(end, next+q.span()-1)
-		if found, err := s.awaitPage(ctx, next, last, end, q.idleWait(ctx)); !found {
+		if found, err := s.awaitPage(ctx, next, last, end, q.spareTime(ctx)); !found {
 			return logPage{next: next, atEnd: !q.follow, idle: true}, err
 		}
 		page, err := inTurn(ctx, s.pages, memory.tenant, q.format, func() (logPage, int, error) {
@@ -125,7 +125,7 @@ func (s *Server) readPage(ctx context.Context, memory *reservation, q *pageQuery
 			return page, messagesIn(page.records), err
 		})
 		if q.from != 0 && s.mayBeArchived(err) {
-			page, err = s.readArchivedPage(ctx, memory.tenant, q, next)
+			page, err = s.readArchivedPage(ctx, memory.tenant, q, next, last)
 		}
 		switch expired, ok := errors.AsType[*storage.ExpiredError](err); {
 		case ok && q.from == 0 && expired.Oldest > next:
@@ -152,7 +152,9 @@ func fillPage(q *pageQuery, from, last ledger.Position, scan scanFunc) (logPage,
 	}
 	for room := q.format.maxBytes; page.next == from || page.next <= last && room >= recordBytes+ledger.MaxMemoBytes; {
 		records, next, err := scan(q.account, page.next, room)
-		if err != nil || next == page.next {
+		if errors.Is(err, errEndOfPage) {
+			break
+		} else if err != nil || next == page.next {
 			return logPage{}, cmp.Or(err, errUnconfirmed) // an install may take the confirmed position back
 		}
 		page.next = next
@@ -179,6 +181,9 @@ func fillPage(q *pageQuery, from, last ledger.Position, scan scanFunc) (logPage,
 
 // A scanFunc reads history once. It returns the records that name the account, or all if that is zero, and where to go on.
 type scanFunc func(account ledger.ID, from ledger.Position, maxBytes int) (_ []ledger.Record, next ledger.Position, _ error)
+
+// errEndOfPage is how a [scanFunc] ends a page that already covers a position.
+var errEndOfPage = errors.New("the page ends here")
 
 // scan is the [scanFunc] of retained history.
 func (s *Server) scan(account ledger.ID, from ledger.Position, maxBytes int) (records []ledger.Record, next ledger.Position, err error) {
