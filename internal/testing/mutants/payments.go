@@ -43,7 +43,7 @@ func init() {
 		mutant{name: "sim-hold-expires-early", tests: []string{simulator, "-run=TestPaymentSeeds"}, patches: []patch{
 			{"statemachine/holds.go", `DueExpiry(c.Time)`, `DueExpiry(c.Time + 1e7)`}, {"ledger/ending.go", ` || c.Time < d.hold.expires`, ``},
 		}},
-		simulated("sim-open-hold-runs-again", "statemachine/spent.go", `s.forgetsIDs() || s.closes(id)`, `s.closes(id)`),
+		judgedBy(simulator, "-run=OpenHoldAnswersItsRetry")("sim-open-hold-runs-again", "statemachine/spent.go", `s.forgetsIDs() || s.closes(id)`, `s.closes(id)`),
 		simulated("sim-writer-covers-the-next-request", "ledger/short.go", `if !c.signed {`, `if false {`),
 		simulated("sim-digest-omits-held", "ledger/digest.go", `.number(a.Held)`, `.number(0)`),
 		simulated("sim-idle-holds-never-expire", "replica/expiry.go", `deadline != 0 &&`, `deadline < 0 &&`),
