@@ -31,3 +31,17 @@ func (r *Replica) finishDiscarding() (_ vsr.Index, superseded bool, _ error) {
 
 // awaitsCheckpoint reports whether the replica has discarded its state, and has yet to install a peer's.
 func (s *shared) awaitsCheckpoint() bool { return s.applied() < s.discardedThrough }
+
+// dropBase drops the superseded base, and returns a scan of the log without it. The given scan has
+// continued that base if the store could not load the checkpoint that superseded it.
+func (r *Replica) dropBase(scan *wal.ScanResult) (*wal.ScanResult, error) {
+	if err := wal.DropBase(r.config.FS); err != nil {
+		scan.Discard()
+		return nil, err
+	}
+	if loaded := r.machine.State().Applied; scan.Disk().Base.Index != loaded.Index {
+		scan.Discard()
+		return wal.Scan(r.config.FS, loaded), nil
+	}
+	return scan, nil
+}
