@@ -6,12 +6,10 @@ import (
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/api"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // All history is archived, but none has been read back and released. So only a skip can let that history expire.
 func TestASkipOfHistoryThatWasNotReadBackNeedsConfirmation(t *testing.T) {
-	knownbug.Open(t, "archive-skip-of-a-fully-archived-log-is-not-confirmed")
 	d := open(t, api.Options{})
 	admin := d.client(d.credentials("admin"))
 	_, err := admin.Transfer(t.Context(), client.Transfer{ID: client.NewID(), Debit: client.NewID(), Credit: client.NewID(), Amount: 1})
@@ -34,4 +32,7 @@ func TestASkipOfHistoryThatWasNotReadBackNeedsConfirmation(t *testing.T) {
 	if a := settings.Archive; !asked || a.SkipThrough != 0 {
 		t.Errorf("history is released through %d and skipped through %d; asked: %v, error: %v", a.Released(), a.SkipThrough, asked, skipErr)
 	}
+
+	d.replica.AtVersion5.Store(true) // which reads nothing back, so the skip gives nothing up
+	d.must(admin.SkipArchive(t.Context(), func(string) bool { return false }))
 }

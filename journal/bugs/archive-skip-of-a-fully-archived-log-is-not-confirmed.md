@@ -1,12 +1,14 @@
-# `archive skip` asks for no confirmation if the whole log is archived
+# `archive skip` asked for no confirmation if the whole log was archived
 
-**Status: open.**
+**Status: fixed.**
 
-**How it shows.** Every position is archived, but some history cannot expire, because one of its objects cannot be read back. `archive skip` then takes effect without a question.
-The replicas may now delete that history, although theirs may be the only readable copy.
+**How it showed.** Every position was archived, but some history could not expire, because one of its objects could not be read back. `archive skip` then took effect without a question.
+The replicas could now delete that history, although theirs might be the only readable copy.
 
-**Cause.** `SkipArchive`, in `internal/api`, asks only if the skip reaches beyond the archive's progress. From cluster version 6, history also stays until it has been read back and released, and a skip overrides that too.
+**Cause.** `SkipArchive`, in `internal/api`, asked only if the skip reached beyond the archive's progress. From cluster version 6, history also stays until it has been read back and released, and a skip overrides that too.
 
-**Fix to try.** Ask if the skip reaches beyond what is released. Nothing has been built.
+**Fix.** The skip also asks if it covers retained history that is archived but not released. The question names both kinds of history.
 
-**Test.** `TestASkipOfHistoryThatWasNotReadBackNeedsConfirmation`, in `internal/api`, is expected to fail. With a fake replica, it shows the unconfirmed skip of history that is not released. That such history then expires is by reading `Archive.retainedFrom`.
+**Test.** `TestASkipOfHistoryThatWasNotReadBackNeedsConfirmation`, in `internal/api`, with a fake replica.
+
+**Cost.** From cluster version 6, nearly every skip needs a confirmation.

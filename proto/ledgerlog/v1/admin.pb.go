@@ -1263,7 +1263,7 @@ type SkipArchiveRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version that GetSettings returned.
 	SettingsVersion uint64 `protobuf:"varint,1,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
-	// If this is false and some history is not archived, the call fails with REASON_UNCONFIRMED.
+	// If this is false and some history is not archived or not yet read back, the call fails with REASON_UNCONFIRMED.
 	Confirm       bool `protobuf:"varint,2,opt,name=confirm,proto3" json:"confirm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
