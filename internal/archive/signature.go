@@ -21,11 +21,14 @@ import (
 
 const signaturesDir = "signatures"
 
-// Sign records which branch is about to write segments.
+// Sign records which branch is about to write segments. Only a signature's name matters, so one that is listed is not read.
 func (a Archive) Sign(ctx context.Context, log *statemachine.Archive) error {
 	own := log.Signatures()
 	if len(own) == 0 {
 		return nil
+	}
+	if listed, err := a.listPairs(ctx, signaturesDir, own[0][0], math.MaxInt); err != nil || slices.Contains(listed, own[0]) {
+		return err
 	}
 	return publish(ctx, a, a.Dir(signaturesDir)+"/"+fmt.Sprintf(pairLayout, own[0][0], own[0][1]), struct{}{})
 }

@@ -1,21 +1,27 @@
-# An unreadable part of a snapshot, or an unreadable signature, stops all backups
+# An unreadable part of a snapshot, or an unreadable signature, stopped all backups
 
-**Status: open.** An independent check of [the earlier fix](archive-one-unreadable-blob-still-stops-all-backups.md) found it.
+**Status: fixed.** An independent check of [the earlier fix](archive-one-unreadable-blob-still-stops-all-backups.md) found it.
 
-**How it showed.** The bucket worked but for one object, and no later payment was archived. Status reports the stall, but a restore would lose those payments. Three faults do this:
+**How it showed.** The bucket worked but for one object, and no later payment was archived. Status reported the stall, but a restore would have lost those payments. Three faults did this:
 
-1. The bucket answers 403 for a `blobs/state-*` object that the next snapshot shares.
-2. The bucket answers 403 for the current signature.
-3. The bucket never answers for the last snapshot's descriptor.
+1. The bucket answered 403 for a `blobs/state-*` object that the next snapshot shares.
+2. The bucket answered 403 for the current signature.
+3. The bucket never answered for the last snapshot's descriptor.
 
 **Cause.**
 
-1. `Archive.Upload` reads a blob before it writes, and returns that read's error. The snapshot stays due, and the segments of its batch fail with it.
-2. `Archive.Sign` reads the signature back for every batch, although only the name matters.
-3. `job.previousSnapshot` ignores errors, but has no idle timeout, so the primary gives the task up first.
+1. `Archive.Upload` reads a blob before it writes, and returns that read's error. The snapshot stayed due, and the segments of its batch failed with it.
+2. `Archive.Sign` read the signature back for every batch, although only the name matters.
+3. `job.previousSnapshot` ignores errors, but had no idle timeout, so the primary gave the task up first.
 
-**Fix to try.** Archive a batch's segments even if its snapshot fails, find the signature by a listing, and give `previousSnapshot` the audit's idle timeout. No attempt has been made yet.
+**Fix.**
 
-**Test.** `TestNoUnreadableSnapshotPartOrSignatureStopsABackup`, in `internal/replica/archiver`, has a case for each fault, and is marked as expected to fail.
+1. After any failure, the next batch takes its segments without a snapshot. The batch after that tries the snapshot again. The primary's order already names the last failure, so no message changes.
+2. `Archive.Sign` looks for the signature in a listing.
+3. `job.previousSnapshot` has the audit's idle timeout.
 
-**Cost.** None yet.
+An uploader could instead drop the snapshot within the failing task. But on a log that always has new segments no task would then fail, and status would never say that snapshots have stopped. Nor would that cover a part that hangs, or a failure of the verifier.
+
+**Test.** `TestNoUnreadableSnapshotPartOrSignatureStopsABackup`, in `internal/replica/archiver`, has a case for each fault. For the first it now allows the primary's one retry, and demands that the snapshot's failure is still reported. Each case also checks that the mended archive verifies.
+
+**Cost.** After a failure, the next snapshot comes one batch later. While a shared part is unreadable there is no new snapshot, so `ledgerlog backup` fails, and a restore redoes more. Parts are shared only within a day of the log's age, so that ends by itself.

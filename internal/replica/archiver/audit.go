@@ -141,7 +141,11 @@ func (j *job) release(ctx context.Context, own *checkpoint.Manifest) (order.Posi
 	}
 	backlog := Batch{Hurried: bytes > maxBatchBytes || count > maxBatchSegments}
 	j.meter.plan(bytes, backlog.Hurried)
-	errs := j.checkEach(ctx, j.streams(backlog), due[:count], j.archive.CheckSegment)
+	// A release cannot pass a segment that fails, so every later task begins with that segment, and should read no other.
+	errs := j.checkEach(ctx, 1, due[:min(count, 1)], j.archive.CheckSegment)
+	if count > 1 && errs[0] == nil {
+		errs = append(errs, j.checkEach(ctx, j.streams(backlog), due[1:count], j.archive.CheckSegment)...)
+	}
 	lost, err := firstLost(due, errs)
 	if lost != 0 || errors.Is(err, archive.ErrForked) {
 		return lost, err
@@ -224,14 +228,19 @@ func (j *job) firstMissingBlob(ctx context.Context, segments []checkpoint.Segmen
 	return lost, err
 }
 
-// checkEach checks some old segments side by side. If those checks hang, they fail
+// withIdleTimeout is for reads of old objects. If those reads hang, they fail
 // well before the primary would give the task up, so that new history is still uploaded.
-func (j *job) checkEach(ctx context.Context, streams int, segments []checkpoint.Segment, check func(context.Context, checkpoint.Segment) error) []error {
-	if j.config.Sleep != nil {
-		var cancel context.CancelFunc
-		ctx, cancel = j.meter.withIdleTimeout(ctx, stallIntervals*j.config.Interval/2)
-		defer cancel()
+func (j *job) withIdleTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	if j.config.Sleep == nil {
+		return ctx, func() {}
 	}
+	return j.meter.withIdleTimeout(ctx, stallIntervals*j.config.Interval/2)
+}
+
+// checkEach checks some old segments side by side.
+func (j *job) checkEach(ctx context.Context, streams int, segments []checkpoint.Segment, check func(context.Context, checkpoint.Segment) error) []error {
+	ctx, cancel := j.withIdleTimeout(ctx)
+	defer cancel()
 	errs := make([]error, len(segments))
 	work.Parallel(streams, len(segments), func(_, i int) {
 		errs[i] = context.Cause(ctx)

@@ -118,11 +118,13 @@ func firstBatch(backlog []checkpoint.Segment) (batch Batch, segments []checkpoin
 }
 
 // choose returns the next batch and its segments, or the zero Batch if there is nothing to do.
+// After a failure the segments go alone, so that a snapshot that keeps failing holds back no history. The next batch tries that snapshot again.
 func (j *job) choose(ctx context.Context, own *checkpoint.Manifest) (Batch, []checkpoint.Segment, error) {
 	batch, segments := firstBatch(own.SealedFrom(max(j.order.Progress.Through+1, own.Oldest)))
 	after := withSegments(j.order.Progress, segments)
 	settings, err := statemachine.DecodeSettings(own.Settings)
-	if !batch.Hurried && (j.config.snapshotDue(&after, own.Base, settings.Version) || j.membersHaveChanged(ctx, own.Base)) {
+	segmentsAlone := batch.Hurried || j.order.Problem != "" && len(segments) > 0
+	if !segmentsAlone && (j.config.snapshotDue(&after, own.Base, settings.Version) || j.membersHaveChanged(ctx, own.Base)) {
 		batch.Manifest = j.checkpoint.Manifest
 	}
 	return batch, segments, err
@@ -258,6 +260,8 @@ func isArchived(s checkpoint.Segment, p *statemachine.ArchiveProgress) bool {
 // It reads only once, so that a snapshot takes over no more than the audit has seen.
 func (j *job) previousSnapshot(ctx context.Context) *checkpoint.Manifest {
 	if last := j.order.Progress.Snapshot; last.Entry != 0 && j.previous == nil {
+		ctx, cancel := j.withIdleTimeout(ctx)
+		defer cancel()
 		_, j.previous, _ = j.archive.ManifestAt(ctx, archive.Moment{Position: last.Position, Entry: last.Entry})
 	}
 	j.previous = cmp.Or(j.previous, new(checkpoint.Manifest))

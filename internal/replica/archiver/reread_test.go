@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // A watchedObject is a bucket that counts the reads of one object, apart from those that only check its existence.
@@ -26,7 +25,6 @@ func (b *watchedObject) Read(ctx context.Context, name string, offset, length in
 }
 
 func TestAnIdleClusterDoesNotRereadTheSegmentsAfterAnUnreadableOne(t *testing.T) {
-	knownbug.Open(t, "archive-one-unreadable-descriptor-causes-endless-rereads")
 	f := newFixture(t, 4096)
 	f.pay(4)
 	f.backUp()

@@ -2,6 +2,7 @@ package archiver
 
 import (
 	"context"
+	"errors"
 	"io"
 	"strings"
 	"testing"
@@ -11,7 +12,6 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -57,7 +57,6 @@ func TestNoUnreadableOldObjectStopsABackup(t *testing.T) {
 }
 
 func TestNoUnreadableSnapshotPartOrSignatureStopsABackup(t *testing.T) {
-	knownbug.Open(t, "archive-unreadable-snapshot-part-or-signature-stops-backups")
 	for kind, hangs := range map[string]bool{"/blobs/state-": false, "/signatures/": false, "/snapshots/": true} {
 		t.Run(strings.Trim(kind, "/"), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -79,8 +78,17 @@ func TestNoUnreadableSnapshotPartOrSignatureStopsABackup(t *testing.T) {
 				f.pay(1)
 				f.configure(func(*statemachine.Archive) {})
 				err := f.catchUpTo(b)
+				if kind == "/blobs/state-" { // no snapshot is possible, so the primary's next attempt must archive the segments, and report that
+					if err = f.catchUpTo(b); !errors.Is(err, errRefused) {
+						t.Errorf("without a snapshot, archiving says %v", err)
+					}
+				}
 				if state := f.machine.State(); state.Settings.Archive.Progress.Through != state.Position {
 					t.Errorf("%s: %d of %d positions are archived, and archiving says %v", kind, state.Settings.Archive.Progress.Through, state.Position, err)
+				}
+				f.must(f.catchUp())
+				if state, problems := f.machine.State(), f.problems(); state.Settings.Archive.Progress.Snapshot.Position != state.Position || len(problems) > 0 {
+					t.Errorf("%s: once the bucket is mended, the progress is %+v, with %v", kind, state.Settings.Archive.Progress, problems)
 				}
 			})
 		})
