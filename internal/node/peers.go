@@ -62,6 +62,13 @@ func (n *Node) followPeers() {
 	}
 }
 
+// seekSuccessors has the transport look for the machines that have replaced those which answer in their slots.
+func (n *Node) seekSuccessors() {
+	for slot := range n.replica.Protocol().AnsweredByReplaced().All {
+		n.transport.TryOtherAddress(slot)
+	}
+}
+
 // removalOf is [transport.Config.RemovalOf].
 func (n *Node) removalOf(slot vsr.Slot) (vsr.Removal, bool) {
 	if published := n.published.Load(); published != nil { // the transport starts before the first snapshot

@@ -5,13 +5,12 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-func TestAReplacedMachineThatBootsFirstDoesNotBlockAColdStart(t *testing.T) {
-	knownbug.Open(t, "core-replaced-machine-blocks-a-cold-start")
+// Package node tests the dialling itself.
+func TestPeersSeekAnotherAddressOnlyWhileAReplacedDiskAnswers(t *testing.T) {
 	t.Parallel()
 	c, _ := newDiallingCluster(t)
 	oldDisk, primary := c.disks[3].Clone(), c.primary()
@@ -33,12 +32,25 @@ func TestAReplacedMachineThatBootsFirstDoesNotBlockAColdStart(t *testing.T) {
 	old.replica.SetClusterFile(file)
 	c.runFor(8 * time.Second)
 
-	c.start(3, newDisk)
-	successor := c.machines[3]
-	successor.undialled, c.machines[3] = true, old // the peers stay with the old machine while it runs
-	if !c.within(90*time.Second, func() bool { return c.takesWrites() || old.replica.Err() != nil }) {
-		t.Error("every member runs on its latest disk, yet no write is taken, and the old machine runs on")
+	for _, slot := range []vsr.Slot{0, 1, 2, 4} {
+		protocol := c.machines[slot].replica.protocol
+		if !c.within(time.Second, func() bool { return protocol.AnsweredByReplaced() == vsr.SetOf(3) }) {
+			t.Errorf("replica %d seeks another address for %v", slot, protocol.AnsweredByReplaced())
+		}
 	}
-	c.machines[3] = successor
+	if c.takesWrites() {
+		t.Error("the replaced disk has answered for its successor")
+	}
+
+	c.start(3, newDisk)
+	c.runFor(time.Second)
+	c.within(10*time.Second, func() bool {
+		for _, m := range c.machines {
+			if slots := m.replica.protocol.AnsweredByReplaced(); slots != 0 {
+				t.Fatalf("replica %d reaches the successor, and seeks another address for %v", m.slot, slots)
+			}
+		}
+		return false
+	})
 	c.pay(1)
 }

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -19,16 +20,64 @@ func (t *Transport) SetAddresses(slot vsr.Slot, addresses ...string) {
 	}
 	for class := range numClasses {
 		if c := p.dialled[class].Load(); c != nil {
-			p.closeIfUnlisted(c)
+			p.closeIfMisplaced(c)
 		}
 		signal(p.redial[class])
 	}
 }
 
+// TryOtherAddress reports that the wrong process answers urgent frames for a slot. If another of the slot's addresses
+// completes a handshake, every connection moves there. Otherwise nothing changes, because the wrong process may be the
+// only one. The call does not block. Repeat it for as long as the wrong process answers.
+func (t *Transport) TryOtherAddress(slot vsr.Slot) {
+	if p := t.peer(slot); p != nil {
+		select {
+		case p.probe <- struct{}{}:
+		default: // a probe is under way, or has just ended
+		}
+	}
+}
+
+// probeOnDemand serves [Transport.TryOtherAddress] until the transport closes. It pauses after each probe, so that the
+// caller has time to hear from the process that was found.
+func (t *Transport) probeOnDemand(p *peer) {
+	for {
+		select {
+		case <-p.probe:
+			t.probeOtherAddress(p)
+			t.sleep(dialTimeout, nil)
+		case <-t.ctx.Done():
+			return
+		}
+	}
+}
+
+func (t *Transport) probeOtherAddress(p *peer) {
+	current, list := p.dialled[urgentClass].Load(), p.addresses.get()
+	if current == nil || len(list) < 2 {
+		return
+	}
+	other := list[(slices.Index(list, current.address)+1)%len(list)]
+	// A connection of the urgent class makes neither end report the other as up or down.
+	probe, err := t.dial(p, other, urgentClass, dialTimeout)
+	if err != nil {
+		return
+	}
+	probe.socket.close(net.ErrClosed)
+	for class := range numClasses {
+		p.found[class].Store(&other)
+		if c := p.dialled[class].Load(); c != nil {
+			p.closeIfMisplaced(c)
+		}
+	}
+}
+
 var errMoved = errors.New("the peer is no longer at this address")
 
-func (p *peer) closeIfUnlisted(c *connection) {
-	if !slices.Contains(p.addresses.get(), c.address) {
+// closeIfMisplaced closes a dialled connection if its address is not listed, or if a probe has found the peer elsewhere.
+func (p *peer) closeIfMisplaced(c *connection) {
+	found := p.found[c.class].Load()
+	if !slices.Contains(p.addresses.get(), c.address) || found != nil && *found != c.address {
 		c.socket.close(errMoved)
 	}
 }
@@ -65,9 +114,13 @@ type rotation struct {
 }
 
 // choose returns the address to dial, or "" if there is none. A new list is tried from its start.
-func (r *rotation) choose(list []string) string {
+// If found is a listed address, the rotation goes on from there.
+func (r *rotation) choose(list []string, found *string) string {
 	if !slices.Equal(r.list, list) {
 		*r = rotation{list: list}
+	}
+	if found != nil && slices.Contains(list, *found) {
+		r.current = slices.Index(list, *found)
 	}
 	if len(list) == 0 {
 		return ""

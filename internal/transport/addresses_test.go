@@ -3,6 +3,8 @@ package transport
 import (
 	"testing"
 	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 func TestAPeerIsFollowedToItsNewAddress(t *testing.T) {
@@ -30,4 +32,34 @@ func TestAPeerIsFollowedToItsNewAddress(t *testing.T) {
 		pass(time.Millisecond)
 		expect(t, "from a peer that is not dialled", a.heard(), "1:still")
 	})
+}
+
+func TestAWrongProcessIsLeftOnlyForOneThatAnswers(t *testing.T) {
+	for _, addresses := range [][]string{{"b", "c"}, {"c", "b"}} {
+		inNetwork(t, func(t *testing.T, n *network) {
+			a, old := n.pair()
+			a.SetAddresses(1, addresses...)
+			pass(time.Second)
+			tryAndSend := func() {
+				a.TryOtherAddress(1)
+				pass(2 * dialTimeout)
+				for _, send := range []func(vsr.Slot, ...[]byte){a.Send, a.SendBulk, a.SendUrgent} {
+					send(1, []byte("x"))
+				}
+				pass(time.Millisecond)
+			}
+
+			inUse := a.peers[1].dialled[protocolClass].Load()
+			tryAndSend()
+			expect(t, "frames at the only process", len(old.take()), 3)
+			expect(t, "the connection was kept", a.peers[1].dialled[protocolClass].Load() == inUse, true)
+
+			moved := n.start(1, func(c *Config) { c.Addresses = []string{"a", "c"} })
+			tryAndSend()
+			expect(t, "frames at the other process", len(moved.take()), 3)
+
+			tryAndSend()
+			expect(t, "frames at the first process, once the other is wrong", len(old.take()), 3)
+		})
+	}
 }

@@ -45,7 +45,7 @@ func (t *Transport) keepDialled(p *peer, class trafficClass) {
 	backOff, timeout, failing := time.Duration(0), dialTimeout, false
 	for t.sleep(backOff, p.redial[class]) {
 		backOff = min(max(2*backOff, firstBackOff), maxBackOff)
-		address = addresses.choose(p.addresses.get())
+		address = addresses.choose(p.addresses.get(), p.found[class].Swap(nil))
 		if address == "" {
 			backOff = math.MaxInt64 / 4 // until SetAddresses
 			continue
@@ -56,7 +56,7 @@ func (t *Transport) keepDialled(p *peer, class trafficClass) {
 			note(levels.up, "connected to a peer", "class", class)
 			began := time.Now()
 			p.dialled[class].Store(c)
-			p.closeIfUnlisted(c) // the addresses may have changed during the dial
+			p.closeIfMisplaced(c) // the addresses may have changed during the dial
 			err = t.serve(p, c)
 			addresses.lost()
 			p.dialled[class].Store(nil)

@@ -117,6 +117,8 @@ type peer struct {
 	slot      vsr.Slot
 	dialled   [numClasses]atomic.Pointer[connection] // nil while down
 	redial    [numClasses]chan struct{}              // ends the backoff before the next dial
+	probe     chan struct{}                          // unbuffered; see [Transport.TryOtherAddress]
+	found     [numClasses]atomic.Pointer[string]     // the address that a probe has found, until the next dial
 	addresses addressList
 	accepted  connectionSet
 	bulkRate  atomic.Int64 // the pace of the bulk connection, in bytes a second; 0 for no limit
@@ -136,7 +138,7 @@ func New(config Config) (*Transport, error) {
 		if slot == config.Self {
 			continue
 		}
-		p := &peer{slot: slot, accepted: connectionSet{limit: maxAcceptedPerPeer}}
+		p := &peer{slot: slot, probe: make(chan struct{}), accepted: connectionSet{limit: maxAcceptedPerPeer}}
 		t.peers[slot] = p
 		if int(slot) < len(config.Addresses) {
 			p.addresses.set(config.Addresses[slot : slot+1])
@@ -145,6 +147,7 @@ func New(config Config) (*Transport, error) {
 			p.redial[class] = make(chan struct{}, 1)
 			t.running.Go(func() { t.keepDialled(p, class) })
 		}
+		t.running.Go(func() { t.probeOnDemand(p) })
 	}
 	t.running.Go(t.listen)
 	return t, nil

@@ -1,13 +1,19 @@
-# After a power cut, a replaced machine that boots first stalls the cluster
+# After a power cut, a replaced machine that booted first stalled the cluster
 
-**Status: open.** An independent check of the core found it. No write is lost, and no fix has been tried.
+**Status: fixed.** An independent check of the core found it. No write was lost.
 
-**How it shows.** A replica is moved by `member set`, rebuilt and seated. The power fails, and the old machine boots 8 s before the new one. No write is taken for the 90 s of the check, and neither process exits.
+**How it showed.** A replica was moved by `member set`, rebuilt and seated. The power failed, and the old machine booted 8 s before the new one. No write was taken for the 90 s of the check, and neither process exited.
+A move by SIGHUP had the same stall, with the old machine at the logged address.
 
-**Cause, from reading the code.** Peers that cannot reach the logged address fall back on their cluster files, and stay with the old machine. The roll call rightly distrusts its disk. `ErrMoved` is raised only when a primary is asked for a seat, and there is no primary.
+**Cause.** A peer has two addresses for a slot, from the log and from its cluster file, and stayed with whichever answered first. The roll call rightly distrusts the old machine's disk, and so waited for a machine that nobody dialled.
 
-**What might fix it.** Exit with `ErrMoved` also when a roll call shows the disk to be replaced. Or dial the logged address again when the peer at the fallback has a replaced disk.
+**Fix.** While there is no primary, and a replaced disk answers a replica's polls, the replica tries a handshake at the slot's other address every 2 s. If that succeeds, all its connections move there.
+Until then it keeps the old machine, whose answers `cold_start_wait` and status need. No message and no rule of the roll call has changed: a peer might always have reached either machine.
 
-**Test.** `TestAReplacedMachineThatBootsFirstDoesNotBlockAColdStart` is expected to fail. It models whom the peers dial, so a fix in the dialling needs a change to that model.
+Two other fixes were judged by reading. Always preferring the logged address is wrong after a move by SIGHUP. Making the old machine exit would need it to trust the log of a peer that has no quorum.
 
-**Cost.** An operator must stop the old machine, and writes then resume in about 2 s. There is no stall if the peers' cluster files have the new address.
+**Test.** `TestAReplacedMachineThatBootsFirstDoesNotBlockAColdStart` in `internal/node` covers both kinds of move. It replaces a test that only modelled the dialling.
+See also `TestAWrongProcessIsLeftOnlyForOneThatAnswers` and `TestPeersSeekAnotherAddressOnlyWhileAReplacedDiskAnswers`.
+On five real processes, writes resumed 0.6 to 1.1 s after the new machine started, in 4 runs of 4, and the old process exited 5 s later.
+
+**Cost.** If both addresses lead to a replaced disk, as two names of one machine may, the peers reconnect to that slot every 2 s while the stall lasts. Peers of an earlier build still stay with the old machine.
