@@ -15,7 +15,19 @@ It catches up and is seated, so the successor finds its slot held. Stop the old 
 | Has the new address in its cluster file | The log gives another address than that file | An earlier disk that is mounted again |
 | Has a successor that never voted | The log names another disk | A disk that was moved to another address by SIGHUP |
 
-**No fix has been tried.** Dropping any condition would stop its sound case. The first and third need a way to tell whether a cluster file is older than the log's address.
-The second needs peers to say at which address they reached the process.
+Dropping any condition would stop its sound case. The second case also needs `--listen-peer`, since a process otherwise binds the address in its file.
 
-**Test.** `TestAReplacedMachineNeverTakesItsSlotBack` in `internal/replica` is expected to fail, in each of the three cases.
+**What was tried.** A peer that had connected at the logged address forgot the address in its cluster file. On five real processes, with one run for each cell, the old machine was seated as follows.
+
+| The old machine | Today | With the change | With it, after the peers have restarted |
+|---|---|---|---|
+| Has a blank disk | Yes | No | Yes |
+| Has the new address in its cluster file | Yes | No | Yes |
+| Has a successor that never started | Yes | Yes | Yes |
+
+The change stayed out. It mends two runs of six, and the first of those is also a sound step of the runbook: a blank machine to which the old host name has been pointed must be seated.
+
+**Why no rule on today's facts helps.** A blank machine at the file's address, while the logged address is silent, has the same disk, files and messages whether the operator meant it or not.
+Either the operator must say so, by a `member set` that becomes compulsory, or the seated process must yield when one appears at the logged address. The second was judged only by reading: after a move by SIGHUP, it would let an old machine evict a sound voter.
+
+**Test.** `TestAReplacedMachineNeverTakesItsSlotBack` in `internal/replica` is expected to fail, in each of the three cases. Its last two have the same steps as sound cases of `TestAnOldDiskGetsItsSlotBackUnlessTheSlotHasMovedToAnother`, so a fix must add whatever tells them apart.

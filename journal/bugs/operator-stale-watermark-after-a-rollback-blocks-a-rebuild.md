@@ -12,6 +12,9 @@ One start of the new build on the intact directory renews the watermark.
 **What was tried.** A blank replica followed another log's voters once its own polls had found that log, as it does for a founding. The test below then passed, and `TestAWipedMemberJoinsNoOtherLogThanItsWatermarks` failed: the member served a restore drill.
 [Such a member confirms payments that the live log lacks](operator-restore-drill-captures-a-wiped-replica.md), which is worse than a wait.
 
+A second attempt deleted the default watermark at each clean stop below cluster version 6, since a rollback begins with such a stop. It was run on real processes, with the other log founded by e27a0155.
+The wiped replica then rejoined after a rollback. But a wiped member of a live cluster, whose addresses led to a drill, also joined the drill and confirmed a payment there. Without the change, both wait.
+
 **Why no rule helps.** e27a0155 writes only in the data directory, and the wipe erases that. So the machine has the same files as a live member whose addresses lead to a drill, restored by the same build from the same archive, and it hears the same messages.
 Ignoring the watermark until the upgrade is finalised has the same flaw, for every cluster that has yet to finalise.
 
