@@ -27,8 +27,8 @@ const (
 	hopedFor standard = false // all that is not known to be broken
 )
 
-// markBadLinks notes the links that either end reports as bad. It goes by a replica's own report,
-// and by what the witness last heard from that replica.
+// markBadLinks notes the links that either end reports as bad. It goes by a replica's own report, or else by what
+// the witness last heard from that replica. Beside an own report, such hearsay only leaves a link unproven.
 func (o *Overview) markBadLinks(witness *Replica) {
 	mark := func(p Peer) {
 		o.markUnproven(p)
@@ -41,6 +41,9 @@ func (o *Overview) markBadLinks(witness *Replica) {
 		}
 	}
 	for _, peer := range witness.Peers {
+		if peer.Slot != witness.Slot && o.Members[peer.Slot].answered {
+			peer.Unproven.Links = slices.Concat(peer.Unproven.Links, peer.BadLinks)
+		}
 		mark(peer)
 	}
 	for _, r := range o.Replicas {
