@@ -46,9 +46,10 @@ func (c legColumns) findsLegIn(row csvRow) bool {
 	return err == nil
 }
 
-// numberWithComma matches a sum of money with one comma, alone or before a unit or a word.
-// A group of digits has at most three, and so have the decimals.
-var numberWithComma = regexp.MustCompile(`^[-+]?\d+,\d{1,3}(\.\d*)?(\D*$| )`)
+// numberWithComma matches a sum of money with one comma. A group of digits has at most three, and so have the decimals.
+var numberWithComma = regexp.MustCompile(`^([A-Z]{3}\p{Zs})?[-+\p{Sc}\p{Zs}]*` + // a currency and a sign
+	`\d+([.'’\p{Zs}]\d{3})*,\d{1,3}(\.\d*)?` +
+	`(\D*$|[\p{Sc}\p{Zs}])`) // a unit or a word
 
 // checkSplitNumbers refuses a row in which two fields may be one number, such as 1,000 or 25,00, if that would change the leg.
 func (c legColumns) checkSplitNumbers(row csvRow, leg client.Leg) error {
