@@ -108,7 +108,7 @@ func (a Archive) inheritedLosses(ctx context.Context, absent Range) (losses []Lo
 		if err != nil {
 			return nil, err
 		}
-		inherits, err := heir.inherits(ctx, from.Archive)
+		inherits, err := heir.inherits(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -121,39 +121,42 @@ func (a Archive) inheritedLosses(ctx context.Context, absent Range) (losses []Lo
 	return losses, nil
 }
 
-// inherits returns [Origin.Inherits]. An origin without that field inherits all that it shares, if its
-// predecessor is in the bucket, or was when [Archive.RecordInheritance] ran.
-func (a Archive) inherits(ctx context.Context, predecessor Archive) (order.Position, error) {
+// inherits returns [Origin.Inherits], or what [Archive.RecordInheritance] has stored in its place, or zero.
+func (a Archive) inherits(ctx context.Context) (order.Position, error) {
 	origin, err := a.Origin(ctx)
 	if origin.Inherits != nil {
 		return *origin.Inherits, err
 	}
+	var recorded Link
 	if err == nil {
-		_, err = predecessor.Origin(ctx)
-	}
-	if errors.Is(err, bucket.ErrMissing) {
-		_, err = readDescriptor[Link](ctx, a, a.Dir(inheritanceName))
+		recorded, err = readDescriptor[Link](ctx, a, a.Dir(inheritanceName))
 	}
 	if errors.Is(err, bucket.ErrMissing) {
 		return 0, nil
 	}
-	return origin.Shared, err
+	return recorded.Shared, err
 }
 
 const inheritanceName = "inherits"
 
-// RecordInheritance completes an origin that lacks [Origin.Inherits], while its predecessor is still in the bucket.
+// RecordInheritance completes an origin that lacks [Origin.Inherits], by what the predecessors account for now.
+// That may be less than the logs share, because a salvaged disk is ahead of its archive.
 func (a Archive) RecordInheritance(ctx context.Context, origin Origin) error {
-	predecessor, ok := parseLog(origin.Predecessor)
-	if !ok || origin.Inherits != nil {
+	if origin.Predecessor == "" || origin.Inherits != nil {
 		return nil
 	}
-	if _, err := (Archive{Bucket: a.Bucket, Log: predecessor}).Origin(ctx); IsLost(err) {
-		return nil
-	} else if err != nil {
+	if _, err := readDescriptor[Link](ctx, a, a.Dir(inheritanceName)); !IsLost(err) {
 		return err
 	}
-	return publish(ctx, a, a.Dir(inheritanceName), Link{origin.Predecessor, origin.Shared})
+	chain, err := a.predecessors(ctx)
+	if err != nil {
+		return err
+	}
+	inherits, err := a.Inheritable(ctx, chain)
+	if err == nil && inherits != 0 {
+		_, err = establish(ctx, a, a.Dir(inheritanceName), Link{origin.Predecessor, inherits})
+	}
+	return err
 }
 
 // AllLosses lists what is lost of this log's history, and of the history that it inherits. It reads no segment.

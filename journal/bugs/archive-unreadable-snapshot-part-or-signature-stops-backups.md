@@ -24,4 +24,6 @@ An uploader could instead drop the snapshot within the failing task. But on a lo
 
 **Test.** `TestNoUnreadableSnapshotPartOrSignatureStopsABackup`, in `internal/replica/archiver`, has a case for each fault. For the first it now allows the primary's one retry, and demands that the snapshot's failure is still reported. Each case also checks that the mended archive verifies.
 
+The check's script now passes for the second and third faults. For the first it shows every payment archived, but it judges by the exit status of `ledgerlog backup`, which rightly fails without a snapshot.
+
 **Cost.** After a failure, the next snapshot comes one batch later. While a shared part is unreadable there is no new snapshot, so `ledgerlog backup` fails, and a restore redoes more. Parts are shared only within a day of the log's age, so that ends by itself.

@@ -90,9 +90,7 @@ func (j *job) checkBranch(ctx context.Context, own *checkpoint.Manifest) error {
 	if own.End() <= p.Through || own.Base.Index < p.Snapshot.Entry {
 		return nil // this replica's checkpoint is behind the progress, so it can neither tell nor move that progress
 	}
-	if err := j.archive.RecordInheritance(ctx, origin); err != nil {
-		return err
-	}
+	j.recordInheritance(ctx, origin)
 	verified := log.VerifiedIn(origin.Mark)
 	// Before cluster version 6, a reset of the progress left no memory. Only the request for that reset could judge disputes.
 	forgotten := verified == 0 && p.Mark == 0 && !origin.Remembered
@@ -107,6 +105,13 @@ func (j *job) checkBranch(ctx context.Context, own *checkpoint.Manifest) error {
 	}
 	j.note.Mark, j.note.Own = origin.Mark, ownThrough
 	return err
+}
+
+// recordInheritance reads the archives of earlier logs, which must not hold back new history. After a failure, the next audit tries again.
+func (j *job) recordInheritance(ctx context.Context, origin archive.Origin) {
+	ctx, cancel := j.withIdleTimeout(ctx)
+	defer cancel()
+	_ = j.archive.RecordInheritance(ctx, origin)
 }
 
 // checkExpired judges an archive in which no segment beyond the progress can be compared, since none is held any more.

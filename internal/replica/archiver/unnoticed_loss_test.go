@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ledgerlog/ledgerlog/internal/archive"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -75,16 +76,49 @@ func TestNothingExpiresWhileTheBucketIsEmpty(t *testing.T) {
 	}
 }
 
+// ageOrigin rewrites the archive's origin as the builds of version 5 write it.
+func (f *fixture) ageOrigin() {
+	stored := f.inventory().Archive
+	origin, err := stored.Origin(f.Context())
+	f.must(err)
+	origin.Earlier, origin.Inherits = nil, nil
+	f.lose("logs/" + stored.Log.String())
+	_, err = stored.Begin(f.Context(), origin)
+	f.must(err)
+}
+
+// The salvaged log shares more than its predecessor has archived, and has archived the rest itself.
+func TestWhatASalvagedLogHasPrunedOfItsOwnIsNoLoss(t *testing.T) {
+	f := newFixture(t, 0)
+	f.backUp()
+	f.pay(2)
+	f.salvageAs(8)
+	f.backUp()
+	f.expireAll()
+	f.pay(1)
+	f.backUp()
+	latest := f.now()
+	f.backUp()
+	f.pruneBefore(latest)
+	f.ageOrigin()
+	for _, when := range []string{"before", "after"} {
+		if problems := f.problems(); len(problems) > 0 {
+			t.Errorf("%s an audit, the archive has %v", when, problems)
+		}
+		f.must(f.catchUp())
+	}
+
+	f.lose(vsr.LogID{7}.String())
+	losses, err := f.inventory().AllLosses(t.Context())
+	if err != nil || len(losses) != 1 || losses[0].Range != (archive.Range{First: 1, Last: 2}) {
+		t.Errorf("without the first log, the losses are %v, with %v", losses, err)
+	}
+}
+
 func TestAPredecessorThatIsGoneIsALossAlsoIfTheOriginIsOfVersion5(t *testing.T) {
 	restored := archived(t).restoresTo(655)
 	restored.backUp()
-	stored := restored.inventory().Archive
-	origin, err := stored.Origin(t.Context())
-	restored.must(err)
-	origin.Earlier, origin.Inherits = nil, nil // as the builds of version 5 write it
-	restored.lose("logs/" + stored.Log.String())
-	_, err = stored.Begin(t.Context(), origin)
-	restored.must(err)
+	restored.ageOrigin()
 	restored.must(restored.catchUp()) // the first audit after the upgrade
 	if problems := restored.problems(); len(problems) > 0 {
 		t.Fatalf("even before the loss, the archive has %v", problems)
