@@ -117,3 +117,36 @@ func lookUpForgottenID(t *testing.T, lead, wait time.Duration) {
 		t.Error("an id of another second is doubted")
 	}
 }
+
+// Each id is dated two days after its record. The first is dropped, while the receipts of the others are still kept.
+func TestAFastClockPutsNoSecondInDoubtWhileItsReceiptIsKept(t *testing.T) {
+	l := newDatedLog(t, 6, Settings{RetainAge: time.Second, RetainIDs: MinRetainIDs})
+	pay := func() (date int64) {
+		op, date := transfer(1, 0, 1), l.head.Time+int64(2*MinRetainIDs)
+		op.ID = datedID(l.rng, date)
+		l.submit(op)
+		l.thinAll()
+		return date
+	}
+	expectDoubted := func(want bool, dates ...int64) {
+		t.Helper()
+		l.disk = l.disk.Clone()
+		l.Machine = open(t, l.disk, tiny)
+		for i, date := range dates {
+			if f := must(l.Forgotten()); f.through == 0 || f.MayInclude(datedID(l.rng, date), 0) != want {
+				t.Errorf("ids are forgotten through position %d; want doubt of second %d to be %t", f.through, i, want)
+			}
+		}
+	}
+	first := pay()
+	l.wait(MinRetainIDs / 2)
+	later := []int64{pay(), pay(), pay()}
+	if groups, files := len(l.state.spent.keptAhead), 2; groups != files {
+		t.Errorf("%d files of receipts have %d groups of seconds", files, groups)
+	}
+	l.checkpointAfter(MinRetainIDs / 2)
+	expectDoubted(true, first)
+	expectDoubted(false, later...)
+	l.checkpointAfter(MinRetainIDs / 2)
+	expectDoubted(true, append(later, first)...)
+}

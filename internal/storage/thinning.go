@@ -135,6 +135,15 @@ func (a *Appender) DropKept(maxLastAge time.Duration) (through Position) {
 	return through
 }
 
+// FirstOfFile returns the first position of the file of kept receipts that stands for a position, or zero if that is before all such files.
+func (a *Appender) FirstOfFile(p Position) Position {
+	begun := countBefore(a.held[:a.thinned], p+1)
+	if begun == 0 {
+		return 0
+	}
+	return a.held[begun-1].First
+}
+
 func (a *Appender) countKept() {
 	a.kept = kept.Layout{}
 	for _, each := range a.held[:a.thinned] {

@@ -6,7 +6,7 @@
 
 **Cause.** A look-up takes a UUIDv7 that is dated over 5 s after the forgotten history for one that cannot have been forgotten.
 
-**Fix.** From cluster version 6, thinning notes the second of each id that is dated ahead of its record. A look-up doubts the ids of those seconds. No write is refused for them.
+**Fix.** From cluster version 6, thinning notes the second of each id that is dated ahead of its record. Once that id's receipt is dropped, a look-up doubts the ids of its second. No write is refused for them.
 The latest such date alone would be smaller, but one wrong clock would then make every look-up of a new id say "id expired" until that date.
 
 **What remains.** An id that was thinned or lost before version 6 left no such note. Nor does one that is dated over a year ahead: one hash in 64 looks like that, and the set would grow with them for ever.
