@@ -42,7 +42,7 @@ func (s *session) read(r reply, request *pb.StreamRequest, timeout time.Duration
 			}
 			query := replica.Query{Accounts: ids}
 			if verb := request.GetVerb(); verb != pb.Verb_VERB_BALANCES {
-				query = replica.Query{Operations: ids, Holds: verb == pb.Verb_VERB_HOLDS, Since: lookupSince(request.After)}
+				query = replica.Query{Operations: ids, Holds: verb == pb.Verb_VERB_HOLDS}.WithSince(lookupSince(request.After))
 			}
 			query.Tenant, query.Timeout = s.memory.tenant.id, left
 			s.server.backend.Read(query, done)

@@ -32,12 +32,12 @@ func (s *session) readStatement(r reply) *pb.Failure {
 		}
 		list := streamcodec.Packer{Understands: streamcodec.PaymentsVersion}
 		r.err = list.Message(page.StatementResponse)
-		for i := range page.lines {
-			line := &page.lines[i]
+		for i := range page.source.Lines {
+			line := &page.source.Lines[i]
 			list.Record(&line.Record)
 			list.Amounts(line.Change, line.HeldChange, line.Balance, line.Held)
 		}
-		r.packed = list.Bytes
+		r.packed, r.err = list.Bytes, cmp.Or(r.err, page.source.Verify())
 		return cap(r.packed)
 	})
 }

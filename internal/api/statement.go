@@ -62,7 +62,7 @@ func parsePastBalance(r *pb.GetBalanceRequest) (*statementQuery, *pb.Failure) {
 // A statementPage is a response whose lines have not been converted yet.
 type statementPage struct {
 	*pb.StatementResponse
-	lines []history.Line
+	source *history.Statement // has the lines; verify it after they are converted
 }
 
 func (s ledgerService) Statement(ctx context.Context, r *connect.Request[pb.StatementRequest]) (*connect.Response[pb.StatementResponse], error) {
@@ -78,12 +78,15 @@ func (s ledgerService) Statement(ctx context.Context, r *connect.Request[pb.Stat
 	if err != nil {
 		return nil, rpcError(readFailure(err))
 	}
-	if !memory.Take(costOfLines(page.lines)) {
+	if !memory.Take(costOfLines(page.source.Lines)) {
 		return nil, errEvicted
 	}
-	page.Lines = showEach(page.lines, func(l *history.Line) *pb.StatementLine {
+	page.Lines = showEach(page.source.Lines, func(l *history.Line) *pb.StatementLine {
 		return &pb.StatementLine{Record: showRecord(&l.Record), Change: l.Change, HeldChange: l.HeldChange, Balance: l.Balance, Held: l.Held}
 	})
+	if err := page.source.Verify(); err != nil {
+		return nil, rpcError(readFailure(err))
+	}
 	return respond(page.StatementResponse, nil)
 }
 
@@ -135,7 +138,7 @@ func (s *Server) readStatement(ctx context.Context, memory *reservation, seen *p
 	if !statement.Finished() {
 		response.NextPage = statement.Token(log, q.account)
 	}
-	return statementPage{response, statement.Lines}, nil
+	return statementPage{response, statement}, nil
 }
 
 // readPastBalance answers a GetBalance that asks about the past.
@@ -161,7 +164,7 @@ func (s *Server) readPastBalance(ctx context.Context, memory *reservation, seen 
 	if b := statement.Closing; b.Open {
 		response.Past = &pb.PastBalance{Currency: anchor.Account.Currency.String(), Balance: b.Balance, Held: b.Held}
 	}
-	return response, nil
+	return response, statement.Verify()
 }
 
 func asksAboutPast(r *pb.GetBalanceRequest) bool { return r.GetAt() != nil || r.GetAccount() != "" }

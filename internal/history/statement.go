@@ -80,6 +80,8 @@ type Statement struct {
 	unsummed      ledger.Position // the first position that the next two fields lack
 	within, after postings.Sums   // the changes through Cursor.Through, and from there to the anchor
 	scanned       int             // retained records and legs that had no list, before unsummed
+
+	checksums statementChecksums
 }
 
 type phase uint8
@@ -94,21 +96,21 @@ const (
 // begins at the oldest position that the replicas retain, and ends with the anchor. One that ends before that
 // position begins where the archive does.
 func NewStatement(anchor Anchor, from, through Point, limits PageLimits) *Statement {
-	return &Statement{anchor: anchor, from: from, through: through, limits: limits, room: limits}
+	return (&Statement{anchor: anchor, from: from, through: through, limits: limits, room: limits}).sealed()
 }
 
 // ResumeStatement begins a later page.
 func ResumeStatement(anchor Anchor, cursor Cursor, limits PageLimits) *Statement {
-	return &Statement{Cursor: cursor, anchor: anchor, from: AtPosition(cursor.From), room: limits, phase: listing}
+	return (&Statement{Cursor: cursor, anchor: anchor, from: AtPosition(cursor.From), room: limits, phase: listing}).sealed()
 }
 
 // NewPastBalance begins a statement with no lines, whose closing balance is the one at a point.
 func NewPastBalance(anchor Anchor, at Point) *Statement {
-	return &Statement{anchor: anchor, through: at, onlyBalance: true}
+	return (&Statement{anchor: anchor, through: at, onlyBalance: true}).sealed()
 }
 
-// Step does some of the work, and reports whether the page is done. After an error it may be called again, with another view.
-func (s *Statement) Step(v *View) (done bool, err error) {
+// step is [Statement.Step] without the checksums.
+func (s *Statement) step(v *View) (done bool, err error) {
 	a := accountReader{View: v}
 	if s.anchor.Account != nil {
 		a.account = v.Retained.Directory().Find(s.anchor.Account.ID)
@@ -129,7 +131,7 @@ func (s *Statement) Step(v *View) (done bool, err error) {
 	}
 	if expired, ok := errors.AsType[*storage.ExpiredError](err); ok && s.mayStartAt(expired.Oldest) {
 		s.phase, s.goneBefore = locating, expired.Oldest
-		s.Lines, s.room = nil, s.limits // no caller has seen them
+		s.Lines, s.checksums.lines, s.room = nil, 0, s.limits // no caller has seen them
 		return false, nil
 	}
 	done = err == nil && s.phase == listing && (s.Finished() || s.full())
@@ -302,6 +304,7 @@ func (s *Statement) addLine(r *ledger.Record, sums postings.Sums) error {
 	}
 	*b = Balance{b.Balance + change.Balance, b.Held + change.Held, b.Open || change.Open}
 	s.Lines = append(s.Lines, Line{*r, change.Balance, change.Held, b.Balance, b.Held})
+	s.checksums.lines += s.Lines[len(s.Lines)-1].digest()
 	s.room.Lines--
 	s.room.Bytes -= lineBytes + r.VariableBytes()
 	return nil

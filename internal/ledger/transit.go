@@ -51,6 +51,26 @@ func (d Directory) ChecksumOfLongForm(short []byte) (sum Checksum) {
 	return sum.Extend(long)
 }
 
+// A PositionCheck is the check word of a position in transit, such as a call's "after". Zero means that none was computed.
+type PositionCheck uint32
+
+// CheckOf returns a longitudinal parity of 30 bits, so every flip of a single bit changes the word. The word of position
+// zero is zero. No other is within one flipped bit of zero.
+func CheckOf(p Position) PositionCheck {
+	if p == 0 {
+		return 0
+	}
+	return PositionCheck(p^p>>30^p>>60) | 3<<30
+}
+
+// Syndrome returns zero unless p has changed since c was computed. It is carried on as [Checksum.Syndrome] is.
+func (c PositionCheck) Syndrome(p Position) PositionCheck {
+	if c == 0 {
+		return 0
+	}
+	return c ^ CheckOf(p)
+}
+
 // Seal gives a receipt its check word, which is never zero or one flipped bit away from zero.
 func (r *Receipt) Seal() { r.Check = r.checkWord() }
 

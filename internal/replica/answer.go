@@ -18,6 +18,8 @@ type Answer struct {
 	receipts       []ledger.Receipt // for Query.retries
 	accountsOpened int              // as of AccountsAt
 	digests        []uint64         // of the operations, the accounts and the endings, when they were read; nil if the answer is not sealed
+
+	positionsCheck [2]ledger.PositionCheck // of AccountsAt and OperationsAt, when the read ended; zero until then
 }
 
 // Seal notes each item's digest, which guards the item against failing memory while it waits to be sent.
@@ -25,9 +27,14 @@ func (a *Answer) Seal() {
 	a.digests = a.appendDigests(make([]uint64, 0, len(a.Operations)+len(a.Accounts)+len(a.Endings)))
 }
 
-// Intact reports whether an answer's items are as they were when it was sealed.
+// Intact reports whether an answer's items are as they were when it was sealed, and its positions as they were when the read ended.
 func (a *Answer) Intact() bool {
-	return a.digests == nil || slices.Equal(a.digests, a.appendDigests(make([]uint64, 0, 64)))
+	itemsIntact := a.digests == nil || slices.Equal(a.digests, a.appendDigests(make([]uint64, 0, 64)))
+	return itemsIntact && a.positionsCheck[0].Syndrome(a.AccountsAt)|a.positionsCheck[1].Syndrome(a.OperationsAt) == 0
+}
+
+func (a *Answer) sealPositions() {
+	a.positionsCheck = [...]ledger.PositionCheck{ledger.CheckOf(a.AccountsAt), ledger.CheckOf(a.OperationsAt)}
 }
 
 func (a *Answer) appendDigests(digests []uint64) []uint64 {

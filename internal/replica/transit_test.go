@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -101,6 +102,35 @@ func TestARetryWithAFlippedBitGetsNoReceiptFromALookUp(t *testing.T) {
 	for bit := range 8 * len(payment.Append(nil)) {
 		if receipts := lookUp(func(b []byte) { b[bit/8] ^= 1 << (bit % 8) }); receipts != nil {
 			t.Fatalf("bit %d gave %+v", bit, receipts)
+		}
+	}
+}
+
+// A look-up whose Since has risen would call a forgotten id absent.
+func TestALookUpWithAFlippedBitInItsSinceIsRefused(t *testing.T) {
+	c := newCluster(t, [5]time.Duration{ms, ms, ms, ms, ms})
+	m := c.machines[1]
+	m.write(func(time.Duration) {})
+	c.runFor(20 * ms)
+	lookUp := func(flip ledger.Position) (answer Answer, err error) {
+		m.after(0, func() {
+			m.replica.Read(Query{Operations: []ledger.ID{{7, 7}}}.WithSince(1), func(a Answer, failure error) { answer, err = a, failure })
+			m.replica.reader.waiting[0].Since ^= flip
+		})
+		c.runFor(20 * ms)
+		return answer, err
+	}
+	answer, err := lookUp(0)
+	if err != nil || answer.OperationsAt == 0 || !answer.Intact() {
+		t.Fatalf("a sound look-up got %+v, %v", answer, err)
+	}
+	for bit := range 64 {
+		if _, err := lookUp(1 << bit); !errors.Is(err, ErrNotReady) {
+			t.Errorf("bit %d gave %v", bit, err)
+		}
+		flipped := answer
+		if flipped.OperationsAt ^= 1 << bit; flipped.Intact() {
+			t.Errorf("bit %d of the answer's position is not covered", bit)
 		}
 	}
 }
