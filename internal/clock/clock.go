@@ -85,9 +85,10 @@ type peer struct {
 	// waited to be read, so until it expires it may be the better bound.
 	beforeStall sample
 
-	// outdatedBy has the peers whose monotonic clocks have leapt since latest arrived. If f have, this
+	// outdatedBy has the peers whose monotonic clocks have gained over MaxLead on this machine's since latest arrived. If f have, this
 	// machine may have been suspended, and latest may be much older than it seems.
 	outdatedBy vsr.SlotSet
+	gains      [vsr.MaxSlots]time.Duration // of each peer's monotonic clock, from its lowest point since latest arrived
 
 	timed     sample        // the newest reading whose delay has a known upper bound
 	roundTrip time.Duration // the upper bound on the delay of timed
@@ -190,18 +191,27 @@ func (c *Clock) Observe(slot int, process uint64, r Reading) {
 		return // a later message has overtaken this one
 	default:
 		c.stopwatch.witness(slot, elapsed)
-		if elapsed-time.Duration(c.since(p.latest)) > MaxLead {
-			for other := range c.members.All {
-				c.peers[other].outdatedBy |= vsr.SetOf(vsr.Slot(slot)) & c.members
-			}
-		}
+		c.noteGain(vsr.Slot(slot), elapsed-time.Duration(c.since(p.latest)))
 		// Expire the timed sample by the peer's clock too, in case this replica's has stopped.
 		p.timed.valid = p.timed.valid && r.Monotonic-p.timed.Monotonic <= c.expiry
 		c.outdated = c.outdated || r.Monotonic/updateInterval != p.latest.Monotonic/updateInterval
 	}
 	p.process, p.latest, p.outdatedBy = process, sample{r, c.own.Monotonic, true}, 0
+	clear(p.gains[:])
 	if r.Reached > c.own.Holdover {
 		c.own.Holdover, c.outdated = r.Reached, true
+	}
+}
+
+// noteGain records that a peer's monotonic clock has advanced by so much more than this machine's.
+// Gains add up, because the messages of a suspension may all wait in a connection, and then arrive in small steps.
+func (c *Clock) noteGain(slot vsr.Slot, gain time.Duration) {
+	for other := range c.members.All {
+		p := &c.peers[other]
+		p.gains[slot] = max(p.gains[slot]+gain, 0)
+		if p.gains[slot] > MaxLead {
+			p.outdatedBy |= vsr.SetOf(slot) & c.members
+		}
 	}
 }
 

@@ -38,6 +38,25 @@ func TestASuspendedMachineDoesNotUnderestimateTheTime(t *testing.T) {
 	c.wantTimeBounded(t, 2)
 }
 
+// The peers' messages wait in their connections, so no reading is much later than the one before it.
+func TestABacklogOfReadingsRevealsASuspension(t *testing.T) {
+	c := newCluster(5)
+	c.run(time.Second)
+	m := c.machines[0]
+	c.machines[3].up, c.machines[4].up = false, false
+	m.up, m.wallRate, m.monotonicRate = false, 0, 0
+	var backlog [][2]Reading
+	for range 100 {
+		c.run(MaxLead / 2)
+		backlog = append(backlog, [2]Reading{c.machines[1].Reading(), c.machines[2].Reading()})
+	}
+	for _, readings := range backlog {
+		m.Observe(1, 1, readings[0])
+		m.Observe(2, 1, readings[1])
+	}
+	c.wantTimeBounded(t, 0)
+}
+
 func TestReadingsThatWaitedOutASuspensionDoNotBoundTheTime(t *testing.T) {
 	knownbug.Open(t, "core-suspended-primary-posts-an-expired-hold")
 	c := newCluster(5)
