@@ -9,11 +9,24 @@
 **Fix.** Neither part needs a new message, so both work at cluster version 5.
 
 - A write with posts first waits for an empty quorum read. The answers carry readings that are newer than the write. In a bare quorum, a follower's request also carries its reading to the primary.
-- A reading stops bounding the time once f peers' monotonic clocks have leapt since it arrived. Otherwise two peers that failed during the suspension would outvote the new readings.
+- A reading stops bounding the time once f peers' monotonic clocks have gained 0.1 s on this machine's since it arrived. Otherwise two peers that failed during the suspension would outvote the new readings.
+  At first only a leap between two successive readings counted. A backlog of beacons that had waited in a connection has no such leap, so the gains now add up.
 
-**Still open.** The last messages of those two peers may be delayed by the whole suspension, and arrive between the leaps and the dating of the entry. Their readings then count as new.
-To count only the answers to the read would close that gap. But a read hears only three clocks, so one wrong clock among five running replicas would then hold up posts. That was not built.
+**Still open.** The last messages of those two peers may be delayed by the whole suspension, and arrive after the other peers' gains, but before the entry is dated. Their readings then count as new.
 
-**Test.** `TestAPrimaryThatWasSuspendedPostsNoExpiredHold` and `TestAPrimaryThatWasSuspendedAsTwoPeersFailedPostsNoExpiredHold`, in `internal/replica`, pass. `TestReadingsThatWaitedOutASuspensionDoNotBoundTheTime`, in `internal/clock`, is expected to fail. No script shows the bug on real processes.
+Two rules were built for that, and neither was kept. Each was run for 6,000 steps of the clock's test cluster, in which two of five machines had both clocks jump by a day. That fault must stop no post.
+
+| The rule | The marked test | The same, if the two peers fail 0.3 s into the suspension | Steps in which posts are in doubt |
+|---|---|---|---|
+| Today's | Fails | Fails | 2 |
+| Add to this machine's wall clock what f peers' monotonic clocks have gained on it | Passes | Passes | 5,998; and 5,999 with one wrong machine of three |
+| An outdated peer counts again only once its beacon echoes a later time | Passes | Fails | 12 |
+
+The first rule takes f wrong peers for a suspension, and so refuses posts for as long as their clocks are wrong. The second trusts an echo, which includes time that passed at the peer, so a delayed beacon can seem prompt.
+
+No rule over today's beacons can do both. A primary that has woken, with two right peers and two delayed ones, sees just what a right primary sees when two peers' clocks have jumped. It must refuse the post in one case, and apply it in the other.
+Only an answer to a question that was asked after the post arrived tells them apart. So a fix is possible, by a change of the protocol: the primary would count only such answers, and wait for more than a quorum's while they disagree. That has not been built.
+
+**Test.** `TestAPrimaryThatWasSuspendedPostsNoExpiredHold` and `TestAPrimaryThatWasSuspendedAsTwoPeersFailedPostsNoExpiredHold`, in `internal/replica`, pass. So does `TestABacklogOfReadingsRevealsASuspension`, in `internal/clock`, which fails unless gains add up. `TestReadingsThatWaitedOutASuspensionDoNotBoundTheTime` is expected to fail. No script shows the bug on real processes.
 
 **Cost.** Every write with a post takes one more round trip, and waits until its replica has executed what the read must reflect. Other writes may overtake it. Every write is scanned for posts, outside the replica's loop.
