@@ -28,7 +28,8 @@ func (s *session) submit(request *pb.StreamRequest, timeout time.Duration) *pb.F
 	}
 	arrivedAt := time.Now()
 	s.afterSeen(request.GetSeen(), request.After, timeout, len(w.Ops), func(left time.Duration, err error) {
-		w.Horizon, w.Since, w.Timeout = s.horizonFor(request), lookupSince(request.After), left
+		w.Horizon, w.Timeout = s.horizonFor(request), left
+		w.SetSince(lookupSince(request.After))
 		done := s.replyToWrite(request, &w, arrivedAt, timeout)
 		if !fieldsIntact(request) { // the primary verifies the payload
 			err = errCorruptRequest

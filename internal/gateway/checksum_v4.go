@@ -12,5 +12,5 @@ func checksumToSend(b *batch, state *vsr.State) ledger.Checksum {
 	if state.Roster.Version < batchesHaveChecksums {
 		return 0
 	}
-	return b.checksum
+	return b.checksumWithSince()
 }

@@ -65,7 +65,7 @@ func (r *Replica) obeyHorizon(w *Write) {
 	if w.Horizon.Renewable && !keepsIDs && (w.Since == 0 || horizon < w.Since) {
 		horizon = r.machine.RenewHorizon(horizon, w.Ops)
 	}
-	w.Since = min(cmp.Or(w.Since, horizon), horizon)
+	w.SetSince(min(cmp.Or(w.Since, horizon), horizon))
 }
 
 // spareRetries wraps the done of a write whose horizon matters. From version 5 on, a retry of a remembered operation

@@ -134,3 +134,30 @@ func TestALookUpWithAFlippedBitInItsSinceIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// A write whose Since has risen would pay a forgotten id again.
+func TestAWriteWithAFlippedBitInItsSinceDoesNotRun(t *testing.T) {
+	c := newCluster(t, [5]time.Duration{ms, ms, ms, ms, ms})
+	payment := ledger.Op{Kind: ledger.Transfer, ID: ledger.ID{7, 7}, Debit: ledger.ID{2}, Credit: ledger.ID{3}, Amount: 1}
+	submit := func(m *machine, flip ledger.Position) (err error) {
+		m.after(0, func() {
+			w := Write{Ops: payment.Append(nil), Count: 1}
+			w.SetSince(1)
+			prepared := m.replica.Prepare(w)
+			prepared.Since ^= flip
+			m.replica.Submit(prepared, func(_ []ledger.Receipt, failure error) { err = failure })
+		})
+		c.runFor(20 * ms)
+		return err
+	}
+	for _, m := range c.machines[:2] {
+		for bit := range 64 {
+			if err := submit(m, 1<<bit); !errors.Is(err, ErrOverloaded) || c.primary().replica.Position() != 0 {
+				t.Fatalf("bit %d flipped at slot %d: got %v, and the log ends at %d", bit, m.slot, err, c.primary().replica.Position())
+			}
+		}
+	}
+	if err := submit(c.machines[1], 0); err != nil || c.primary().replica.Position() != 1 {
+		t.Errorf("a sound write got %v", err)
+	}
+}

@@ -275,6 +275,26 @@ because a flipped length can hide the checksum together with other fields. A che
 
 **The cost** is five bytes a message, and five small CRCs and a few allocations for each batch. It was not timed.
 
+## A replica's working copies
+
+A request was verified, but the replica computed from copies that nothing covered. A flip in a write's `after` could let a forgotten id pay twice, and one in a look-up's could call that id absent.
+A flip in a statement gave the true answer to another question.
+
+**The fix** gives each copy a check word before its source is verified, and verifies the word after the copy's last use.
+
+| A bit flips in | What finds it | Then |
+|---|---|---|
+| A write's `after`: on the way to the loop, in the pre-check or in the gateway's batch | The primary, on arrival. Each change of the value carries a mismatch on, and at last into the batch's checksum (`internal/gateway/since.go`). | The batch is refused. |
+| The same, in the primary's queue | The primary, after it has judged the value | It crashes before it proposes the entry, as for a flipped operation. |
+| A look-up's `after` | The reader, as the read ends | The read is refused. |
+| An answer's position, after its read has ended | The check of the answer, as it is encoded | The read is refused. |
+| A statement's range or anchor, its cursor or sums between steps, or a finished line | Checksums around each step, and after the lines are converted (`internal/history/transit.go`) | The page is refused. |
+
+**The tests** are `TestAWriteWithAFlippedBitInItsSinceDoesNotRun` and `TestALookUpWithAFlippedBitInItsSinceIsRefused` in `internal/replica`, `TestABatchWhoseSinceFlipsInTheQueueIsNotProposed` in its `sequencer`,
+`TestAFlippedBitInAStatementGivesNoPage` in `internal/history`, and `TestEveryAfterReachesTheReplicaWithACheckWord` in `internal/api`. Five mutants undo parts of the fix.
+
+**The cost** is a few words for each call, and two digests of each line of a statement. It was not timed. No message changes.
+
 ## What remains
 
 A checksum protects bytes only from the moment at which it is computed until the moment at which it is verified. What is left lies outside those moments.
@@ -284,10 +304,11 @@ A checksum protects bytes only from the moment at which it is computed until the
   Checksums in those buffers would shorten that time, but the first is always computed from bytes that may already have flipped, and those are then just what a client sends that means the other id.
   So an id that flips there can still pay twice, or be called absent (`TestAnIDThatFlipsBeforeItsFirstChecksumIsAnotherPayment`, and the marked `TestAnIDThatFlipsInANetworkBufferPaysNothing`). Only the caller can close this gap. The Go client and the command line send and verify checksums, and any gRPC client can, on the batch stream.
 - **A stock call for a statement, a past balance, a cut or a page of the log,** which is decoded only once, as is a stock look-up's `after`. A second decoding would shorten the gap above, and not close it.
-- **The copies from which a replica computes:** `after` in the gateway's queue, in a forwarded batch and in a waiting look-up; the range and lines of a statement that is being made; a page's cursor; an answer's position.
-  A flip there answers another question than was asked, or changes when a write counts as stale. So a retry whose id has been forgotten can pay twice.
-  Checksums in the gateway and the readers would shorten that time, and have not been built. None can end it: the last check precedes the comparison that uses the value, and the comparison's result is one more bit.
-  Only a second replica could close the gap, by repeating each read of history, and by judging `after` from the log's entry.
+- **A value while it is being computed:** a statement's sums and cursor within one step, the cursor within a page of the log or of a cut, an answer's position until its read ends, and the result of comparing `after`.
+  A flip there gives a wrong page or position, or lets a retry whose id has been forgotten pay twice. No checksum can end that: the comparison's result is one more bit.
+  Only a second replica could, by repeating each read of history, and by judging `after` from the log's entry. That has not been built.
+- **A write's `after` in a forwarded frame,** outside TLS. A field for its check word was built, for cluster version 6, and passed the tests above and 100 seeds.
+  Its six bytes altered 33 of those runs, and it was held back for a run of all the seeds and sweeps.
 - **A few words of bookkeeping for each call,** such as the flag by which a gateway remembers that an attempt is in doubt. They describe one process's own past, so no peer can compute them again, and a check of them would end in one more such flag.
   At worst a write that has committed is reported as refused. A retry with the same id still pays once, and a look-up still finds the payment.
 - **The microseconds between the check of an account or a block and the digest of its copy.** A flip there can give one wrong balance, or one wrong field of a record. It cannot make a look-up call a payment absent or declined.

@@ -1,0 +1,31 @@
+package sequencer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/flow"
+	"github.com/ledgerlog/ledgerlog/internal/gateway"
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+func TestABatchWhoseSinceFlipsInTheQueueIsNotProposed(t *testing.T) {
+	host, limits := &idleHost{}, flow.Tuning{}.WithDefaults()
+	host.state.Roster.Version = 6
+	s := Sequencer{host: host, config: Config{Limits: limits, Release: statemachine.ThisRelease()}, window: flow.NewWindow(limits, 0), credit: new(flow.Credit)}
+	s.queue = []forwardedBatch{{sinceCheck: ledger.CheckOf(4), Forward: gateway.Forward{Kind: vsr.KindOperations, Count: 1, TimeLeft: time.Hour, Since: 4}}}
+	s.queue[0].Since ^= 4
+	defer func() {
+		if got := recover(); got != corruptBatch {
+			t.Errorf("the primary ended with %v", got)
+		}
+	}()
+	s.proposeEntry()
+}
+
+type idleHost struct{ executedHost }
+
+func (*idleHost) Now() time.Duration               { return 0 }
+func (*idleHost) TimeOfDay() (entry, latest int64) { return 0, 0 }
