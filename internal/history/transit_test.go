@@ -39,7 +39,7 @@ func TestAFlippedBitInAStatementGivesNoPage(t *testing.T) {
 	} {
 		for at := range steps + 1 {
 			if _, err := page(at, flip); !errors.Is(err, errCorrupt) {
-				t.Errorf("a flip in the %s after %d steps gave %v", name, at, err)
+				t.Fatalf("a flip in the %s after %d steps gave %v", name, at, err)
 			}
 		}
 	}
