@@ -129,7 +129,8 @@ func TestALookUpWithAFlippedBitInItsSinceIsRefused(t *testing.T) {
 			t.Errorf("bit %d gave %v", bit, err)
 		}
 		flipped := answer
-		if flipped.OperationsAt ^= 1 << bit; flipped.Intact() {
+		flipped.OperationsAt ^= 1 << bit
+		if flipped.Intact() {
 			t.Errorf("bit %d of the answer's position is not covered", bit)
 		}
 	}
