@@ -149,14 +149,22 @@ func (a Archive) lastOf(ctx context.Context, own []checkpoint.Segment) (last ord
 		blobs[Range{s.First, s.End() - 1}] = s.Ref
 	}
 	same := sort.Search(len(listed), func(i int) bool { // branches never meet again
-		s, readErr := a.Segment(ctx, listed[i])
-		if !IsLost(readErr) {
-			err = cmp.Or(err, readErr)
-		}
-		return readErr != nil || s.Blob != blobs[listed[i]]
+		s, found, readErr := a.firstIntact(ctx, listed[i:])
+		err = cmp.Or(err, readErr)
+		return !found || s.Blob != blobs[s.Range]
 	})
 	if same == 0 {
 		return 0, err
 	}
 	return listed[same-1].Last, err
+}
+
+// firstIntact reads the first of some descriptors that is not lost. A lost descriptor is no sign of any branch.
+func (a Archive) firstIntact(ctx context.Context, listed []Range) (_ Segment, found bool, _ error) {
+	for _, r := range listed {
+		if s, err := a.Segment(ctx, r); !IsLost(err) {
+			return s, err == nil, err
+		}
+	}
+	return Segment{}, false, nil
 }

@@ -106,7 +106,7 @@ func (a Archive) CheckOwn(ctx context.Context, log *statemachine.Archive, mark u
 }
 
 // CheckContinuable is [Archive.CheckOwn] for a log that is about to write. A bucket that has lost the
-// anchor will do if it ends in one of a checkpoint's segments, because the rest can be uploaded again.
+// anchor will do if its intact descriptors end in one of a checkpoint's segments, because the rest can be uploaded again.
 func (a Archive) CheckContinuable(ctx context.Context, own *checkpoint.Manifest, log *statemachine.Archive, mark uint64) error {
 	foreign := a.CheckOwn(ctx, log, mark)
 	if !errors.Is(foreign, ErrForked) {
@@ -116,7 +116,11 @@ func (a Archive) CheckContinuable(ctx context.Context, own *checkpoint.Manifest,
 	if err != nil {
 		return err
 	}
-	if later, err := a.Ranges(ctx, same+1, 1); len(later) == 0 {
+	later, err := a.Ranges(ctx, same+1, ListingPage)
+	if err != nil {
+		return err
+	}
+	if _, found, err := a.firstIntact(ctx, later); err != nil || !found && len(later) < ListingPage {
 		return err
 	}
 	return foreign
