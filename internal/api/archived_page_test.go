@@ -67,7 +67,7 @@ func newQuietReplica(t *testing.T) *quietReplica {
 		must(err)
 		sealed := manifest.SealedFrom(p)
 		must(bucket.Upload(t.Context(), machine.Blobs(), sealed[0].Ref))
-		must(bucket.PublishSegments(t.Context(), sealed, 1))
+		must(bucket.PublishSegments(t.Context(), r.reader.Log, sealed, 1))
 	}
 	if oldest := machine.Past().Oldest(); oldest < 40 || oldest >= quietRecords {
 		t.Fatalf("history is retained from position %d", oldest)

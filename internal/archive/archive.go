@@ -12,7 +12,7 @@
 //	LOG/signatures/ENTRY-HASH      the branch that has this entry has written segments; only the name counts
 //	LOG/batches/POSITION-ENTRY     a batch ended here, with a snapshot unless ENTRY is zero; so its descriptors must exist
 //
-// Everything under LOG is a function of the log alone, so any replica may write any object, and none needs a lease.
+// Everything under LOG is a function of the log alone, apart from signatures, so any replica may write any object, and none needs a lease.
 // A descriptor is written after all that it refers to. The bucket is not trusted: a blob is checked against
 // its name, a descriptor against its checksum, and a block of records against its CRC.
 //
@@ -24,6 +24,7 @@ import (
 	"fmt"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -32,7 +33,8 @@ type Archive struct {
 	Bucket bucket.Bucket
 	Log    vsr.LogID
 
-	blobPrefix string // of the base names of blobs; see [Archive.StateAt]
+	blobPrefix string                // of the base names of blobs; see [Archive.StateAt]
+	reader     *statemachine.Archive // see [Archive.ReadBy]
 }
 
 var (

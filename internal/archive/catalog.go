@@ -134,6 +134,9 @@ func (a Archive) listRanges(ctx context.Context, dir string, from order.Position
 func (a Archive) Segment(ctx context.Context, r Range) (Segment, error) {
 	s, err := readDescriptor[Segment](ctx, a, a.SegmentName(r))
 	s.Log = a.Log
+	if err == nil && a.reader != nil && s.displacesOwn(a.reader) {
+		return Segment{}, naming(a.SegmentName(r), ErrForked)
+	}
 	return s, err
 }
 

@@ -73,6 +73,8 @@ type Segment struct {
 	IDSeconds [][2]int64 `json:"id_seconds"`
 	// Changes took effect between the previous record and this segment's first. There are none before cluster version 6.
 	Changes statemachine.Timeline `json:"changes,omitempty"`
+	// Signatures are of the branches that have found the segment to be theirs; see signed_segment.go. There are none before cluster version 6.
+	Signatures [][2]uint64 `json:"signatures,omitempty"`
 }
 
 // Listing returns the segment as a manifest lists it.

@@ -13,7 +13,7 @@ func TestASegmentThatOverlapsAnotherBranchIsNotPublished(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	err = Archive{Bucket: b}.publishSegment(t.Context(), Segment{Range: Range{First: 1, Last: 20}}, []Range{{First: 1, Last: 10}})
+	err = Archive{Bucket: b}.publishSegment(t.Context(), nil, Segment{Range: Range{First: 1, Last: 20}}, []Range{{First: 1, Last: 10}})
 	if !errors.Is(err, ErrForked) {
 		t.Errorf("got %v", err)
 	}

@@ -45,13 +45,16 @@ func (a Archive) CheckBlob(ctx context.Context, ref blob.Ref) error {
 	return r.verifyRest()
 }
 
-// CheckSegment reads a segment's descriptor and its whole blob, and verifies both.
-func (a Archive) CheckSegment(ctx context.Context, own checkpoint.Segment) error {
+// CheckSegment reads a segment's descriptor and its whole blob, and verifies both. It signs a descriptor that only other branches have signed.
+func (a Archive) CheckSegment(ctx context.Context, log *statemachine.Archive, own checkpoint.Segment) error {
 	s, err := a.Segment(ctx, Range{own.First, own.End() - 1})
 	if err != nil {
 		return err
 	} else if s.Blob != own.Ref {
 		return naming(a.SegmentName(s.Range), ErrForked)
+	}
+	if err := a.countersign(ctx, s, log); err != nil {
+		return err
 	}
 	return a.CheckBlob(ctx, own.Ref)
 }
@@ -142,7 +145,7 @@ func (a Archive) Begin(ctx context.Context, origin Origin) (Origin, error) {
 
 // PublishSegments verifies the uploaded blobs of some consecutive segments, and writes their descriptors in order.
 // It reads so many blobs side by side. Each descriptor gets those changes that came just before its segment.
-func (a Archive) PublishSegments(ctx context.Context, segments []checkpoint.Segment, streams int, changes ...statemachine.Terms) error {
+func (a Archive) PublishSegments(ctx context.Context, log *statemachine.Archive, segments []checkpoint.Segment, streams int, changes ...statemachine.Terms) error {
 	if len(segments) == 0 {
 		return nil
 	}
@@ -158,7 +161,7 @@ func (a Archive) PublishSegments(ctx context.Context, segments []checkpoint.Segm
 		}
 		for _, s := range described {
 			s.Changes = statemachine.Timeline(changes).At(s.First - 1)
-			if err := a.publishSegment(ctx, s, published); err != nil {
+			if err := a.publishSegment(ctx, log, s, published); err != nil {
 				return err
 			}
 		}
@@ -166,13 +169,23 @@ func (a Archive) PublishSegments(ctx context.Context, segments []checkpoint.Segm
 	return nil
 }
 
-func (a Archive) publishSegment(ctx context.Context, s Segment, published []Range) error {
+func (a Archive) publishSegment(ctx context.Context, log *statemachine.Archive, s Segment, published []Range) error {
 	for _, other := range published {
 		if other != s.Range && other.First <= s.Last && s.First <= other.Last {
 			return naming(a.SegmentName(other), ErrForked)
 		}
 	}
-	return publish(ctx, a, a.SegmentName(s.Range), s)
+	name := a.SegmentName(s.Range)
+	s.Signatures = latestSignature(log)
+	found, err := establish(ctx, a, name, s)
+	if err != nil {
+		return err
+	}
+	s.Signatures = found.Signatures
+	if !bytes.Equal(encodeDescriptor(name, found), encodeDescriptor(name, s)) {
+		return naming(name, ErrForked)
+	}
+	return a.countersign(ctx, s, log)
 }
 
 // PublishSnapshot writes a snapshot's descriptor. The caller must have verified all that the manifest lists.

@@ -68,7 +68,7 @@ func (f *archivedFixture) upload() {
 		for _, s := range fresh {
 			f.must(f.reader.Archive.Upload(f.Context(), f.machine.Blobs(), s.Ref))
 		}
-		f.must(f.reader.Archive.PublishSegments(f.Context(), fresh, 3))
+		f.must(f.reader.Archive.PublishSegments(f.Context(), f.reader.Log, fresh, 3))
 		f.uploaded = append(f.uploaded, fresh...)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"sync/atomic"
 
 	"github.com/ledgerlog/ledgerlog/internal/history/archived"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
@@ -237,7 +238,9 @@ func (v *View) firstPiece(r postings.Range) (p piece, err error) {
 	if !v.archived(r.First) {
 		p.list = v.Lists.Covering(r.First)
 	} else if r.First < v.unlisted.First || r.First > v.unlisted.Last {
-		p.list, err = v.Archive.List(r.First)
+		if p.list, err = v.Archive.List(r.First); p.list != nil {
+			p.list = v.ifStampMatches(p.list)
+		}
 		err = v.fromArchive(err)
 	}
 	if p.list != nil {
@@ -250,6 +253,21 @@ func (v *View) firstPiece(r postings.Range) (p piece, err error) {
 	}
 	p.First, p.Last = r.First, min(r.Last, whole.Last)
 	return p, err
+}
+
+// ifStampMatches returns an archived list that counts as damaged unless it was made from this history, and not from another branch's.
+// The first fetch compares the stamp, so that the lists of one step are checked side by side.
+func (v *View) ifStampMatches(list *postings.List) *postings.List {
+	var matches atomic.Bool
+	return &postings.List{Descriptor: list.Descriptor, Fetch: func(offset int64, length int) ([]byte, error) {
+		if !matches.Load() {
+			if stamp, err := v.Stamp(list.Last); err != nil || stamp != list.Stamp {
+				return nil, cmp.Or(err, postings.ErrDamaged)
+			}
+			matches.Store(true)
+		}
+		return list.Fetch(offset, length)
+	}}
 }
 
 // checked gives up a piece's list if an error says that the list is damaged. It returns that error.

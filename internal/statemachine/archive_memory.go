@@ -135,6 +135,12 @@ func (m *ArchiveMemory) sign(e *vsr.Entry) {
 // Signatures identify this branch of the log to its archives, the latest first.
 func (a *Archive) Signatures() [][2]uint64 { return a.Memory.signatures.list() }
 
+// MayHaveSigned reports whether a signature is one of this branch's, or is older than all that the branch remembers.
+func (a *Archive) MayHaveSigned(signature [2]uint64) bool {
+	own := a.Signatures()
+	return slices.Contains(own, signature) || len(own) == MaxAnnounced && signature[0] < own[len(own)-1][0]
+}
+
 // RestoredFrom records, for a new log's founding entry, that history through a position has come from the archive that has a mark.
 func (a *Archive) RestoredFrom(mark uint64, through ledger.Position, last Anchor) {
 	a.Memory.remember(mark, through, pairsOf([]pair{last}))

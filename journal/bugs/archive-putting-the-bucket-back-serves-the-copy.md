@@ -10,9 +10,11 @@ Steps also shared unconfirmed objects through that cache, so one step could pass
 **Fix.** The bucket is checked before a step's first request too. What a step caches is private until the second check has passed.
 Distrusting only the steps that follow a failed check was rejected, because the copy may leave before any check has failed.
 
-**What is open.** A copy that both arrives and leaves between the two checks of one step is still served, and cached. Like a mixture of two buckets, that needs each object to be tied to the log.
+A copy may also both arrive and leave between the two checks of one step. Its objects are then refused one by one, as in [a mixture of two buckets](archive-test-copys-bucket-at-the-same-url-is-served.md).
 
-**Test.** `TestPuttingTheBucketBackConfirmsNoReadOfTheCopy` and `TestNoStepSeesWhatAnotherHasReadFromTheCopy`, in `internal/replica/archiver`.
-`TestACopyThatComesAndGoesWithinOneStepIsNotServed` shows what remains, and is expected to fail.
+**What is open.** Such a copy is still served, and cached, in the cases in which a mixture is: the log cannot judge the signature of its segments.
+
+**Test.** `TestPuttingTheBucketBackConfirmsNoReadOfTheCopy`, `TestNoStepSeesWhatAnotherHasReadFromTheCopy` and `TestACopyThatComesAndGoesWithinOneStepIsNotServed`, in `internal/replica/archiver`.
+`TestACopyFromManyElectionsAgoThatComesAndGoesIsNotServed` shows what remains, and is expected to fail.
 
 **Cost.** Two more requests for each step that reaches the bucket, or two for each of its first requests if those run side by side. Concurrent steps may fetch the same object. A failed check no longer empties the cache.

@@ -13,10 +13,26 @@ If the copy ended where retained history began, `backup` and `archive verify` pa
 - Each audit checks the tie before it writes anything. `archive verify` and `archive prune` get the anchor from the cluster.
 - A restore gives the new log the last whole segment that it has read as an anchor.
 
-**What is open.** The tie covers a bucket, not each object. If the copy's objects are copied over the real ones, and the real anchor survives, the overwritten segments are served.
-A signature in each descriptor was rejected: the log remembers only 256, and a copy may rightly have written a segment from before the fork. A full fix needs a hash tree over all segments, whose root is in the state.
+**A mixture of two buckets.** That tie covers a bucket, not each object. When the copy's objects were copied over the real ones, and the real anchor survived, three real replicas served a payment of 777 for one of 5.
+They went on doing so from their caches after the real objects were put back. So each object is now judged too:
 
-**Test.** `swapped_test.go` and `TestAnotherBranchsCopyOfTheBucketIsRefusedAtTheSameURL` in `internal/replica/archiver`, and the script `archive-of-a-test-copy`, which runs real replicas.
-`TestNoOldReadIsServedFromAMixtureOfTwoBuckets` shows what remains, and is expected to fail.
+- A segment's descriptor has its writer's signature, and names its blob by hash. An old read refuses a descriptor that only other branches have signed, and empties the cache.
+- A copy may rightly have written a segment from before the fork. So a branch that compares such a segment with its own adds its signature: when it archives the segment, and when it reads the segment back before expiry.
+- A posting list is used only if its stamp is that of the log's record at the list's end. Otherwise the read scans.
 
-**Cost.** Two more requests for each step of an old read that reaches the bucket, and one more for each audit. A step that cannot confirm its reads empties the replica's cache of the archive.
+A hash tree with its root in the state would need no list of signatures. It was not built: its nodes would be new objects that every repair, move, restore and pruning must keep, and whose loss would make expired history unreadable.
+
+**What is open.** In a mixture, a copy's segment is still served if:
+
+- the copy signed it before the last 256 views in which the cluster archived anything, since the log remembers no more signatures;
+- it belongs to a log from before a restore or salvage, whose later signatures the new log does not know;
+- the copy wrote it before cluster version 6, and so did not sign it.
+
+By reading, a copy's gaps are also believed where the log's own segments are missing, and a copy's posting list can be merged into a wider list that has the log's own stamp.
+
+**Test.** `swapped_test.go`, `mixture_test.go` and `TestAnotherBranchsCopyOfTheBucketIsRefusedAtTheSameURL` in `internal/replica/archiver`, `TestOldReadsUseNoListOfAnotherHistory`, and the script `archive-of-a-test-copy`, which runs real replicas.
+`TestNoOldReadIsServedFromAMixtureThatTheLogCannotJudge` shows the first two open cases, and is expected to fail.
+
+**Cost.** Two more requests for each step of an old read that reaches the bucket, and one more for each audit. Each posting list that a read uses takes up to four more, unless they are cached, and needs the segment at its end.
+A segment from before the fork is refused, although it is right, if the copy's descriptor replaces the log's after that history has been read back or skipped.
+Adding a signature replaces an intact descriptor, which happens only where two branches have met in one bucket.

@@ -69,7 +69,7 @@ func (j *job) lostRun(ctx context.Context, own *checkpoint.Manifest, first order
 	}
 	_, run := firstBatch(own.SealedFrom(first))
 	for i, s := range run {
-		if s.First > through || s.First > first && !archive.IsLost(j.archive.CheckSegment(ctx, s)) {
+		if s.First > through || s.First > first && !archive.IsLost(j.checkSegment(ctx, s)) {
 			return run[:i], nil
 		}
 	}
@@ -147,9 +147,9 @@ func (j *job) release(ctx context.Context, own *checkpoint.Manifest) (order.Posi
 	backlog := Batch{Hurried: bytes > maxBatchBytes || count > maxBatchSegments}
 	j.meter.plan(bytes, backlog.Hurried)
 	// A release cannot pass a segment that fails, so every later task begins with that segment, and should read no other.
-	errs := j.checkEach(ctx, 1, due[:min(count, 1)], j.archive.CheckSegment)
+	errs := j.checkEach(ctx, 1, due[:min(count, 1)], j.checkSegment)
 	if count > 1 && errs[0] == nil {
-		errs = append(errs, j.checkEach(ctx, j.streams(backlog), due[1:count], j.archive.CheckSegment)...)
+		errs = append(errs, j.checkEach(ctx, j.streams(backlog), due[1:count], j.checkSegment)...)
 	}
 	lost, err := firstLost(due, errs)
 	if lost != 0 || errors.Is(err, archive.ErrForked) {
@@ -163,6 +163,10 @@ func (j *job) release(ctx context.Context, own *checkpoint.Manifest) (order.Posi
 		j.note.Released, j.note.Serial = due[count-1].End()-1, p.Serial
 	}
 	return p.Through + 1, nil
+}
+
+func (j *job) checkSegment(ctx context.Context, s checkpoint.Segment) error {
+	return j.archive.CheckSegment(ctx, &j.settings.Archive, s)
 }
 
 // firstLacking returns the first position that must be uploaded, or uploaded again.

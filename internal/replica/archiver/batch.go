@@ -344,7 +344,7 @@ func (j *job) publishSegments(ctx context.Context, own *checkpoint.Manifest, seg
 			return err
 		}
 	}
-	return j.archive.PublishSegments(ctx, segments, j.streams(j.order.Batch), timeline...)
+	return j.archive.PublishSegments(ctx, &j.settings.Archive, segments, j.streams(j.order.Batch), timeline...)
 }
 
 // membersHaveChanged reports whether the previous snapshot lacks a change of members or standbys.

@@ -96,13 +96,25 @@ func TestNoStepSeesWhatAnotherHasReadFromTheCopy(t *testing.T) {
 }
 
 func TestACopyThatComesAndGoesWithinOneStepIsNotServed(t *testing.T) {
+	newSwappable(t).checkComingAndGoing()
+}
+
+func TestACopyFromManyElectionsAgoThatComesAndGoesIsNotServed(t *testing.T) {
 	knownbug.Open(t, "archive-putting-the-bucket-back-serves-the-copy")
 	s := newSwappable(t)
+	s.forgetSignatures()
+	s.pay(1)
+	s.backUp()
+	s.checkComingAndGoing()
+}
+
+func (s *swappable) checkComingAndGoing() {
 	_ = s.step(func(read func()) {
 		s.atURL.Bucket = beforeSegments{s.bucket, s}
 		read()
 		s.putBack()
 	})
+	s.must(s.step(func(read func()) { read() }))
 }
 
 // beforeSegments is the log's own bucket, which the copy replaces just before the segments are listed.

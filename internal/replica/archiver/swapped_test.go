@@ -1,7 +1,6 @@
 package archiver
 
 import (
-	"bytes"
 	"errors"
 	"strings"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	oldreads "github.com/ledgerlog/ledgerlog/internal/history/archived"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // idAt reads the id at a position as a replica does, from the archive if need be.
@@ -161,23 +159,5 @@ func TestASalvagedLogRefusesACopysBucketThatHasNoSegmentAtItsAnchor(t *testing.T
 		if err := live.catchUp(); !errors.Is(err, archive.ErrForked) {
 			t.Errorf("if the copy has %s that position, archiving says %v", name, err)
 		}
-	}
-}
-
-func TestNoOldReadIsServedFromAMixtureOfTwoBuckets(t *testing.T) {
-	knownbug.Open(t, "archive-test-copys-bucket-at-the-same-url-is-served")
-	live, other := withTestCopy(t, 5)
-	live.pay(5)
-	live.pay(20)
-	want, err := live.idAt(3, oldreads.NewCache())
-	live.must(err)
-	live.backUp()
-	live.expireAll()
-	for _, name := range other.bucket.Names() {
-		data := other.bucket.Object(name)
-		live.must(live.bucket.Replace(t.Context(), name, bytes.NewReader(data), int64(len(data))))
-	}
-	if id, err := live.idAt(3, oldreads.NewCache()); err == nil && id != want {
-		t.Errorf("position 3 has %v, want %v", id, want)
 	}
 }
