@@ -5,17 +5,17 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/api"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
 	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 func TestAConnectedClientGainsTheRoleOfItsRenewal(t *testing.T) {
-	knownbug.Open(t, "client-renewal-to-a-wider-role-needs-a-restart")
 	w := &world{T: t}
 	certs, replica := apitest.Certificates(t, "test")
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -45,5 +45,121 @@ func TestAConnectedClientGainsTheRoleOfItsRenewal(t *testing.T) {
 		if _, err := c.Transfer(t.Context(), payment()); err != nil {
 			t.Errorf("after the renewal, the %s client gets %v", name, err)
 		}
+	}
+}
+
+// renewable restarts a world's machines with new certificates. It returns a client that has the role, and a function that renews its certificate.
+func (w *world) renewable(role string, options client.Options) (c *client.Client, renew func(role string)) {
+	certs, replica := apitest.Certificates(w.T, "test") // valid on the simulated clock
+	for _, m := range w.machines {
+		m.kill()
+		m.credentials = replica
+		m.start()
+	}
+	renew = func(role string) {
+		for _, suffix := range []string{".crt", ".key"} {
+			text, err := os.ReadFile(filepath.Join(certs, role+suffix))
+			w.must(err)
+			w.must(os.WriteFile(filepath.Join(certs, "app"+suffix), text, 0o600))
+		}
+		time.Sleep(time.Second)
+	}
+	renew(role)
+	config, err := client.LoadTLS(certs, "app")
+	w.must(err)
+	options.TLS, options.InOrder = config, true
+	return w.connected(options), renew
+}
+
+func amendment() client.Amend {
+	return client.Amend{ID: client.NewID(), Account: client.ID{'a'}, CreditsBlocked: new(true)}
+}
+
+// Writes are in flight when the denial arrives. A write that was put in doubt would be sent twice.
+func TestARenewalPutsNoWriteInDoubt(t *testing.T) {
+	inWorld(t, []float64{1}, func(w *world) {
+		m := w.machines[0]
+		m.WriteDelay = 400 * time.Millisecond
+		c, renew := w.renewable("write", client.Options{})
+		const writers, writesEach = 4, 20
+		var group sync.WaitGroup
+		for range writers {
+			time.Sleep(m.WriteDelay / writers)
+			group.Go(func() {
+				for range writesEach {
+					if receipt, err := c.Transfer(w.Context(), payment()); err != nil || receipt.Duplicate {
+						w.Errorf("a transfer got %+v, %v", receipt, err)
+					}
+				}
+			})
+		}
+		renew("admin")
+		if _, err := c.Amend(w.within(2*time.Second), amendment()); err != nil {
+			w.Errorf("the amendment got %v", err)
+		}
+		group.Wait()
+		if _, ops := m.Seen(); ops != writers*writesEach+1 || m.dials() != 2 {
+			w.Errorf("the replica saw %d operations on %d connections", ops, m.dials())
+		}
+	})
+}
+
+func TestARenewalReplacesTheSpareToo(t *testing.T) {
+	inWorld(t, []float64{1, 2, 3}, func(w *world) {
+		c, renew := w.renewable("read", client.Options{KeepSpare: true})
+		time.Sleep(time.Minute)
+		if w.machines[1].dials() == 0 {
+			w.Fatal("the client has no spare")
+		}
+		renew("write")
+		_, err := c.Transfer(w.within(time.Second), payment())
+		w.must(err)
+	})
+}
+
+func TestAdminCallsGainTheRoleOfARenewal(t *testing.T) {
+	inWorld(t, []float64{1, 2, 3}, func(w *world) {
+		c, renew := w.renewable("write", client.Options{})
+		var group sync.WaitGroup
+		for range 4 { // which fills the pool
+			group.Go(func() {
+				if err := c.SetRebuildMaxRate(w.Context(), 1<<20); !errors.Is(err, client.ErrDenied) {
+					w.Errorf("with the write role, the call got %v", err)
+				}
+			})
+		}
+		group.Wait()
+		renew("admin")
+		w.must(c.SetRebuildMaxRate(w.Context(), 1<<20))
+		w.must(c.SetMaxHolds(w.Context(), 1000))
+	})
+}
+
+func TestADenialThatNoRenewalLiftsKeepsTheLink(t *testing.T) {
+	inWorld(t, []float64{1}, func(w *world) {
+		c, renew := w.renewable("write", client.Options{})
+		for _, role := range []string{"write", "read"} {
+			renew(role)
+			_, err := c.Amend(w.Context(), amendment())
+			w.wantFailure(err, client.ErrRefused, client.ErrDenied)
+		}
+		if dials := w.attempts(); dials != 1 {
+			w.Errorf("the client dialled %d times", dials)
+		}
+	})
+}
+
+// The outdated link never drains, so the held writes depend on the failover.
+func TestAReplicaThatHangsDuringARenewalIsLeft(t *testing.T) {
+	for _, timeout := range []time.Duration{10 * time.Millisecond, time.Minute} {
+		inWorld(t, []float64{1, 2, 3}, func(w *world) {
+			c, renew := w.renewable("write", client.Options{})
+			renew("admin")
+			w.machines[0].Set(apitest.Hung)
+			c.SubmitAsync(time.Now().Add(timeout), []client.Op{payment().Op()}, func([]client.Receipt, error) {})
+			time.Sleep(20 * time.Millisecond)
+			_, err := c.Amend(w.within(5*time.Second), amendment())
+			w.must(err)
+		})
 	}
 }

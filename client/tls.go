@@ -8,8 +8,11 @@ import (
 
 // LoadTLS returns a configuration for [Options.TLS]. It reads NAME.crt, NAME.key and ca.crt from
 // a directory that `ledgerlog certs` wrote. The configuration accepts any replica of that
-// cluster, at any address. It reloads the files when they change, so a renewed certificate
-// needs no restart. A change of role holds only for new connections. A [Client] also refuses a replica that the others call revoked.
+// cluster, at any address. A [Client] also refuses a replica that the others call revoked.
+//
+// The configuration notices new files within a second, so a renewed certificate needs no restart.
+// If the renewal has a wider role, a Client reconnects when a call needs that role. A narrower
+// role holds only for new connections: revoke the old certificate to close the others.
 func LoadTLS(dir, name string) (*tls.Config, error) {
 	credentials, err := pki.Load(dir, name)
 	if err != nil {

@@ -15,8 +15,9 @@ import (
 type guardedSocket struct {
 	net.Conn
 	watchlist   *pki.Watchlist
-	certificate *x509.Certificate // set by the TLS handshake
-	isStream    bool              // it carries a batch stream, on which the replica announces changes of its list
+	certificate *x509.Certificate    // set by the TLS handshake
+	presented   presentedCertificate // the client's own, also set by the handshake
+	isStream    bool                 // it carries a batch stream, on which the replica announces changes of its list
 	revoked     atomic.Pointer[error]
 
 	mu      sync.Mutex
