@@ -17,7 +17,7 @@ const (
 // such a request may be refused at its deadline, and its next attempt then goes on where it stopped.
 //
 // A record never changes, so an entry cannot become wrong. Its record may expire, but the pre-check
-// treats a cached receipt like any other, and relies on it only from the request's [Write.Since] on.
+// treats a cached receipt like any other, and relies on it only once the primary has shown that the id is remembered.
 type lookupCache struct {
 	current, previous map[opDigest]cachedReceipt
 	began             time.Duration // of the current generation
