@@ -187,7 +187,26 @@ func requireFallingBehind(t *testing.T, reportsPerBatch int) {
 // Memos make the log about four times as large as the receipts that it leaves. On a large disk, this rebuild ends within 180 s.
 func TestASlowRebuildEndsWithoutRoomForTheLogThatGrowsMeanwhile(t *testing.T) {
 	t.Parallel()
-	const timesTheLog, diskBytes, retainAge = 1.25, 9 * mebibyte, 20 * time.Second
+	newRaceOnAFiniteDisk(t, 1.25, 9*mebibyte).requireVote(t, 210*time.Second)
+}
+
+// On a large disk, this rebuild ends within 300 s.
+func TestASlowRebuildEndsWithoutRoomForTheLogOfItsLastPin(t *testing.T) {
+	knownbug.Open(t, "storage-slow-rebuild-needs-room-for-the-log")
+	c := newRaceOnAFiniteDisk(t, 1.15, 13*mebibyte)
+	if c.payUntil(330*time.Second, func() bool { return c.seated(c.wiped.slot) }) {
+		return
+	}
+	t.Errorf("the replica has no vote: %+v", c.copyReport())
+	c.kill(c.wiped, killed) // a faster copy shows that the state itself fits
+	c.plan.replica.Rebuild.MaxRate *= 3
+	c.start(c.wiped, 0)
+	c.requireVote(t, 60*time.Second)
+}
+
+// newRaceOnAFiniteDisk is like newReceiptsRace. Its transfers have memos, and the wiped replica's disk has a limit.
+func newRaceOnAFiniteDisk(t *testing.T, timesTheLog float64, diskBytes int64) receiptsRace {
+	const retainAge = 20 * time.Second
 	c := newReceiptsRace(t, 1, 1000, 30*time.Second,
 		statemachine.Settings{SegmentBytes: 16 << 10, CheckpointBytes: 64 << 10, ChunkBytes: 4 << 10, RetainAge: retainAge})
 	c.wipe(c.wiped)
@@ -207,5 +226,5 @@ func TestASlowRebuildEndsWithoutRoomForTheLogThatGrowsMeanwhile(t *testing.T) {
 	c.everFinite = true
 	c.wiped.disk.fs.SetCapacity(diskBytes)
 	c.start(c.wiped, 0)
-	c.requireVote(t, 210*time.Second)
+	return c
 }
