@@ -1,10 +1,14 @@
 package main
 
-// These mutants break the rule that a replica answers a retry from its own history only while the cluster remembers the id.
+// These mutants break the rules that keep a forgotten record from answering a retry under retain_ids.
 func init() {
 	add := func(name string, change patch) {
 		mutants = append(mutants, mutant{name: name, tests: []string{"./internal/testing/sim", "-run=NoRetryFromAForgottenRecord"}, patches: []patch{change}})
 	}
 	add("precheck-sets-no-bound", patch{"gateway/precheck.go", `q.since == 0 && answered(place)`, `false && answered(place)`})
 	add("stale-precheck-refuses-the-write", patch{"gateway/forward.go", `req.whole != nil`, `req.whole != nil && false`})
+	mutants = append(mutants, mutant{
+		name: "earlier-attempt-answers-an-unbounded-write", tests: []string{"./internal/gateway", "-run=OnlyTheLatestAttempt"},
+		patches: []patch{{"gateway/forward.go", `g.host.DropsReceipts()`, `false`}},
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // submitRetries submits three transfers with no bound. This replica's history has the first and the last.
@@ -53,4 +54,39 @@ func TestAReceiptThatTheClusterHasForgottenAnswersNoRetry(t *testing.T) {
 	if !f.Idle() || f.shares.LocalBytes() != 0 {
 		t.Errorf("%d bytes are unanswered", f.shares.LocalBytes())
 	}
+}
+
+// The later attempt may run anew, once the cluster has forgotten the id. The client must then learn of that payment.
+func TestOnlyTheLatestAttemptAnswersAWriteWithNoBoundIfIDsAreForgotten(t *testing.T) {
+	for forgets, want := range map[bool]ledger.Position{false: 77, true: 201} {
+		f := newFixture(t)
+		f.keepsIDs, f.forgets = true, forgets
+		f.RenewHorizon()
+		o := f.submit(prepare(1))
+		first := f.forward()
+		f.changeView()
+		second := f.forward()
+		f.answer(first, Committed, 77)
+		f.answer(second, Committed, 201)
+		f.expect(o, nil, want)
+	}
+}
+
+// The setting commits between the two attempts, and this replica has yet to execute it.
+func TestAnEarlierAttemptHidesNoPaymentJustAfterRetainIDsIsSet(t *testing.T) {
+	knownbug.Open(t, "client-earlier-attempt-hides-a-second-payment")
+	f := newFixture(t)
+	f.keepsIDs = true
+	f.RenewHorizon()
+	o := f.submit(prepare(1))
+	first := f.forward()
+	f.changeView()
+	second := f.forward()
+	f.OnResult(f.now, &f.state, Result{Attempt: first.Attempt, Verdict: Committed, Receipts: []ledger.Receipt{{Position: 77, Duplicate: true}}})
+	f.forgets = true
+	if second.Since != 0 && second.Since <= 77 {
+		return // the primary would refuse that attempt
+	}
+	f.answer(second, Committed, 201)
+	f.expect(o, nil, 201)
 }
