@@ -10,6 +10,7 @@
 For the rest, `member add` is always refused without `--allow-old-disks`, and `cold_start_wait` is ignored without it. See [the design](../old-machines.md).
 
 **Test.** The scripts `snapshots-from-before-growth` and `changes-that-old-disks-miss`, and the specification's `forks-snapshots-before-growth` and `forks-grow-2-1`. The seeds now restore real images from before a growth.
+`TestSnapshotsFromBeforeMembersWereAddedStartNoSecondCluster`, in `internal/testing/sim`, shows what remains, and is expected to fail.
 
 **Cost.** `member add` needs `--allow-old-disks`, and a cold start with more than f silent machines needs `resume`.
 

@@ -8,8 +8,9 @@
 
 **Fix.** After an early pin the copy fetches the balances first, unless the missing segments would expire meanwhile. Later checkpoints keep the segments, so without retention the copy needs no lease from then on.
 
-**What remains.** By reading, the target is still lost if all the donors restart before the balances have arrived. Under retention it can be lost later too: the balances may have to go last, and only the lease keeps files of kept receipts that have since been merged. No test shows these cases.
+**What remains.** The target is still lost if all the donors restart before the balances have arrived. By reading, under retention it can be lost later too: the balances may have to go last, and only the lease keeps files of kept receipts that have since been merged. No test shows the cases with retention.
 
 **Test.** `TestAnEarlyPinOutlastsARestartOfEachDonor`, in `internal/testing/sim`. The case on real processes was not run again.
+`TestAnEarlyPinOutlastsDonorsThatRestartBeforeTheBalancesArrive` is expected to fail. `TestAnEarlyPinOutlastsBalancesThatArriveLate` is the same run without the restarts, and passes.
 
 **Cost.** None was measured. The same blobs come in another order.

@@ -13,7 +13,7 @@ In the simulator, history grows 1.61 times as fast as the log. At 1.35 times the
 **Fix.** The receiver measures how many bytes new checkpoints add for each byte of log, whatever their kind. That factor sets the floor of the rate, the time left and `falling_behind`.
 A copy pins early whenever the excess takes over half of its gain, and it can finish the target. Without retention it always can. No message has changed. The simulated copy above ends in 130 s.
 
-**What remains.** [With retention too](storage-holds-with-retention-outrun-a-rebuild.md), the link must outrun the segments.
+**What remains.** [With retention too](storage-holds-with-retention-outrun-a-rebuild.md), the link must outrun the segments. Nothing else is known to remain, so that page's `TestARebuildEndsAlthoughHoldsOutrunItAndExpire` is the marked test of both.
 
 **Tests.** `TestARebuildEndsAlthoughSegmentsStoreEachHoldTwice` and `TestStatusSaysThatARebuildFallsBehindHoldsThatExpire` in `internal/testing/sim`, and `TestTheMinimumRateCoversHistoryThatGrowsFasterThanTheLog`.
 

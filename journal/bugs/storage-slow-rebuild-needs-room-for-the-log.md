@@ -17,5 +17,7 @@ The replica on 9 MiB now votes after 113 s.
 **What remains.** The log of that last pin must still fit: 1.3 MB here, against 0.7 MB of retained segments. It grows without bound as the link's rate nears the log's. Only thinning at the receiver would avoid it, and that needs the accounts, which the receiver has not loaded.
 
 **Test.** `TestASlowRebuildEndsWithoutRoomForTheLogThatGrowsMeanwhile`, in `internal/testing/sim`.
+`TestASlowRebuildEndsWithoutRoomForTheLogOfItsLastPin` is expected to fail. At 1.15 times the log's rate, its replica has no vote after 330 s on 13 MiB, against 299 s on 100 MiB.
+With three times that rate it then votes within 16 s, so the state itself fits.
 
 **Cost.** Such a copy passes over the segments twice.
