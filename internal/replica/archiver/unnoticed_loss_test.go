@@ -130,3 +130,25 @@ func TestAPredecessorThatIsGoneIsALossAlsoIfTheOriginIsOfVersion5(t *testing.T) 
 		t.Errorf("without the first log, the problems are %v", problems)
 	}
 }
+
+// A bucket that goes back to before the log's first upload loses the gap with which that log began.
+func TestHistoryThatAPredecessorHoldsIsNoLossWithoutTheHeirsGap(t *testing.T) {
+	f := newFixture(t, 0)
+	f.pay(2)
+	f.backUp()
+	f.expireAll()
+	f.salvageAs(8)
+	f.pay(1)
+	f.backUp()
+	if len(f.inventory().Gaps) == 0 {
+		t.Fatal("the heir has no gap")
+	}
+	f.lose(vsr.LogID{8}.String() + "/gaps/")
+	if problems := f.problems(); len(problems) > 0 {
+		t.Errorf("the archive has %v", problems)
+	}
+	f.lose(vsr.LogID{7}.String() + "/segments/")
+	if problems := f.problems(); len(problems) == 0 {
+		t.Error("without the predecessor's segments too, nothing is lost")
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -92,6 +93,25 @@ func TestNoUnreadableSnapshotPartOrSignatureStopsABackup(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestARepairBesideAnUnreadableObjectStopsNoBackup(t *testing.T) {
+	knownbug.Open(t, "archive-repair-beside-an-unreadable-object-stops-backups")
+	f := newFixture(t, 1<<30)
+	f.pay(4)
+	f.backUp()
+	found := f.inventory()
+	oldest, err := found.SegmentAt(t.Context(), 1)
+	f.must(err)
+	b := unreadableObject{f.bucket, found.BlobName(oldest.Blob), refusal(t, false, nil)}
+	f.pay(4)
+	f.configure(func(a *statemachine.Archive) { a.Restarts++ })
+	for range 3 {
+		err = f.catchUpTo(b)
+	}
+	if end, last := f.inventory().End(), f.machine.State().Position; end != last {
+		t.Errorf("%d of %d positions are in the archive, and archiving says %v", end, last, err)
 	}
 }
 
