@@ -22,7 +22,7 @@ func (interceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		}
 		message, _ := response.Any().(proto.Message)
 		// The work is done, so a deadline that passes now must not replace the answer.
-		return response, c.takeTurn(c.memory.tenant.encodings.of(proto.Size(message), portProcessors()))
+		return response, c.takeTurn(c.connected, c.memory.tenant.encodings.of(proto.Size(message), portProcessors()))
 	}
 }
 

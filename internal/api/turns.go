@@ -1,10 +1,14 @@
 package api
 
 import (
+	"context"
 	"math/bits"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/ledgerlog/ledgerlog/internal/replica"
 )
 
 // The RPC library decodes and encodes each call on a goroutine of its own, and Go shares processors among goroutines,
@@ -29,13 +33,26 @@ func (t *sizedTurns) of(size, count int) *semaphore.Weighted {
 	return t.byClass[class]
 }
 
-// takeTurn waits for one of a tenant's turns, or until the client has gone. The call must hold no turn.
-func (c *caller) takeTurn(turns *semaphore.Weighted) error {
-	err := turns.Acquire(c.connected, 1)
-	if err == nil {
-		c.turn = turns
+// takeTurn waits for one of a tenant's turns, or until ctx ends. The call must hold no turn.
+func (c *caller) takeTurn(ctx context.Context, turns *semaphore.Weighted) error {
+	if !turns.TryAcquire(1) {
+		if err := turns.Acquire(ctx, 1); err != nil {
+			return err
+		}
 	}
-	return err
+	c.turn = turns
+	return nil
+}
+
+// takeTurnToWrite is [caller.takeTurn] for a write that must be answered within lifetime. The write waits for at most a third
+// of that, since the replica's own queue and the response need the rest. With no bound, an overload would make every write late.
+func (c *caller) takeTurnToWrite(turns *semaphore.Weighted, lifetime time.Duration) error {
+	ctx, cancel := context.WithTimeout(c.connected, lifetime/3)
+	defer cancel()
+	if c.takeTurn(ctx, turns) != nil {
+		return replica.ErrBacklog
+	}
+	return nil
 }
 
 // endTurn ends the call's turn, if it has one.
