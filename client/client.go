@@ -35,7 +35,7 @@
 // Each request tells the replica its deadline, and the replica refuses what it could not answer in
 // time. When the cluster is overloaded, the client retries only within a budget, and then fails
 // calls with [ErrRefused] and [ErrOverloaded]. Back off before you make such a call again.
-// A cluster that has paused, and answered nothing for 0.6 s, is given time to catch up: the client
+// A cluster that has paused, and committed nothing for 0.6 s, is given time to catch up: the client
 // then holds refused calls and sends them again, until about a second before their deadlines.
 package client
 

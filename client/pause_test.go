@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"context"
+	"net"
 	"testing"
 	"time"
 
@@ -83,6 +85,52 @@ func TestAPauseDuringAnOverloadMakesNoCallWait(t *testing.T) {
 		w.overload(c)
 		w.pause(c)
 		var ends tally
+		calls := offer(c, time.Second, time.Minute, &ends)
+		time.Sleep(100 * time.Millisecond)
+		if ends.refused.Load() != calls {
+			w.Errorf("%d of %d calls were refused", ends.refused.Load(), calls)
+		}
+	})
+}
+
+// Under a heavy overload a client may get only refusals for seconds, while the cluster commits the writes of others.
+func TestRefusalsWhileTheLogGrowsAreNoPause(t *testing.T) {
+	inWorld(t, threeSites, func(w *world) {
+		only := func(m *machine) *client.Client {
+			c, err := client.New(client.Options{Addresses: []string{m.address}, Dial: func(context.Context, string) (net.Conn, error) { return m.dial() }})
+			w.must(err)
+			w.Cleanup(func() { c.Close() })
+			w.must(c.Connect(w.Context()))
+			return c
+		}
+		c, other := only(w.machines[0]), only(w.machines[1])
+		w.machines[0].Set(apitest.Hung)
+		var ends tally
+		c.SubmitAsync(time.Now().Add(time.Minute), payments(100), ends.count)
+		offer(other, 700*time.Millisecond, time.Minute, new(tally))
+		w.machines[0].Set(apitest.Overloaded)
+		calls := 1 + offer(c, 2*time.Second, time.Minute, &ends)
+		time.Sleep(100 * time.Millisecond)
+		if ends.refused.Load() != calls {
+			w.Errorf("%d of %d calls were refused", ends.refused.Load(), calls)
+		}
+	})
+}
+
+func TestAPauseAmidTheRefusalsOfABacklogDoesNotProlongIt(t *testing.T) {
+	inWorld(t, alone, func(w *world) {
+		c := w.connected(client.Options{})
+		w.pause(c)
+		var ends tally
+		// Refusals and pauses take turns, for longer than the first pause explains.
+		for range 10 {
+			offer(c, 200*time.Millisecond, time.Minute, new(tally))
+			w.machines[0].Set(apitest.Healthy)
+			offer(c, 300*time.Millisecond, time.Minute, new(tally))
+			w.machines[0].Set(apitest.Hung)
+			offer(c, 700*time.Millisecond, time.Minute, new(tally))
+			w.machines[0].Set(apitest.Overloaded)
+		}
 		calls := offer(c, time.Second, time.Minute, &ends)
 		time.Sleep(100 * time.Millisecond)
 		if ends.refused.Load() != calls {

@@ -3,7 +3,7 @@ package clientflow
 import "time"
 
 const (
-	// shortestPause is the wait without any answer that overload does not explain. An overloaded cluster answers in 0.3 to 0.5 s.
+	// shortestPause is the wait, with no answer and no growth of the log, that overload does not explain.
 	shortestPause = 600 * time.Millisecond
 	// drainPauses is how many times its own length a pause's backlog takes to drain, at a load of 90% of the capacity.
 	drainPauses = 9
@@ -11,28 +11,51 @@ const (
 
 // A Backlog tells a pause of the cluster from an overload, and is the send window for the calls that a pause has left waiting.
 //
-// An overloaded cluster keeps answering, and will never have room for all calls, so the excess must fail. A cluster that has
-// paused refuses calls too, but will catch up. So while a backlog drains, calls that have the time wait in the client.
+// An overloaded cluster keeps committing, if only for other clients, and will never have room for all calls, so the excess must fail.
+// A cluster that has paused refuses calls too, but will catch up. So while a backlog drains, calls that have the time wait in the client.
 // A refusal cuts the window to what the cluster has accepted, and answers widen the window as in TCP's slow start.
 //
 // The zero value has seen no pause.
 type Backlog struct {
-	waitingSince time.Duration // the last answer, or when the wait for one began
-	overloaded   bool          // the cluster was overloaded at waitingSince, and so will not catch up
-	drainedBy    time.Duration // when the last pause ceases to explain refusals
-	refused      bool          // there has been a refusal in this backlog, so the window applies
-	windowItems  int
+	waitingSince  time.Duration // the last answer or growth of the log, or when the wait for an answer began
+	endedPause    time.Duration // the longest wait, since the last response, that the log's growth has ended
+	position      uint64        // the highest position of the log that any message has shown
+	overloaded    bool          // the cluster was overloaded at waitingSince, and so will not catch up
+	refusingUntil time.Duration // until when the last refusal shows an overload
+	drainedBy     time.Duration // when the last pause ceases to explain refusals
+	refused       bool          // there has been a refusal in this backlog, so the window applies
+	windowItems   int
 }
 
 // BeginWait records that the wait for the next answer begins now.
 func (b *Backlog) BeginWait(overloaded bool, now time.Duration) {
-	b.waitingSince, b.overloaded = now, overloaded
+	b.waitingSince, b.endedPause, b.overloaded = now, 0, overloaded || now < b.refusingUntil
+}
+
+// ObservePosition is told of the log's position in each message, which may be a refusal or the response to a ping.
+func (b *Backlog) ObservePosition(position uint64, now time.Duration) {
+	if position > b.position {
+		b.position, b.endedPause = position, b.pause(now)
+		b.waitingSince, b.overloaded = now, now < b.refusingUntil
+	}
+}
+
+// ObserveRefusal is told of each refusal for overload that a near deadline does not explain.
+func (b *Backlog) ObserveRefusal(now time.Duration) { b.refusingUntil = now + overloadMemory }
+
+// pause returns the longest wait since the last response. A wait that began under overload does not count.
+func (b *Backlog) pause(now time.Duration) time.Duration {
+	if b.overloaded {
+		return b.endedPause
+	}
+	return max(b.endedPause, now-b.waitingSince)
 }
 
 // ObserveWait is told of each response, and of its calls' timeout. No backlog holds more than a timeout's worth of calls.
 func (b *Backlog) ObserveWait(timeout, now time.Duration) {
-	pause := min(now-b.waitingSince, timeout)
-	if pause < shortestPause || b.overloaded {
+	pause := min(b.pause(now), timeout)
+	b.endedPause = 0
+	if pause < shortestPause {
 		return
 	}
 	if !b.Draining(now) {
