@@ -1,6 +1,6 @@
 # Under an overload of stock `Submit` batches, nearly every call times out, and none is refused
 
-**Status: fixed.** Found by an independent check of the API.
+**Status: partly fixed.** Found by an independent check of the API.
 
 **How it showed.** One replica was sent batches of 200 transfers at three times what it could decode, with deadlines of 1 s. Only 2 to 4% of its capacity got receipts, and the other calls ended in doubt.
 Release e27a0155 collapses too, but refused some calls before there were [turns at decoding](ports-one-certificate-takes-the-processors.md).
@@ -16,9 +16,10 @@ A bound of `queue_delay_target` was not tried, since it would refuse short burst
 | JSON, before | 237 | 5 |
 | JSON, after, twice | 171; 184 | 181; 176 |
 | Binary, before | 476 | 18 |
-| Binary, after, three times | 394; 560; 566 | 256; 503; 261 |
+| Binary, after, six times | 394; 560; 566; 474; 504; 521 | 256; 503; 261; 317; 294; 230 |
 
-In the two poor binary runs half of the calls timed out, and the load generator, on one core, took over 4 s to end calls that had deadlines of 1 s. So the generator was probably saturated, but that was not proved.
+**What is left.** With binary bodies, only one run of six kept 80% of the capacity. In four, 30 to 60% of the calls still timed out, and the load generator took about 4 s to end some calls that had deadlines of 1 s.
+A saturated generator was the first guess, but it used only a third of its core. The next guess is that requests queue in the sockets, where the replica cannot see their age. That was not traced, and no test shows it yet.
 
 **Test.** `TestAWriteThatGetsNoTurnAtDecodingIsRefused`, in `internal/api`, fails without the fix.
 
