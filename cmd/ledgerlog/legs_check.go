@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/text/currency"
+
 	"github.com/ledgerlog/ledgerlog/client"
 )
 
@@ -47,15 +49,25 @@ func (c legColumns) findsLegIn(row csvRow) bool {
 }
 
 // numberWithComma matches a sum of money with one comma. A group of digits has at most three, and so have the decimals.
-var numberWithComma = regexp.MustCompile(`^([A-Z]{3}\p{Zs})?[-+\p{Sc}\p{Zs}]*` + // a currency and a sign
+var numberWithComma = regexp.MustCompile(`^(?:\pL{1,3}\.?[\p{Sc}\p{Zs}]|([A-Z]{3}))?[-+\p{Sc}\p{Zs}]*` + // a currency and a sign
 	`\d+([.'’\p{Zs}]\d{3})*,\d{1,3}(\.\d*)?` +
-	`(\D*$|[\p{Sc}\p{Zs}])`) // a unit or a word
+	`(\D*$|\pL{0,3}[\p{Sc}\p{Zs}])`) // a unit or a word
+
+// isSum reports whether a text is a sum of money with one comma. Capitals that touch its digits must name a currency, unlike those of INV7.
+func isSum(text string) bool {
+	match := numberWithComma.FindStringSubmatch(text)
+	if match == nil || match[1] == "" {
+		return match != nil
+	}
+	_, err := currency.ParseISO(match[1])
+	return err == nil
+}
 
 // checkSplitNumbers refuses a row in which two fields may be one number, such as 1,000 or 25,00, if that would change the leg.
 func (c legColumns) checkSplitNumbers(row csvRow, leg client.Leg) error {
 	for _, i := range row.afterBareComma {
 		number := row.fields[i-1] + "," + row.fields[i]
-		if !numberWithComma.MatchString(number) {
+		if !isSum(number) {
 			continue
 		}
 		joined := slices.Replace(slices.Clone(row.fields), i-1, i+1, number)

@@ -6,7 +6,7 @@ import (
 )
 
 func TestNoAmountWithADecimalCommaPassesForTwoFields(t *testing.T) {
-	for _, amount := range []string{"25,5", "25,00€", "1234,567", "1,000.50", "25,50.-", "1,5 Mio.", "25,50€ rent 05/2027", "25,50\u00a0€ rent 05/2027"} {
+	for _, amount := range []string{"25,5", "25,00€", "1234,567", "1,000.50", "25,50.-", "1,5 Mio.", "1,250.00USD inv 7", "25,50EUR rent 05/2027", "25,50€ rent 05/2027", "25,50\u00a0€ rent 05/2027"} {
 		if legs, err := readLegs(strings.NewReader("debit,credit,amount,note\na,b," + amount)); err == nil {
 			t.Errorf("%s pays %d", amount, legs[0].Amount)
 		}
@@ -23,6 +23,10 @@ func TestARowIsRefusedOnlyIfACommaInANumberCouldChangeItsLeg(t *testing.T) {
 		"debit,credit,fee,amount,note\na,b,1 234,50,9000":          true,
 		"debit,credit,invoice,amount,note\na,b,INV-7,250,9000":     false,
 		"debit,credit,amount,invoice\na,acc1,250,9000":             false,
+		"debit,credit,fee,amount,note\na,b,R$ 12,50,9000":          true,
+		"debit,credit,fee,amount,note\na,b,kr 12,50,9000":          true,
+		"debit,credit,fee,amount,note\na,b,EUR1,250,9000":          true,
+		"debit,credit,invoice,amount,note\na,b,INV7,250,9000":      false,
 		"amount,debit,credit\n5,101,202":                           false,
 		"debit,credit,amount,invoice\n101,202,500,4711":            false,
 		"debit,credit,amount,note,x,y\na,b,5,wages,1,50":           false,

@@ -6,7 +6,9 @@
 
 **Cause.** The pattern for a sum of money knew only bare digits before the comma, and only an ASCII space before a later word.
 
-**Fix.** It now has every part of a written sum: a currency code or sign, grouped digits, and any kind of space. A field that merely ends in a digit, such as `INV-7`, is no sum.
+**Fix.** It now has every part of a written sum: a currency code or sign, grouped digits, and any kind of space. A field that merely ends in a digit, such as `INV-7` or `INV7`, is no sum.
+A second check found that the first version missed currencies with letters, as in `R$ 12,50`, `kr 12,50`, `EUR1,250` and `25,50EUR rent 05/2027`. Those are now refused too.
+No pattern can know every way to write money. The doubt arises only if a row also leaves out its last column.
 
 **Test.** New cases in `TestNoAmountWithADecimalCommaPassesForTwoFields` and `TestARowIsRefusedOnlyIfACommaInANumberCouldChangeItsLeg`.
 
