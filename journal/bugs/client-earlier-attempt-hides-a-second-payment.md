@@ -10,7 +10,10 @@ The id was then forgotten, and the second attempt ran it anew. Such a retry may 
 **Fix.** While `retain-ids` is set, only the latest attempt answers a batch that has no bound.
 
 **What remains.** The replica goes by the settings that it has executed. So the case is still possible at the moment when `set retain-ids` first drops receipts.
-Applying the rule always would close that gap. It was not tried, because it would delay resent writes in every cluster.
+
+**An attempt that is not kept.** Whatever the settings, the gateway also dropped an earlier attempt's answer if that held a duplicate or a conflict, and the batch had no bound. That is one more condition in `mayBeForgotten`.
+The marked test and the gateway's other tests passed, and so did 100 seeds. But it changed the run of one of those seeds, so it delays resent retries under the default settings too.
+The sweeps of grey faults are sensitive to that timing, and were not run with it. **The next step** is to run them, and to keep the change if they pass.
 
 **Tests.** `TestOnlyTheLatestAttemptAnswersAWriteWithNoBoundIfIDsAreForgotten`, in `internal/gateway`, fails without the fix. `TestAnEarlierAttemptHidesNoPaymentJustAfterRetainIDsIsSet` is expected to fail.
 

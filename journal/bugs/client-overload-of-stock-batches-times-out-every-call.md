@@ -22,6 +22,7 @@ A bound of `queue_delay_target` was not tried, since it would refuse short burst
 A saturated generator was the first guess, but it used only a third of its core. The next guess is that requests queue in the sockets, where the replica cannot see their age. That was not traced, and no test shows it yet.
 
 **Test.** `TestAWriteThatGetsNoTurnAtDecodingIsRefused`, in `internal/api`, fails without the fix.
+`TestTheWaitForATurnCountsAgainstAWritesLifetime` is expected to fail. It shows only the last of the limits below.
 
 **Cost.** A burst that takes over 0.67 s to decode is now partly refused, whatever its deadlines. A larger `queue_delay_target` raises that bound.
 

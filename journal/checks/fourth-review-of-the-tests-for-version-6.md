@@ -36,3 +36,13 @@ An allowance for the false alarm would have to show that the id's later use comm
 | `TestAnOldDiskGetsItsSlotBackUnlessTheSlotHasMovedToAnother` | Its steps moved to helpers, with the same cases and times. Two of its cases demand the opposite of the new marked test, on the same input, so a fix must change one of the two tests. |
 
 The other changes add tests, or move code into helpers.
+
+## Five later changes
+
+| Change | Verdict |
+|---|---|
+| b2b70b6e: the test of a replaced machine that boots first | Stricter. The old test modelled the dialling, and was content if the old machine exited. The new one dials, covers both kinds of move, and demands every vote. In a run without `seekSuccessors`, both its cases failed. It has three replicas, not five, and does not check that the old machine exits. |
+| c041bb32: the judge of `sim-open-hold-runs-again` | The patch is the same, and a directed run caught it. Random seeds no longer have to reach that case, so nothing shows it if they cease to. The ten mutants that `TestPaymentSeeds` still judges were caught in a run. |
+| fca73a45: the test of advice after a restart | As strict. Its two cases became two tests with the same steps, and one lost its mark. |
+| 0f21cbc9: the order of the promise check's cases | No case changed. The order makes it less likely that the largest overlap, but does not prevent it: only three runs lie between `site-fire` and `standby`. |
+| e5098d03: the test of an unreadable snapshot part | Weaker in one case, for a reason: it allows one retry, as the primary makes. It now also demands that the failure is reported, and that the mended archive verifies. The fixture passes the failure to the next order itself, so this test does not show that the primary does. |
