@@ -53,7 +53,7 @@ func (p pager) run(ctx context.Context, c *Client) error {
 		page, err := reader.awaitPage(ctx, pages)
 		if page == nil && ctx.Err() != nil && !p.patient { // the batcher knows why the page has not come
 			reader.batcher.cancel(pending, ctx.Err())
-			return cmp.Or((<-pages).err, err)
+			return cmp.Or((<-pages).err, callError(false, err)) // the page may have come at the same moment
 		}
 		if err != nil {
 			return err
