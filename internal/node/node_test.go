@@ -30,6 +30,9 @@ type cluster struct {
 	nodes           []*node.Node
 	stall           time.Duration // for nodes yet to start; zero is the default
 	askPeersTimeout time.Duration // likewise
+
+	defaultWatermarks bool  // for replaceLast: the watermark cannot vouch
+	logFileBytes      int64 // for replaceLast; zero is the default
 }
 
 func check(t *testing.T, err error) {

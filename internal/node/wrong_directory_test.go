@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/pki"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/storage/datadir"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
 	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
@@ -34,6 +35,7 @@ func (c *cluster) replaceLast(disk *memfs.FS, watermark vfs.FS) (*node.Node, err
 		Replica: replica.Config{
 			Cluster: "test", Slot: 2, Sites: []string{"a", "a", "b"}, FS: disk,
 			WatermarkFS: watermark, WatermarkName: "mark", Protocol: vsr.Tuning{Watermark: time.Hour},
+			WatermarkCannotVouch: c.defaultWatermarks, Log: wal.Options{FileBytes: c.logFileBytes},
 		},
 		ClusterFile: c.file(), PeerListener: c.listen(c.addresses[2]), Credentials: credentials, AskPeersTimeout: c.askPeersTimeout,
 	})
@@ -87,10 +89,10 @@ func (c *cluster) startOnDiskOfAnotherLog(disk *memfs.FS, watermark vfs.FS) {
 	before := filesUnder(c.t, disk, ".")
 	n, err := c.replaceLast(disk, watermark)
 	if err == nil {
-		c.eventually("the stranger to stop", func() bool { return n.Err() != nil })
+		c.eventually("the stranger to stop", func() bool { return n.Err() != nil || n.Status().Ready })
 		err = n.Err()
 	}
-	if !strings.Contains(err.Error(), "belongs to a different log") {
+	if err == nil || !strings.Contains(err.Error(), "belongs to a different log") {
 		c.t.Errorf("stopped with %v", err)
 	}
 	if after := filesUnder(c.t, disk, "."); !maps.Equal(before, after) {
@@ -152,5 +154,87 @@ func TestAStartDoesNotAwaitAPeerWhoseAnswerCannotMatter(t *testing.T) {
 	check(t, err)
 	if took := time.Since(began); took > 9*time.Second { // a handshake gives up after 10 s
 		t.Errorf("the start took %v", took)
+	}
+}
+
+// markLast gives the last node a watermark, and waits until its disk records that, as either kind of watermark has it do.
+func (c *cluster) markLast() (watermark *memfs.FS) {
+	if !c.defaultWatermarks {
+		return c.vouchForLast()
+	}
+	watermark = memfs.New()
+	_, err := c.replaceLast(c.disks[2], watermark)
+	check(c.t, err)
+	c.eventually("the disk to name its log", func() bool {
+		disk := c.disks[2].Clone()
+		log, err := wal.Inspect(disk, vsr.Base{})
+		return err == nil && datadir.Watermarked(disk, log.Disk.Base.Roster.Log)
+	})
+	return watermark
+}
+
+// loseCheckpoints stops the last node once its write-ahead log has been trimmed, and returns its disk without the checkpoints.
+func (c *cluster) loseCheckpoints() *memfs.FS {
+	disk, account := c.disks[2], uint64(0)
+	c.eventually("the log to be trimmed", func() bool {
+		account++
+		c.open(2, account)
+		log, err := wal.Inspect(disk.Clone(), vsr.Base{})
+		return err == nil && log.Disk.Base.Index == 0 && log.Stranded > 0
+	})
+	check(c.t, c.nodes[2].Shutdown(context.Background()))
+	for name := range filesUnder(c.t, disk, "checkpoints") {
+		check(c.t, disk.Remove(name))
+	}
+	return disk
+}
+
+func newMarkedCluster(t *testing.T, defaultWatermarks bool) (c *cluster, watermark *memfs.FS) {
+	c = newCluster(t)
+	c.defaultWatermarks, c.logFileBytes, c.askPeersTimeout = defaultWatermarks, 64<<10, time.Minute
+	return c, c.markLast()
+}
+
+func TestADiskOfAnotherLogIsUnchangedEvenWithNoCheckpoints(t *testing.T) {
+	other, _ := newMarkedCluster(t, true)
+	disk := other.loseCheckpoints()
+	t.Run("the peers answer", func(t *testing.T) {
+		c, _ := newMarkedCluster(t, true)
+		c.startOnDiskOfAnotherLog(disk.Clone(), nil)
+	})
+	t.Run("only the watermark tells", func(t *testing.T) {
+		c, watermark := newMarkedCluster(t, true)
+		c.askPeersTimeout = tooShortToAsk
+		c.startOnDiskOfAnotherLog(disk.Clone(), watermark)
+	})
+}
+
+func TestADiskOfThisLogWithNoCheckpointsIsRebuilt(t *testing.T) {
+	c, watermark := newMarkedCluster(t, true)
+	_, err := c.replaceLast(c.loseCheckpoints(), watermark)
+	check(t, err)
+	c.awaitVotes()
+}
+
+func TestAVouchedDiskOfAnotherLogIsUnchangedEvenWithNoCheckpoints(t *testing.T) {
+	knownbug.Open(t, "operator-wrong-directory-without-checkpoints-is-overwritten")
+	other, _ := newMarkedCluster(t, false)
+	c, watermark := newMarkedCluster(t, false)
+	c.startOnDiskOfAnotherLog(other.loseCheckpoints(), watermark)
+}
+
+func TestARefusalClaimsNoMoreThanThatTheDataIsUnchanged(t *testing.T) {
+	disk, c := diskOfAnotherLog(t, 0), newCluster(t)
+	check(t, disk.Remove("LABEL"))
+	before := filesUnder(t, disk, ".")
+	c.askPeersTimeout = time.Minute
+	_, err := c.replaceLast(disk, nil)
+	after := filesUnder(t, disk, ".")
+	if !errors.Is(err, vsr.ErrWrongLog) || strings.Contains(err.Error(), "nothing was changed") && !maps.Equal(before, after) {
+		t.Errorf("stopped with %v, and the label is %q", err, after["LABEL"])
+	}
+	delete(after, "LABEL")
+	if !maps.Equal(before, after) {
+		t.Error("more than the label was changed")
 	}
 }

@@ -40,10 +40,13 @@ func (c *logCheck) ask(roster vsr.Roster) {
 
 // run checks the log that a scan has found.
 func (c *logCheck) run(scan *wal.ScanResult) error {
-	if scan.Err() != nil || scan.Disk().Base.Index == 0 {
+	if scan.Err() != nil {
 		return nil //nolint:nilerr // opening the log reports the scan's error
 	}
-	disk := scan.Disk()
+	disk, named := c.identify(scan)
+	if !named {
+		return nil
+	}
 	if datadir.IsSuperseded(c.config.FS, &disk, c.mark) {
 		return fmt.Errorf("the data directory belongs to a different log than the watermark: it holds log %v, and this replica last ran log %v; "+
 			"check --dir and --watermark, and keep both; if the directory is the right one, move the watermark aside", disk.Base.Roster.Log, c.mark.Log)
@@ -52,6 +55,23 @@ func (c *logCheck) run(scan *wal.ScanResult) error {
 		c.ask(disk.Base.Roster)
 	}
 	return c.refusal
+}
+
+// identify returns the scanned disk with a roster that names its log, or false if nothing names one.
+//
+// A disk that has lost its checkpoints still has history, but no roster. Its note of the watermark then names
+// the log, and the cluster file names the members. That note may be stale unless the disk was seated under a watermark that cannot vouch.
+func (c *logCheck) identify(scan *wal.ScanResult) (disk vsr.Disk, named bool) {
+	disk = scan.Disk()
+	if disk.Base.Index > 0 {
+		return disk, true
+	}
+	if !disk.EverSeated || disk.Vouched || scan.Report().Stranded == 0 {
+		return disk, false
+	}
+	disk.Base.Roster.Members = c.config.founding().Members
+	disk.Base.Roster.Log, named = datadir.WatermarkedLog(c.config.FS)
+	return disk, named
 }
 
 // askPeers fails if a quorum of the roster's members vote in another log. It stops waiting as soon
@@ -67,7 +87,7 @@ func (c *logCheck) askPeers(roster *vsr.Roster) error {
 			foreignVoters |= vsr.SetOf(slot)
 		}
 		if membership.HasQuorum(foreignVoters) {
-			return fmt.Errorf("%w: it holds log %s, and they run log %s; nothing was changed; "+
+			return fmt.Errorf("%w: it holds log %s, and they run log %s; its data was not changed; "+
 				"keep this directory, which may hold the only copy of its log, and find out which log is the right one", vsr.ErrWrongLog, roster.Log, from.Log)
 		}
 		if !membership.HasQuorum(foreignVoters | awaited) {

@@ -1,6 +1,9 @@
 package datadir
 
 import (
+	"encoding/hex"
+	"strings"
+
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -18,8 +21,16 @@ func RecordWatermarked(disk vfs.FS, log vsr.LogID) error {
 // Watermarked reports whether [RecordWatermarked] has noted a log. The note only catches
 // mistakes, so a note that is damaged or unreadable counts as none.
 func Watermarked(disk vfs.FS, log vsr.LogID) bool {
-	text, err := vfs.ReadFile(disk, watermarkedName)
-	return err == nil && string(text) == log.String()+"\n"
+	noted, ok := WatermarkedLog(disk)
+	return ok && noted == log
+}
+
+// WatermarkedLog returns the log that [RecordWatermarked] has last noted, if any.
+func WatermarkedLog(disk vfs.FS) (log vsr.LogID, ok bool) {
+	text, _ := vfs.ReadFile(disk, watermarkedName)
+	id, _ := hex.DecodeString(strings.TrimSpace(string(text)))
+	copy(log[:], id)
+	return log, string(text) == log.String()+"\n"
 }
 
 // IsSuperseded reports whether a watermark has moved on from a disk's log to another log.
