@@ -49,7 +49,7 @@ func (c legColumns) findsLegIn(row csvRow) bool {
 }
 
 // numberWithComma matches a sum of money with one comma. A group of digits has at most three, and so have the decimals.
-var numberWithComma = regexp.MustCompile(`^(?:\pL{1,3}\.?[\p{Sc}\p{Zs}]|([A-Z]{3}))?[-+\p{Sc}\p{Zs}]*` + // a currency and a sign
+var numberWithComma = regexp.MustCompile(`^(?:\pL{1,3}\.?[\p{Sc}\p{Zs}]|([A-Z]{3}))?[-−+\p{Sc}\p{Zs}]*` + // a currency and a sign
 	`\d+([.'’\p{Zs}]\d{3})*,\d{1,3}(\.\d*)?` +
 	`(\D*$|\pL{0,3}[\p{Sc}\p{Zs}])`) // a unit or a word
 

@@ -27,6 +27,7 @@ func TestARowIsRefusedOnlyIfACommaInANumberCouldChangeItsLeg(t *testing.T) {
 		"debit,credit,fee,amount,note\na,b,kr 12,50,9000":          true,
 		"debit,credit,fee,amount,note\na,b,EUR1,250,9000":          true,
 		"debit,credit,invoice,amount,note\na,b,INV7,250,9000":      false,
+		"debit,credit,fee,amount,note\na,b,−1,250,9000":            true,
 		"amount,debit,credit\n5,101,202":                           false,
 		"debit,credit,amount,invoice\n101,202,500,4711":            false,
 		"debit,credit,amount,note,x,y\na,b,5,wages,1,50":           false,

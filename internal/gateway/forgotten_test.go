@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // submitRetries submits three transfers with no bound. This replica's history has the first and the last.
@@ -74,7 +73,6 @@ func TestOnlyTheLatestAttemptAnswersAWriteWithNoBoundIfIDsAreForgotten(t *testin
 
 // The setting commits between the two attempts, and this replica has yet to execute it.
 func TestAnEarlierAttemptHidesNoPaymentJustAfterRetainIDsIsSet(t *testing.T) {
-	knownbug.Open(t, "client-earlier-attempt-hides-a-second-payment")
 	f := newFixture(t)
 	f.keepsIDs = true
 	f.RenewHorizon()

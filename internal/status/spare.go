@@ -42,7 +42,8 @@ func (o *Overview) markBadLinks(witness *Replica) {
 	}
 	for _, peer := range witness.Peers {
 		if peer.Slot != witness.Slot && o.Members[peer.Slot].answered {
-			peer.Unproven.Links = slices.Concat(peer.Unproven.Links, peer.BadLinks)
+			broken := setOf(peer.BadLinks) &^ setOf(peer.Unproven.Backlogs)
+			peer.Unproven.Links = slices.Concat(peer.Unproven.Links, broken.slots())
 		}
 		mark(peer)
 	}

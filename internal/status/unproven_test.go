@@ -14,6 +14,7 @@ func TestWhatIsUnprovenIsNotCountedAndIsExplained(t *testing.T) {
 		reports := cluster("PFFFF")
 		own := &reports[2].Peers[2]
 		own.Unproven, own.BadLinks = unproven, append(unproven.Links, unproven.Backlogs...)
+		reports[0].Peers[own.Slot] = *own // the witness has heard the same
 		o := Assess(reports...)
 		advice := strings.Join(o.Advice, " ")
 		if o.Spare != 1 || o.UnprovenSpare != 1 || o.Members[1].SafeToStop || !o.Members[2].SafeToStop {
