@@ -221,7 +221,7 @@ func (a Archive) SearchTime(ctx context.Context, time int64) (best Segment, low 
 	// Any better segment lies within [low, high).
 	for high := order.Position(math.MaxInt64); low < high; {
 		probe := low + min(low-1, (high-low)/2)
-		switch s, err := a.SegmentFrom(ctx, probe); {
+		switch s, err := a.timedSegmentFrom(ctx, probe); {
 		case errors.Is(err, ErrNotArchived):
 			high = probe
 		case err != nil:

@@ -3,8 +3,10 @@ package archive
 import (
 	"bytes"
 	"context"
+	"math"
 	"slices"
 
+	"github.com/ledgerlog/ledgerlog/internal/order"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 )
 
@@ -26,6 +28,22 @@ func (s Segment) signedByOthers(log *statemachine.Archive) bool {
 // displacesOwn reports whether a descriptor is another branch's, although this branch has archived those positions.
 func (s Segment) displacesOwn(log *statemachine.Archive) bool {
 	return s.First <= log.Progress.Through && log.Memory.SkippedWithin(s.First, s.Last) == 0 && s.signedByOthers(log)
+}
+
+// timedSegmentFrom is [Archive.SegmentFrom] for a search by time. Another branch's times say nothing of the reader's history.
+// So such a segment is passed over where the reader has skipped history, and is later than any time beyond the reader's progress.
+func (a Archive) timedSegmentFrom(ctx context.Context, p order.Position) (Segment, error) {
+	for {
+		s, err := a.SegmentFrom(ctx, p)
+		if err != nil || a.reader == nil || s.Log != a.Log || !s.signedByOthers(a.reader) {
+			return s, err
+		}
+		if s.First > a.reader.Progress.Through {
+			s.FirstTime, s.LastTime = math.MaxInt64, math.MaxInt64
+			return s, nil
+		}
+		p = max(s.Last, a.reader.Memory.SkippedWithin(s.First, s.Last)) + 1
+	}
 }
 
 // latestSignature returns a list of one signature, or none before cluster version 6.

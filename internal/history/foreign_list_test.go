@@ -2,9 +2,11 @@ package history
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/history/archived"
+	"github.com/ledgerlog/ledgerlog/internal/storage/postings"
 )
 
 func TestOldReadsUseNoListOfAnotherHistory(t *testing.T) {
@@ -24,5 +26,20 @@ func TestOldReadsUseNoListOfAnotherHistory(t *testing.T) {
 	for range 30 {
 		own.checkStatement(own.view, own.first)
 		own.checkLookups()
+	}
+}
+
+// A list of declined payments has no page, so a search of that list fetches nothing.
+func TestOldReadsUseNoEmptyListOfAnotherHistory(t *testing.T) {
+	f := newArchivedFixture(t, 1)
+	f.grow(80)
+	empty := postings.Descriptor{Range: postings.Range{First: 1, Last: f.machine.State().Oldest - 1}, Stamp: 7}
+	name := fmt.Sprintf("%s/%s", f.reader.Archive.Dir("lists-tail-3"), empty)
+	f.must(f.bucket.Create(t.Context(), name, bytes.NewReader([]byte("\n")), 1))
+	for range 4 {
+		f.reader.Cache = archived.NewCache()
+		f.checkStatement(f.view, f.first)
+		f.reader.Cache = archived.NewCache()
+		f.checkLookups()
 	}
 }

@@ -256,17 +256,17 @@ func (v *View) firstPiece(r postings.Range) (p piece, err error) {
 }
 
 // ifStampMatches returns an archived list that counts as damaged unless it was made from this history, and not from another branch's.
-// The first fetch compares the stamp, so that the lists of one step are checked side by side.
+// The first search compares the stamp, so that the lists of one step are checked side by side.
 func (v *View) ifStampMatches(list *postings.List) *postings.List {
 	var matches atomic.Bool
-	return &postings.List{Descriptor: list.Descriptor, Fetch: func(offset int64, length int) ([]byte, error) {
+	return &postings.List{Descriptor: list.Descriptor, Fetch: list.Fetch, Admit: func() error {
 		if !matches.Load() {
 			if stamp, err := v.Stamp(list.Last); err != nil || stamp != list.Stamp {
-				return nil, cmp.Or(err, postings.ErrDamaged)
+				return cmp.Or(err, postings.ErrDamaged)
 			}
 			matches.Store(true)
 		}
-		return list.Fetch(offset, length)
+		return nil
 	}}
 }
 

@@ -134,3 +134,85 @@ func TestACopysDescriptorOfSharedHistoryIsSignedBeforeThatHistoryExpires(t *test
 	}
 	live.expectID(2, alice, oldreads.NewCache())
 }
+
+// addSegments adds another bucket's segments from a position on to the archive, and replaces nothing.
+func (f *fixture) addSegments(other *fixture, from ledger.Position) {
+	found := other.inventory()
+	for _, r := range found.Segments {
+		if name := found.SegmentName(r); r.First >= from && f.bucket.Object(name) == nil {
+			data := other.bucket.Object(name)
+			f.must(f.bucket.Create(f.Context(), name, bytes.NewReader(data), int64(len(data))))
+		}
+	}
+}
+
+// outwait makes all further records later than another branch's.
+func (f *fixture) outwait(other *fixture) {
+	for f.machine.State().Applied.Time < other.machine.State().Applied.Time {
+		f.pay(0)
+	}
+}
+
+// expectEachFoundByTime searches for the last record of each of some segments, as an old read does.
+func (f *fixture) expectEachFoundByTime(segments []archive.Range) {
+	f.Helper()
+	log, bucket := f.machine.Past().Archive(), f.inventory().Archive
+	reader := oldreads.Reader{
+		Context: f.Context(), Archive: bucket, Mark: log.Progress.Mark, Through: log.Progress.Through, Log: log, Cache: oldreads.NewCache(),
+	}
+	for _, want := range segments {
+		s, err := bucket.Segment(f.Context(), want)
+		f.must(err)
+		if got, _, err := reader.SegmentAfter(s.LastTime - 1); archive.Range(got) != want || err != nil {
+			f.Errorf("the time of position %d leads to %v, with %v", want.Last, got, err)
+		}
+	}
+}
+
+func TestASearchByTimeBelievesNoCopysSegmentBeyondTheProgress(t *testing.T) {
+	live, other := withTestCopy(t, 5)
+	other.pay(20)
+	other.pay(20)
+	other.backUp()
+	live.outwait(other)
+	for range 25 {
+		live.pay(1)
+	}
+	live.backUp()
+	own := live.inventory()
+	live.addSegments(other, own.End()+1)
+	live.expectEachFoundByTime(own.Segments)
+}
+
+func TestASearchByTimeBelievesNoCopysSegmentInASkippedRange(t *testing.T) {
+	live, other := withTestCopy(t, 5)
+	other.pay(20)
+	other.backUp()
+	live.outwait(other)
+	for range 5 {
+		live.pay(1)
+	}
+	live.backUp()
+	skipped := live.inventory().End() + 1
+	live.pay(20)
+	live.skipAll()
+	live.pay(1)
+	live.backUp()
+	own := live.inventory()
+	live.addSegments(other, skipped)
+	live.expectEachFoundByTime(own.Segments)
+}
+
+func TestACopysSegmentThatOutlastsASkippedRangeHidesNothingAfterIt(t *testing.T) {
+	live, other := withTestCopy(t, 5)
+	live.pay(1)
+	live.skipAll()
+	first := live.machine.State().Position + 1
+	live.pay(5)
+	want, err := live.idAt(first, oldreads.NewCache())
+	live.must(err)
+	live.backUp()
+	live.expireAll()
+	live.addSegments(other, 3)
+	live.expectID(first, want, oldreads.NewCache())
+}

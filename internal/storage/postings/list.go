@@ -51,6 +51,8 @@ type List struct {
 	Descriptor
 	// Fetch returns some whole pages, which the caller does not change.
 	Fetch func(offset int64, length int) ([]byte, error)
+	// Admit, if set, is called before each answer of [List.Rows], even one that needs no page. An error refuses that answer.
+	Admit func() error
 	// willFetch, if set, asks the disk for a page, and does not wait.
 	willFetch func(offset int64)
 }
@@ -112,6 +114,11 @@ func (l *List) WillRead(key Key, from order.Position) {
 // key's first row. They end once they have count postings at or after from, or with the key's last row.
 // There is at least one row if the list has the key. from must be in the list's range.
 func (l *List) Rows(key Key, from order.Position, count int) (rows []Row, _ error) {
+	if l.Admit != nil {
+		if err := l.Admit(); err != nil {
+			return nil, err
+		}
+	}
 	number, err := l.seek(key, from)
 	if err != nil {
 		return nil, err
