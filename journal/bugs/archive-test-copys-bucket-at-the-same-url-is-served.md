@@ -28,7 +28,7 @@ A hash tree with its root in the state would need no list of signatures. It was 
 - it belongs to a log from before a restore or salvage, whose later signatures the new log does not know;
 - the copy wrote it before cluster version 6, and so did not sign it.
 
-By reading, a copy's gaps are also believed where the log's own segments are missing, and a copy's posting list can be merged into a wider list that has the log's own stamp.
+By reading, a copy's gaps are also believed where the log's own segments are missing.
 
 **Test.** `swapped_test.go`, `mixture_test.go` and `TestAnotherBranchsCopyOfTheBucketIsRefusedAtTheSameURL` in `internal/replica/archiver`, `TestOldReadsUseNoListOfAnotherHistory`, and the script `archive-of-a-test-copy`, which runs real replicas.
 `TestNoOldReadIsServedFromAMixtureThatTheLogCannotJudge` shows the first two open cases, and is expected to fail.

@@ -55,6 +55,9 @@ func (b *Builder) Step(ctx context.Context, a archive.Archive, source postings.S
 	}
 	for level := postings.Levels - 1; level > 0; level-- {
 		if b.Geometry.Around(b.next[level], level).Last < b.next[level-1] {
+			if b.Geometry.Around(b.next[level], level).Last > through {
+				return false, nil // the inputs cannot be judged yet
+			}
 			return true, b.beginMerge(level)
 		}
 	}
@@ -92,7 +95,7 @@ func (b *Builder) addLeaf(source postings.Source, r postings.Range) error {
 	}
 	sparse := len(segments) == sparseLeafSegments && segments[len(segments)-1].First <= r.Last
 	if sparse && r.First > b.remade.Last { // making such a list again could take hours
-		stored, err := listsFrom(b.ctx, b.archive, 0, r.First)
+		stored, err := b.ownLists(0, r, 1)
 		if err != nil {
 			return err
 		} else if len(stored) > 0 && stored[0].Range == r {
@@ -129,7 +132,7 @@ func (b *Builder) addLeaf(source postings.Source, r postings.Range) error {
 func (b *Builder) beginMerge(level int) error {
 	r, inputs := b.Geometry.Around(b.next[level], level), b.leaves
 	if level > 1 {
-		stored, err := listsFrom(b.ctx, b.archive, level-1, r.First)
+		stored, err := b.ownLists(level-1, r, listedNames)
 		if err != nil {
 			return err
 		}
@@ -148,6 +151,27 @@ func (b *Builder) beginMerge(level int) error {
 		b.passOver(level, r)
 	}
 	return nil
+}
+
+// ownLists returns up to some consecutive lists of the bucket, from the start of a range and within it, that were made from this history.
+// A merge takes its last input's stamp, so no reader could tell that an earlier input was another branch's.
+func (b *Builder) ownLists(level int, r postings.Range, limit int) (own []postings.Descriptor, _ error) {
+	stored, err := listsFrom(b.ctx, b.archive, level, r.First)
+	if err != nil {
+		return nil, err
+	}
+	for _, d := range stored {
+		if d.First != r.First || d.Last > r.Last || len(own) == limit {
+			continue
+		}
+		stamp, err := b.collector.Source.Stamp(d.Last)
+		if _, gone := errors.AsType[*storage.ExpiredError](err); err != nil && !gone {
+			return nil, err
+		} else if !gone && stamp == d.Stamp {
+			own, r.First = append(own, d), d.Last+1
+		}
+	}
+	return own, nil
 }
 
 // stored returns a list of the bucket that any later step may read.

@@ -73,10 +73,10 @@ func (b *Builder) extendTail(t *tail, source postings.Source, last order.Positio
 		return true, nil
 	}
 	for level := -1; level >= narrowestLevel && first > t.doubted; level-- {
-		stored, err := listsFrom(b.ctx, b.archive, level, first)
+		stored, err := b.ownLists(level, postings.Range{First: first, Last: last}, 1)
 		if err != nil {
 			return true, err
-		} else if len(stored) > 0 && stored[0].First == first && stored[0].Last <= last {
+		} else if len(stored) > 0 {
 			t.add(tailList{stored[0], level})
 			return true, nil
 		}
