@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/api"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
 	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 func TestAConnectedClientGainsTheRoleOfItsRenewal(t *testing.T) {
@@ -162,4 +163,19 @@ func TestAReplicaThatHangsDuringARenewalIsLeft(t *testing.T) {
 			w.must(err)
 		})
 	}
+}
+
+// Only an admin may debit a blocked account. Any other writer gets a decline, and no denial.
+func TestATransferIsSentWithTheAdminRoleOfARenewal(t *testing.T) {
+	knownbug.Open(t, "client-renewal-to-admin-still-declines-a-blocked-debit")
+	inWorld(t, []float64{1}, func(w *world) {
+		c, renew := w.renewable("write", client.Options{})
+		renew("admin")
+		time.Sleep(3 * time.Second)
+		_, err := c.Transfer(w.Context(), payment())
+		w.must(err)
+		if writer := w.machines[0].LastWrite().Writer; !writer.Admin {
+			w.Errorf("the transfer was sent as %+v", writer)
+		}
+	})
 }

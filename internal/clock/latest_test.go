@@ -87,3 +87,28 @@ func TestAFastMonotonicClockTellsASlowPeerNoFutureTime(t *testing.T) {
 		}
 	}
 }
+
+// The machine's clocks run on through the pause. Afterwards it reads one connection after another.
+func TestABriefPauseDoesNotLetOneFastClockOfFiveBoundTheTime(t *testing.T) {
+	knownbug.Open(t, "core-paused-primary-with-one-fast-clock-refuses-posts")
+	c := newCluster(5)
+	c.machines[4].wall += int64(2 * time.Hour)
+	c.run(time.Second)
+	m := c.machines[0]
+	m.up = false
+	var backlogs [5][]Reading
+	for range 4 {
+		c.run(MaxLead / 2)
+		for slot, sender := range c.machines {
+			backlogs[slot] = append(backlogs[slot], sender.Reading())
+		}
+	}
+	for slot := 1; slot < len(backlogs); slot++ {
+		for _, reading := range backlogs[slot] {
+			m.Observe(slot, 1, reading)
+		}
+	}
+	if doubt := time.Duration(m.Latest() - m.Time()); doubt > time.Second {
+		t.Errorf("the time is in doubt by %v", doubt)
+	}
+}
