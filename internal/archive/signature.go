@@ -15,6 +15,7 @@ import (
 // that the bucket at the URL has this branch's history. Either of two things in the replicated state does:
 //
 //   - The archive's last signature is one of the log's. A branch signs before it writes segments, and only after an audit.
+//     If those signatures are lost, the last intact descriptor's count.
 //   - The archive has the log's [statemachine.Anchor].
 //
 // A log has neither before cluster version 6.
@@ -98,9 +99,21 @@ func (a Archive) CheckOwn(ctx context.Context, log *statemachine.Archive, mark u
 		}
 	}
 	if by == unsigned {
-		if segments, err := a.Ranges(ctx, 0, 1); len(segments) == 0 {
-			return err // an empty archive has no branch
-		}
+		return a.checkLastDescriptor(ctx, log)
+	}
+	return naming(a.Dir(signaturesDir), ErrForked)
+}
+
+// checkLastDescriptor judges an archive that has no signatures of its own by those of its last intact descriptor.
+func (a Archive) checkLastDescriptor(ctx context.Context, log *statemachine.Archive) error {
+	listed, err := a.Ranges(ctx, 0, math.MaxInt)
+	if len(listed) == 0 {
+		return err // an empty archive has no branch
+	}
+	slices.Reverse(listed)
+	last, _, err := a.firstIntact(ctx, listed)
+	if err != nil || slices.ContainsFunc(log.Signatures(), func(own [2]uint64) bool { return slices.Contains(last.Signatures, own) }) {
+		return err
 	}
 	return naming(a.Dir(signaturesDir), ErrForked)
 }

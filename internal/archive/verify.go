@@ -71,6 +71,7 @@ func (v Inventory) Verify(ctx context.Context, scratch *blob.Store, reached func
 	if err := w.checkMarkers(ctx); err != nil {
 		return w.Report, err
 	}
+	w.checkOverlaps()
 	w.Inherited, err = v.Inheritances(ctx)
 	if err := w.note(err); err != nil {
 		return w.Report, err
@@ -128,6 +129,15 @@ func (w *verifier) checkMarkers(ctx context.Context) error {
 		defer mu.Unlock()
 		return w.note(err)
 	})
+}
+
+// checkOverlaps finds segments that share a position, which no single branch of a log writes.
+func (w *verifier) checkOverlaps() {
+	for i := 1; i < len(w.Segments); i++ {
+		if earlier, r := w.Segments[i-1], w.Segments[i]; r.First <= earlier.Last {
+			w.Problems = append(w.Problems, naming(w.SegmentName(r), fmt.Errorf("%w: the segment overlaps %s", errInconsistent, w.SegmentName(earlier))))
+		}
+	}
 }
 
 // note records an error that is about the archive's contents, and returns any other.

@@ -87,6 +87,9 @@ func NewPlan(ctx context.Context, v archive.Inventory, to archive.Target, maxFro
 	if err := p.scanLastSegment(ctx); err != nil {
 		return nil, err
 	}
+	if err := p.checkOneBranch(ctx, snapshots, maxFrom); err != nil {
+		return nil, err
+	}
 	p.SourceAnchor = p.lastWholeSegment()
 	if err := p.findTerms(ctx, snapshots); err != nil {
 		return nil, err

@@ -7,7 +7,7 @@
 **Cause.** A bucket without the log's signature or anchor is accepted if it ends in a retained segment. That comparison took a damaged descriptor for a different one.
 
 **Fix.** A lost descriptor is no sign of any branch, so the comparison passes over it. That also holds where a restored or salvaged log compares its history with a predecessor's.
-If no intact descriptor is of a retained segment, and older ones exist, nothing can be compared, and the bucket is still refused.
+If no intact descriptor is of a retained segment, and older ones exist, [the signature of the last decides](archive-lost-signatures-and-last-descriptor-still-lock-out.md).
 
 **Test.** `TestARepairMendsDamagedDescriptorsOfABucketThatHasLostItsSignatures`.
 

@@ -1,0 +1,78 @@
+package archiver
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/ledgerlog/ledgerlog/internal/archive"
+	"github.com/ledgerlog/ledgerlog/internal/restore"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+)
+
+// withCopysSnapshot returns a log, and a copy whose last snapshot is at position 52. The log has archived a segment for each count of entries, and no snapshot.
+func withCopysSnapshot(t *testing.T, entries ...int) (live, other *fixture) {
+	live, other = withTestCopy(t, 5)
+	other.snapshotNow()
+	for _, count := range entries {
+		live.pay(count)
+		live.must(live.catchUp())
+	}
+	return live, other
+}
+
+func (f *fixture) snapshotNow() {
+	f.set(func(*statemachine.Settings) {})
+	f.backUp()
+}
+
+// addMissing copies those of another branch's objects whose names the archive lacks.
+func (f *fixture) addMissing(other *fixture) {
+	own := f.mirror()
+	f.mixIn(other.bucket)
+	f.mixIn(own)
+}
+
+func (f *fixture) expectMixtureRefused(to archive.Target) {
+	f.Helper()
+	if _, _, err := f.restore(to); !errors.Is(err, restore.ErrMixed) {
+		f.Errorf("a restore to position %d says %v", to.Position, err)
+	}
+}
+
+func TestARestoreRefusesACopysSnapshotBesideTheLogsSegments(t *testing.T) {
+	for _, entries := range [][]int{{5, 1}, {2, 3, 1}} {
+		live, other := withCopysSnapshot(t, entries...)
+		live.addMissing(other)
+		live.expectMixtureRefused(archive.Target{Position: 52})
+		live.expectMixtureRefused(archive.Target{Position: 62})
+		_, disk, err := live.restore(archive.Target{Position: 2}) // which the branches share
+		live.must(err)
+		live.endsAt(disk, 2)
+	}
+}
+
+func TestARestoreRefusesACopysSegmentThatALaterSnapshotContradicts(t *testing.T) {
+	live, other := withCopysSnapshot(t, 5, 1, 1)
+	live.snapshotNow()
+	live.mixIn(other.bucket)
+	live.expectMixtureRefused(archive.Target{Position: 30})
+	live.expectMixtureRefused(archive.Target{Position: 62})
+}
+
+func TestARestoreRefusesACopysSegmentThatOnlySignaturesContradict(t *testing.T) {
+	knownbug.Open(t, "archive-restore-splices-a-copys-snapshot")
+	live, other := withCopysSnapshot(t, 5, 1)
+	live.mixIn(other.bucket)
+	live.expectMixtureRefused(archive.Target{Position: 62})
+}
+
+func TestVerifyReportsACopysObjectsBesideTheLogs(t *testing.T) {
+	for _, entries := range [][]int{{5, 1}, {2, 3, 1}} {
+		live, other := withCopysSnapshot(t, entries...)
+		live.addMissing(other)
+		if len(live.problems()) == 0 {
+			t.Errorf("with segments of %v entries, the archive has no problem", entries)
+		}
+	}
+}
