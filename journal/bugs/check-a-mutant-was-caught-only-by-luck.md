@@ -11,3 +11,5 @@
 **Test.** `TestAnOpenHoldAnswersItsRetryAfterItsReceiptIsDropped`.
 
 **Cost.** None.
+
+**A second survivor.** fca73a45 made a bad link count as unproven too, which hid `spares-need-no-links` from `TestStatusReliesOnNoVotersWhoCannotTalk`. That test now also demands that no unproven spare is counted on such a link.

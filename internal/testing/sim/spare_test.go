@@ -60,6 +60,9 @@ func TestStatusReliesOnNoVotersWhoCannotTalk(t *testing.T) {
 			}) {
 				t.Errorf("the advice is %q", advice)
 			}
+			if said := c.askStatus(); said.Spare+said.UnprovenSpare != 1 {
+				t.Errorf("beside links that are known to be bad, %d more may fail, and %d are unproven", said.Spare, said.UnprovenSpare)
+			}
 			end()
 			c.serve(100, 2*time.Second)
 			if said := c.askStatus(); said.Spare != 2 || len(said.Advice) > 0 {
