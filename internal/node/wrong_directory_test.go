@@ -217,10 +217,24 @@ func TestADiskOfThisLogWithNoCheckpointsIsRebuilt(t *testing.T) {
 }
 
 func TestAVouchedDiskOfAnotherLogIsUnchangedEvenWithNoCheckpoints(t *testing.T) {
-	knownbug.Open(t, "operator-wrong-directory-without-checkpoints-is-overwritten")
 	other, _ := newMarkedCluster(t, false)
 	c, watermark := newMarkedCluster(t, false)
 	c.startOnDiskOfAnotherLog(other.loseCheckpoints(), watermark)
+}
+
+func TestAVouchedDiskOfThisLogWithNoCheckpointsIsRebuilt(t *testing.T) {
+	c, watermark := newMarkedCluster(t, false)
+	_, err := c.replaceLast(c.loseCheckpoints(), watermark)
+	check(t, err)
+	c.awaitVotes()
+}
+
+func TestADiskOfAnotherLogWithNoCheckpointsIsUnchangedEvenIfThePeersAnswerLate(t *testing.T) {
+	knownbug.Open(t, "operator-wrong-directory-without-checkpoints-is-overwritten")
+	other, _ := newMarkedCluster(t, true)
+	c, _ := newMarkedCluster(t, true)
+	c.askPeersTimeout = tooShortToAsk
+	c.startOnDiskOfAnotherLog(other.loseCheckpoints(), nil)
 }
 
 func TestARefusalClaimsNoMoreThanThatTheDataIsUnchanged(t *testing.T) {

@@ -59,17 +59,21 @@ func (c *logCheck) run(scan *wal.ScanResult) error {
 
 // identify returns the scanned disk with a roster that names its log, or false if nothing names one.
 //
-// A disk that has lost its checkpoints still has history, but no roster. Its note of the watermark then names
-// the log, and the cluster file names the members. That note may be stale unless the disk was seated under a watermark that cannot vouch.
+// A disk that has lost its checkpoints still has history, but no roster. The cluster file then names the members.
+// The hard state names the log if the disk is vouched for. Otherwise the note of the watermark does, which may be stale unless the disk was seated.
 func (c *logCheck) identify(scan *wal.ScanResult) (disk vsr.Disk, named bool) {
 	disk = scan.Disk()
 	if disk.Base.Index > 0 {
 		return disk, true
 	}
-	if !disk.EverSeated || disk.Vouched || scan.Report().Stranded == 0 {
+	if !disk.EverSeated || scan.Report().Stranded == 0 {
 		return disk, false
 	}
 	disk.Base.Roster.Members = c.config.founding().Members
+	if disk.Vouched {
+		disk.Base.Roster.Log = disk.VouchedLog
+		return disk, disk.VouchedLog != vsr.LogID{}
+	}
 	disk.Base.Roster.Log, named = datadir.WatermarkedLog(c.config.FS)
 	return disk, named
 }

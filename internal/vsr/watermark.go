@@ -256,6 +256,7 @@ func (r *Replica) WatermarkWritten(durable bool) {
 	_, movedOn := r.Watermark()
 	if k.vouches && r.voter && (!movedOn || r.now-k.began <= watermarkPatience*r.tuning.Watermark) {
 		r.hardState.Vouched, r.hardState.Disk = true, k.disk
+		r.hardState.VouchedLog = mark.Log
 	}
 }
 
