@@ -19,12 +19,34 @@ If a snapshot contradicts another of these at a position that would be kept, the
 - The copy's descriptors have overwritten the log's, with the same ranges, and no later snapshot of the log lists those positions.
 - By reading: the copy's snapshot retains no segment, the contradicting object cannot be read, or the copy is of an earlier log from which the restore starts.
 
-In the first case only the descriptors' signatures differ. But a signature that the snapshot does not know is also what every later election gives, if its entry is after the snapshot's.
-One of an earlier entry does prove a fork. A rule on that was considered and not built: it would also refuse a right restore from the snapshot of a copy that has paid nothing.
-A full fix needs each descriptor to name the hash of the previous segment, which changes stored bytes.
+In the first case `archive verify` can pass too. Two fixes for that case were built, and neither is in the product.
+
+*Attempt 1: a rule on signatures, which stores nothing new.* The plan refused if both of these held:
+
+- The first segment to redo had neither the snapshot's latest signature nor one of a later entry than the snapshot's.
+- The descriptor at the snapshot's position had only signatures that this segment's writer cannot have had.
+
+It refuses a right restore: if both branches have archived a shared segment, and the copy's descriptor has overwritten the log's, the signatures are just as in the bug.
+It also misses the bug once the log has signed at a later entry, as after any election.
+
+*Attempt 2: a hash chain.* From cluster version 6, a descriptor had a field `previous`, with the `statemachine.Anchor` of the segment before it. `PublishSegments` took that from the batch, or for the batch's first segment from
+`AnchorIn(Progress.Mark)`, and left it out if that anchor ended elsewhere. `publishSegment` ignored the field when it compared descriptors, as it does signatures. The plan compared the field with the snapshot's last segment, and then with each redone segment.
+`archive verify` compared neighbours. That was about 50 lines.
+
+| Test | Today | Signatures | Chain |
+|---|---|---|---|
+| `TestARestoreRefusesACopysSegmentThatOnlySignaturesContradict` | fails | passes | passes |
+| `TestARestoreRefusesACopysSegmentAfterALaterElection` | fails | fails | passes |
+| `TestARestoreRefusesTheLogsSegmentAfterACopys` | fails | fails | passes |
+| `TestVerifyReportsTheLogsSegmentAfterACopys` | fails | fails | passes |
+| `TestARestoreAcceptsACopysDescriptorOfASharedSegment` | passes | fails | passes |
+| `TestARestoreAcceptsTheSnapshotOfACopyThatHasPaidNothing` | passes | passes | passes |
+
+The chain also passed the short tests of `internal/archive` and `internal/replica/archiver`, and the simulator's seeds 1 to 60. But it altered the digests of five of those seeds (1, 7, 17, 31 and 32), probably because descriptors are longer.
+It was left out only because the simulator's full sweeps could not be run again. **It is the fix to try next.** It does not protect descriptors from before version 6, one that is uploaded again without its predecessor, or the cases found by reading.
 
 A restore to before the fork works. Its plan counts the undone payments of both branches where their segments overlap.
 
-**Test.** `mixed_restore_test.go` in `internal/replica/archiver`. `TestARestoreRefusesACopysSegmentThatOnlySignaturesContradict` shows the first open case, and is expected to fail.
+**Test.** `mixed_restore_test.go` in `internal/replica/archiver`. The first four tests in the table show the first open case, and are expected to fail.
 
 **Cost.** A plan reads one more descriptor, and up to two more snapshots' manifests. A mixed bucket is refused even where the restore would have used only the log's own objects.

@@ -5,9 +5,11 @@ import (
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/restore"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // withCopysSnapshot returns a log, and a copy whose last snapshot is at position 52. The log has archived a segment for each count of entries, and no snapshot.
@@ -67,6 +69,27 @@ func TestARestoreRefusesACopysSegmentThatOnlySignaturesContradict(t *testing.T) 
 	live.expectMixtureRefused(archive.Target{Position: 62})
 }
 
+func TestARestoreRefusesTheLogsSegmentAfterACopys(t *testing.T) {
+	knownbug.Open(t, "archive-restore-splices-a-copys-snapshot")
+	live, other := withCopysSnapshot(t, 5, 1)
+	live.mixIn(other.bucket)
+	// The shared snapshot is the base, so the copy's segments are redone too.
+	if _, err := restore.NewPlan(t.Context(), live.inventory(), archive.Target{Position: 62}, 2); !errors.Is(err, restore.ErrMixed) {
+		t.Errorf("the plan says %v", err)
+	}
+}
+
+func TestARestoreAcceptsTheSnapshotOfACopyThatHasPaidNothing(t *testing.T) {
+	live, other := withTestCopy(t, 0)
+	other.snapshotNow()
+	live.pay(1)
+	live.must(live.catchUp())
+	live.mixIn(other.bucket)
+	_, disk, err := live.restore(archive.Target{Position: 12})
+	live.must(err)
+	live.endsAt(disk, 12)
+}
+
 func TestVerifyReportsACopysObjectsBesideTheLogs(t *testing.T) {
 	for _, entries := range [][]int{{5, 1}, {2, 3, 1}} {
 		live, other := withCopysSnapshot(t, entries...)
@@ -75,4 +98,48 @@ func TestVerifyReportsACopysObjectsBesideTheLogs(t *testing.T) {
 			t.Errorf("with segments of %v entries, the archive has no problem", entries)
 		}
 	}
+}
+
+func TestVerifyReportsTheLogsSegmentAfterACopys(t *testing.T) {
+	knownbug.Open(t, "archive-restore-splices-a-copys-snapshot")
+	live, other := withCopysSnapshot(t, 5, 1)
+	live.mixIn(other.bucket)
+	if len(live.problems()) == 0 {
+		t.Error("the archive has no problem")
+	}
+}
+
+// Both branches have archived the last shared segment, each under its own signature, and the copy's descriptor has overwritten the log's.
+func TestARestoreAcceptsACopysDescriptorOfASharedSegment(t *testing.T) {
+	live, other := newFixture(t, 1024), newFixture(t, 1024)
+	live.backUp()
+	other.bucket = live.mirror()
+	other.backUp()
+	payment := ledger.Op{ID: ledger.ID{15: 99}, Kind: ledger.Transfer, Debit: bank, Credit: alice, Amount: 1}
+	for _, f := range []*fixture{live, other} {
+		f.execute(vsr.Entry{Kind: vsr.KindOperations}, payment.Append(nil))
+		f.pay(0)
+	}
+	other.signAgain()
+	other.backUp()
+	other.snapshotNow()
+	live.must(live.catchUp())
+	live.pay(1)
+	live.must(live.catchUp())
+	live.mixIn(other.bucket)
+	_, disk, err := live.restore(archive.Target{Position: 13})
+	live.must(err)
+	live.endsAt(disk, 13)
+}
+
+func TestARestoreRefusesACopysSegmentAfterALaterElection(t *testing.T) {
+	knownbug.Open(t, "archive-restore-splices-a-copys-snapshot")
+	live, other := withCopysSnapshot(t, 5)
+	for range 20 {
+		live.signAgain()
+	}
+	live.pay(1)
+	live.must(live.catchUp())
+	live.mixIn(other.bucket)
+	live.expectMixtureRefused(archive.Target{Position: 62})
 }
