@@ -75,6 +75,17 @@ type Segment struct {
 	Changes statemachine.Timeline `json:"changes,omitempty"`
 	// Signatures are of the branches that have found the segment to be theirs; see signed_segment.go. There are none before cluster version 6.
 	Signatures [][2]uint64 `json:"signatures,omitempty"`
+	// Previous is the fingerprint of the segment before this one, which makes a hash chain of a branch's segments.
+	// It is zero before cluster version 6, and where the writer did not know that segment.
+	Previous statemachine.Anchor `json:"previous,omitzero"`
+}
+
+// Anchor returns the segment's fingerprint.
+func (s Segment) Anchor() statemachine.Anchor { return statemachine.AnchorOf(s.Last, s.Blob) }
+
+// FollowsAnother reports whether the segment is known to follow a different one than an anchor's, which ends at the same position.
+func (s Segment) FollowsAnother(than statemachine.Anchor) bool {
+	return s.Previous.Last() == than.Last() && s.Previous != than
 }
 
 // Listing returns the segment as a manifest lists it.

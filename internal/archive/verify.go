@@ -44,6 +44,7 @@ type verifier struct {
 	replayedTo order.Position
 	read       map[string]bool             // the names of blobs, whether intact or not
 	blobAt     map[order.Position]blob.Ref // of each segment so far, by its first position
+	previous   Segment                     // the last whose descriptor was read
 }
 
 // Verify checks every object against its hash, and that no descriptor is missing. It executes all history again, inherited or not,
@@ -158,6 +159,10 @@ func (w *verifier) checkSegment(ctx context.Context, from Archive, r Range) erro
 	if err != nil {
 		return err
 	}
+	if s.Log == w.previous.Log && s.FollowsAnother(w.previous.Anchor()) {
+		w.Problems = append(w.Problems, naming(from.SegmentName(r), fmt.Errorf("%w: the segment follows another than %s", errInconsistent, from.SegmentName(w.previous.Range))))
+	}
+	w.previous = s
 	w.read[from.BlobName(s.Blob)], w.blobAt[s.First] = true, s.Blob
 	err = from.Scan(ctx, s.Listing(), func(block []ledger.StoredRecord) error {
 		if replay != nil {

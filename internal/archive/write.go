@@ -153,6 +153,7 @@ func (a Archive) PublishSegments(ctx context.Context, log *statemachine.Archive,
 	if err != nil {
 		return err
 	}
+	previous := log.AnchorIn(log.Progress.Mark)
 	for listed := range slices.Chunk(segments, streams) {
 		described, errs := make([]Segment, len(listed)), make([]error, len(listed))
 		work.Parallel(streams, len(listed), func(_, i int) { described[i], errs[i] = a.describe(ctx, listed[i]) })
@@ -161,6 +162,10 @@ func (a Archive) PublishSegments(ctx context.Context, log *statemachine.Archive,
 		}
 		for _, s := range described {
 			s.Changes = statemachine.Timeline(changes).At(s.First - 1)
+			if len(log.Signatures()) > 0 && previous.Last() == s.First-1 { // a log signs from cluster version 6 on
+				s.Previous = previous
+			}
+			previous = s.Anchor()
 			if err := a.publishSegment(ctx, log, s, published); err != nil {
 				return err
 			}
@@ -181,7 +186,7 @@ func (a Archive) publishSegment(ctx context.Context, log *statemachine.Archive, 
 	if err != nil {
 		return err
 	}
-	s.Signatures = found.Signatures
+	s.Signatures, s.Previous = found.Signatures, found.Previous // which depend on the writer
 	if !bytes.Equal(encodeDescriptor(name, found), encodeDescriptor(name, s)) {
 		return naming(name, ErrForked)
 	}

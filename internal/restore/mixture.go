@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 )
 
@@ -54,7 +56,27 @@ func (p *Plan) checkOneBranch(ctx context.Context, snapshots []archive.Moment, m
 			}
 		}
 	}
-	return ctx.Err()
+	return cmp.Or(p.checkChain(), ctx.Err())
+}
+
+// checkChain returns [ErrMixed] if a segment that is redone names another predecessor than the one after which it would be redone.
+func (p *Plan) checkChain() error {
+	var last statemachine.Anchor
+	var lastIn string // the object that names last
+	if listing := p.listingOf(p.base); p.baseIsOwn && len(listing.segments) > 0 {
+		s := listing.segments[len(listing.segments)-1]
+		last, lastIn = statemachine.AnchorOf(s.End()-1, s.Ref), listing.object
+	}
+	for _, s := range p.redone {
+		if s.Log != p.Log { // an earlier log may have sealed the last shared positions otherwise
+			continue
+		}
+		if s.FollowsAnother(last) {
+			return fmt.Errorf("%s and %s have different segments at position %d: %w", lastIn, p.SegmentName(s.Range), last.Last(), ErrMixed)
+		}
+		last, lastIn = s.Anchor(), p.SegmentName(s.Range)
+	}
+	return nil
 }
 
 func (p *Plan) claimOf(s archive.Segment) claim {

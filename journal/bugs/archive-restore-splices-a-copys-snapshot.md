@@ -14,12 +14,7 @@ An account had 15,590 in place of 150, which no branch had ever had.
 
 If a snapshot contradicts another of these at a position that would be kept, the restore names both objects and writes nothing. It cannot know which branch is wanted. `archive verify` reports overlapping segments.
 
-**What is open.** A restore still joins two branches where none of those objects contradicts another:
-
-- The copy's descriptors have overwritten the log's, with the same ranges, and no later snapshot of the log lists those positions.
-- By reading: the copy's snapshot retains no segment, the contradicting object cannot be read, or the copy is of an earlier log from which the restore starts.
-
-In the first case `archive verify` can pass too. Two fixes for that case were built, and neither is in the product.
+That left a case in which no object contradicts another: the copy's descriptors have overwritten the log's, with the same ranges, and no later snapshot of the log lists those positions. Two fixes for it were built, and the second is in the product.
 
 *Attempt 1: a rule on signatures, which stores nothing new.* The plan refused if both of these held:
 
@@ -29,11 +24,11 @@ In the first case `archive verify` can pass too. Two fixes for that case were bu
 It refuses a right restore: if both branches have archived a shared segment, and the copy's descriptor has overwritten the log's, the signatures are just as in the bug.
 It also misses the bug once the log has signed at a later entry, as after any election.
 
-*Attempt 2: a hash chain.* From cluster version 6, a descriptor had a field `previous`, with the `statemachine.Anchor` of the segment before it. `PublishSegments` took that from the batch, or for the batch's first segment from
-`AnchorIn(Progress.Mark)`, and left it out if that anchor ended elsewhere. `publishSegment` ignored the field when it compared descriptors, as it does signatures. The plan compared the field with the snapshot's last segment, and then with each redone segment.
-`archive verify` compared neighbours. That was about 50 lines.
+*Attempt 2: a hash chain.* From cluster version 6, a descriptor has a field `previous`, with the `statemachine.Anchor` of the segment before it. `PublishSegments` takes that from the batch, or for the batch's first segment from
+`AnchorIn(Progress.Mark)`, and leaves it out if that anchor ends elsewhere. `publishSegment` ignores the field when it compares descriptors, as it does signatures. The plan compares the field with the snapshot's last segment, and then with each redone segment.
+`archive verify` compares neighbours.
 
-| Test | Today | Signatures | Chain |
+| Test | Neither | Signatures | Chain |
 |---|---|---|---|
 | `TestARestoreRefusesACopysSegmentThatOnlySignaturesContradict` | fails | passes | passes |
 | `TestARestoreRefusesACopysSegmentAfterALaterElection` | fails | fails | passes |
@@ -42,11 +37,11 @@ It also misses the bug once the log has signed at a later entry, as after any el
 | `TestARestoreAcceptsACopysDescriptorOfASharedSegment` | passes | fails | passes |
 | `TestARestoreAcceptsTheSnapshotOfACopyThatHasPaidNothing` | passes | passes | passes |
 
-The chain also passed the short tests of `internal/archive` and `internal/replica/archiver`, and the simulator's seeds 1 to 60. But it altered the digests of five of those seeds (1, 7, 17, 31 and 32), probably because descriptors are longer.
-It was left out only because the simulator's full sweeps could not be run again. **It is the fix to try next.** It does not protect descriptors from before version 6, one that is uploaded again without its predecessor, or the cases found by reading.
+**What is open.** The chain does not protect descriptors from before version 6, or one that is uploaded again without its predecessor.
+By reading, a restore also joins two branches if the copy's snapshot retains no segment, the contradicting object cannot be read, or the copy is of an earlier log from which the restore starts.
 
 A restore to before the fork works. Its plan counts the undone payments of both branches where their segments overlap.
 
-**Test.** `mixed_restore_test.go` in `internal/replica/archiver`. The first four tests in the table show the first open case, and are expected to fail.
+**Test.** `mixed_restore_test.go` in `internal/replica/archiver`. `TestARestoreRefusesACopysSegmentFromBeforeVersion6` is expected to fail.
 
-**Cost.** A plan reads one more descriptor, and up to two more snapshots' manifests. A mixed bucket is refused even where the restore would have used only the log's own objects.
+**Cost.** A plan reads one more descriptor, and up to two more snapshots' manifests. A mixed bucket is refused even where the restore would have used only the log's own objects. Descriptors of version 6 have one more field, which alters about one simulated run in twelve.

@@ -63,14 +63,30 @@ func TestARestoreRefusesACopysSegmentThatALaterSnapshotContradicts(t *testing.T)
 }
 
 func TestARestoreRefusesACopysSegmentThatOnlySignaturesContradict(t *testing.T) {
-	knownbug.Open(t, "archive-restore-splices-a-copys-snapshot")
 	live, other := withCopysSnapshot(t, 5, 1)
 	live.mixIn(other.bucket)
 	live.expectMixtureRefused(archive.Target{Position: 62})
 }
 
-func TestARestoreRefusesTheLogsSegmentAfterACopys(t *testing.T) {
+func TestARestoreRefusesACopysSegmentFromBeforeVersion6(t *testing.T) {
 	knownbug.Open(t, "archive-restore-splices-a-copys-snapshot")
+	live, other := newFixtureAt(t, beforeTimelines), newFixtureAt(t, beforeTimelines)
+	live.backUp()
+	other.bucket = live.mirror()
+	other.backUp()
+	other.elections++
+	other.pay(5)
+	other.backUp()
+	other.snapshotNow()
+	for _, count := range []int{5, 1} {
+		live.pay(count)
+		live.must(live.catchUp())
+	}
+	live.mixIn(other.bucket)
+	live.expectMixtureRefused(archive.Target{Position: 62})
+}
+
+func TestARestoreRefusesTheLogsSegmentAfterACopys(t *testing.T) {
 	live, other := withCopysSnapshot(t, 5, 1)
 	live.mixIn(other.bucket)
 	// The shared snapshot is the base, so the copy's segments are redone too.
@@ -101,7 +117,6 @@ func TestVerifyReportsACopysObjectsBesideTheLogs(t *testing.T) {
 }
 
 func TestVerifyReportsTheLogsSegmentAfterACopys(t *testing.T) {
-	knownbug.Open(t, "archive-restore-splices-a-copys-snapshot")
 	live, other := withCopysSnapshot(t, 5, 1)
 	live.mixIn(other.bucket)
 	if len(live.problems()) == 0 {
@@ -133,7 +148,6 @@ func TestARestoreAcceptsACopysDescriptorOfASharedSegment(t *testing.T) {
 }
 
 func TestARestoreRefusesACopysSegmentAfterALaterElection(t *testing.T) {
-	knownbug.Open(t, "archive-restore-splices-a-copys-snapshot")
 	live, other := withCopysSnapshot(t, 5)
 	for range 20 {
 		live.signAgain()
