@@ -14,7 +14,7 @@ import (
 
 // History that the bucket lacks counts as given up only where a gap says so. Two rules say who must have that gap:
 //
-//   - A log accounts for every position through its end, with a segment or a gap, unless it inherits that position.
+//   - A log accounts for every position through its end, with a segment or a gap.
 //   - The logs before it account, among them, for every position through its [Origin.Inherits].
 //
 // The second rule is needed because a restored log begins with a gap for all that it does not retain.
@@ -163,13 +163,12 @@ func (a Archive) RecordInheritance(ctx context.Context, origin Origin) error {
 // If an origin is damaged, it returns that error beside what the nearer logs have lost.
 func (v Inventory) AllLosses(ctx context.Context) ([]Loss, error) {
 	all, covered := Range{1, v.End()}, slices.Clone(v.Segments)
-	var losses []Loss
+	losses := v.lossesOf(Holes(all, v.Segments, v.Gaps))
 	inherited, err := v.Inheritances(ctx)
 	for _, each := range inherited {
 		losses = append(losses, each.From.lossesOf(Holes(each.Range, each.From.Segments))...)
 		covered = append(covered, each.Range)
 	}
-	losses = append(v.lossesOf(Holes(all, covered, v.Gaps)), losses...)
 	if err != nil {
 		return losses, err
 	}

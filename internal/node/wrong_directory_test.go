@@ -252,3 +252,17 @@ func TestARefusalClaimsNoMoreThanThatTheDataIsUnchanged(t *testing.T) {
 		t.Error("more than the label was changed")
 	}
 }
+
+// A salvage by e27a0155, after a rollback, leaves the note of the log before.
+func TestADiskOfThisLogWithNoCheckpointsIsRebuiltDespiteAStaleNote(t *testing.T) {
+	knownbug.Open(t, "operator-stale-note-refuses-a-disk-of-the-right-log")
+	other, _ := newMarkedCluster(t, true)
+	stale, err := vfs.ReadFile(other.loseCheckpoints(), "WATERMARKED")
+	check(t, err)
+	c, watermark := newMarkedCluster(t, true)
+	disk := c.loseCheckpoints()
+	check(t, vfs.WriteFileAtomic(disk, "WATERMARKED", stale))
+	_, err = c.replaceLast(disk, watermark)
+	check(t, err)
+	c.awaitVotes()
+}

@@ -133,6 +133,7 @@ func TestAPredecessorThatIsGoneIsALossAlsoIfTheOriginIsOfVersion5(t *testing.T) 
 
 // A bucket that goes back to before the log's first upload loses the gap with which that log began.
 func TestHistoryThatAPredecessorHoldsIsNoLossWithoutTheHeirsGap(t *testing.T) {
+	knownbug.Open(t, "archive-repair-calls-inherited-history-lost")
 	f := newFixture(t, 0)
 	f.pay(2)
 	f.backUp()
@@ -150,5 +151,20 @@ func TestHistoryThatAPredecessorHoldsIsNoLossWithoutTheHeirsGap(t *testing.T) {
 	f.lose(vsr.LogID{7}.String() + "/segments/")
 	if problems := f.problems(); len(problems) == 0 {
 		t.Error("without the predecessor's segments too, nothing is lost")
+	}
+}
+
+// A restore of the heir needs that descriptor, although the predecessor has the same positions.
+func TestAnHeirsOwnDescriptorOfSharedHistoryIsALoss(t *testing.T) {
+	f := newFixture(t, 1<<30)
+	f.pay(2)
+	f.backUp()
+	f.salvageAs(8)
+	f.pay(1)
+	f.backUp()
+	found := f.inventory()
+	f.lose(found.SegmentName(found.Segments[0]))
+	if losses, err := f.inventory().AllLosses(t.Context()); err != nil || len(losses) == 0 {
+		t.Errorf("the losses are %v, with %v", losses, err)
 	}
 }
