@@ -2,10 +2,12 @@ package sim
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
@@ -267,13 +269,15 @@ func (w *world) requireRecovery() {
 	for slot := range w.everyone().each {
 		w.require("every replica takes a write", w.retryUntilAnswered(slot, w.writing(w.newAccount())))
 	}
-	var query replica.Query
+	var ids []ledger.ID
 	for _, o := range w.clients.sent {
-		query.Operations = append(query.Operations, o.ID)
+		ids = append(ids, o.ID)
 	}
-	query.Accounts = w.clients.accounts
 	for slot := range w.everyone().each {
-		w.require("every replica answers for every id", w.retryUntilAnswered(slot, func(p *process) *request { return w.read(p, query) }))
+		for part := range slices.Chunk(ids, streamcodec.MaxIDs) { // the most that one call may ask for
+			query := replica.Query{Operations: part, Accounts: w.clients.accounts}
+			w.require("every replica answers for every id", w.retryUntilAnswered(slot, func(p *process) *request { return w.read(p, query) }))
+		}
 	}
 	w.requirePayments()
 	w.requireStatements()
