@@ -27,3 +27,6 @@ A first attempt wrote `WATERMARKED` under either kind of watermark. It passed th
 - The watermark does not expose it, and the peers do not answer within that second. `TestADiskOfAnotherLogWithNoCheckpointsIsUnchangedEvenIfThePeersAnswerLate` shows that, and is expected to fail.
 
 A whole fix stores the log's id with every hard state, and lets the protocol refuse a blank disk that names another log. That has not been tried.
+
+**A test had to follow.** `TestAColdStartMendsLogsThatHaveLostTheirFounding` damages the log's id wherever it stands under `wal/`. Once the hard state named the log, that also destroyed the control files of three disks, and the cluster stalled.
+The test now spares that file, and so injects the same fault as before.

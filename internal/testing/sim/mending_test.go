@@ -14,11 +14,12 @@ func (s *script) corruptInLogs(write string, machines []*machine) {
 	s.corruptBytesInLogs(s.writes[write].ID[:], machines)
 }
 
+// corruptBytesInLogs flips a bit of some bytes in the files of entries. It spares the control file, which may name the log too.
 func (s *script) corruptBytesInLogs(target []byte, machines []*machine) {
 	for _, m := range machines {
 		for _, block := range blocksOf(m.disk.fs) {
 			content, _ := vfs.ReadFile(m.disk.fs, block.file)
-			if at := bytes.Index(content, target); at >= 0 && path.Dir(block.file) == "wal" {
+			if at := bytes.Index(content, target); at >= 0 && path.Dir(block.file) == "wal" && path.Base(block.file) != "promise" {
 				content[at] ^= 1
 				must(vfs.WriteFileAtomic(m.disk.fs, block.file, content))
 			}
