@@ -23,10 +23,9 @@ import (
 )
 
 const (
-	// MaxLead is how far the cluster time may be ahead of the agreed time, which is the time that
-	// f+1 clocks are known to have reached. Within that bound a replica uses its own wall clock.
-	// The agreed time is late by up to a round trip, so the bound allows for the round trip between
-	// distant sites.
+	// MaxLead is how far a wall clock may be ahead of the agreed time, which is the time that f+1 clocks
+	// are known to have reached, and still be used with no further evidence. The agreed time is late by
+	// up to a round trip, so the bound allows for the round trip between distant sites.
 	MaxLead = 100 * time.Millisecond
 
 	// updateInterval limits how often the agreed time is computed, so that most messages do not pay
@@ -71,6 +70,7 @@ type Clock struct {
 
 	own       Reading       // this replica's clocks at the last Advance
 	agreed    int64         // the time that f+1 clocks had reached at updatedAt, in Unix nanoseconds
+	possible  int64         // the latest time that f+1 wall clocks may have reached at updatedAt, or zero if that is unknown
 	updatedAt time.Duration // when agreed was computed, on the monotonic clock
 	outdated  bool          // a peer's clocks have advanced since updatedAt
 	stopwatch stopwatch
@@ -247,7 +247,7 @@ func (c *Clock) mostWall(p *peer) int64 { return c.wallBy(p.timed) + int64(p.rou
 // update corrects the holdover clock and selects the agreed time.
 func (c *Clock) update() {
 	c.updatedAt = c.own.Monotonic
-	c.outdated = false
+	c.outdated, c.possible = false, 0
 	var space [3][8]int64     // keeps the slices off the heap
 	walls := space[0][:0]     // lower bounds on the wall clocks
 	ceilings := space[1][:0]  // upper bounds on the wall clocks
@@ -273,7 +273,7 @@ func (c *Clock) update() {
 	c.agreed = max(c.reached(walls), c.reached(holdovers))
 	c.own.Holdover = max(c.own.Holdover, c.agreed)
 	if len(ceilings) > c.faults {
-		slices.Sort(ceilings)
+		c.possible = c.reached(ceilings)
 		// f+1 wall clocks are not past this time, and so at least one correct clock is not.
 		notReached := ceilings[c.faults]
 		c.agreed = min(c.agreed, notReached)
@@ -281,7 +281,7 @@ func (c *Clock) update() {
 	}
 }
 
-// reached returns the latest time that f+1 of the clocks have reached.
+// reached sorts some clocks, and returns the latest time that f+1 of them have reached.
 func (c *Clock) reached(clocks []int64) int64 {
 	slices.Sort(clocks)
 	return clocks[len(clocks)-1-c.faults]
@@ -290,7 +290,16 @@ func (c *Clock) reached(clocks []int64) int64 {
 // Time returns the cluster time in Unix nanoseconds. That is this replica's own wall clock, limited
 // to between the agreed time and MaxLead after the agreed time. The cluster time goes back if f+1
 // wall clocks do. It is near zero until this replica has heard from a quorum.
-func (c *Clock) Time() int64 { return min(max(c.own.Wall, c.agreed), c.agreed+int64(MaxLead)) }
+//
+// Readings that have waited, in the network or for the processor, make the agreed time late. Delay is not skew:
+// unless the round trips show this replica's wall clock to be fast, it counts as far as f+1 clocks may have come.
+func (c *Clock) Time() int64 {
+	limit := c.agreed + int64(MaxLead)
+	if fast := c.own.Wall > c.possible+int64(MaxLead); !fast {
+		limit = max(limit, c.possible)
+	}
+	return min(max(c.own.Wall, c.agreed), limit)
+}
 
 // Latest returns the latest that the time of day can be, in Unix nanoseconds, to within MaxLead and the network's delay.
 //

@@ -19,11 +19,38 @@ func TestAPrimaryThatWasPausedDatesEntriesCorrectly(t *testing.T) {
 	c.requireCurrentDates(t)
 }
 
-// Some turns of these primaries' loops last until every reading has expired.
+// Every clock is right, but every reading is late for longer than any earlier one stays in use. This is the
+// cause that a slow processor brings about only now and then. The delay begins at each phase of a heartbeat.
+func TestAPrimaryWhoseReadingsAllWaitDatesEntriesCorrectly(t *testing.T) {
+	t.Parallel()
+	for after := time.Duration(0); after < 100*time.Millisecond; after += 10 * time.Millisecond {
+		t.Run(fmt.Sprint(after), func(t *testing.T) {
+			t.Parallel()
+			c := newCreditCluster(t, 5, flow.DefaultMaxFollowerLag)
+			c.offer(50, time.Second+after)
+			primary := c.primary()
+			for range 5 {
+				for _, from := range c.machines {
+					c.net.links[from.slot][primary.slot].delay += 50 * time.Millisecond
+				}
+				c.offer(50, 400*time.Millisecond)
+			}
+			c.offer(50, time.Second)
+			c.requireCurrentDates(t)
+		})
+	}
+}
+
+// Some turns of these primaries' loops last until every reading has expired. The result
+// depends on the moment at which the processors slow down, and -credit-sweep tries every millisecond.
 func TestPrimariesWithVerySlowProcessorsDateEntriesCorrectly(t *testing.T) {
 	t.Parallel()
+	step := 44 * time.Millisecond
+	if *creditSweep {
+		step = time.Millisecond
+	}
 	for _, percent := range []int{42, 25} {
-		for _, after := range []time.Duration{0, 44 * time.Millisecond, 88 * time.Millisecond} {
+		for after := time.Duration(0); after <= 480*time.Millisecond; after += step {
 			t.Run(fmt.Sprintf("%d%% after %v", percent, after), func(t *testing.T) {
 				t.Parallel()
 				c := newCreditCluster(t, 5, flow.DefaultMaxFollowerLag)
