@@ -22,13 +22,13 @@ const (
 )
 
 // codecs returns the protobuf and JSON codecs. They differ from the RPC library's own in three
-// ways. JSON output includes zero values, such as a balance of zero. An unknown JSON field is an
-// error, so that a misspelt field is not silently dropped from a transfer. An integer must be written in
-// digits alone: see [unmarshalJSON].
+// ways. JSON output includes zero values, such as a balance of zero. An unknown field is an
+// error in JSON and in any write, so that it is not silently dropped from a transfer: see [unmarshalProto].
+// An integer must be written in digits alone: see [unmarshalJSON].
 func codecs() []connect.HandlerOption {
 	largeDecodes := make(chan struct{}, largeDecoders)
 	return []connect.HandlerOption{
-		connect.WithCodec(&codec{"proto", proto.Marshal, proto.Unmarshal, largeDecodes}),
+		connect.WithCodec(&codec{"proto", proto.Marshal, unmarshalProto, largeDecodes}),
 		connect.WithCodec(&codec{"json", marshalJSON, unmarshalJSON, largeDecodes}),
 		connect.WithCodec(&codec{"json; charset=utf-8", marshalJSON, unmarshalJSON, largeDecodes}),
 	}

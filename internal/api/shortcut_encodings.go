@@ -55,7 +55,7 @@ func (grpcEncoding) timeout(stream *h2.Stream) string { return stream.Header("gr
 
 func (grpcEncoding) decode(body []byte, request proto.Message) bool {
 	message, framed := streamcodec.SoleMessage(body)
-	return framed && decodeTwice(proto.Unmarshal, message, ledger.ChecksumOf(message), request) == nil
+	return framed && decodeTwice(unmarshalProto, message, ledger.ChecksumOf(message), request) == nil
 }
 
 func (grpcEncoding) respond(stream *h2.Stream, response proto.Message) {

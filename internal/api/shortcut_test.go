@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"net/http"
@@ -45,9 +46,21 @@ func (d *harness) describeJSON(client *http.Client, method, request string) stri
 	return fmt.Sprint(response.Proto, response.Status, response.Header.Get("Content-Type"), string(body), err)
 }
 
-// An unknown field, or white space, makes a request too large for the shortcut, and changes nothing else.
+// padded returns a message that decodes as the request does. It begins with many copies of one field's zero value.
+func (d *harness) padded(request proto.Message) proto.Message {
+	zero := protowire.AppendTag(nil, 1, protowire.BytesType) // id
+	if _, isBatch := request.(*pb.SubmitRequest); isBatch {
+		zero = protowire.AppendTag(nil, 3, protowire.VarintType) // accepts_expired
+	}
+	encoded, err := proto.MarshalOptions{}.MarshalAppend(bytes.Repeat(append(zero, 0), h2.MaxShortcutBytes), request)
+	d.must(err)
+	carrier := new(emptypb.Empty)
+	carrier.ProtoReflect().SetUnknown(encoded)
+	return carrier
+}
+
+// Padding makes a request too large for the shortcut, and changes nothing else.
 func TestTheShortcutAnswersAsTheRPCLibraryDoes(t *testing.T) {
-	padding := protowire.AppendBytes(protowire.AppendTag(nil, 999, protowire.BytesType), make([]byte, h2.MaxShortcutBytes))
 	transfer := &pb.TransferRequest{Id: "rent", Debit: "a", Credit: "b", Amount: 1}
 	calls := []struct {
 		method  string
@@ -71,9 +84,7 @@ func TestTheShortcutAnswersAsTheRPCLibraryDoes(t *testing.T) {
 			conn, web := d.stock(role), d.h2(d.credentials(role))
 			for _, call := range calls {
 				d.describeCall(conn, call.method, call.request) // so that both calls below are retries
-				padded := proto.Clone(call.request)
-				padded.ProtoReflect().SetUnknown(padding)
-				direct, ordinary := d.describeCall(conn, call.method, call.request), d.describeCall(conn, call.method, padded)
+				direct, ordinary := d.describeCall(conn, call.method, call.request), d.describeCall(conn, call.method, d.padded(call.request))
 				text := protojson.Format(call.request)
 				direct += d.describeJSON(web, call.method, text)
 				ordinary += d.describeJSON(web, call.method, text+strings.Repeat(" ", h2.MaxShortcutBytes))
