@@ -2,7 +2,6 @@ package pki
 
 import (
 	"crypto/x509"
-	"encoding/pem"
 	"path/filepath"
 	"slices"
 	"time"
@@ -30,7 +29,7 @@ func CutoffAfter(latest *x509.Certificate, trusted ...*x509.Certificate) time.Ti
 // Cutoff is [CutoffAfter] for another replica, whose certificate is not at hand.
 func (c *Credentials) Cutoff() time.Time {
 	m := c.current()
-	return CutoffAfter(nil, append(parseCertificates(m.files[2]), m.pair.Leaf)...)
+	return CutoffAfter(nil, append([]*x509.Certificate{m.pair.Leaf}, m.trusted...)...)
 }
 
 // validFrom dates a certificate that is made now. The date is later than that of the certificate which it
@@ -57,16 +56,5 @@ func IsOwn(cert *x509.Certificate) bool {
 
 // ReadAuthorities reads every certificate of ca.crt in dir.
 func ReadAuthorities(dir string) ([]*x509.Certificate, error) {
-	text, err := readPEM(filepath.Join(dir, authorityName+certSuffix))
-	return parseCertificates(text), err
-}
-
-// parseCertificates skips what is not a certificate, as [x509.CertPool.AppendCertsFromPEM] does.
-func parseCertificates(text []byte) (certs []*x509.Certificate) {
-	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
-		if cert, err := x509.ParseCertificate(block.Bytes); err == nil {
-			certs = append(certs, cert)
-		}
-	}
-	return certs
+	return readCertificates(filepath.Join(dir, authorityName+certSuffix))
 }
