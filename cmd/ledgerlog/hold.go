@@ -42,15 +42,14 @@ func (e *expiry) UnmarshalText(text []byte) error {
 }
 
 func (v *placeVerb) Run(ctx context.Context) error {
-	op, err := v.op()
+	w, err := v.transaction()
 	if err != nil {
 		return err
 	}
-	if len(op.Legs) == 0 {
+	if len(w.op.Legs) == 0 {
 		return errors.New("give the legs to reserve, with --leg or --legs")
 	}
-	op.Hold = &client.Hold{Expires: v.Expires.at}
-	w := v.write(op)
+	w.op.Hold = &client.Hold{Expires: v.Expires.at}
 	if v.Expires.relative {
 		w.onConflict = adoptExpiry
 	}

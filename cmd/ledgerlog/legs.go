@@ -24,64 +24,71 @@ type legFlags struct {
 // maxLegsFileBytes is far more than the largest transaction needs, and keeps a wrong file out of memory.
 const maxLegsFileBytes = 4 << 20
 
-func (f *legFlags) legs() (legs []client.Leg, err error) {
+// A legTable is a list of legs, with the currencies that its file gives them.
+type legTable struct {
+	legs       []client.Leg
+	currencies []statedCurrency
+}
+
+func (f *legFlags) table() (table legTable, err error) {
 	if f.Legs != nil {
 		return loadLegs(*f.Legs)
 	}
 	for _, text := range f.Leg {
 		leg, err := bareColumns.parse(newRow(strings.Split(text, ",")))
 		if err != nil {
-			return nil, fmt.Errorf("--leg %s: %w", text, err)
+			return table, fmt.Errorf("--leg %s: %w", text, err)
 		}
-		legs = append(legs, leg)
+		table.legs = append(table.legs, leg)
 	}
-	return legs, nil
+	return table, nil
 }
 
-func loadLegs(path string) (legs []client.Leg, err error) {
+func loadLegs(path string) (table legTable, err error) {
 	file := os.Stdin
 	if path != "-" {
 		if file, err = os.Open(path); err != nil {
-			return nil, fmt.Errorf("--legs: %w", err)
+			return table, fmt.Errorf("--legs: %w", err)
 		}
 		defer file.Close()
 	}
-	if legs, err = readLegs(file); err != nil {
-		return nil, fmt.Errorf("%s: %w", file.Name(), err)
+	if table, err = readLegs(file); err != nil {
+		return table, fmt.Errorf("%s: %w", file.Name(), err)
 	}
-	return legs, nil
+	return table, nil
 }
 
 // readLegs reads a table of legs. Its header may follow a title, and may name the columns in any order, among
 // others. Without a header, the columns are debit, credit and amount. Every later row is either empty or
 // a leg: a row that was passed over would change what the transaction pays.
-func readLegs(file io.Reader) (legs []client.Leg, _ error) {
+func readLegs(file io.Reader) (legTable, error) {
 	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(unicode.UTF8.NewDecoder())), maxLegsFileBytes))
 	if err != nil {
-		return nil, err
+		return legTable{}, err
 	}
 	if len(text) == maxLegsFileBytes {
-		return nil, fmt.Errorf("the file is too large: a transaction has at most %d legs", client.MaxLegs)
+		return legTable{}, fmt.Errorf("the file is too large: a transaction has at most %d legs", client.MaxLegs)
 	}
 	lines := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text))
 	columns, rows, err := findTable(lines)
 	if err != nil {
-		return nil, err
+		return legTable{}, err
 	}
+	var legs []client.Leg
 	for i, row := range rows {
 		leg, err := columns.parse(row)
 		if err != nil && i == 0 && !columns.named {
 			err = fmt.Errorf("%w; or, if the file has a header, name its columns debit, credit and amount", err)
 		}
 		if err := cmp.Or(err, columns.checkSplitNumbers(row, leg)); err != nil {
-			return nil, fmt.Errorf("line %d: %w", row.line, err)
+			return legTable{}, fmt.Errorf("line %d: %w", row.line, err)
 		}
 		legs = append(legs, leg)
 	}
 	if len(legs) == 0 {
-		return nil, errors.New("the file has no legs")
+		return legTable{}, errors.New("the file has no legs")
 	}
-	return legs, columns.checkUnreadLines(lines, rows)
+	return legTable{legs, columns.statedCurrencies(rows, legs)}, columns.checkUnreadLines(lines, rows)
 }
 
 // separators are those that spreadsheets and databases put between fields.
@@ -157,7 +164,8 @@ func newRow(fields []string) csvRow {
 
 // legColumns says where a leg's fields are in a row.
 type legColumns struct {
-	debit, credit, amount int  // indexes
+	debit, credit, amount int // indexes
+	headings              []string
 	count                 int  // of columns, up to the last that has a heading
 	width                 int  // of the header
 	line                  int  // of the header
@@ -182,7 +190,7 @@ func columnsOf(row csvRow) (legColumns, error) {
 	if named && headings > len(at) {
 		return legColumns{}, errors.New("the header has two columns for one of debit, credit and amount: remove or rename one")
 	}
-	return legColumns{at["debit"], at["credit"], at["amount"], len(row.fields), row.width, row.line, named}, nil
+	return legColumns{at["debit"], at["credit"], at["amount"], row.fields, len(row.fields), row.width, row.line, named}, nil
 }
 
 func (c legColumns) parse(row csvRow) (leg client.Leg, err error) {

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/text/currency"
-
 	"github.com/ledgerlog/ledgerlog/client"
 )
 
@@ -59,8 +57,7 @@ func isSum(text string) bool {
 	if match == nil || match[1] == "" {
 		return match != nil
 	}
-	_, err := currency.ParseISO(match[1])
-	return err == nil
+	return isISOCurrency(match[1])
 }
 
 // checkSplitNumbers refuses a row in which two fields may be one number, such as 1,000 or 25,00, if that would change the leg.

@@ -7,8 +7,8 @@ import (
 
 func TestNoAmountWithADecimalCommaPassesForTwoFields(t *testing.T) {
 	for _, amount := range []string{"25,5", "25,00€", "1234,567", "1,000.50", "25,50.-", "1,5 Mio.", "1,250.00USD inv 7", "25,50EUR rent 05/2027", "25,50€ rent 05/2027", "25,50\u00a0€ rent 05/2027"} {
-		if legs, err := readLegs(strings.NewReader("debit,credit,amount,note\na,b," + amount)); err == nil {
-			t.Errorf("%s pays %d", amount, legs[0].Amount)
+		if table, err := readLegs(strings.NewReader("debit,credit,amount,note\na,b," + amount)); err == nil {
+			t.Errorf("%s pays %d", amount, table.legs[0].Amount)
 		}
 	}
 }

@@ -25,7 +25,7 @@ func TestLegsAreReadAsSpreadsheetsSaveThem(t *testing.T) {
 		"debit,credit,fee,amount,note\na,b,0,1,x\nb,c,1,20",
 		"debit;credit;amount;count\na;b;1;5\nb;c;20;50",
 	} {
-		if legs, err := readLegs(strings.NewReader(text)); err != nil || fmt.Sprint(legs) != "[{a b 1} {b c 20}]" {
+		if legs, err := readLegs(strings.NewReader(text)); err != nil || fmt.Sprint(legs.legs) != "[{a b 1} {b c 20}]" {
 			t.Errorf("%q gives %v and %v", text, legs, err)
 		}
 	}
@@ -59,6 +59,25 @@ func TestNoRowOfLegsIsGuessedOrPassedOver(t *testing.T) {
 	} {
 		if legs, err := readLegs(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gives %v and %v, want an error with %q", text, legs, err, want)
+		}
+	}
+}
+
+func TestAColumnOfCurrenciesIsKnownByItsHeadingOrItsCodes(t *testing.T) {
+	for text, want := range map[string]string{
+		"from,to,amount,currency\na,b,1,EUR\nb,c,2,\nc,d,3,PTS": "2 a EUR;4 c PTS;",
+		"Debit Ccy;debit;credit;amount\n€;a;b;1":                "2 a €;",
+		"from,to,amount,Währung\na,b,1,eur\nb,c,2,JPY":          "2 a eur;3 b JPY;",
+		"from,to,amount,note\na,b,1,ALL\nb,c,2,wages":           "",
+		"from,to,amount\nEUR,USD,1":                             "",
+	} {
+		table, err := readLegs(strings.NewReader(text))
+		var got strings.Builder
+		for _, s := range table.currencies {
+			fmt.Fprintf(&got, "%d %v %s;", s.line, s.leg.Debit, s.code)
+		}
+		if err != nil || got.String() != want {
+			t.Errorf("%q gives %q and %v, want %q", text, got.String(), err, want)
 		}
 	}
 }

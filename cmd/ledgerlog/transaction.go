@@ -15,21 +15,23 @@ type transactionVerb struct {
 }
 
 func (v *transactionVerb) Run(ctx context.Context) error {
-	op, err := v.op()
+	w, err := v.transaction()
 	if err != nil {
 		return err
 	}
-	if len(op.Legs) == 0 && len(op.Memo) == 0 && op.Reference == "" {
+	if len(w.op.Legs) == 0 && len(w.op.Memo) == 0 && w.op.Reference == "" {
 		return errors.New("give legs with --leg or --legs; or, for an event that moves no money, give --memo or --reference")
 	}
-	return v.write(op).run(ctx)
+	return w.run(ctx)
 }
 
-func (v *transactionVerb) op() (client.Op, error) {
-	legs, err := v.legs()
-	transaction := client.Transaction{ID: idOrNew(v.ID), Legs: legs, Memo: []byte(v.Memo), Reference: v.Reference, After: v.after()}
+func (v *transactionVerb) transaction() (write, error) {
+	table, err := v.table()
+	transaction := client.Transaction{ID: idOrNew(v.ID), Legs: table.legs, Memo: []byte(v.Memo), Reference: v.Reference, After: v.after()}
 	if v.RefersTo != nil {
 		transaction.RefersTo = *v.RefersTo
 	}
-	return transaction.Op(), err
+	w := v.write(transaction.Op())
+	w.currencies = table.currencies
+	return w, err
 }
