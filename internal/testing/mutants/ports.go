@@ -23,7 +23,7 @@ func init() {
 		}},
 		{name: "idle-session-keeps-its-request", tests: []string{"./internal/api", "-run=IdleSessionKeepsNothing"}, patches: []patch{
 			{"api/session.go", `verifier streamcodec.Verifier`, `verifier streamcodec.Verifier; logID []byte`},
-			{"api/session.go", `s.handle(request)`, `s.handle(request); s.logID = request.LogId`},
+			{"api/session.go", `s.handle(request, refusal)`, `s.handle(request, refusal); s.logID = request.LogId`},
 		}},
 		{name: "strangers-keys-are-used", tests: []string{"./internal/pki", "-run=UntrustedKey"}, patches: []patch{
 			{"pki/chain.go", `issuer.Verify(options); err == nil`, `issuer.Verify(options); err == nil || true`},
