@@ -109,17 +109,31 @@ func (v Inventory) positionAt(ctx context.Context, at int64) (order.Position, er
 		})
 		return last, err
 	}
-	if last == 0 || len(v.Overlapping(Range{last, last})) > 0 {
-		return last, nil
+	if last == 0 {
+		return 0, nil
 	}
-	// Without the record at that position, only a snapshot shows that the log had come so far by then.
-	earlier, err := v.SnapshotsUpTo(ctx, Point{last, at})
-	if err != nil {
-		return 0, err
+	if reached, err := v.hasReached(ctx, Point{last, at}); reached || err != nil {
+		return last, err
 	}
-	if len(earlier) == 0 || earlier[len(earlier)-1].Position != last {
-		unknown := fmt.Errorf("that time is %w: it is before position %d, and no record just before that position is there", ErrNotArchived, s.First)
-		return 0, cmp.Or(errors.Join(v.Losses(Range{1, last})...), unknown)
+	chain, err := v.Predecessors(ctx)
+	for _, earlier := range chain {
+		if last > earlier.Last {
+			break
+		}
+		if reached, err := earlier.From.hasReached(ctx, Point{last, at}); reached || err != nil {
+			return last, err
+		}
 	}
-	return last, nil
+	unknown := fmt.Errorf("that time is %w: it is before position %d, and no record just before that position is there", ErrNotArchived, s.First)
+	return 0, cmp.Or(err, errors.Join(v.Losses(Range{1, last})...), unknown)
+}
+
+// hasReached reports whether the archive shows that the log had assigned a point's position by that point's time.
+// It is given a point that no archived record before that position follows.
+func (v Inventory) hasReached(ctx context.Context, p Point) (bool, error) {
+	if len(v.Overlapping(Range{p.Position, p.Position})) > 0 {
+		return true, nil
+	}
+	earlier, err := v.SnapshotsUpTo(ctx, p) // without the record, only a snapshot can
+	return len(earlier) > 0 && earlier[len(earlier)-1].Position == p.Position, err
 }

@@ -3,6 +3,8 @@ package restore
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
@@ -47,6 +49,20 @@ func (p *Plan) startFromPredecessor(ctx context.Context, maxFrom ledger.Position
 		return true, p.adopt(ctx, each.From.Archive, usable[len(usable)-1])
 	}
 	return false, nil
+}
+
+// withHeirsAhead adds to [archive.ErrBeyondEnd] the salvaged logs that have more of a log's history than its own archive has.
+func withHeirsAhead(ctx context.Context, v archive.Inventory, err error) error {
+	if !errors.Is(err, archive.ErrBeyondEnd) {
+		return err
+	}
+	successors, unknown := v.Successors(ctx)
+	for _, s := range successors {
+		if s.Shared > v.End() {
+			err = fmt.Errorf("%w; a later log has the same history through position %d: try --log %v", err, s.Shared, s.Log)
+		}
+	}
+	return errors.Join(err, unknown)
 }
 
 // A route is the consecutive segments that lead to a target. It grows backwards.

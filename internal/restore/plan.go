@@ -58,7 +58,7 @@ type Plan struct {
 func NewPlan(ctx context.Context, v archive.Inventory, to archive.Target, maxFrom ledger.Position) (p *Plan, err error) {
 	p = &Plan{Inventory: v}
 	if p.point, err = v.Resolve(ctx, to); err != nil {
-		return nil, err
+		return nil, withHeirsAhead(ctx, v, err)
 	}
 	p.Target = p.point.Position
 	if p.Target == 0 && !to.Time.IsZero() {
@@ -139,7 +139,9 @@ func (p *Plan) findSegments(ctx context.Context, origin archive.Origin, maxFrom 
 		return errors.Join(p.Losses(archive.Range{First: needed.First, Last: p.End()})[:len(lost)]...)
 	}
 	if holes := archive.Holes(needed, p.Segments); len(holes) > 0 {
-		if p.From == 0 && p.Target >= origin.Shared {
+		// A salvaged log shares more than its predecessor has archived. So it restores every point that one of its own records follows.
+		next := archive.Range{First: p.Target + 1, Last: p.Target + 1}
+		if p.From == 0 && (p.Target >= origin.Shared || len(p.Overlapping(next)) > 0) {
 			if found, err := p.startFromPredecessor(ctx, maxFrom); found || err != nil {
 				return err
 			}
