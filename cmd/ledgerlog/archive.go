@@ -213,6 +213,7 @@ func (s archiveSource) open(ctx context.Context) (archive.Inventory, error) {
 	if err != nil {
 		return archive.Inventory{}, err
 	}
+	b = bucket.Steady(b)
 	logs, err := archive.Logs(ctx, b)
 	if err != nil {
 		return archive.Inventory{}, fmt.Errorf("cannot read the archive: %w", err)
@@ -356,6 +357,9 @@ type archivePruneVerb struct {
 func (v *archivePruneVerb) Run(ctx context.Context) error {
 	found, err := v.open(ctx)
 	if err != nil {
+		return err
+	}
+	if found.Bucket, err = bucket.Open(cmp.Or(v.From, v.url)); err != nil { // not steady, since objects vanish under every pruning
 		return err
 	}
 	keep, err := found.Resolve(ctx, v.Before)

@@ -49,10 +49,11 @@ func (v *salvageVerb) checkArchive(ctx context.Context, plan *salvage.Plan) (rev
 }
 
 func compareWithArchive(ctx context.Context, url string, plan *salvage.Plan) (found archive.Inventory, surplus restore.Surplus, err error) {
-	a := archive.Archive{Log: plan.Old}
-	if a.Bucket, err = bucket.Open(url); err != nil {
+	b, err := bucket.Open(url)
+	if err != nil {
 		return found, surplus, err
 	}
+	a := archive.Archive{Bucket: bucket.Steady(b), Log: plan.Old}
 	if _, err := a.Origin(ctx); errors.Is(err, bucket.ErrMissing) { // an empty bucket may be the wrong one
 		return found, surplus, err
 	}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
 	"github.com/ledgerlog/ledgerlog/internal/order"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
@@ -21,7 +22,7 @@ import (
 )
 
 const (
-	logsDir      = "logs"
+	logsDir      = bucket.LogsDir
 	blobsDir     = "blobs"
 	segmentsDir  = "segments"
 	snapshotsDir = "snapshots"

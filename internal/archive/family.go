@@ -38,7 +38,7 @@ func (v Inventory) Branches(ctx context.Context) (self Branch, branches []Branch
 	}
 	chains := map[vsr.LogID][]Relative{}
 	for _, log := range logs {
-		if chains[log], err = (Archive{Bucket: v.Bucket, Log: log}).predecessors(ctx); IsLost(err) {
+		if chains[log], err = predecessorsOfListed(ctx, v.Bucket, log); IsLost(err) {
 			lost = append(lost, err)
 		} else if err != nil {
 			return self, nil, nil, err

@@ -29,12 +29,25 @@ func ExtendChain(chain []Relative, next Relative) []Relative {
 }
 
 // predecessors follows the chain of origins, from the nearest log on. With an error, it returns the chain so far.
-func (a Archive) predecessors(ctx context.Context) (chain []Relative, _ error) {
-	for {
-		origin, err := a.Origin(ctx)
-		if err != nil && !errors.Is(err, bucket.ErrMissing) {
-			return chain, err
-		}
+func (a Archive) predecessors(ctx context.Context) ([]Relative, error) {
+	origin, err := a.originIfAny(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return a.followOrigin(ctx, origin)
+}
+
+// originIfAny returns the zero Origin for a log that has uploaded nothing.
+func (a Archive) originIfAny(ctx context.Context) (Origin, error) {
+	origin, err := a.Origin(ctx)
+	if errors.Is(err, bucket.ErrMissing) {
+		return Origin{}, nil
+	}
+	return origin, err
+}
+
+func (a Archive) followOrigin(ctx context.Context, origin Origin) (chain []Relative, err error) {
+	for ; err == nil; origin, err = a.originIfAny(ctx) {
 		for _, next := range append([]Link{{origin.Predecessor, origin.Shared}}, origin.Earlier...) {
 			log, ok := parseLog(next.Log)
 			if !ok {
@@ -43,6 +56,16 @@ func (a Archive) predecessors(ctx context.Context) (chain []Relative, _ error) {
 			chain, a.Log = ExtendChain(chain, Relative{log, next.Shared}), log
 		}
 	}
+	return chain, err
+}
+
+// predecessorsOfListed is [Archive.predecessors] for a log that [Logs] has listed, and whose origin must therefore exist.
+func predecessorsOfListed(ctx context.Context, b bucket.Bucket, log vsr.LogID) ([]Relative, error) {
+	origin, err := Archive{Bucket: b, Log: log}.Origin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return Archive{Bucket: b}.followOrigin(ctx, origin)
 }
 
 // Successors lists the logs that continue this one, directly or not. Their old reads take from this archive whatever their own lack.
@@ -52,7 +75,7 @@ func (a Archive) Successors(ctx context.Context) (successors []Relative, _ error
 		return nil, err
 	}
 	for _, log := range logs {
-		chain, err := Archive{Bucket: a.Bucket, Log: log}.predecessors(ctx)
+		chain, err := predecessorsOfListed(ctx, a.Bucket, log)
 		if err != nil {
 			return nil, err
 		}
@@ -121,7 +144,7 @@ func (a Archive) FindAncestor(ctx context.Context, known []Relative, own []check
 	bestDepth := 0
 	for _, log := range logs {
 		other := Archive{Bucket: a.Bucket, Log: log}
-		chain, err := other.predecessors(ctx)
+		chain, err := predecessorsOfListed(ctx, a.Bucket, log)
 		isKnown := func(r Relative) bool { return r.Log == a.Log || find(known, r.Log) != nil }
 		if IsLost(err) || isKnown(Relative{Log: log}) || slices.ContainsFunc(chain, isKnown) { // a successor is no ancestor
 			continue

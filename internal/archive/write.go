@@ -243,12 +243,12 @@ const readme = "This is an archive of ledgerlog. `ledgerlog restore` reads it. D
 func Probe(ctx context.Context, b bucket.Bucket) error {
 	var err error
 	for attempt := 0; attempt < 2 && err == nil; attempt++ {
-		err = b.Create(ctx, "README", bytes.NewReader([]byte(readme)), int64(len(readme)))
+		err = b.Create(ctx, bucket.ReadmeName, bytes.NewReader([]byte(readme)), int64(len(readme)))
 	}
 	if !errors.Is(err, bucket.ErrExists) {
 		return cmp.Or(err, errors.New("it overwrites an object in spite of If-None-Match: choose a service that has conditional writes"))
 	}
-	body, err := b.Read(ctx, "README", 0, 1)
+	body, err := b.Read(ctx, bucket.ReadmeName, 0, 1)
 	if err != nil {
 		return err
 	}

@@ -15,7 +15,7 @@ import (
 type Bucket interface {
 	// Create stores size bytes under a new name. If the name is taken, it changes nothing and returns [ErrExists].
 	Create(ctx context.Context, name string, body Body, size int64) error
-	// Replace is Create that overwrites. Only the repair of a damaged object uses it.
+	// Replace is Create that overwrites. It is for a damaged object, and for the records of the scrubber.
 	Replace(ctx context.Context, name string, body Body, size int64) error
 	// Read returns up to length bytes from an offset, and fewer if the object ends first. The length must be positive.
 	// It returns [ErrMissing] if there is no such object.
@@ -23,8 +23,18 @@ type Bucket interface {
 	// List returns the first base names in a directory that sort after a given one, up to a limit.
 	// The empty directory is the root, where a subdirectory shows either by its name or by the paths of its objects.
 	List(ctx context.Context, dir, after string, limit int) ([]string, error)
+	// Stamps is given some sorted base names in a directory, and reads no object. It returns
+	// the stamps of the first names, as many as one request covers, and at least one.
+	Stamps(ctx context.Context, dir string, names []string) ([]Stamp, error)
 	// Delete removes an object, if it exists. Replicas never call it.
 	Delete(ctx context.Context, name string) error
+}
+
+// A Stamp is what a listing shows of an object. Every write to the object changes its stamp, but decay of the stored bytes may not.
+// An object that is missing has the zero Stamp.
+type Stamp struct {
+	Size    int64  // in bytes
+	Version string // such as an entity tag and a time; never empty
 }
 
 // A Body is the contents of an upload. Read gives the bytes that are sent, and may be paced.
@@ -34,8 +44,14 @@ type Body interface {
 	io.ReaderAt
 }
 
+type readCloser struct {
+	io.Reader
+	io.Closer
+}
+
 var (
-	// ErrMissing is a bucket's definite answer that it has no such object. An outage gives other errors.
+	// ErrMissing is the bucket's own answer that it has no such object. An outage gives other errors,
+	// and so does whatever stands in the bucket's place: a gateway, or the directory beneath a mount.
 	ErrMissing = errors.New("the object is missing")
 	// ErrExists reports a name that is taken.
 	ErrExists = errors.New("the object exists")
@@ -43,6 +59,14 @@ var (
 
 // MaxURLBytes bounds a bucket's URL, which every checkpoint repeats.
 const MaxURLBytes = 1024
+
+// Every archive has at least one of these two names in its bucket's root.
+const (
+	// ReadmeName is the object that is written when a bucket is chosen as an archive.
+	ReadmeName = "README"
+	// LogsDir is the directory that lists the archived logs.
+	LogsDir = "logs"
+)
 
 // maxPage is how many names a listing fetches at once.
 const maxPage = 1000

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
 	"github.com/ledgerlog/ledgerlog/internal/testing/membucket"
@@ -30,6 +31,9 @@ func TestMemory(t *testing.T)    { checkContract(t, new(membucket.Bucket)) }
 
 func TestSeaweedFS(t *testing.T) {
 	service := seaweed.Start(t)
+	if _, err := open(t, strings.Replace(service.URL, "books", "nowhere", 1)).Read(t.Context(), "x", 0, 1); err == nil || errors.Is(err, bucket.ErrMissing) {
+		t.Errorf("a bucket that does not exist gives %v", err)
+	}
 	for _, prefix := range []string{"ledger", "a%25b", "100%25", "a%2541", "a%20b", "a b/ü+%25//", "a%2Fb", "b%C3%BCcher/2027", "a%3Fb%23c&d=e"} {
 		t.Run(prefix, func(t *testing.T) { checkContract(t, open(t, strings.Replace(service.URL, "ledger", prefix, 1))) })
 	}
@@ -52,6 +56,7 @@ func checkContract(t *testing.T, b bucket.Bucket) {
 			t.Errorf("%d bytes at %d of %s are %q, %v; want %q", length, offset, name, got, err, want)
 		}
 	}
+	expect(b.Create(ctx, bucket.ReadmeName, strings.NewReader("x"), 1), nil)
 	expect(b.Create(ctx, "log/a/x", strings.NewReader("first"), 5), nil)
 	expect(b.Create(ctx, "log/a/x", strings.NewReader("other"), 5), bucket.ErrExists)
 	reads("log/a/x", 0, 1000, "first")
@@ -91,6 +96,36 @@ func checkContract(t *testing.T, b bucket.Bucket) {
 			t.Errorf("%+v lists %v, %v", c, got, err)
 		}
 	}
+	checkStamps(t, b)
+}
+
+// checkStamps asks for enough names that a service lists them by the page, and then for each alone.
+func checkStamps(t *testing.T, b bucket.Bucket) {
+	var names []string
+	for i := range 100 {
+		names = append(names, fmt.Sprintf("%02d-x", i))
+	}
+	stampsOf := func(names []string) (all []bucket.Stamp) {
+		for len(all) < len(names) {
+			more, err := b.Stamps(t.Context(), "log/b", names[len(all):])
+			if err != nil || len(more) == 0 {
+				t.Fatalf("got %v and %v", more, err)
+			}
+			all = append(all, more...)
+		}
+		return all
+	}
+	before := stampsOf(names)
+	time.Sleep(20 * time.Millisecond) // a file system's clock is coarse
+	if err := b.Replace(t.Context(), "log/b/03-x", strings.NewReader("y"), 1); err != nil {
+		t.Fatal(err)
+	}
+	for i, stamp := range stampsOf(names) {
+		exists := i < 12
+		if alone := stampsOf(names[i : i+1])[0]; alone != stamp || (stamp != bucket.Stamp{}) != exists || exists && stamp.Size != 1 || (stamp != before[i]) != (i == 3) {
+			t.Errorf("%s had the stamp %v, and has %v, or %v alone", names[i], before[i], stamp, alone)
+		}
+	}
 }
 
 func TestNoURLCarriesASecret(t *testing.T) {
@@ -114,7 +149,7 @@ func TestABarePercentSignIsExplained(t *testing.T) {
 // A reader that took an outage for a missing object would say that history does not exist.
 func TestAnOutageIsNeverAMissingObject(t *testing.T) {
 	seaweed.UseCredentials(t)
-	urls := []string{"file://" + filepath.Join(t.TempDir(), "unmounted")}
+	urls := []string{"file://" + filepath.Join(t.TempDir(), "unmounted"), "file://" + t.TempDir()}
 	for code, status := range map[string]int{"NoSuchBucket": 404, "InvalidAccessKeyId": 403} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			w.WriteHeader(status)
@@ -127,7 +162,9 @@ func TestAnOutageIsNeverAMissingObject(t *testing.T) {
 		b := open(t, url)
 		_, readErr := b.Read(t.Context(), "a/x", 0, 1)
 		_, listErr := b.List(t.Context(), "a", "", 1)
-		for _, err := range []error{readErr, listErr} {
+		_, rootErr := b.List(t.Context(), "", "", 1)
+		_, stampErr := b.Stamps(t.Context(), "a", []string{"x"})
+		for _, err := range []error{readErr, listErr, rootErr, stampErr, b.Delete(t.Context(), "a/x")} {
 			if err == nil || errors.Is(err, bucket.ErrMissing) || strings.Contains(err.Error(), seaweed.AccessKey) {
 				t.Errorf("%s gives %v", url, err)
 			}

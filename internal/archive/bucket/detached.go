@@ -85,6 +85,11 @@ func (b detached) List(ctx context.Context, dir, after string, limit int) ([]str
 	return callDetached(ctx, b, func() ([]string, error) { return b.inner.List(ctx, dir, after, limit) })
 }
 
+func (b detached) Stamps(ctx context.Context, dir string, names []string) ([]Stamp, error) {
+	names = slices.Clone(names[:min(len(names), maxPage)])
+	return callDetached(ctx, b, func() ([]Stamp, error) { return b.inner.Stamps(ctx, dir, names) })
+}
+
 func (b detached) Read(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
 	// If the file opens too late, the garbage collector closes it.
 	file, err := callDetached(ctx, b, func() (io.ReadCloser, error) { return b.inner.Read(ctx, name, offset, length) })

@@ -8,10 +8,14 @@ import (
 	"io/fs"
 	"net/url"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 )
@@ -42,7 +46,7 @@ func CheckWriter(address string, user int) error {
 	if err != nil || u.Scheme != "file" || user != 0 {
 		return err
 	}
-	info, err := os.Stat(filepath.Join(u.Path, "logs")) // which a replica has created
+	info, err := os.Stat(filepath.Join(u.Path, LogsDir)) // which a replica has created
 	if err != nil {
 		return err
 	}
@@ -114,31 +118,66 @@ func (d directory) Read(ctx context.Context, name string, offset, length int64) 
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	file, err := os.Open(d.path(name))
-	if errors.Is(err, fs.ErrNotExist) {
-		if err = d.checkExists(); err == nil {
-			err = ErrMissing
-		}
-	}
+	file, err := lookUp(d, name, os.Open)
 	if err != nil {
 		return nil, err
 	}
-	return struct {
-		io.Reader
-		io.Closer
-	}{io.NewSectionReader(file, offset, length), file}, nil
+	return readCloser{io.NewSectionReader(file, offset, length), file}, nil
 }
 
-// checkExists tells a missing object from an outage, such as a file system that is not mounted.
-func (d directory) checkExists() error {
-	_, err := os.Stat(string(d))
-	return err
+// lookUp calls a function on the path of a name. It returns [ErrMissing] only if the name
+// does not exist while the directory is the archive, both before that call and after it.
+func lookUp[T any](d directory, name string, call func(path string) (T, error)) (found T, err error) {
+	for range 2 {
+		if found, err = call(d.path(name)); !errors.Is(err, fs.ErrNotExist) {
+			return found, err
+		}
+		if err := d.checkMounted(); err != nil {
+			return found, err
+		}
+	}
+	return found, ErrMissing
+}
+
+// checkMounted tells the archive from the directory beneath its mount point, and from no directory.
+func (d directory) checkMounted() error {
+	for _, name := range []string{ReadmeName, LogsDir} {
+		if _, err := os.Stat(d.path(name)); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if _, err := os.Stat(string(d)); err != nil {
+		return err
+	}
+	return fmt.Errorf("%s holds no archive, since it has neither %s nor %s: check the path and its mount; "+
+		"if a running cluster's archive has been emptied, run `ledgerlog archive repair`", string(d), ReadmeName, LogsDir)
+}
+
+// Stamps goes by the time of the inode's last change, which no program can set.
+func (d directory) Stamps(ctx context.Context, dir string, names []string) ([]Stamp, error) {
+	stamps := make([]Stamp, len(names))
+	for i, name := range names {
+		if info, err := lookUp(d, path.Join(dir, name), stat); err == nil {
+			stamps[i] = Stamp{info.Size, strconv.FormatInt(info.Ctim.Nano(), 10)}
+		} else if !errors.Is(err, ErrMissing) {
+			return nil, err
+		}
+		noteProgress(ctx)
+	}
+	return stamps, ctx.Err()
+}
+
+func stat(path string) (info unix.Stat_t, _ error) {
+	if err := unix.Stat(path, &info); err != nil {
+		return info, &fs.PathError{Op: "stat", Path: path, Err: err}
+	}
+	return info, nil
 }
 
 func (d directory) List(ctx context.Context, dir, after string, limit int) ([]string, error) {
-	file, err := os.Open(d.path(dir))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, d.checkExists()
+	file, err := lookUp(d, dir, os.Open)
+	if errors.Is(err, ErrMissing) {
+		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
@@ -154,12 +193,18 @@ func (d directory) List(ctx context.Context, dir, after string, limit int) ([]st
 		names = append(names, slices.DeleteFunc(page, func(name string) bool { return name <= after })...)
 		noteProgress(ctx)
 	}
+	if dir == "" { // which opens even beneath the mount
+		if err := d.checkMounted(); err != nil {
+			return nil, err
+		}
+	}
 	slices.Sort(names)
 	return names[:min(limit, len(names))], ctx.Err()
 }
 
 func (d directory) Delete(_ context.Context, name string) error {
-	if err := os.Remove(d.path(name)); !errors.Is(err, fs.ErrNotExist) {
+	remove := func(path string) (struct{}, error) { return struct{}{}, os.Remove(path) }
+	if _, err := lookUp(d, name, remove); !errors.Is(err, ErrMissing) {
 		return err
 	}
 	return nil

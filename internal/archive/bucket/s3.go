@@ -1,10 +1,12 @@
 package bucket
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/md5"
 	"encoding/base64"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
@@ -68,7 +70,7 @@ func openS3(u, endpoint *url.URL, region string) (Bucket, error) {
 		return nil, err
 	}
 	transport.MaxIdleConnsPerHost = 64 // more than a rebuild has requests under way
-	client, err := minio.NewCore(endpoint.Host, &minio.Options{Creds: keys, Secure: secure, Transport: transport, Region: region, MaxRetries: 3})
+	client, err := minio.NewCore(endpoint.Host, &minio.Options{Creds: keys, Secure: secure, Transport: listingCheck{transport}, Region: region, MaxRetries: 3})
 	if err != nil {
 		return nil, err
 	}
@@ -98,20 +100,74 @@ func (s *s3) put(ctx context.Context, name string, body Body, size int64, option
 	return s.translate(err)
 }
 
+// Read takes any answer but the range for a claim that only a listing can confirm. A gateway may answer
+// in the bucket's place with any status, and the client library calls every 404 a missing key.
 func (s *s3) Read(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
 	var options minio.GetObjectOptions
 	if err := options.SetRange(offset, offset+length-1); err != nil {
 		return nil, err
 	}
-	body, _, _, err := s.client.GetObject(ctx, s.bucket, s.key(name), options)
-	if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
-		return http.NoBody, nil
+	for range 2 { // another writer may create the object just before the listing
+		body, object, header, err := s.client.GetObject(ctx, s.bucket, s.key(name), options)
+		if err == nil && strings.HasPrefix(header.Get("Content-Range"), fmt.Sprintf("bytes %d-", offset)) {
+			return body, nil
+		}
+		if status := minio.ToErrorResponse(err).StatusCode; err == nil {
+			body = readCloser{io.LimitReader(body, length), body}
+		} else if status == http.StatusNotFound || status == http.StatusRequestedRangeNotSatisfiable {
+			body, object.Size = http.NoBody, -1
+		} else {
+			return nil, s.translate(err)
+		}
+		listed, err := s.Stamps(ctx, path.Dir(name), []string{path.Base(name)})
+		exists := err == nil && listed[0] != Stamp{}
+		if exists && offset == 0 && object.Size == listed[0].Size { // a service may send a whole object for a range
+			return body, nil
+		}
+		_ = body.Close()
+		if !exists {
+			return nil, cmp.Or(err, ErrMissing)
+		} else if offset >= listed[0].Size {
+			return http.NoBody, nil
+		}
 	}
-	return body, s.translate(err)
+	return nil, fmt.Errorf("bucket %s at %s lists the object, but does not return it: a gateway may be answering in its place", s.bucket, s.client.EndpointURL().Host)
+}
+
+// prefixOf returns what the keys of a directory's objects begin with.
+func (s *s3) prefixOf(dir string) string { return strings.TrimSuffix(s.key(path.Join(dir, "x")), "x") }
+
+// fewNames is how many names are cheaper to list one by one, than with a page of others after each.
+const fewNames = 64
+
+func (s *s3) Stamps(ctx context.Context, dir string, names []string) (stamps []Stamp, _ error) {
+	prefix := s.prefixOf(dir)
+	options := minio.ListObjectsOptions{Prefix: prefix, StartAfter: prefix + names[0][:len(names[0])-1], MaxKeys: maxPage, Recursive: true}
+	if len(names) <= fewNames {
+		names, options.Prefix, options.StartAfter = names[:1], prefix+names[0], ""
+	}
+	listed := 0
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, options) {
+		if object.Err != nil {
+			return nil, s.translate(object.Err)
+		}
+		for len(stamps) < len(names) && prefix+names[len(stamps)] < object.Key {
+			stamps = append(stamps, Stamp{})
+		}
+		if len(stamps) < len(names) && prefix+names[len(stamps)] == object.Key {
+			stamps = append(stamps, Stamp{object.Size, fmt.Sprintf("%s %d %s", object.ETag, object.LastModified.UnixMilli(), object.StorageClass)})
+		}
+		noteProgress(ctx)
+		listed++
+		if len(stamps) == len(names) || listed >= maxPage && len(stamps) > 0 {
+			return stamps, nil
+		}
+	}
+	return append(stamps, make([]Stamp, len(names)-len(stamps))...), ctx.Err() // a cancelled listing just ends
 }
 
 func (s *s3) List(ctx context.Context, dir, after string, limit int) (names []string, err error) {
-	options := minio.ListObjectsOptions{Prefix: strings.TrimSuffix(s.key(path.Join(dir, "x")), "x"), MaxKeys: min(limit, maxPage), Recursive: true}
+	options := minio.ListObjectsOptions{Prefix: s.prefixOf(dir), MaxKeys: min(limit, maxPage), Recursive: true}
 	if after != "" {
 		options.StartAfter = options.Prefix + after
 	}
@@ -132,18 +188,48 @@ func (s *s3) List(ctx context.Context, dir, after string, limit int) (names []st
 }
 
 func (s *s3) Delete(ctx context.Context, name string) error {
-	return s.translate(s.client.RemoveObject(ctx, s.bucket, s.key(name), minio.RemoveObjectOptions{}))
+	err := s.client.RemoveObject(ctx, s.bucket, s.key(name), minio.RemoveObjectOptions{})
+	if minio.ToErrorResponse(err).StatusCode == http.StatusNotFound {
+		if listed, err := s.Stamps(ctx, path.Dir(name), []string{path.Base(name)}); err != nil || listed[0] == (Stamp{}) {
+			return err
+		}
+	}
+	return s.translate(err)
 }
 
 // translate keeps only the code of a service's error, because its message may quote the access key.
 func (s *s3) translate(err error) error {
 	switch refusal := minio.ToErrorResponse(err); {
-	case refusal.Code == minio.NoSuchKey:
-		return ErrMissing
+	case refusal.StatusCode == http.StatusNotFound && refusal.XMLName.Local == "": // the client library has made the code up
+		return fmt.Errorf("%s answered 404 for bucket %s, and not as S3 does: a gateway may be answering in its place", s.client.EndpointURL().Host, s.bucket)
 	case refusal.StatusCode == http.StatusPreconditionFailed:
 		return ErrExists
 	case refusal.StatusCode != 0:
 		return fmt.Errorf("bucket %s at %s answered %d %s", s.bucket, s.client.EndpointURL().Host, refusal.StatusCode, refusal.Code)
 	}
 	return err
+}
+
+// A listingCheck is an [http.RoundTripper] that fails a listing whose body is none.
+// The client library takes any XML for an empty listing, even a gateway's page in XHTML.
+type listingCheck struct{ http.RoundTripper }
+
+func (c listingCheck) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := c.RoundTripper.RoundTrip(request)
+	if err != nil || response.StatusCode != http.StatusOK || !request.URL.Query().Has("list-type") {
+		return response, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err != nil {
+		return nil, err
+	}
+	var root struct {
+		XMLName xml.Name `xml:"ListBucketResult"`
+	}
+	if xml.Unmarshal(body, &root) != nil {
+		return nil, errors.New("the answer is no listing of S3: a gateway may be answering in the bucket's place")
+	}
+	response.Body = io.NopCloser(bytes.NewReader(body))
+	return response, nil
 }

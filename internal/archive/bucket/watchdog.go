@@ -82,14 +82,22 @@ func (b watched) Delete(ctx context.Context, name string) error {
 	return watch(ctx, func(ctx context.Context) error { return b.inner.Delete(ctx, name) })
 }
 
-func (b watched) List(ctx context.Context, dir, after string, limit int) (names []string, err error) {
+func (b watched) List(ctx context.Context, dir, after string, limit int) ([]string, error) {
+	return watchListing(ctx, func(ctx context.Context) ([]string, error) { return b.inner.List(ctx, dir, after, limit) })
+}
+
+func (b watched) Stamps(ctx context.Context, dir string, names []string) ([]Stamp, error) {
+	return watchListing(ctx, func(ctx context.Context) ([]Stamp, error) { return b.inner.Stamps(ctx, dir, names) })
+}
+
+func watchListing[T any](ctx context.Context, list func(context.Context) ([]T, error)) (listed []T, err error) {
 	err = retryStalls(func() error {
 		return watch(ctx, func(ctx context.Context) (err error) {
-			names, err = b.inner.List(ctx, dir, after, limit)
+			listed, err = list(ctx)
 			return err
 		})
 	})
-	return names, err
+	return listed, err
 }
 
 func (b watched) Read(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {

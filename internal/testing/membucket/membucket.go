@@ -6,7 +6,9 @@ import (
 	"context"
 	"io"
 	"maps"
+	"path"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -22,6 +24,8 @@ type Bucket struct {
 
 	mu      sync.Mutex
 	objects map[string][]byte
+	written map[string]int // the number of the write that stored each object
+	writes  int
 }
 
 func (b *Bucket) fail(name string) error {
@@ -56,9 +60,10 @@ func (b *Bucket) store(name string, body bucket.Body, size int64, overwrite bool
 		return bucket.ErrExists
 	}
 	if b.objects == nil {
-		b.objects = map[string][]byte{}
+		b.objects, b.written = map[string][]byte{}, map[string]int{}
 	}
-	b.objects[name] = data
+	b.writes++
+	b.objects[name], b.written[name] = data, b.writes
 	return b.fail(name)
 }
 
@@ -85,6 +90,22 @@ func (b *Bucket) List(_ context.Context, dir, after string, limit int) (names []
 	return names, nil
 }
 
+func (b *Bucket) Stamps(_ context.Context, dir string, names []string) ([]bucket.Stamp, error) {
+	if err := b.fail(dir); err != nil {
+		return nil, err
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	stamps := make([]bucket.Stamp, len(names))
+	for i, name := range names {
+		name = path.Join(dir, name)
+		if data, exists := b.objects[name]; exists {
+			stamps[i] = bucket.Stamp{Size: int64(len(data)), Version: strconv.Itoa(b.written[name])}
+		}
+	}
+	return stamps, nil
+}
+
 func (b *Bucket) Delete(_ context.Context, name string) error {
 	if err := b.fail(name); err != nil {
 		return err
@@ -102,7 +123,7 @@ func (b *Bucket) Names() []string {
 	return slices.Sorted(maps.Keys(b.objects))
 }
 
-// Object returns the stored bytes themselves, which a test may corrupt, or nil.
+// Object returns the stored bytes themselves, or nil. A test may corrupt them, which changes no stamp.
 func (b *Bucket) Object(name string) []byte {
 	b.mu.Lock()
 	defer b.mu.Unlock()
