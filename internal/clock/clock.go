@@ -10,11 +10,10 @@
 // replica is not in touch with a quorum.
 //
 // The package does no I/O and reads no clock. Replicas attach a [Reading] to messages that they
-// exchange anyway. Nothing ever waits for clocks to agree. Start reading at [Clock].
+// exchange anyway. Only the post of a hold ever waits for readings: see [Question]. Start reading at [Clock].
 package clock
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -85,10 +84,7 @@ type peer struct {
 	// waited to be read, so until it expires it may be the better bound.
 	beforeStall sample
 
-	// outdatedBy has the peers whose monotonic clocks have gained over MaxLead on this machine's since latest arrived. If f have, this
-	// machine may have been suspended, and latest may be much older than it seems.
-	outdatedBy vsr.SlotSet
-	gains      [vsr.MaxSlots]time.Duration // of each peer's monotonic clock, from its lowest point since latest arrived
+	answered Question // latest was taken after every question that this one covers
 
 	timed     sample        // the newest reading whose delay has a known upper bound
 	roundTrip time.Duration // the upper bound on the delay of timed
@@ -158,19 +154,19 @@ func (c *Clock) ReachedFor(to vsr.Slot) int64 {
 	if p := &c.peers[to]; !c.fresh(p.timed) || c.mostWall(p) >= c.agreed-int64(MaxLead) {
 		return 0
 	}
-	walls := c.appendWalls(nil, func(p *peer) int64 { return p.latest.Wall })
+	walls := c.appendWalls(nil, Question{}, func(p *peer) int64 { return p.latest.Wall })
 	if len(walls) <= c.faults {
 		return 0
 	}
 	return c.reached(walls)
 }
 
-// appendWalls appends the wall clocks of the members whose readings are current.
-func (c *Clock) appendWalls(walls []int64, wallOf func(*peer) int64) []int64 {
+// appendWalls appends the wall clocks of the members whose readings are current, and were taken after a question.
+func (c *Clock) appendWalls(walls []int64, q Question, wallOf func(*peer) int64) []int64 {
 	for slot := range c.members.All {
 		if p := &c.peers[slot]; slot == c.self {
 			walls = append(walls, c.own.Wall)
-		} else if c.fresh(p.latest) && p.outdatedBy.Len() < c.peersNeeded() {
+		} else if c.fresh(p.latest) && p.answered.covers(q) {
 			walls = append(walls, wallOf(p))
 		}
 	}
@@ -185,33 +181,19 @@ func (c *Clock) Observe(slot int, process uint64, r Reading) {
 		return // a late message of a dead process; or else the clock was set back, and counts once latest expires
 	case !p.latest.valid || p.process != process:
 		c.stopwatch.restart(slot)
-		p.timed.valid = false
+		p.timed.valid, p.answered = false, Question{}
 		c.outdated = true
 	case elapsed < 0:
 		return // a later message has overtaken this one
 	default:
 		c.stopwatch.witness(slot, elapsed)
-		c.noteGain(vsr.Slot(slot), elapsed-time.Duration(c.since(p.latest)))
 		// Expire the timed sample by the peer's clock too, in case this replica's has stopped.
 		p.timed.valid = p.timed.valid && r.Monotonic-p.timed.Monotonic <= c.expiry
 		c.outdated = c.outdated || r.Monotonic/updateInterval != p.latest.Monotonic/updateInterval
 	}
-	p.process, p.latest, p.outdatedBy = process, sample{r, c.own.Monotonic, true}, 0
-	clear(p.gains[:])
+	p.process, p.latest = process, sample{r, c.own.Monotonic, true}
 	if r.Reached > c.own.Holdover {
 		c.own.Holdover, c.outdated = r.Reached, true
-	}
-}
-
-// noteGain records that a peer's monotonic clock has advanced by so much more than this machine's.
-// Gains add up, because the messages of a suspension may all wait in a connection, and then arrive in small steps.
-func (c *Clock) noteGain(slot vsr.Slot, gain time.Duration) {
-	for other := range c.members.All {
-		p := &c.peers[other]
-		p.gains[slot] = max(p.gains[slot]+gain, 0)
-		if p.gains[slot] > MaxLead {
-			p.outdatedBy |= vsr.SetOf(slot) & c.members
-		}
 	}
 }
 
@@ -300,22 +282,6 @@ func (c *Clock) Time() int64 {
 	}
 	return min(max(c.own.Wall, c.agreed), limit)
 }
-
-// Latest returns the latest that the time of day can be, in Unix nanoseconds, to within MaxLead and the network's delay.
-//
-// That is the earliest time that f+1 wall clocks have not passed, or [Unbounded] if fewer are heard. It is the cluster time
-// unless too few clocks agree. What clocks showed earlier is no bound: they may have been corrected, or this machine suspended.
-func (c *Clock) Latest() int64 {
-	walls := c.appendWalls(make([]int64, 0, vsr.MaxSlots), c.leastWall)
-	if len(walls) <= c.faults {
-		return Unbounded
-	}
-	slices.Sort(walls)
-	return max(walls[c.faults]-int64(MaxLead), c.Time())
-}
-
-// Unbounded is later than any clock shows. Only math.MaxInt64, which stands for never, is later still.
-const Unbounded = math.MaxInt64 - 1
 
 // Running returns the running time. It never goes back, and only its differences have meaning.
 func (c *Clock) Running() time.Duration { return c.stopwatch.elapsed }

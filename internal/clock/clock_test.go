@@ -32,6 +32,7 @@ type cluster struct {
 	machines []*machine
 	now      time.Duration // the true time since dawn
 	cutOff   bool
+	asked    Question // the latest question, which every reading from now on answers
 }
 
 func newCluster(replicas int) *cluster {
@@ -58,6 +59,7 @@ func (c *cluster) run(length time.Duration) {
 			m.Advance(m.monotonic, m.wall)
 			if sends && slot != sender && m.up && reading != (Reading{}) {
 				m.ObserveTimed(sender, 1, reading, 2*delay)
+				m.ObserveAnswer(sender, 1, c.asked)
 			}
 		}
 	}

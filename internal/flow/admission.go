@@ -49,6 +49,7 @@ type Admission struct {
 	saturatedUntil time.Duration // until then, the throughput is known to be the cluster's capacity
 
 	syncs, executions jobTimer
+	networkLatency    time.Duration // the part of the baseline that round trips take
 	modelledLatency   time.Duration // the baseline that round trips, syncs and executions add up to
 	observedLatency   time.Duration // the baseline as seen in a batch that met no queue
 
@@ -69,6 +70,7 @@ type Batch struct {
 	Bytes    int
 	SentAt   time.Duration
 	LogBytes int64 // the log's length at SentAt
+	HasPost  bool  // the primary first asks a quorum for the time, and that round trip is no queue
 }
 
 // A Log describes this replica's log at one moment.
@@ -142,14 +144,14 @@ func (a *Admission) Answered(now time.Duration, b Batch, log Log) {
 		a.observedLatency = latency // admitting less has not helped, so the cluster is just this slow
 	}
 	a.period.answeredBytes += b.Bytes
-	a.advance(now, log, latency-a.baseline())
+	a.advance(now, log, a.queueingDelay(now, b))
 }
 
 // Unanswered is told at each tick about the oldest batch in flight, before [Admission.Tick].
 // A batch that is late while the log grows is in a queue. Waiting for its answer to show
 // that would let a sudden flood spend the whole burst allowance.
 func (a *Admission) Unanswered(now time.Duration, oldest Batch, log Log) {
-	if wait := now - oldest.SentAt - a.baseline(); log.Bytes > a.logBytes && a.isQueueing(wait) {
+	if wait := a.queueingDelay(now, oldest); log.Bytes > a.logBytes && a.isQueueing(wait) {
 		a.advance(now, log, wait)
 	}
 }
@@ -184,6 +186,7 @@ func (a *Admission) ObserveRoundTrip(least, latest time.Duration, overloaded boo
 		network = min(latest, least+a.targetDelay)
 	}
 	// This replica's disk stands in for the quorum's. It may be the only slow disk, hence the cap.
+	a.networkLatency = network
 	a.modelledLatency = network + min(a.syncs.delay()+a.executions.delay(), a.targetDelay)
 }
 
@@ -200,6 +203,15 @@ func (a *Admission) Reset() { a.doneBytes, a.latestBytes, a.burstLeftBytes = 0, 
 
 // baseline returns the latency of a batch that meets no queue.
 func (a *Admission) baseline() time.Duration { return max(a.modelledLatency, a.observedLatency) }
+
+// queueingDelay returns how much longer a batch has taken so far than one that meets no queue.
+func (a *Admission) queueingDelay(now time.Duration, b Batch) time.Duration {
+	delay := now - b.SentAt - a.baseline()
+	if b.HasPost {
+		delay -= a.networkLatency
+	}
+	return delay
+}
 
 func (a *Admission) inTargetDelays(d time.Duration) float64 {
 	return float64(d) / float64(a.targetDelay)

@@ -61,7 +61,7 @@ func TestAClientMaySendNothingThatOnlyTheClusterWrites(t *testing.T) {
 		}
 	}
 	for _, kind := range []Kind{Expiry, HoldEnd} {
-		if _, err := CountLogged((&Op{Kind: kind, ID: ID{1}}).Append(nil)); err == nil {
+		if _, _, err := CountLogged((&Op{Kind: kind, ID: ID{1}}).Append(nil)); err == nil {
 			t.Errorf("a batch with a record of the kind %v was accepted", kind)
 		}
 	}

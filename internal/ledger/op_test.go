@@ -35,7 +35,7 @@ func TestOpsSurviveEncoding(t *testing.T) {
 		}
 		batch = append(batch, b...)
 	}
-	if count, err := CountLogged(batch); count != len(validOps) || err != nil {
+	if count, _, err := CountLogged(batch); count != len(validOps) || err != nil {
 		t.Errorf("counted %d, %v", count, err)
 	}
 }

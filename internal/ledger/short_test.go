@@ -16,7 +16,7 @@ func TestOnlyTheLogTakesShortTransfers(t *testing.T) {
 	if err != nil || !op.Equal(want) || len(short) > len(full)-ShortFormSavingBytes {
 		t.Errorf("%d bytes became %d, and then %+v (%v)", len(full), len(short), op, err)
 	}
-	if count, _ := CountLogged(append(short, full...)); count != 2 {
+	if count, _, _ := CountLogged(append(short, full...)); count != 2 {
 		t.Errorf("the log would hold %d operations", count)
 	}
 	if _, err := DecodeOp(short, &op); err == nil {

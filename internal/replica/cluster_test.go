@@ -50,6 +50,9 @@ type machine struct {
 	distance time.Duration // a frame takes the sum of its two ends' distances
 	forwards int           // how many batches it has sent to the primary
 
+	// stalled, unless it is nil, collects the frames that are sent to the machine, by sender.
+	stalled map[vsr.Slot][][]byte
+
 	lookupTime time.Duration // how long a look-up job waits before it runs
 
 	losesForwards bool
@@ -191,6 +194,10 @@ func (m *machine) Send(to vsr.Slot, parts ...[]byte) {
 		return
 	}
 	if prepare, ok := message.(vsr.Prepare); ok && peer.losesEntries && len(prepare.Entries) > 0 {
+		return
+	}
+	if peer.stalled != nil {
+		peer.stalled[m.slot] = append(peer.stalled[m.slot], frame)
 		return
 	}
 	peer.after(m.distance+peer.distance, func() { peer.replica.Receive(m.slot, frame, nil) })

@@ -15,4 +15,6 @@ After a stall of over an election timeout, a replica proposes no write until a q
 
 **Tests.** `TestAPrimaryThatWasPausedDatesEntriesCorrectly` and `TestPrimariesWithVerySlowProcessorsDateEntriesCorrectly` make neither allowance. Both fail without the fix, and the second fails with its first half alone.
 
+**A gap in that fix.** The second test passed by luck. At 16 of 480 starting moments every reading waited, without any long stall, and entries were dated up to 254 ms early. [Delay no longer counts as skew](../ask-the-clocks-after-a-post-arrives.md#dating).
+
 **Cost.** A primary that keeps its place through such a stall holds writes for one more round trip. One that stalls again within each such round trip [proposes nothing](stall-stuttering-primary-is-replaced-late.md) until it is replaced.

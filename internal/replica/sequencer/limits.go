@@ -22,9 +22,10 @@ func (s *Sequencer) advanceWindow() {
 	s.window.Confirm(s.host.Now(), uint64(s.crossCheck.Confirmed()))
 }
 
-// Tick lets the window decay. It is given the time since the last tick.
+// Tick lets the window decay, and repeats the question of posts that wait. It is given the time since the last tick.
 func (s *Sequencer) Tick(elapsed time.Duration) {
 	s.window.Tick(s.host.Now(), elapsed)
+	s.tickPosts()
 	// Peers are asked for their hashes only while an answer is held. The window outlasts
 	// those answers, and one lost hash must not keep the window full for ever.
 	if len(s.queue) > 0 && s.window.Full() && !s.crossCheck.Holding() {
@@ -35,7 +36,7 @@ func (s *Sequencer) Tick(elapsed time.Duration) {
 // mayPropose reports whether the protocol and every limit have room for the oldest batch.
 func (s *Sequencer) mayPropose() bool {
 	now, limit := s.host.Now(), s.reachedLimit()
-	if limit != status.NoWriteLimit && now-s.queue[0].arrivedAt > s.standingWait() {
+	if limit != status.NoWriteLimit && now-s.queue[0].queuedAt > s.standingWait() {
 		s.binding = binding{limit, now + s.config.Limits.OverloadHold}
 	}
 	return limit == status.NoWriteLimit && s.protocol.Accepting()

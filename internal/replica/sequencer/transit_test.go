@@ -27,5 +27,4 @@ func TestABatchWhoseSinceFlipsInTheQueueIsNotProposed(t *testing.T) {
 
 type idleHost struct{ executedHost }
 
-func (*idleHost) Now() time.Duration               { return 0 }
-func (*idleHost) TimeOfDay() (entry, latest int64) { return 0, 0 }
+func (*idleHost) Now() time.Duration { return 0 }

@@ -5,7 +5,16 @@ func init() {
 	add := func(name, test string, change patch) {
 		mutants = append(mutants, mutant{name: name, tests: []string{"./internal/replica", "-run=" + test}, patches: []patch{change}})
 	}
-	add("post-waits-for-no-clocks", "APrimaryThatWasSuspended", patch{"replica/deadlines.go", `r.readBefore(w, Query{}, done, func(Answer) { r.submitPosts(w, done) })`, `r.submitPosts(w, done)`})
-	add("readings-outlive-a-suspension", "SuspendedAsTwoPeersFailed", patch{"clock/clock.go", ` && p.outdatedBy.Len() < c.peersNeeded()`, ``})
+	add("post-waits-for-no-clocks", "APrimaryThatWasSuspended", patch{"replica/sequencer/posts.go", `p.question = s.host.AskClocks()`, ``})
+	add("post-waits-for-no-read-at-version-6", "TestAPostWaitsForOneRoundTrip", patch{"replica/deadlines.go", `primaryAsksFrom vsr.Version = 7`, `primaryAsksFrom vsr.Version = 6`})
+	add("readings-outlive-a-suspension", "TestFramesThatWaitedOut", patch{"clock/clock.go", ` && p.answered.covers(q)`, ``})
+	add("old-reply-answers-a-new-question", "TestFramesThatWaitedOut", patch{"replica/clock.go", `clock.Question{Ticket: m.Ticket}`, `clock.Question{Ticket: m.Ticket + 9}`})
+	add("post-in-doubt-awaits-only-a-quorum", "TestOneFastClockAndAPause", patch{"replica/sequencer/posts.go", ` && s.host.AwaitsClocks(w.question)`, ` && false`})
+	add("echo-of-a-prepare-is-no-answer", "TestAMemberThatDoesNotVoteHelps", patch{"replica/clock.go", `clock.Question{At: m.Sent}`, `clock.Question{}`})
+	add("writes-wait-with-posts", "TestAPostWaitsForOneRoundTrip", patch{"gateway/forward.go", `b.HasPost == req.hasPost &&`, ``})
 	add("slow-clock-is-told-no-time", "TestAHalfCutPrimary", patch{"replica/clock.go", `r.clock.ReachedFor(to)`, `0`})
+	mutants = append(mutants, mutant{
+		name: "delay-counts-as-skew", tests: []string{"./internal/testing/sim", "-run=TestAPrimaryWhoseReadingsAllWait"},
+		patches: []patch{{"clock/clock.go", `limit = max(limit, c.possible)`, ``}},
+	})
 }

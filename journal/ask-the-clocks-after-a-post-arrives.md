@@ -1,0 +1,69 @@
+# Delay is not skew: the primary asks the clocks after a post arrives
+
+**Status: current.** It amends [the dating of entries](date-entries-by-a-quorum-of-clocks.md).
+
+## The problem
+
+A reading of a peer's clock does not say how long it was on its way. Three bugs came from guessing that.
+
+| Bug | The guess |
+|---|---|
+| [Receipts were dated early](bugs/clock-stalled-primary-dates-entries-early.md), by up to 254 ms | A late reading was taken for a slow clock. |
+| [A suspended primary posted an expired hold](bugs/core-suspended-primary-posts-an-expired-hold.md) | A reading that had just been read was taken for new. |
+| [A paused primary refused sound posts](bugs/core-paused-primary-with-one-fast-clock-refuses-posts.md) | A backlog of readings was taken for a suspension. |
+
+The test of the first bug passed by luck. A sweep of the moment at which the processors slow down failed at 16 of 480 moments at 862f73da.
+
+## Dating
+
+Each beacon's round trip bounds a peer's clock from above. The primary's own clock now dates an entry as far as f+1 of those bounds allow.
+
+| Option | Result |
+|---|---|
+| Hold the clock to 0.1 s after the lower bounds, as before | With readings that all wait 250 ms, every run dates entries 151 ms early. |
+| Allow any clock as far as the upper bounds | Right clocks give right dates. But a primary that is a day ahead then always leads by the outward delay. |
+| **The same, unless the clock is over 0.1 s past those bounds** | All 480 moments pass. A clock that is plainly fast leads by 0.1 s, as before. Only one that is fast by less than the outward delay plus 0.1 s leads by more. |
+| Go by the primary's holdover clock (not built) | It was right before the delay began, so it would cover a slow processor. It does not cover a link that was always long. |
+
+A wrong guess: a coarser sweep, with a tighter limit, would be a cheap test. At every eleventh millisecond, only 2 of 44 moments were off at all.
+So `TestAPrimaryWhoseReadingsAllWaitDatesEntriesCorrectly` brings about the cause itself, and all ten of its runs fail without the fix, in 0.6 s.
+
+## Posts
+
+**A post is judged only by readings that were requested after it arrived.** The primary begins a round of a quorum read when a batch with posts arrives, and sets the batch aside.
+A peer's clock counts once the peer has answered that round, or has echoed a later `Prepare`. The echo is how members count that do not vote.
+If a quorum's answers leave no doubt, the batch is queued. Otherwise it waits for every member that is in touch, for at most 0.3 s. No message has changed, so replicas of 862f73da answer too.
+
+The gateway puts writes with posts in batches of their own, so no other write waits. Admission control does not count their extra round trip as a queue.
+
+| Option | Result |
+|---|---|
+| Infer a suspension from the peers' monotonic clocks, as before | Deleted. [No such rule can work](bugs/core-suspended-primary-posts-an-expired-hold.md). |
+| The gateway judges by the answers to its own read, and forwards that bound (not built) | Nothing waits at the primary. But a gateway that reaches only the primary has no answers, and a gateway of 862f73da sends no bound. |
+| Ask by `Keepalive`, which non-voters answer at once (not built) | A keepalive also resets the election timer, so posts would keep a stuck primary in place. |
+| Only the echoes of `Prepare` (not built) | They wait for a sync, and behind the entries on a thin link. |
+| **The primary asks** | Below. |
+
+These are latencies in virtual time, with no disk. The gateway is 42 ms from the others, which are 4 ms apart (`TestAPostWaitsForOneRoundTripAndNoOtherWriteWaitsWithIt`).
+
+| | A transfer, alone or beside a post | A post |
+|---|---|---|
+| Before: the gateway reads | 46 ms | 88 ms |
+| Version 6: the gateway still reads, since the primary may be of 862f73da | 46 ms | 92 ms |
+| Version 7 | 46 ms | 50 ms |
+
+Two costs remain. A gateway of 862f73da mixes posts with other writes, which then share the wait. And a member that is heard but cannot hear the primary no longer helps to outvote a fast clock.
+
+## The later form: no round trip of its own
+
+The rule needs f+1 readings from after the post reached *the cluster*. It does not matter who asks, so the question can leave with the write.
+
+1. The gateway sends the batch to the primary, and at the same moment sends the attempt's number to the other members.
+2. Each member repeats the latest such number of each gateway in its next message to the primary. Under load that is an acknowledgement which it sends anyway. An idle member sends one at once.
+3. The primary counts its own clock, the gateway's reading, which the forward carries, and every member that has repeated the number.
+
+`clock.Question` gains the attempt as a third kind of echo, and the judgement stays as it is. With five members, one more answer is needed. For a gateway at another site it comes from the primary's neighbour, a local hop after the forward.
+A gateway at the primary's site still waits for a round trip to the next site, unless three members share that site. This needs new fields, and so a new cluster version.
+
+To put the question in the post's own `Prepare` would save that too, but needs more than a reading. An entry that is in one log can be committed by a later primary, whatever the answers were.
+So each vote would have to store "in time by my clock", execution would have to await f+1 such votes, and a view change would have to settle an entry whose votes it cannot all see. That is a change of the protocol, for the model checker first.
