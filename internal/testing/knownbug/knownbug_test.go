@@ -12,10 +12,11 @@ import (
 
 var (
 	repository = os.DirFS("../../..")
-	status     = regexp.MustCompile(`\A# .*\n\n\*\*Status: (fixed|partly fixed|open)\.\*\*`)
+	status     = regexp.MustCompile(`\A# .*\n\n\*\*Status: (fixed|partly fixed|open|limit)\.\*\*`)
 )
 
-// An open bug has a marked test and is among the known issues. A fixed bug has no mark.
+// An open bug has a marked test and is among the known issues. A fixed bug has no mark. Nor has a bug of
+// which only a limit remains: its page links to that limit in the guarantees, and it is no known issue.
 func TestMarksPagesAndKnownIssuesAgree(t *testing.T) {
 	marks, err := Find(repository)
 	if err != nil {
@@ -32,17 +33,22 @@ func TestMarksPagesAndKnownIssuesAgree(t *testing.T) {
 	for _, page := range pages {
 		bug := strings.TrimSuffix(path.Base(page), ".md")
 		marked := slices.ContainsFunc(marks, func(m Mark) bool { return m.Bug == bug })
-		match := status.FindStringSubmatch(read(t, page))
+		text := read(t, page)
+		match := status.FindStringSubmatch(text)
 		switch {
 		case match == nil:
 			t.Errorf("%s needs a line such as **Status: open.** under its title", page)
 		case !strings.Contains(index, "("+bug+".md) | "+match[1]+" |"):
 			t.Errorf("journal/bugs/README.md does not list %s as %s", bug, match[1])
-		case match[1] == "fixed" && marked:
-			t.Errorf("%s is fixed, but a test is still marked with it", bug)
+		case (match[1] == "fixed" || match[1] == "limit") && marked:
+			t.Errorf("%s has the status %q, but a test is still marked with it", bug, match[1])
+		case match[1] == "limit" && !strings.Contains(text, "(../../docs/guarantees.md#"):
+			t.Errorf("%s does not link to its limit in docs/guarantees.md", page)
+		case match[1] == "limit" && strings.Contains(knownIssues, page):
+			t.Errorf("%s is a limit, but README.md lists it as a known issue", bug)
 		case match[1] == "open" && !marked:
 			t.Errorf("%s is open, but no test is marked with it", bug)
-		case match[1] != "fixed" && !strings.Contains(knownIssues, page):
+		case match[1] != "fixed" && match[1] != "limit" && !strings.Contains(knownIssues, page):
 			t.Errorf("README.md does not link to %s", page)
 		}
 	}
