@@ -27,7 +27,7 @@ func (l *lookup) deliver(a *answer, from, to int) {
 	var ids []byte
 	var expired []**Record
 	for i := 0; a.archived && i < len(records); i++ {
-		if r := records[i]; r != nil && r.Expired() {
+		if r := records[i]; r != nil && r.Expired() && (r.Position != 0 || r.Op.ID.isUUIDv7()) { // the archive indexes no other id
 			ids, expired = append(ids, r.Op.ID[:]...), append(expired, &records[i])
 		}
 	}
@@ -36,7 +36,7 @@ func (l *lookup) deliver(a *answer, from, to int) {
 		return
 	}
 	go func(position uint64) {
-		if err := l.complete(ids, expired); err != nil {
+		if err := l.complete(ids, expired, position); err != nil {
 			l.fail(err)
 		} else {
 			l.recordsFunc(records, position, recordsError(records))
@@ -55,7 +55,9 @@ func (e lookupError) Error() string {
 
 func (e lookupError) Unwrap() error { return e.error }
 
-func (l *lookup) complete(ids []byte, records []**Record) error {
+// complete replaces some records, which were read at a position, by what the archive knows. The second look-up is
+// at a later position, by which an id in doubt may have run. So only what was already true at the first position counts.
+func (l *lookup) complete(ids []byte, records []**Record, position uint64) error {
 	c, deadline := l.client, l.deadline
 	if deadline.IsZero() {
 		deadline = time.Now().Add(c.options.Timeout)
@@ -73,7 +75,9 @@ func (l *lookup) complete(ids []byte, records []**Record) error {
 					return errors.New("a replica has not answered for every id")
 				}
 				for i, record := range records {
-					*record = p.found[i]
+					if found := p.found[i]; found == nil || found.Position != 0 && found.Position <= position {
+						*record = found
+					}
 				}
 				return nil
 			},

@@ -20,8 +20,8 @@
 //     whether the ledger applied it or declined it.
 //   - It fails with [ErrRefused]. Nothing that this call sent has committed, or ever will.
 //   - It fails with [ErrUnknown]. The operation may have committed. Submit it again, with the
-//     same id and the same body, to learn its outcome. If the error also matches [ErrIDExpired],
-//     the cluster no longer knows that outcome.
+//     same id and the same body, to learn its outcome. If the error also matches [ErrIDExpired]
+//     or [ErrIDInDoubt], the cluster no longer knows that outcome.
 //
 // The operations of one call commit in the order given. Calls that overlap in time may commit
 // in any order.
@@ -56,6 +56,7 @@ import (
 	"net/http"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -142,6 +143,7 @@ type Client struct {
 	http    func() *http.Client // for the admin service; made on first use
 	// archiveLookups is a semaphore of maxArchiveLookups.
 	archiveLookups *semaphore.Weighted
+	recent         atomic.Pointer[recentPosition]
 	watchlist      *pki.Watchlist // the replicas that the client or its readers have heard to be revoked
 
 	// One lock guards the batcher, the balancer and the timer that they share.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/ledgerlog/ledgerlog/client/internal/balancer"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
@@ -15,7 +16,8 @@ import (
 var (
 	// ErrNoCut means that no cut has been made with the id.
 	ErrNoCut = errors.New("no cut has that id")
-	// ErrCutExpired means that the cut is not among the latest four, and replicas keep no others.
+	// ErrCutExpired means that the cut is not among the latest four, and replicas keep no others. An id that has
+	// left no receipt gets this error even if it never made a cut, and the message then says so.
 	ErrCutExpired = errors.New("replicas keep only the latest four cuts")
 	// ErrWrongDigest means that the records and accounts that were read do not give the cut's digest.
 	ErrWrongDigest = errors.New("the digest does not match")
@@ -102,8 +104,8 @@ func (c *Client) readCut(ctx context.Context, id, account ID, visit func(*page) 
 			return visitErr
 		},
 	}.run(ctx, c)
-	if _, expired := errors.AsType[*ExpiredError](err); expired && visitErr == nil {
-		return callError(false, fmt.Errorf("cut %v is gone: %w", id, ErrCutExpired))
+	if expired, ok := errors.AsType[*ExpiredError](err); ok && visitErr == nil {
+		return callError(false, &balancer.RemoteError{Message: expired.message, Cause: ErrCutExpired})
 	}
 	return err
 }

@@ -19,8 +19,8 @@ type Upgrade struct {
 	AllowAbsent bool // go ahead even if some replicas are down or rebuilding
 	// DryRun is off by default: see [MembershipChange].
 	DryRun bool // change nothing, and return nil if the upgrade would be accepted now
-	// Confirm is as in [Client.ShortenRetention]. Without it, an upgrade after which kept receipts would
-	// fill a disk within a year fails with [ErrUnconfirmed].
+	// Confirm is as in [Client.ShortenRetention]. Without it, an upgrade after which some writes need
+	// [Transfer.After] fails with [ErrUnconfirmed].
 	Confirm func(impact string) bool
 }
 

@@ -44,9 +44,9 @@ func (v *lookupVerb) Run(ctx context.Context) error {
 			switch {
 			case record == nil:
 				missing = append(missing, fmt.Errorf("no retained operation has id %v at position %d", ids[i], position))
-			case record.Outcome == client.IDExpired:
+			case record.Outcome.Err() != nil:
 				_ = out.Flush() // out keeps its first error
-				expired = append(expired, v.reportExpired(ids[i], err))
+				expired = append(expired, v.reportUnknown(ids[i], record.Outcome, record.Outcome.Err()))
 			default:
 				_ = v.print(out, found{entryOf(record), position})
 			}

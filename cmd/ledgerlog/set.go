@@ -11,7 +11,7 @@ import (
 
 type setVerb struct {
 	Retention      retentionVerb  `cmd:"" help:"Set how much history the cluster keeps. An operation that expires cannot run again."`
-	RetainIDs      retainIDsVerb  `cmd:"" name:"retain-ids" help:"Set for how long the receipts of expired operations are kept. An id whose receipt is dropped can pay twice."`
+	RetainIDs      retainIDsVerb  `cmd:"" name:"retain-ids" help:"Set for how long the receipts of expired operations are kept. Writes then need --after, unless their ids are recent UUIDv7."`
 	MaxAccounts    accountsVerb   `cmd:"" help:"Set how many accounts may be opened. Each takes 68 bytes of every replica's memory."`
 	MaxHolds       holdsVerb      `cmd:"" help:"Set how many holds may be open at once. All are in every replica's memory."`
 	Archive        setArchiveVerb `cmd:"" help:"Choose the bucket to which history is copied, for backups and old reads."`
@@ -53,9 +53,9 @@ func (v *retentionVerb) Run(ctx context.Context) error {
 
 // retainIDsVerb sets a limit that is off by default.
 // Gain: kept receipts stop growing, which saves 36 bytes of disk for each old id that is not a UUIDv7.
-// Off because an id whose receipt is dropped can pay twice.
-// Turn it on if clients cannot use UUIDv7, and either never retry so late or set `after`.
-// Journal: journal/answers-for-expired-ids.md.
+// Off because a write with such an id then needs `after`, and a late retry cannot learn its outcome.
+// Turn it on if clients cannot use UUIDv7, and set `after`.
+// Journal: journal/ids-in-doubt.md.
 type retainIDsVerb struct {
 	Age config.Duration `arg:"" help:"At least 24h, such as 2160h; 0 to keep receipts for ever."`
 	confirmation
@@ -74,7 +74,7 @@ func (v *retainIDsVerb) Run(ctx context.Context) error {
 	if v.Age.Duration == 0 {
 		fmt.Println("Receipts of expired operations are now kept for ever.")
 	} else {
-		fmt.Printf("The receipt of an expired operation is now dropped when it is older than %v. Its id can then run again.\n", v.Age)
+		fmt.Printf("The receipt of an expired operation is now dropped when it is older than %v. Every write must set `after`, unless its id is a recent UUIDv7.\n", v.Age)
 	}
 	return nil
 }

@@ -48,7 +48,7 @@ func run(ctx context.Context) error {
 	for range 2 {
 		receipt, err := ledger.Transfer(ctx, wages)
 		switch {
-		case errors.Is(err, client.ErrIDExpired):
+		case errors.Is(err, client.ErrIDExpired), errors.Is(err, client.ErrIDInDoubt):
 			return fmt.Errorf("it may have been paid long ago; look for id %v in your own records: %w", wages.ID, err)
 		case errors.Is(err, client.ErrUnknown):
 			return fmt.Errorf("it may have been paid; send id %v again to find out: %w", wages.ID, err)

@@ -50,8 +50,9 @@ def call(method, request):
             # Once every replica has failed, wait for a connection. grpcio may not finish one while no call waits for it.
             return getattr(replicas[0], method)(request, timeout=5, wait_for_ready=attempt >= len(replicas))
         except grpc.RpcError as error:
-            # An expired id can never run, but may have run. Check your own records before you pay with a new id.
-            if attempt == 20 or error.code() in FINAL or failure_of(error).id_expired:
+            # An id that has expired or is in doubt may have run. Check your own records before you pay with a new id.
+            failure = failure_of(error)
+            if attempt == 20 or error.code() in FINAL or failure.id_expired or failure.id_in_doubt:
                 raise
             replicas.append(replicas.pop(0))
             time.sleep(0.05 * attempt)

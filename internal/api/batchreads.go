@@ -36,15 +36,12 @@ func (s ledgerService) BatchLookup(ctx context.Context, r *connect.Request[pb.Ba
 	if err != nil {
 		return nil, err
 	}
-	records, err := s.completeLookup(ctx, callerOf(ctx).memory.tenant, r.Msg.GetUnderstands(), answer.Operations)
+	records, err := s.completeLookup(ctx, callerOf(ctx).memory.tenant, r.Msg.GetUnderstands(), answer)
 	if err != nil {
 		return nil, rpcError(readFailure(err))
 	}
-	f := checkUnderstood(r.Msg.GetUnderstands(), records...)
-	if !r.Msg.GetAcceptsExpired() {
-		f = cmp.Or(s.lookupFailure(records, true), f)
-	}
-	if f != nil {
+	accepts := acceptanceOf(r.Msg.GetAcceptsExpired(), r.Msg.GetUnderstands())
+	if f := cmp.Or(s.lookupFailure(records, accepts, true), checkUnderstood(r.Msg.GetUnderstands(), records...)); f != nil {
 		return nil, rpcError(f)
 	}
 	if err := callerOf(ctx).awaitEncoder(ctx, records); err != nil {

@@ -64,7 +64,7 @@ func (s *Server) readCut(ctx context.Context, memory *reservation, q *cutQuery) 
 	}
 	page, err := s.awaitCut(ctx, memory.tenant, q)
 	if errors.Is(err, statemachine.ErrNoCut) {
-		return nil, failureError{missingCut(q.id, answer.Operations[0])}
+		return nil, failureError{missingCut(q.id, answer.Operations[0], err)}
 	}
 	if err == nil && q.account != (ledger.ID{}) {
 		err = s.narrowToAccount(ctx, memory.tenant, q, page)
@@ -127,18 +127,23 @@ func (s *Server) awaitCut(ctx context.Context, t *tenant, q *cutQuery) (*ledger.
 // accountsPerRecord is about how many accounts are encoded in the time of one record.
 const accountsPerRecord = 3
 
-// missingCut says why no cut is kept under an id, given the result of the id's look-up.
-func missingCut(id ledger.ID, record *ledger.Record) *pb.Failure {
+// missingCut says why no cut is kept under an id, given the result of the id's look-up and the case of [statemachine.ErrNoCut].
+func missingCut(id ledger.ID, record *ledger.Record, why error) *pb.Failure {
 	name := streamcodec.FormatID(id)
 	switch {
 	case record == nil:
 		return failf(pb.Reason_REASON_NOT_FOUND, "no cut has the id %s", name)
 	case !record.Expired() && record.Op.Kind != ledger.Cut:
 		return failf(pb.Reason_REASON_NOT_FOUND, "no cut has the id %s: that operation is of the kind %q", name, record.Op.Kind)
-	case record.Outcome != ledger.Applied && record.Outcome != ledger.IDExpired:
+	case record.Outcome != ledger.Applied && !record.Outcome.Unknown():
 		return failf(pb.Reason_REASON_NOT_FOUND, "no cut has the id %s: that operation was declined as %v", name, record.Outcome)
+	case errors.Is(why, statemachine.ErrNeverCut):
+		return failf(pb.Reason_REASON_NOT_FOUND, "no cut has the id %s", name)
+	case errors.Is(why, statemachine.ErrCutGone) || !record.Expired():
+		return failf(pb.Reason_REASON_EXPIRED, "cut %s is gone: replicas keep only the latest %d cuts", name, statemachine.KeptCuts)
 	}
-	return failf(pb.Reason_REASON_EXPIRED, "%s is not among the latest %d cuts, and replicas keep no others", name, statemachine.KeptCuts)
+	return failf(pb.Reason_REASON_EXPIRED,
+		"%s is not among the latest %d cuts, and too much history has expired to tell whether it ever made one", name, statemachine.KeptCuts)
 }
 
 // costOfCut estimates the memory, in bytes, of a page and of the messages made from it.

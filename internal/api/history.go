@@ -101,18 +101,19 @@ func (s *Server) scanWithArchive(ctx context.Context, account ledger.ID, from le
 	return records, next, err
 }
 
-// archiveMayKnowMore reports whether the result of a look-up has a kept receipt or an expired id, and there is an archive.
+// archiveMayKnowMore reports whether the result of a look-up lacks what an archive may have, and there is an archive.
 func (s *Server) archiveMayKnowMore(records []*ledger.Record) bool {
-	return slices.ContainsFunc(records, func(r *ledger.Record) bool { return r != nil && r.Expired() }) && s.backend.HasArchive()
+	return slices.ContainsFunc(records, history.MayComplete) && s.backend.HasArchive()
 }
 
 // completeLookup returns the result of a look-up with what the archive adds. See [history.Lookup].
 // It fails in an outage even if it has a kept receipt, since that answer would say that no archive has the record.
-func (s *Server) completeLookup(ctx context.Context, t *tenant, understands uint32, records []*ledger.Record) ([]*ledger.Record, error) {
+func (s *Server) completeLookup(ctx context.Context, t *tenant, understands uint32, answer *replica.Answer) ([]*ledger.Record, error) {
+	records := answer.Operations
 	if !s.archiveMayKnowMore(records) {
 		return records, nil
 	}
-	lookup := history.NewLookup(records)
+	lookup := history.NewLookup(records, answer.OperationsAt)
 	var err error
 	for done := false; !done && err == nil; {
 		done, err = s.takeStep(ctx, t, true, func(v *history.View) (bool, int, error) {

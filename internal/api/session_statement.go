@@ -79,7 +79,11 @@ func (s *session) lookUpInArchive(r reply, timeout time.Duration) *pb.Failure {
 			return nil, err
 		}
 		r.packedAt = answer.OperationsAt
-		return s.server.completeLookup(ctx, t, streamcodec.PaymentsVersion, answer.Operations)
+		records, err := s.server.completeLookup(ctx, t, streamcodec.PaymentsVersion, &answer)
+		if f := s.server.lookupFailure(records, acceptanceOf(true, r.request.GetUnderstands()), true); f != nil {
+			return nil, failureError{f}
+		}
+		return records, err
 	}
 	return sendPage(s, r, parse, func(r *reply, ids []ledger.ID) int {
 		ctx, cancel := context.WithTimeout(s.server.closed, cmp.Or(timeout, archiveLookupTime))

@@ -68,7 +68,7 @@ func TestFlippedAfterPaysNothingTwice(t *testing.T) {
 	d.must(err)
 	d.replica.Log.Forget(1)
 	armed.Store(true)
-	if _, err := c.Submit(t.Context(), []client.Op{payment}); !errors.Is(err, client.ErrIDExpired) || d.replica.Position() != 1 {
+	if _, err := c.Submit(t.Context(), []client.Op{payment}); !errors.Is(err, client.ErrIDInDoubt) || d.replica.Position() != 1 {
 		t.Errorf("the retry got %v, and the payment has run %d times", err, d.replica.Position())
 	}
 }

@@ -3,6 +3,7 @@ package history
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -109,7 +110,7 @@ func (f *archivedFixture) lose(segments ...checkpoint.Segment) {
 func (f *archivedFixture) lookUp(ids ...ledger.ID) (before, after []*ledger.Record, _ error) {
 	before, _, err := f.machine.Lookup(ids)
 	f.must(err)
-	lookup := NewLookup(before)
+	lookup := NewLookup(before, math.MaxUint64)
 	return before, lookup.Records, finish(lookup.Step, f.view)
 }
 
@@ -177,6 +178,22 @@ func TestOldReadsAgreeWithAPlainScan(t *testing.T) {
 				t.Error("no expired id was settled")
 			}
 		})
+	}
+}
+
+// The id was in doubt when it was looked up. It has run and expired before the archive is searched.
+func TestTheArchiveAddsNoRecordFromAfterALookUpsPosition(t *testing.T) {
+	f := newArchivedFixture(t, 1)
+	f.grow(150)
+	f.listArchive(1<<30, 0)
+	isDated := func(r ledger.Record) bool { return !r.Op.Kind.EndsHold() && statemachine.DatedNear(r.Op.ID, r.Time) }
+	ran := f.records[slices.IndexFunc(f.records, isDated)]
+	for _, at := range []ledger.Position{ran.Position - 1, ran.Position} {
+		lookup := NewLookup([]*ledger.Record{{Outcome: ledger.IDInDoubt, Op: ledger.Op{ID: ran.Op.ID}}}, at)
+		f.must(finish(lookup.Step, f.view))
+		if got := lookup.Records[0]; (got != nil && got.Position == ran.Position) != (at == ran.Position) {
+			t.Errorf("as of position %d, the record at %d is given as %+v", at, ran.Position, got)
+		}
 	}
 }
 
@@ -283,7 +300,7 @@ func TestAnOutageIsNeverTakenForAnAbsence(t *testing.T) {
 		_, _, recordsErr := f.view().Records(ledger.ID{}, old.Position, 0)
 		for i, err := range []error{
 			recordsErr,
-			finish(NewLookup([]*ledger.Record{{Outcome: ledger.IDExpired, Op: ledger.Op{ID: datedID(time.Unix(0, old.Time), 1)}}}).Step, f.view),
+			finish(NewLookup([]*ledger.Record{{Outcome: ledger.IDExpired, Op: ledger.Op{ID: datedID(time.Unix(0, old.Time), 1)}}}, math.MaxUint64).Step, f.view),
 			finish(NewPastBalance(anchor, AtTime(old.Time)).Step, f.view),
 			finish(NewPastBalance(anchor, AtPosition(old.Position)).Step, f.view),
 		} {
@@ -325,7 +342,7 @@ func TestAWarmCacheHidesNoAbsence(t *testing.T) {
 		fault(f)
 		old := f.records[f.uploaded[len(f.uploaded)/4].First]
 		for i, err := range []error{
-			finish(NewLookup([]*ledger.Record{{Outcome: ledger.IDExpired, Op: ledger.Op{ID: datedID(time.Unix(0, old.Time), 1)}}}).Step, f.view),
+			finish(NewLookup([]*ledger.Record{{Outcome: ledger.IDExpired, Op: ledger.Op{ID: datedID(time.Unix(0, old.Time), 1)}}}, math.MaxUint64).Step, f.view),
 			finish(NewPastBalance(f.anchor(f.accounts[0]), AtTime(old.Time)).Step, f.view),
 		} {
 			if _, expired := errors.AsType[*storage.ExpiredError](err); expired || err == nil {

@@ -53,11 +53,12 @@ func (v WithIDs) Collect(c *postings.Collector, r postings.Range) error {
 
 // A Lookup completes the answer to a look-up from the archive, in steps like those of a [Statement].
 //
-// A kept receipt becomes its whole record. An expired id becomes its record too, or nil if the id never ran, which
+// A kept receipt becomes its whole record. An id that has expired or is in doubt becomes its record too, or nil if the id never ran, which
 // the archive proves if it has all history since shortly before the id's date. Any other answer stays as it is.
 type Lookup struct {
 	Records []*ledger.Record
 
+	at       ledger.Position     // of the answer
 	receipts []int               // the indexes of the kept receipts that are left to complete
 	sought   map[ledger.ID][]int // the indexes of each expired id that has not been found
 	// The search has covered every position before next whose record is later than coveredAfter. next is zero until the search begins.
@@ -65,17 +66,20 @@ type Lookup struct {
 	coveredAfter time.Time
 }
 
-// NewLookup takes the result of [statemachine.Machine.Lookup], which it does not change.
-func NewLookup(records []*ledger.Record) *Lookup {
-	l := &Lookup{Records: slices.Clone(records), sought: map[ledger.ID][]int{}}
+// MayComplete reports whether the archive may know more than a look-up has found. The archive indexes only UUIDv7 ids.
+func MayComplete(r *ledger.Record) bool {
+	return r != nil && r.Expired() && (!r.Outcome.Unknown() || statemachine.Dated(r.Op.ID))
+}
+
+// NewLookup takes the records that a look-up has found as of a position. It does not change them, and adds no later record.
+func NewLookup(records []*ledger.Record, at ledger.Position) *Lookup {
+	l := &Lookup{Records: slices.Clone(records), at: at, sought: map[ledger.ID][]int{}}
 	for i, r := range records {
 		switch {
-		case r == nil:
-		case r.Outcome == ledger.IDExpired:
-			if statemachine.Dated(r.Op.ID) { // the archive indexes no other id
-				l.sought[r.Op.ID] = append(l.sought[r.Op.ID], i)
-			}
-		case r.Expired():
+		case !MayComplete(r):
+		case r.Outcome.Unknown():
+			l.sought[r.Op.ID] = append(l.sought[r.Op.ID], i)
+		default:
 			l.receipts = append(l.receipts, i)
 		}
 	}
@@ -185,7 +189,7 @@ func (l *Lookup) search(v *View) error {
 	err = v.each(len(ranges), func(i int) error {
 		return v.scan(ranges[i], false, func(records []ledger.StoredRecord) {
 			for j := range records {
-				if r := &records[j]; l.sought[r.Op.ID] != nil && !r.Op.Kind.EndsHold() {
+				if r := &records[j]; l.sought[r.Op.ID] != nil && !r.Op.Kind.EndsHold() && r.Position <= l.at {
 					r.Detach()
 					found[i] = append(found[i], *r)
 				}

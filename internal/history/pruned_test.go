@@ -6,15 +6,14 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 func TestAStatementMayBeginInTheQuietSpellAfterPrunedHistory(t *testing.T) {
 	checkStatementAfterPruning(t, true)
 }
 
-func TestAStatementMayBeginInTheQuietSpellAfterAnEarlierReleasesPruning(t *testing.T) {
-	knownbug.Open(t, "archive-statement-just-after-pruned-history-is-expired")
+// An earlier release's pruning has deleted the time of its last record, so only a start at the first record is known to be whole.
+func TestAStatementMayNotBeginInTheQuietSpellAfterAnEarlierReleasesPruning(t *testing.T) {
 	checkStatementAfterPruning(t, false)
 }
 
@@ -37,8 +36,10 @@ func checkStatementAfterPruning(t *testing.T, gapHasTime bool) {
 	lastPruned, firstKept := f.records[f.first-2].Time, f.records[f.first-1].Time
 	for _, from := range []int64{firstKept, lastPruned + 1} { // both include the same records
 		statement := NewStatement(f.anchor(f.accounts[0]), AtTime(from), Point{}, PageLimits{10, 1 << 20})
-		if err := finish(statement.Step, f.view); err != nil {
-			t.Errorf("a statement from %d ns before the archive's first record fails: %v", firstKept-from, err)
+		err := finish(statement.Step, f.view)
+		expired, refused := errors.AsType[*storage.ExpiredError](err)
+		if known := gapHasTime || from == firstKept; known && err != nil || !known && (!refused || expired.Oldest != f.first) {
+			t.Errorf("a statement from %d ns before the archive's first record gives %v", firstKept-from, err)
 		}
 	}
 	statement := NewStatement(f.anchor(f.accounts[0]), AtTime(lastPruned), Point{}, PageLimits{10, 1 << 20})

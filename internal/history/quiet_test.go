@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -64,7 +65,7 @@ func TestOldReadsOfAQuietLogTakeFewRoundTrips(t *testing.T) {
 		"a busy statement":  NewStatement(f.anchor(alice), AtPosition(1), Point{}, PageLimits{1000, 1 << 20}).Step,
 		"an idle statement": NewStatement(f.anchor(f.accounts[2]), AtPosition(1), Point{}, PageLimits{1000, 1 << 20}).Step,
 		"a past balance":    NewPastBalance(f.anchor(alice), AtPosition(10)).Step,
-		"a look-up":         NewLookup([]*ledger.Record{{Outcome: ledger.IDExpired, Op: ledger.Op{ID: datedID(late, 1)}}}).Step,
+		"a look-up":         NewLookup([]*ledger.Record{{Outcome: ledger.IDExpired, Op: ledger.Op{ID: datedID(late, 1)}}}, math.MaxUint64).Step,
 		"a read of the log": func(v *View) (done bool, err error) {
 			_, next, err = v.Records(ledger.ID{}, next, 64<<10)
 			return next >= v.Retained.Oldest(), err

@@ -106,7 +106,7 @@ func (s *reader) searchTogether(parts []partResult) {
 		case err == nil:
 			part.found = Answer{Operations: all.Operations[:count], OperationsAt: all.OperationsAt, digests: all.digests[:count]}
 			all.Operations, all.digests = all.Operations[count:], all.digests[count:]
-			part.err = s.markForgotten(&part.found, part.Operations[part.from:part.to], part.Since)
+			s.markForgotten(&part.found, part.Operations[part.from:part.to], part.Since)
 			if s.forgotMeanwhile(forgottenBefore, part.Since) {
 				s.searchTogether(parts[i : i+1])
 			}
@@ -119,21 +119,17 @@ func (s *reader) searchTogether(parts []partResult) {
 }
 
 // markForgotten replaces each absence that may be that of a forgotten id.
-func (s *reader) markForgotten(a *Answer, ids []ledger.ID, since ledger.Position) error {
-	if !slices.Contains(a.Operations, nil) {
-		return nil
-	}
-	forgotten, err := s.machine.Forgotten()
+func (s *reader) markForgotten(a *Answer, ids []ledger.ID, since ledger.Position) {
+	forgotten := s.machine.Forgotten()
 	for i, id := range ids {
 		if a.Operations[i] == nil && forgotten.MayInclude(id, since) {
-			a.replaceRecord(i, &ledger.Record{Outcome: ledger.IDExpired, Op: ledger.Op{ID: id}})
+			a.replaceRecord(i, &ledger.Record{Outcome: ledger.IDInDoubt, Op: ledger.Op{ID: id}})
 		}
 	}
-	return err
 }
 
 // forgotMeanwhile reports whether the first id at or after since was forgotten during a search. The search is
-// then repeated, or its answer would call an id expired as of a position at which none was.
+// then repeated, or its answer would put an id in doubt as of a position at which none was.
 func (s *reader) forgotMeanwhile(forgottenBefore, since ledger.Position) bool {
 	since = max(since, 1)
 	return forgottenBefore < since && since <= s.machine.LastUntraced()
@@ -158,8 +154,8 @@ func (s *reader) readWhole(q *Query) (a Answer, err error) {
 	if err == nil {
 		err = s.checkDeclines(q.Operations, a.Operations)
 	}
-	if err == nil {
-		err = s.markForgotten(&a, q.Operations, q.Since)
+	if err == nil && q.retries == nil {
+		s.markForgotten(&a, q.Operations, q.Since)
 	}
 	if s.forgotMeanwhile(forgottenBefore, q.Since) {
 		return s.readWhole(q)

@@ -12,7 +12,7 @@ import (
 )
 
 // forgetsDuringASearch returns a reader of a log of declined transfers, which a search reads twice. During the second
-// reading, the log forgets their ids, as expiry does at version 4, and gains one more record.
+// reading, the log forgets their ids, and gains one more record.
 func forgetsDuringASearch(t *testing.T, declined []ledger.ID) *reader {
 	var machine *statemachine.Machine
 	execute := func(e vsr.Entry, body []byte) {
@@ -39,7 +39,9 @@ func forgetsDuringASearch(t *testing.T, declined []ledger.ID) *reader {
 		}
 		searches++
 		if searches == 2 {
-			execute(vsr.Entry{Kind: vsr.KindCheckpoint}, nil)
+			for range 3 {
+				execute(vsr.Entry{Kind: vsr.KindCheckpoint}, nil)
+			}
 			decline(ledger.ID{5})
 		}
 	}
@@ -48,14 +50,14 @@ func forgetsDuringASearch(t *testing.T, declined []ledger.ID) *reader {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { machine.Close() })
-	settings := statemachine.Settings{SegmentBytes: 4 << 10, CheckpointBytes: 1 << 20, ChunkBytes: 256, RetainAge: 90 * time.Minute}
-	execute(vsr.Entry{Kind: vsr.KindFounding, Roster: &vsr.Roster{Log: vsr.LogID{1}, Members: vsr.FirstSlots(3), Version: 4}}, settings.Encode())
+	settings := statemachine.Settings{SegmentBytes: 4 << 10, CheckpointBytes: 1 << 20, ChunkBytes: 256, RetainAge: 90 * time.Minute, RetainIDs: time.Hour}
+	execute(vsr.Entry{Kind: vsr.KindFounding, Roster: &vsr.Roster{Log: vsr.LogID{1}, Members: vsr.FirstSlots(3), Version: 6}}, settings.Encode())
 	decline(declined...)
 	execute(vsr.Entry{Kind: vsr.KindCheckpoint}, nil)
 	return &reader{shared: &shared{machine: machine}}
 }
 
-func TestNoIDIsCalledExpiredAsOfAPositionBeforeAnyWasForgotten(t *testing.T) {
+func TestNoIDIsInDoubtAsOfAPositionBeforeAnyWasForgotten(t *testing.T) {
 	query := Query{Operations: []ledger.ID{{1}, {2}, {3}, {4}, {9}}}
 	for name, search := range map[string]func(*reader) (Answer, error){
 		"alone": func(s *reader) (Answer, error) { return s.readWhole(&query) },
@@ -70,8 +72,8 @@ func TestNoIDIsCalledExpiredAsOfAPositionBeforeAnyWasForgotten(t *testing.T) {
 			t.Fatal(err)
 		}
 		unused := answer.Operations[4]
-		if expired := unused != nil && unused.Outcome == ledger.IDExpired; !expired || answer.OperationsAt != 5 {
-			t.Errorf("%s: as of position %d, whether the unused id has expired is %t", name, answer.OperationsAt, expired)
+		if inDoubt := unused != nil && unused.Outcome == ledger.IDInDoubt; !inDoubt || answer.OperationsAt != 5 {
+			t.Errorf("%s: as of position %d, whether the unused id is in doubt is %t", name, answer.OperationsAt, inDoubt)
 		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
-	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
 // An aheadGroup has the seconds of some thinned ids that were [datedAhead], and whose receipts are still kept. The receipts
@@ -33,8 +32,4 @@ func (s *spentIDs) regroupAhead(fileOf func(ledger.Position) ledger.Position) {
 
 func (g *aheadGroup) append(b []byte) []byte {
 	return g.seconds.append(binary.AppendUvarint(b, uint64(g.position)))
-}
-
-func readAheadGroup(in *wire.Reader) aheadGroup {
-	return aheadGroup{ledger.Position(in.Uvarint()), readClosedSeconds(in)}
 }

@@ -3,6 +3,7 @@ package statemachine
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
@@ -13,6 +14,9 @@ import (
 var (
 	// ErrNoCut says that no cut with an id is among the latest [KeptCuts].
 	ErrNoCut = errors.New("no cut with that id is kept")
+	// ErrNeverCut and ErrCutGone are the cases of ErrNoCut in which the log can tell whether the id ever made a cut.
+	ErrNeverCut = fmt.Errorf("%w, and none was made", ErrNoCut)
+	ErrCutGone  = fmt.Errorf("%w, although one was made", ErrNoCut)
 	// ErrCutPending says that a cut has been made, and will be readable once it is stored and a peer has confirmed it.
 	ErrCutPending = errors.New("the cut is still being written: try again in a moment")
 )
@@ -91,7 +95,7 @@ func (m *Machine) findCut(snap *snapshot, stored *storage.OpenCheckpoint, id led
 	case snap.unloaded != nil:
 		return nil, storage.ErrDamaged
 	case at == 0:
-		return nil, ErrNoCut
+		return nil, m.whyNoCut(snap, id)
 	case stored == nil || stored.Last < at:
 		return nil, ErrCutPending
 	}
@@ -132,4 +136,21 @@ func (m *Machine) readCutPart(table checkpoint.Table, row int, decode func(encod
 		return nil
 	}
 	return storage.ErrDamaged
+}
+
+// whyNoCut returns the case of [ErrNoCut] for an id that is not among a snapshot's cuts.
+// A cut's body is only its id, so even a kept receipt shows whether it was a cut's.
+func (m *Machine) whyNoCut(snap *snapshot, id ledger.ID) error {
+	if len(snap.cuts) == 0 || snap.cuts[0].previousPosition == 0 {
+		return ErrNeverCut // every cut is still kept
+	}
+	uses, _, err := m.lookup([]ledger.ID{id}, false)
+	if err != nil || uses[0] == nil {
+		return cmp.Or(err, ErrNoCut)
+	}
+	receipt := uses[0].answer(&ledger.Op{Kind: ledger.Cut, ID: id})
+	if receipt.Outcome == ledger.Applied && receipt.Position <= snap.cuts[0].previousPosition {
+		return ErrCutGone
+	}
+	return ErrNeverCut
 }

@@ -81,6 +81,9 @@ func (g *group) decode(entries []*vsr.Entry, applied *vsr.Base, release *Release
 		if g.entries[len(g.entries)-1].payments && !release.At(version).Payments {
 			return unreadable(e, fmt.Errorf("cluster version %d has only openings and transfers, and no writers", version))
 		}
+		if e.Kind == vsr.KindOperations && ledger.HasAfters(e.Body) && !release.At(version).RefusesIDsInDoubt {
+			return unreadable(e, fmt.Errorf(`cluster version %d has no "after" in its entries`, version))
+		}
 		if last := len(g.entries) - 1; last > 0 && !g.canExpand(g.entries[last]) {
 			g.dropLast() // the entry may name an account that this same group opens
 			break

@@ -1,11 +1,12 @@
 package statemachine
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -26,15 +27,24 @@ func forgetting(t *testing.T, version vsr.Version) (l *datedLog, dated, undated 
 	return l, dated, undated
 }
 
+func (l *datedLog) upgradeTo(version vsr.Version) {
+	for l.version < version {
+		l.version++
+		applyAll(l.t, l.Machine, l.next(vsr.KindUpgrade, nil))
+	}
+}
+
+// submitAfter executes an operation whose caller has given a position as its "after".
+func (l *datedLog) submitAfter(after ledger.Position, op ledger.Op) ledger.Receipt {
+	return applyAll(l.t, l.Machine, l.next(vsr.KindOperations, op.Append(ledger.Afters{{Count: 1, Since: after + 1}}.Encode())))[0]
+}
+
 func TestOnlyALaterUUIDv7OrALaterPositionRulesOutAForgottenID(t *testing.T) {
-	for _, versions := range [][2]vsr.Version{{4, 4}, {4, 5}, {5, 5}, {6, 6}} {
+	for _, versions := range [][2]vsr.Version{{4, 5}, {4, 7}, {5, 5}, {5, 7}, {6, 6}, {6, 7}, {7, 7}} {
 		l, dated, undated := forgetting(t, versions[0])
-		if versions[1] > l.version {
-			l.version = versions[1]
-			applyAll(t, l.Machine, l.next(vsr.KindUpgrade, nil))
-		}
+		l.upgradeTo(versions[1])
 		l.wait(time.Millisecond)
-		f, hashLike := must(l.Forgotten()), datedID(l.rng, l.head.Time+int64(100*year))
+		f, hashLike := l.Forgotten(), datedID(l.rng, l.head.Time+int64(100*year))
 		if !f.MayInclude(dated.ID, 0) || !f.MayInclude(undated.ID, 4) || !f.MayInclude(hashLike, 0) {
 			t.Errorf("versions %v: %+v calls a forgotten id absent", versions, f)
 		}
@@ -44,13 +54,13 @@ func TestOnlyALaterUUIDv7OrALaterPositionRulesOutAForgottenID(t *testing.T) {
 	}
 	l := newDatedLog(t, 6, Settings{RetainAge: time.Second})
 	l.thinAll()
-	if must(l.Forgotten()).MayInclude(numbered(9), 0) {
+	if l.Forgotten().MayInclude(numbered(9), 0) {
 		t.Error("a log that keeps its receipts doubts a new id")
 	}
 }
 
 func (l *datedLog) requireNoSecondRun(op ledger.Op) {
-	if got := l.submit(op); !got.Duplicate && got.Outcome != ledger.IDExpired {
+	if got := l.submit(op); !got.Duplicate && !got.Outcome.Unknown() {
 		l.t.Errorf("the retry has run at position %d", got.Position)
 	}
 }
@@ -63,59 +73,124 @@ func TestAUUIDv7WhoseReceiptWasDroppedDoesNotRunAgain(t *testing.T) {
 	}
 }
 
-func TestAnUndatedIDWhoseReceiptWasDroppedDoesNotRunAgain(t *testing.T) {
-	knownbug.Open(t, "storage-forgotten-id-pays-twice")
+func TestAForgottenIDDoesNotRunAgain(t *testing.T) {
+	for _, forgottenAt := range []vsr.Version{4, 5, 6, 7} {
+		l, dated, undated := forgetting(t, forgottenAt)
+		l.upgradeTo(7)
+		l.wait(time.Millisecond)
+		l.requireNoSecondRun(dated)
+		l.requireNoSecondRun(undated)
+		l.requireNoSecondRun(opening(0))
+		fresh, last := transfer(10, 0, 1), l.Last()
+		got := []ledger.Outcome{l.submitAfter(3, undated).Outcome, l.submit(fresh).Outcome, l.submitAfter(last, fresh).Outcome, l.submit(l.transfers(1)...).Outcome}
+		if want := []ledger.Outcome{ledger.IDInDoubt, ledger.IDInDoubt, ledger.Applied, ledger.Applied}; !slices.Equal(got, want) || !l.submit(fresh).Duplicate {
+			t.Errorf("with ids forgotten at version %d, got %v, want %v", forgottenAt, got, want)
+		}
+	}
+}
+
+// Replicas of 862f73da run such an id again, so this build must too.
+func TestVersion6RefusesNoIDInDoubt(t *testing.T) {
 	l, _, undated := forgetting(t, 6)
-	l.requireNoSecondRun(undated)
+	if got := l.submit(undated); got.Outcome != ledger.Applied {
+		t.Errorf("the retry is %v", got.Outcome)
+	}
+	withAfter := l.next(vsr.KindOperations, undated.Append(ledger.Afters{{Count: 1, Since: 9}}.Encode()))
+	if _, _, err := l.Apply([]*vsr.Entry{withAfter}, false); err == nil {
+		t.Error(`an entry with an "after" has been executed`)
+	}
 }
 
-func TestAnIDThatExpiredAtVersion4DoesNotRunAgain(t *testing.T) {
-	knownbug.Open(t, "client-late-single-call-pays-twice")
-	l, dated, undated := forgetting(t, 4)
-	l.requireNoSecondRun(dated)
-	l.requireNoSecondRun(undated)
-}
-
-func TestAClientWhoseClockIsBehindByMoreThanRetentionCommits(t *testing.T) {
-	knownbug.Open(t, "client-slow-clock-makes-expired-ids")
-	l := newDatedLog(t, 6, Settings{RetainAge: time.Second})
-	late := l.transfers(1)
+func TestASlowClockIsRefusedOnlyOnceTheHistoryOfItsSecondHasExpired(t *testing.T) {
+	l := newDatedLog(t, 7, Settings{RetainAge: time.Hour})
+	late := l.transfers(2)
 	l.submit(l.transfers(10)...)
 	l.thinAll()
-	if got := l.submit(late...); got.Outcome != ledger.Applied {
-		t.Errorf("the new transfer is %v", got.Outcome)
+	if got := l.submit(late[0]); got.Outcome != ledger.Applied {
+		t.Errorf("within retention, the new transfer is %v", got.Outcome)
+	}
+	l.wait(time.Hour)
+	l.thinAll()
+	if got := l.submitAfter(l.Last(), late[1]); got.Outcome != ledger.IDExpired {
+		t.Errorf("beyond retention, the new transfer is %v", got.Outcome)
 	}
 }
 
-func TestAForgottenUUIDv7FromAFastClockDoesNotLookAbsent(t *testing.T) {
-	lookUpForgottenID(t, time.Hour, 0)
-}
-
-func TestAForgottenUUIDv7FromAClockOverAYearAheadDoesNotLookAbsent(t *testing.T) {
-	knownbug.Open(t, "storage-forgotten-id-from-a-fast-clock-looks-absent")
-	lookUpForgottenID(t, maxIDLag+time.Hour, 2*time.Hour)
-}
-
-func lookUpForgottenID(t *testing.T, lead, wait time.Duration) {
-	l := newDatedLog(t, 6, Settings{RetainAge: MinRetainIDs, RetainIDs: MinRetainIDs})
-	early := transfer(1, 0, 1)
+// forgetFromAFastClock pays with an id that is dated ahead, forgets the id, and goes on until that date has passed.
+func forgetFromAFastClock(t *testing.T, version vsr.Version, lead time.Duration) (l *datedLog, early ledger.Op) {
+	l = newDatedLog(t, version, Settings{RetainAge: time.Second, RetainIDs: MinRetainIDs})
+	early = transfer(1, 0, 1)
 	early.ID = datedID(l.rng, l.head.Time+int64(lead))
-	paid := l.submit(early)
-	l.checkpointAfter(0)
-	l.wait(30*time.Minute + wait)
-	l.submit(l.transfers(1)...)
-	l.checkpointAfter(MinRetainIDs - 20*time.Minute)
+	l.submit(early)
 	l.thinAll()
+	l.checkpointAfter(MinRetainIDs)
+	l.upgradeTo(7)
 	l.disk = l.disk.Clone()
 	l.Machine = open(t, l.disk, tiny)
-	records, _, err := l.Lookup([]ledger.ID{early.ID})
-	check(t, err)
-	if records[0] == nil && !must(l.Forgotten()).MayInclude(early.ID, 0) {
-		t.Errorf("the payment at position %d looks absent", paid.Position)
+	l.checkpointAfter(lead)
+	return l, early
+}
+
+func TestAForgottenUUIDv7FromAFastClockNeitherLooksAbsentNorRunsAgain(t *testing.T) {
+	for version, leads := range map[vsr.Version][]time.Duration{
+		5: {4 * time.Second}, 6: {4 * time.Second, time.Hour, maxIDLag}, 7: {4 * time.Second, time.Hour, maxIDLag, maxIDLag + time.Hour, 30 * year},
+	} {
+		for _, lead := range leads {
+			l, early := forgetFromAFastClock(t, version, lead)
+			if !l.Forgotten().MayInclude(early.ID, 0) || l.Forgotten().MayInclude(l.transfers(1)[0].ID, 0) {
+				t.Errorf("version %d, %v ahead: the payment looks absent, or an id of another second is in doubt", version, lead)
+			}
+			l.requireNoSecondRun(early)
+		}
 	}
-	if must(l.Forgotten()).MayInclude(datedID(l.rng, l.head.Time+int64(time.Minute)), 0) {
-		t.Error("an id of another second is doubted")
+}
+
+// This is the other side of that limit: the earlier versions have stored nothing of such an id.
+func TestOnlyAfterProtectsAnIDWhoseLeadAnEarlierVersionDidNotNote(t *testing.T) {
+	for version, lead := range map[vsr.Version]time.Duration{5: 48 * time.Hour, 6: maxIDLag + time.Hour} {
+		l, early := forgetFromAFastClock(t, version, lead)
+		if l.Forgotten().MayInclude(early.ID, 0) || l.ForgottenThrough(0) < 3 {
+			t.Errorf("version %d: the id is in doubt, or a write with its own after would not be stale", version)
+		}
 	}
+}
+
+func TestACoverOfSecondsIsBoundedAndLosesNone(t *testing.T) {
+	rng := newDatedLog(t, 7, Settings{}).rng
+	var cover secondsCover
+	var all []secondRange
+	for i := range 500 {
+		second := rng.Int64N(1 << 38)
+		all = append(all, secondRange{second, second})
+		cover = cover.with(all[i:])
+		if i < maxCoverRanges && cover.covers(second+1) || len(cover) > maxCoverRanges || slices.ContainsFunc(all, func(r secondRange) bool { return !cover.covers(r.first) }) {
+			t.Fatalf("after %d seconds, the cover is %v", i+1, cover)
+		}
+	}
+}
+
+func TestAnExpiredIDIsToldFromAnExpiredCutWhileAnythingIsLeftOfIt(t *testing.T) {
+	l := newDatedLog(t, 7, Settings{RetainAge: time.Second})
+	closed, kept := l.transfers(10), transfer(9, 0, 1)
+	l.submit(append(closed, kept)...)
+	makeCut := func(n uint64) {
+		l.submit(ledger.Op{Kind: ledger.Cut, ID: numbered(n)})
+		l.thinAll()
+	}
+	expect := func(id ledger.ID, want error) {
+		t.Helper()
+		if _, err := l.ReadCut(id, 0, 1); !errors.Is(want, err) || !errors.Is(err, want) {
+			t.Errorf("for %v, got %v, want %v", id, err, want)
+		}
+	}
+	for n := range uint64(KeptCuts) {
+		makeCut(100 + n)
+		expect(closed[0].ID, ErrNeverCut)
+	}
+	makeCut(200)
+	expect(numbered(100), ErrCutGone)
+	expect(kept.ID, ErrNeverCut)
+	expect(closed[0].ID, ErrNoCut) // this is the limit
 }
 
 // Each id is dated two days after its record. The first is dropped, while the receipts of the others are still kept.
@@ -133,7 +208,7 @@ func TestAFastClockPutsNoSecondInDoubtWhileItsReceiptIsKept(t *testing.T) {
 		l.disk = l.disk.Clone()
 		l.Machine = open(t, l.disk, tiny)
 		for i, date := range dates {
-			if f := must(l.Forgotten()); f.through == 0 || f.MayInclude(datedID(l.rng, date), 0) != want {
+			if f := l.Forgotten(); f.through == 0 || f.MayInclude(datedID(l.rng, date), 0) != want {
 				t.Errorf("ids are forgotten through position %d; want doubt of second %d to be %t", f.through, i, want)
 			}
 		}

@@ -135,7 +135,7 @@ func (s *replicatedState) scheduleCheckWord() (check uint64) {
 	for _, word := range s.idSchedule() {
 		check ^= uint64(word)
 	}
-	check ^= uint64(s.spent.lastThinned.position) ^ uint64(s.spent.lastThinned.time)
+	check ^= uint64(s.spent.lastThinned.position) ^ uint64(s.spent.lastThinned.time) ^ s.spent.dates.checkWord()
 	return check ^ uint64(s.spent.closed.last) ^ s.settings.hold.checkWord() ^ s.paymentLimits() ^ s.settings.Archive.checkWord()
 }
 

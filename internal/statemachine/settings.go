@@ -33,7 +33,7 @@ type Settings struct {
 	// RetainAge limits the window by the log's age, which outages and the time of day do not affect.
 	// History expires when it is past either limit. Zero sets no limit.
 	RetainAge time.Duration
-	// RetainIDs is the age of the log after which a kept receipt is dropped, so that its id can run again.
+	// RetainIDs is the age of the log after which a kept receipt is dropped. See forgotten.go.
 	// Zero keeps receipts for ever. It must be zero before [Rules.KeepsIDs], since older builds can't decode it.
 	RetainIDs time.Duration
 	// MaxAccounts limits the number of accounts, all of which are in memory. Zero means

@@ -1,6 +1,8 @@
 package statemachine
 
 import (
+	"time"
+
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -26,4 +28,10 @@ func (s *replicatedState) noteUpgradeToKeptIDs(e *groupEntry, before *Rules) {
 	if history.Oldest() > 1 {
 		s.spent.lostThroughMillis = lastLostMillis(e.oldestTime, e.Time)
 	}
+}
+
+// lastLostMillis bounds the dates of the ids that ran before a record, given that record's time and the log's. If history is
+// too short to allow for the usual lead of a clock, fast clocks and slow requests share the time between the two.
+func lastLostMillis(oldest, now int64) int64 {
+	return (oldest + min(int64(maxIDLead), (now-oldest)/2)) / int64(time.Millisecond)
 }

@@ -13,7 +13,9 @@ import (
 // fillFields sets every field of a message, and of the messages within it.
 func fillFields(m protoreflect.Message) {
 	for fields, i := m.Descriptor().Fields(), 0; i < fields.Len(); i++ {
-		if field := fields.Get(i); field.IsList() {
+		if field := fields.Get(i); field.Name() == "id_in_doubt" {
+			continue // the stream never has it, since earlier clients' checksums would leave it out
+		} else if field.IsList() {
 			list := m.Mutable(field).List()
 			list.Append(filled(field, list.NewElement()))
 		} else {

@@ -1,13 +1,23 @@
 # `ReadCut` answers `EXPIRED` for an expired id that was never a cut
 
-**Status: open.** Found by an independent check of the core.
+**Status: limit.** An id of which nothing is left is [a stated limit](../../docs/guarantees.md#what-was-deleted-cannot-be-told). Found by an independent check of the core.
 
 **How it shows.** A transfer's record expires from history. `ReadCut` of that id then fails with `EXPIRED`, although the API promises `NOT_FOUND` for an id that made no cut. So does an unused id that is too old for the cluster to know.
 The message is true, since the id is not among the latest cuts, and no data is wrong.
 
 **Cause.** `missingCut`, in `internal/api/cut.go`, goes by a look-up of the id. What expiry leaves of a record does not say its kind, and of an old UUIDv7 nothing is left.
 
-**Why it is not fixed.** A look-up gives the same answer for an expired cut and an expired transfer, so either reason is wrong for one of them. `NOT_FOUND` would be worse: it would tell an auditor that a real cut was never made.
-Only keeping every cut's id for ever could tell them apart. That changes the state and its hash, grows without bound, and can't cover the cuts that have already expired.
+The Go client then said "cut ... is gone", also of an id that was only in doubt, in a log that had never made a cut.
 
-**Test.** `TestTheIDOfAnExpiredTransferNamesNoCut` in `internal/api` is expected to fail.
+**Fix.** This page used to say that only keeping every cut's id could tell the two apart. That overlooked two things which the state already has.
+
+- The oldest kept cut names the cut before it. If there is none, no cut has gone, and any other id gets `NOT_FOUND`.
+- A kept receipt has a digest of the operation's body, and a cut's body is only its id. So the digest says whether the id made a cut.
+
+Only a cut that is known to have been made is called gone.
+
+**The limit.** Once a cut has gone, an id of a closed second or in doubt still gets `EXPIRED`, with a message that says that nobody can tell. `NOT_FOUND` could tell an auditor that a real cut was never made.
+
+**Tests.** `TestAnExpiredIDIsToldFromAnExpiredCutWhileAnythingIsLeftOfIt` in `internal/statemachine` shows both sides. See also `TestOnlyACutThatWasMadeIsCalledGone` in `internal/api`.
+
+**Cost.** One more look-up for a missing cut.

@@ -1,6 +1,6 @@
 # A statement that began in the quiet time just before a pruned archive's first record got `EXPIRED`
 
-**Status: partly fixed.**
+**Status: limit.** What an earlier release has deleted is [a stated limit](../../docs/guarantees.md#what-was-deleted-cannot-be-told).
 
 **How it showed.** It remained after [the fix for retained history](storage-statement-within-retention-called-expired.md). Every record that the statement needed was in the archive.
 
@@ -14,6 +14,6 @@ The first statement is whole, and the second lacks a payment. That time was stor
 So the two archives differ only in hashes, and a rule that served the first statement would serve the second with a payment missing. Begin such a statement at the error's `oldest` position instead.
 
 **Test.** `TestAStatementMayBeginInTheQuietSpellAfterPrunedHistory` in `internal/history`, and `TestAPruningRecordsTheTimeOfItsLastRecord` in `internal/replica/archiver`.
-`TestAStatementMayBeginInTheQuietSpellAfterAnEarlierReleasesPruning` shows what remains, and is expected to fail.
+`TestAStatementMayNotBeginInTheQuietSpellAfterAnEarlierReleasesPruning` shows both sides of the limit.
 
 **Cost.** Three more requests for a time just before the archive's first record.

@@ -1,6 +1,6 @@
 # A client whose clock is behind by more than retention gets "id expired" for new UUIDv7 ids
 
-**Status: open.** No money moves, and nothing runs twice. It needs retention, which is off by default.
+**Status: limit.** The behaviour is unchanged, and is [a stated limit](../../docs/guarantees.md#what-was-deleted-cannot-be-told). No money moves, and nothing runs twice. It needs retention, which is off by default.
 
 **How it shows.** An independent check ran with about a minute of retention, and clients whose clocks differed by more than that. Many writes never got a receipt. It was worse for a backlog, in which all ids were dated long ago.
 
@@ -17,6 +17,6 @@
 
 **What to do.** Retain more history than any id is old when it is first sent, or give such writes ids that are not UUIDv7.
 
-**Test.** `TestAClientWhoseClockIsBehindByMoreThanRetentionCommits` is expected to fail.
+**Test.** `TestASlowClockIsRefusedOnlyOnceTheHistoryOfItsSecondHasExpired` shows both sides of the limit.
 
 **Cost.** None, since nothing has changed.

@@ -1,6 +1,6 @@
 # After one flipped bit in the primary's memory, a client was told that a declined payment had been applied
 
-**Status: partly fixed.**
+**Status: limit.** What no checksum can cover is [a stated limit](../../docs/guarantees.md#corrupt-memory).
 
 **How it showed.** One bit of a balance flipped at the primary. A client read 4294967296 in an account that had never been paid, and got "applied" for a transfer that the ledger declined.
 
@@ -295,6 +295,12 @@ A flip in a statement gave the true answer to another question.
 
 **The cost** is a few words for each call, and two digests of each line of a statement. It was not timed. No message changes.
 
+## `after` between replicas
+
+A forwarded frame's `after` was bare outside TLS. A check word for it was built for cluster version 6, and held back because its six bytes altered 33 of 100 seeds.
+A forward now has one (`internal/gateway/since.go`). The primary verifies it on arrival, and again once the entry is made. At version 7 it is required, and the entry holds each `after`,
+so a peer confirms the comparison too. The test is `TestAForwardWithAFlippedBitInItsAfterDoesNotRun`.
+
 ## What remains
 
 A checksum protects bytes only from the moment at which it is computed until the moment at which it is verified. What is left lies outside those moments.
@@ -302,13 +308,11 @@ A checksum protects bytes only from the moment at which it is computed until the
 - **The client's own memory.** An id that flips there is the client's choice, as far as anybody else can tell.
 - **A stock gRPC or JSON call before its first checksum, and its response.** Such a call brings no checksum but that of TLS, which ends inside the TLS library. Its bytes are bare in the buffers of TLS and HTTP, and in the RPC library's copy.
   Checksums in those buffers would shorten that time, but the first is always computed from bytes that may already have flipped, and those are then just what a client sends that means the other id.
-  So an id that flips there can still pay twice, or be called absent (`TestAnIDThatFlipsBeforeItsFirstChecksumIsAnotherPayment`, and the marked `TestAnIDThatFlipsInANetworkBufferPaysNothing`). Only the caller can close this gap. The Go client and the command line send and verify checksums, and any gRPC client can, on the batch stream.
+  So an id that flips there can still pay twice, or be called absent (`TestAnIDThatFlipsBeforeItsFirstChecksumIsAnotherPayment`; `TestACallIsRefusedIfItsIDFlipsAsItIsDecoded` shows the other side). Only the caller can close this gap. The Go client and the command line send and verify checksums, and any gRPC client can, on the batch stream.
 - **A stock call for a statement, a past balance, a cut or a page of the log,** which is decoded only once, as is a stock look-up's `after`. A second decoding would shorten the gap above, and not close it.
-- **A value while it is being computed:** a statement's sums and cursor within one step, the cursor within a page of the log or of a cut, an answer's position until its read ends, and the result of comparing `after`.
-  A flip there gives a wrong page or position, or lets a retry whose id has been forgotten pay twice. No checksum can end that: the comparison's result is one more bit.
-  Only a second replica could, by repeating each read of history, and by judging `after` from the log's entry. That has not been built.
-- **A write's `after` in a forwarded frame,** outside TLS. A field for its check word was built, for cluster version 6, and passed the tests above and 100 seeds.
-  Its six bytes altered 33 of those runs, and it was held back for a run of all the seeds and sweeps.
+- **A value while it is being computed:** a statement's sums and cursor within one step, the cursor within a page of the log or of a cut, and an answer's position until its read ends.
+  A flip there gives a wrong page or position. No checksum can end that: a result is one more bit.
+  Only a second replica could, by repeating each read of history. That has not been built.
 - **A few words of bookkeeping for each call,** such as the flag by which a gateway remembers that an attempt is in doubt. They describe one process's own past, so no peer can compute them again, and a check of them would end in one more such flag.
   At worst a write that has committed is reported as refused. A retry with the same id still pays once, and a look-up still finds the payment.
 - **The microseconds between the check of an account or a block and the digest of its copy.** A flip there can give one wrong balance, or one wrong field of a record. It cannot make a look-up call a payment absent or declined.

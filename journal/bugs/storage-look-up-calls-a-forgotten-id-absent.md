@@ -1,6 +1,6 @@
 # A look-up said that a payment had not been made, if the cluster had forgotten its id
 
-**Status: fixed.**
+**Status: fixed.** The answer has since become ["id in doubt"](../ids-in-doubt.md).
 
 **How it showed.** An independent check paid at cluster version 4, let the record expire, and looked the id up. It found nothing, and paid again. `retain_ids` does the same. [The first fix](archive-advice-pays-a-forgotten-id-twice.md) changed only the advice, as a later review found.
 
@@ -24,4 +24,4 @@ This changes no outcome in the log, so it holds at every cluster version. The ar
 **Cost.** In a cluster that has forgotten ids, a look-up needs `after` to learn that an id other than a recent UUIDv7 has not run.
 
 **A fault of the first fix.** If the first id was forgotten during a search, the answer said "id expired" as of a position at which nothing had expired. Seed 889 showed that at d0511150.
-Such a search is now repeated, and the seed passes. `TestNoIDIsCalledExpiredAsOfAPositionBeforeAnyWasForgotten` fails without either repetition.
+Such a search is now repeated, and the seed passes. `TestNoIDIsInDoubtAsOfAPositionBeforeAnyWasForgotten` fails without either repetition.

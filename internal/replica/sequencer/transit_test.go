@@ -6,7 +6,6 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/flow"
 	"github.com/ledgerlog/ledgerlog/internal/gateway"
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -15,7 +14,8 @@ func TestABatchWhoseSinceFlipsInTheQueueIsNotProposed(t *testing.T) {
 	host, limits := &idleHost{}, flow.Tuning{}.WithDefaults()
 	host.state.Roster.Version = 6
 	s := Sequencer{host: host, config: Config{Limits: limits, Release: statemachine.ThisRelease()}, window: flow.NewWindow(limits, 0), credit: new(flow.Credit)}
-	s.queue = []forwardedBatch{{sinceCheck: ledger.CheckOf(4), Forward: gateway.Forward{Kind: vsr.KindOperations, Count: 1, TimeLeft: time.Hour, Since: 4}}}
+	s.queue = []forwardedBatch{{Forward: gateway.Forward{Kind: vsr.KindOperations, Count: 1, TimeLeft: time.Hour, Since: 4}}}
+	s.queue[0].SealAfters()
 	s.queue[0].Since ^= 4
 	defer func() {
 		if got := recover(); got != corruptBatch {

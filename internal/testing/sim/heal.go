@@ -291,7 +291,7 @@ func (w *world) requireRecovery() {
 		// itself.
 		w.require("all corruption is repaired", func() bool {
 			report, err := statemachine.Verify(m.disk.contents())
-			return err == nil && len(report.Problems)+len(report.CorruptTables)+report.Released == 0
+			return err == nil && len(report.Problems)+len(report.CorruptTables)+len(report.Repeats)+report.Released == 0
 		})
 		w.require("every replica serves its whole history", func() bool { return m.process != nil && w.servesHistory(m.process) })
 	}

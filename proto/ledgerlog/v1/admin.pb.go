@@ -1719,8 +1719,8 @@ type FinalizeUpgradeRequest struct {
 	// Changes nothing, and succeeds if the request would be accepted now.
 	// Off by default: see MembershipChange in client/membership.go.
 	DryRun bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
-	// Allows an upgrade after which kept receipts would fill a disk within a year. If this is false,
-	// such an upgrade fails with REASON_UNCONFIRMED.
+	// Allows an upgrade after which some writes need `after`, because the log forgets ids. If this is
+	// false, such an upgrade fails with REASON_UNCONFIRMED.
 	Confirm       bool `protobuf:"varint,4,opt,name=confirm,proto3" json:"confirm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -107,8 +107,8 @@ type AdminServiceClient interface {
 	GetSettings(context.Context, *connect.Request[v1.GetSettingsRequest]) (*connect.Response[v1.GetSettingsResponse], error)
 	// Changes how much history the cluster keeps. An operation that expires leaves its id spent.
 	SetRetention(context.Context, *connect.Request[v1.SetRetentionRequest]) (*connect.Response[v1.SetRetentionResponse], error)
-	// Changes for how long the receipts of expired operations are kept. An id whose receipt is dropped
-	// can run again. It fails with REASON_UNSAFE before cluster version 5.
+	// Changes for how long the receipts of expired operations are kept. Once a receipt is dropped, a
+	// write needs `after`, unless its id is a recent UUIDv7.
 	SetRetainIds(context.Context, *connect.Request[v1.SetRetainIdsRequest]) (*connect.Response[v1.SetRetainIdsResponse], error)
 	// Changes the limit on the number of accounts. Lowering it closes no account.
 	SetMaxAccounts(context.Context, *connect.Request[v1.SetMaxAccountsRequest]) (*connect.Response[v1.SetMaxAccountsResponse], error)
@@ -428,8 +428,8 @@ type AdminServiceHandler interface {
 	GetSettings(context.Context, *connect.Request[v1.GetSettingsRequest]) (*connect.Response[v1.GetSettingsResponse], error)
 	// Changes how much history the cluster keeps. An operation that expires leaves its id spent.
 	SetRetention(context.Context, *connect.Request[v1.SetRetentionRequest]) (*connect.Response[v1.SetRetentionResponse], error)
-	// Changes for how long the receipts of expired operations are kept. An id whose receipt is dropped
-	// can run again. It fails with REASON_UNSAFE before cluster version 5.
+	// Changes for how long the receipts of expired operations are kept. Once a receipt is dropped, a
+	// write needs `after`, unless its id is a recent UUIDv7.
 	SetRetainIds(context.Context, *connect.Request[v1.SetRetainIdsRequest]) (*connect.Response[v1.SetRetainIdsResponse], error)
 	// Changes the limit on the number of accounts. Lowering it closes no account.
 	SetMaxAccounts(context.Context, *connect.Request[v1.SetMaxAccountsRequest]) (*connect.Response[v1.SetMaxAccountsResponse], error)

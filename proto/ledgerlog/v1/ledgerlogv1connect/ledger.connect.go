@@ -9,7 +9,8 @@
 //
 // An operation's id is its idempotency key. An id runs at most once, and a retry gets the original
 // receipt. The exception is a UUIDv7 that is older than the retained history, which may fail with
-// Failure.id_expired: it will never run, but may have run.
+// Failure.id_expired: it will never run, but may have run. And a cluster that has forgotten ids runs an id
+// only if its date or its `after` proves it new, and otherwise fails with Failure.id_in_doubt.
 //
 // An error from a replica carries a Failure (see stream.proto) as its detail. If a write ends in
 // REASON_OUTCOME_UNKNOWN, or in an error without a Failure, the write may have committed. Send it
@@ -102,7 +103,7 @@ type LedgerServiceClient interface {
 	GetBalance(context.Context, *connect.Request[v1.GetBalanceRequest]) (*connect.Response[v1.GetBalanceResponse], error)
 	// Finds an operation by its id. The result reflects every write that was acknowledged before the
 	// call began. An expired operation is read from the archive, if there is one. If neither knows whether
-	// the id ran, the call fails with OUT_OF_RANGE, REASON_EXPIRED and Failure.id_expired.
+	// the id ran, the call fails with OUT_OF_RANGE, REASON_EXPIRED, and Failure.id_expired or id_in_doubt.
 	Lookup(context.Context, *connect.Request[v1.LookupRequest]) (*connect.Response[v1.LookupResponse], error)
 	// GetBalance for many accounts, which are all read at one position.
 	BatchGetBalance(context.Context, *connect.Request[v1.BatchGetBalanceRequest]) (*connect.Response[v1.BatchGetBalanceResponse], error)
@@ -113,8 +114,9 @@ type LedgerServiceClient interface {
 	GetHold(context.Context, *connect.Request[v1.GetHoldRequest]) (*connect.Response[v1.GetHoldResponse], error)
 	// Returns one page of the accounts and open holds that a Cut has fixed. It finds every cut that was
 	// acknowledged before the call began. Replicas keep only the latest four cuts: for an older one, the call
-	// fails with REASON_EXPIRED, and for an id that made no cut, with REASON_NOT_FOUND. A large cut takes
-	// some seconds to be stored. The call waits for 4 s of those, and then fails with REASON_NOT_READY.
+	// fails with REASON_EXPIRED, and for an id that made no cut, with REASON_NOT_FOUND. Once a cut has
+	// gone, an id that has left no receipt gets REASON_EXPIRED either way. A large cut takes some seconds to be
+	// stored. The call waits for 4 s of those, and then fails with REASON_NOT_READY.
 	ReadCut(context.Context, *connect.Request[v1.ReadCutRequest]) (*connect.Response[v1.ReadCutResponse], error)
 	// Returns one page of committed history. The page is full, or has every write that was
 	// acknowledged before the call began. Without a filter, only an empty page means the end of the log:
@@ -328,7 +330,7 @@ type LedgerServiceHandler interface {
 	GetBalance(context.Context, *connect.Request[v1.GetBalanceRequest]) (*connect.Response[v1.GetBalanceResponse], error)
 	// Finds an operation by its id. The result reflects every write that was acknowledged before the
 	// call began. An expired operation is read from the archive, if there is one. If neither knows whether
-	// the id ran, the call fails with OUT_OF_RANGE, REASON_EXPIRED and Failure.id_expired.
+	// the id ran, the call fails with OUT_OF_RANGE, REASON_EXPIRED, and Failure.id_expired or id_in_doubt.
 	Lookup(context.Context, *connect.Request[v1.LookupRequest]) (*connect.Response[v1.LookupResponse], error)
 	// GetBalance for many accounts, which are all read at one position.
 	BatchGetBalance(context.Context, *connect.Request[v1.BatchGetBalanceRequest]) (*connect.Response[v1.BatchGetBalanceResponse], error)
@@ -339,8 +341,9 @@ type LedgerServiceHandler interface {
 	GetHold(context.Context, *connect.Request[v1.GetHoldRequest]) (*connect.Response[v1.GetHoldResponse], error)
 	// Returns one page of the accounts and open holds that a Cut has fixed. It finds every cut that was
 	// acknowledged before the call began. Replicas keep only the latest four cuts: for an older one, the call
-	// fails with REASON_EXPIRED, and for an id that made no cut, with REASON_NOT_FOUND. A large cut takes
-	// some seconds to be stored. The call waits for 4 s of those, and then fails with REASON_NOT_READY.
+	// fails with REASON_EXPIRED, and for an id that made no cut, with REASON_NOT_FOUND. Once a cut has
+	// gone, an id that has left no receipt gets REASON_EXPIRED either way. A large cut takes some seconds to be
+	// stored. The call waits for 4 s of those, and then fails with REASON_NOT_READY.
 	ReadCut(context.Context, *connect.Request[v1.ReadCutRequest]) (*connect.Response[v1.ReadCutResponse], error)
 	// Returns one page of committed history. The page is full, or has every write that was
 	// acknowledged before the call began. Without a filter, only an empty page means the end of the log:

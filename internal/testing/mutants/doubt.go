@@ -1,0 +1,22 @@
+package main
+
+// These mutants break the rule that an id which the log may have forgotten does not run, and the answers about such an id.
+func init() {
+	add := func(name, pkg, test string, change patch) {
+		mutants = append(mutants, mutant{name: name, tests: []string{"./internal/" + pkg, "-run=" + test}, patches: []patch{change}})
+	}
+	const machine, trial, fast = "statemachine", "NoIDRunsTwiceUnderRetainIDs", "FromAFastClockNeither"
+	add("forgotten-id-runs-again", "testing/sim", "PaymentSeeds", patch{"statemachine/apply.go", `l.refuseInDoubt(g, snap)`, ``})
+	add("version-6-refuses-ids-in-doubt", machine, "Version6RefusesNo", patch{"statemachine/forgotten.go", `!snap.rules.RefusesIDsInDoubt || `, ``})
+	add("old-after-proves-an-id-new", machine, "AForgottenIDDoesNotRunAgain", patch{"statemachine/forgotten.go", `f.through < max(since, 1)`, `f.through == 0 || since != 0`})
+	add("copy-in-doubt-answers-a-proven-copy", machine, trial, patch{"statemachine/forgotten.go", ` && l.receipts[runner].Outcome != ledger.IDInDoubt`, ``})
+	add("second-proven-copy-runs-too", machine, trial, patch{"statemachine/forgotten.go", `l.firstCopy[first], l.firstCopy[i] = int32(i), int32(i)`, `l.firstCopy[i] = int32(i)`})
+	add("thinning-notes-no-date", machine, trial, patch{"statemachine/thinned_dates.go", `d.latestMillis = max(d.latestMillis, millisOf(id))`, ``})
+	add("fast-clocks-id-runs-again", machine, fast, patch{"statemachine/forgotten.go", ` || f.ahead.covers(id)`, ``})
+	add("far-future-id-runs-again", machine, fast, patch{"statemachine/forgotten.go", ` || f.far.covers(secondOf(id))`, ``})
+	add("neighbours-after-proves-an-id-new", "replica", "JudgedByItsOwnAfter", patch{"gateway/since.go", `run.Since = b.requests[i].since`, `run.Since = b.since`})
+	add("precheck-proves-an-id-new", "gateway", "PrechecksBoundIsNoAfter", patch{"gateway/since.go", `b.requests[i].whole == nil`, `true`})
+	add("one-after-covers-a-batch", "api", "OneOperationsAfter", patch{"api/unary.go", `!allHaveOne && least <= most`, `!allHaveOne && false`})
+	add("archive-adds-a-later-record", "history", "NoRecordFromAfterALookUps", patch{"history/lookup.go", ` && r.Position <= l.at`, ``})
+	add("earlier-client-gets-an-id-in-doubt", "api", "AnEarlierClientCannotMisread", patch{"api/expired.go", ` && understands >= streamcodec.DoubtVersion}`, `}`})
+}
