@@ -26,7 +26,8 @@ func (all *witnesses) isCurrent(w witness) bool {
 	return w.Serving && all.followed[w.holder.fingerprint] > 0
 }
 
-// isDiscredited reports whether a witness that is not current is called revoked by one that is. It may then defend, but not accuse.
+// isDiscredited reports whether a witness that is not current is called revoked by one that is. The witness's
+// list can then clear a certificate, but not revoke one.
 func (all *witnesses) isDiscredited(w witness) bool {
 	accuses := func(x witness) bool { return all.isCurrent(x) && x.List.revokes(w.holder) }
 	return !all.isCurrent(w) && slices.ContainsFunc(all.heard, accuses)

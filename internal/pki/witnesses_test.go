@@ -6,8 +6,6 @@ import (
 	"math"
 	"strings"
 	"testing"
-
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // A hearing is a watchlist, and the certificates of three replicas that make statements to it.
@@ -66,46 +64,36 @@ func (h *hearing) expectRefused(when, want string) {
 	}
 }
 
-// A hearer gives a hearing one replica's statement.
-type hearer func(h *hearing, from *x509.Certificate, index uint64, list Revocations)
-
-func overAConnection(h *hearing, from *x509.Certificate, index uint64, list Revocations) {
-	h.connect(from, index, list)
+// Limit L5. Without an open connection, a forged newer list looks like a missed `unrevoke`.
+func TestAForgedListCountsUntilAServingReplicaIsConnected(t *testing.T) {
+	h := newHearing(t)
+	h.state(h.certs[0], 5, revoking(2))
+	h.expectRefused("before the forgery", "2")
+	h.state(h.certs[2], math.MaxInt64, nil)
+	h.expectRefused("after the forgery", "")
+	h.connect(h.certs[0], 5, revoking(2))
+	h.expectRefused("once connected", "2")
 }
 
 func TestARevokedReplicaIsOutvotedInWhateverOrderItIsHeard(t *testing.T) {
-	checkForgerIsOutvoted(t, overAConnection)
-}
-
-func TestRevokedKeysDoNotTakeTheVotesOfTheirReplacements(t *testing.T) {
-	checkReplacementsKeepTheirVotes(t, overAConnection)
-}
-
-func TestAForgedListIsOutvotedWithoutAnOpenConnection(t *testing.T) {
-	knownbug.Open(t, "ports-revocation-needs-a-witness")
-	checkForgerIsOutvoted(t, (*hearing).state)
-	checkReplacementsKeepTheirVotes(t, (*hearing).state)
-}
-
-func checkForgerIsOutvoted(t *testing.T, hear hearer) {
 	for _, order := range [][]int{{2, 0, 1}, {0, 2, 1}, {0, 1, 2}, {0, 2}} {
 		h := newHearing(t)
 		for _, slot := range order {
 			if slot == 2 {
-				hear(h, h.certs[slot], math.MaxInt64, revoking(0, 1))
+				h.connect(h.certs[slot], math.MaxInt64, revoking(0, 1))
 			} else {
-				hear(h, h.certs[slot], 5, revoking(2))
+				h.connect(h.certs[slot], 5, revoking(2))
 			}
 		}
 		h.expectRefused(fmt.Sprint("in the order ", order), "2")
 	}
 }
 
-func checkReplacementsKeepTheirVotes(t *testing.T, hear hearer) {
+func TestRevokedKeysDoNotTakeTheVotesOfTheirReplacements(t *testing.T) {
 	h := newHearing(t)
 	for slot := range h.certs {
 		check(t, SaveToken(h.dir, ReplicaName(slot), "abcdefghij"))
-		hear(h, h.renew(slot), 5, revoking(0, 1, 2))
+		h.connect(h.renew(slot), 5, revoking(0, 1, 2))
 	}
 	for _, old := range h.certs {
 		h.state(old, 6, nil)

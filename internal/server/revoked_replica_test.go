@@ -17,7 +17,6 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 func (c *cluster) eventually(what string, holds func() bool) {
@@ -174,23 +173,30 @@ func TestAClientThatMissedAnUnrevokeAcceptsTheReplica(t *testing.T) {
 	c.eventually("the client accepted the certificate without a token", func() bool { return !c.isDenied(payer, 0) })
 }
 
-func TestAClientThatReachesOnlyARevokedReplicaRefusesIt(t *testing.T) {
-	knownbug.Open(t, "ports-revocation-needs-a-witness")
+// Limit L5.
+func TestAClientRefusesARevokedReplicaOnceItHasHeardAnother(t *testing.T) {
 	c := withReplica2Revoked(t)
 	c.start(2)
-	if !c.isDenied(c.clientOf("write", 2), 0) {
-		t.Error("the client takes an answer from the revoked key")
+	if c.isDenied(c.clientOf("write", 2), 0) {
+		t.Error("a client that has heard nothing refuses the only replica that it can reach")
+	}
+	informed := c.clientOf("write", 0, 2)
+	c.must(informed.Connect(t.Context()))
+	if !c.isDenied(informed, 1) {
+		t.Error("a client that has heard of the revocation takes an answer from the revoked key")
 	}
 }
 
-func TestABlankReplicaThatReachesNoPeerRefusesARevokedClient(t *testing.T) {
-	knownbug.Open(t, "ports-revocation-needs-a-witness")
+// Limit L5.
+func TestABlankReplicaRefusesARevokedClientOnceItHasHeardAPeer(t *testing.T) {
 	c := withReplica2Revoked(t)
 	c.stops[0]()
 	c.stops[1]()
 	c.dirs[0] = t.TempDir()
 	c.start(0)
-	if !c.isDenied(c.clientOf("read", 0), 0) {
-		t.Error("it shows its status to a revoked client")
+	if c.isDenied(c.clientOf("read", 0), 0) {
+		t.Error("a replica that has heard nothing shows no status")
 	}
+	c.start(1)
+	c.eventually("the replica refused the revoked client", func() bool { return c.isDenied(c.clientOf("read", 0), 0) })
 }

@@ -1,6 +1,6 @@
 # Without a quorum no key can be revoked
 
-**Status: open.**
+**Status: limit.** It is [limit L5](../../docs/guarantees.md#limits).
 
 **Found by** a review of the limits that the manual stated.
 
@@ -14,4 +14,4 @@ We considered a list in the memory of each replica that can be reached. A restar
 
 **What to do.** Block the client ports until the quorum is back, or replace the authority, which needs no quorum.
 
-**Test.** `TestAKeyIsRevokedWithoutAQuorum` is expected to fail.
+**Test.** `TestARevocationSucceedsOnlyWithAQuorum` shows both sides of the limit.

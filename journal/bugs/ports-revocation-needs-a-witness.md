@@ -1,6 +1,6 @@
 # A client or blank replica that has heard from no informed replica accepts a revoked key
 
-**Status: open.** It takes a leaked key.
+**Status: limit.** It is [limit L5](../../docs/guarantees.md#limits). It takes a leaked key.
 
 **Found by** the work on [the wider bug](ports-revoked-key-is-accepted-without-the-log.md), of which this is the rest.
 
@@ -16,4 +16,4 @@ In the first it must accept: `status` and `init` need no quorum, and a client ma
 
 **What to do.** After a replica's key has leaked, also replace the authority. That changes every party's `ca.crt`.
 
-**Test.** `TestAClientThatReachesOnlyARevokedReplicaRefusesIt` and `TestABlankReplicaThatReachesNoPeerRefusesARevokedClient` are expected to fail. So is `TestAForgedListIsOutvotedWithoutAnOpenConnection`, whose cases passed at 8930a7f8.
+**Tests.** `TestAClientRefusesARevokedReplicaOnceItHasHeardAnother`, `TestABlankReplicaRefusesARevokedClientOnceItHasHeardAPeer` and `TestAForgedListCountsUntilAServingReplicaIsConnected` show both sides of the limit.
