@@ -65,7 +65,8 @@ func (o *opener) open(ctx context.Context, c *client.Client, first, end uint64) 
 	for n := first; n < end; n++ {
 		var op recording.Op
 		o.script.Operation(n, recording.Original, &op)
-		ops = append(ops, toClient(&op))
+		ops = append(ops, client.Op{})
+		setOp(&ops[len(ops)-1], &op)
 	}
 	for attempt := 1; ; attempt++ {
 		call := recording.Call{Kind: recording.Write, Retry: attempt > 1, Sent: recording.Now()}
@@ -77,7 +78,7 @@ func (o *opener) open(ctx context.Context, c *client.Client, first, end uint64) 
 		o.mutex.Lock()
 		for call.Subject = first; call.Subject < end; call.Subject++ {
 			if err == nil {
-				setReceipt(&call, o.script, receipts[call.Subject-first])
+				setReceipt(&call, o.script, &receipts[call.Subject-first])
 			}
 			o.recorder.call(&call)
 		}

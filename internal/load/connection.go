@@ -10,9 +10,10 @@ import (
 
 // A connection is a client, and the site that the client is in. Only its pacer's sender uses it.
 type connection struct {
-	client  caller
-	site    string
-	waiting []recording.Call // writes that wait for the last write of their batch
+	client caller
+	site   string
+	open   [recording.GetHold + 1]*flight // by kind of call, the flight that is not sent yet
+	listed bool                           // in its pacer's unsent
 
 	unanswered *sync.WaitGroup        // the calls of client
 	leavesAt   time.Duration          // when client is replaced; zero until its first call

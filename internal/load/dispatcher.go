@@ -86,3 +86,12 @@ func (d *dispatcher) change(step Step) {
 	defer d.mutex.Unlock()
 	d.schedule.change(step)
 }
+
+func (d *dispatcher) err() error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.schedule.tooLate {
+		return errLateChange
+	}
+	return nil
+}

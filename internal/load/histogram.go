@@ -30,7 +30,14 @@ func ceilingOf(bucket int) time.Duration {
 	return time.Duration(bucket-shift<<precisionBits+1) << shift * time.Microsecond
 }
 
-func (h *Histogram) add(d time.Duration) { *h.count(bucketOf(d))++ }
+func (h *Histogram) add(d time.Duration) {
+	bucket := bucketOf(d)
+	if i := uint(bucket - h.First); i < uint(len(h.Counts)) {
+		h.Counts[i]++
+		return
+	}
+	*h.count(bucket)++
+}
 
 func (h *Histogram) count(bucket int) *uint32 {
 	const spare = 32

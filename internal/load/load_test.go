@@ -163,7 +163,7 @@ func TestStatsMergeAndCutIntoPhases(t *testing.T) {
 			if site == "b" && due == 3*time.Second {
 				call.Status = recording.Refused
 			}
-			part.add(site, &call, due, due, done)
+			part.add(site, &call, timing{due, due, done}, otherReason)
 		}
 		all.Merge(part)
 	}
@@ -190,7 +190,7 @@ func TestOnlyWritesThatRanAreCommits(t *testing.T) {
 		{Status: recording.Unknown},
 		{Kind: recording.Lookup, Outcome: recording.Applied},
 	} {
-		stats.add("a", &call, 0, 0, time.Millisecond)
+		stats.add("a", &call, timing{done: time.Millisecond}, otherReason)
 	}
 	if s := stats.Summary(0, time.Second, ""); s.Rate != 1 || s.Commits != 2 {
 		t.Errorf("the rate is %v, with %v commits", s.Rate, s.Commits)
@@ -205,7 +205,7 @@ func TestARecoveryIsReportedApart(t *testing.T) {
 		if due > 4500*time.Millisecond && due < 7*time.Second {
 			latency *= 9
 		}
-		stats.add("a", &recording.Call{}, due, due, due+latency)
+		stats.add("a", &recording.Call{}, timing{due, due, due + latency}, otherReason)
 	}
 	var w watcher
 	w.note(&status.Replica{Slot: 2, Role: status.Blank})

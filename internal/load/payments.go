@@ -1,7 +1,6 @@
 package load
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,34 +18,6 @@ func (w Workload) hasPayments() bool { return w.Payments != recording.Payments{}
 // counts as three, because one pacer fell 0.6 s behind at 240,000 holds and resolves a second.
 func (w Workload) paymentCost() float64 {
 	return 2*(w.Payments.Transactions+w.Payments.Holds) + 3*w.Payments.Holds
-}
-
-// choosePace sets the pace of the payments, all but the time at which they begin.
-func (p *Plan) choosePace() error {
-	w := &p.Workload
-	if !w.hasPayments() {
-		return nil
-	}
-	w.Pace = recording.Pace{First: max(p.Preloaded, w.Accounts), PerSecond: w.Rate * w.calls(), Admin: true}
-	if p.Certificates != "" {
-		w.Pace.Writer, w.Pace.Admin = cmp.Or(p.CertificateName, "write"), p.CertificateName == "admin"
-	}
-	if w.Payments.Amendments > 0 && !w.Pace.Admin {
-		return errors.New("amendments need plain text, or the certificate named admin")
-	}
-	return nil
-}
-
-// recordPace notes when the load begins, which fixes the deadlines of its holds.
-func (p *Plan) recordPace(began int64) error {
-	if !p.Workload.hasPayments() {
-		return nil
-	}
-	p.Workload.Pace.Began = began
-	if p.RecordingDir == "" {
-		return nil
-	}
-	return recording.SetPace(p.RecordingDir, p.Workload.Pace)
 }
 
 // paymentSpace is the memory that one operation of a call reuses.
@@ -131,19 +102,21 @@ func hasRightWriter(script *recording.Script, n uint64, writer string) bool {
 }
 
 // getHold makes a call that the client has only in a form that waits.
-func (f *inFlight) getHold(c *client.Client, deadline time.Time) {
+func (f *flight) getHold(c *client.Client, id client.ID, deadline time.Time) {
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
-	call, script := &f.call, f.pacer.script
-	hold, at, err := c.GetHold(ctx, script.ID(call.Subject))
-	call.ReadAt = at
+	var err error
+	f.hold, f.readAt, err = c.GetHold(ctx, id)
+	f.finish(err)
+}
+
+func setHold(call *recording.Call, script *recording.Script, hold *client.HoldStatus) {
 	if hold != nil && hold.Record != nil {
 		call.Position, call.Sum = hold.Record.Position, call.Sum.Hold(toRecord(script, hold.Record))
 	}
 	if hold != nil && hold.End != nil {
 		call.End, call.Sum = hold.End.Position, call.Sum.Hold(toRecord(script, hold.End))
 	}
-	f.finish(err)
 }
 
 // cutsIn lists the cuts that a page has.

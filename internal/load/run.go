@@ -32,18 +32,21 @@ type Run struct {
 
 	parts []part
 	wait  func() (*Stats, error)
+
+	mutex sync.Mutex // guards the plan's steps and pace
+	plan  *Plan
 }
 
 // Start connects the plan's clients and begins the load. The accounts must be
-// open. Ending ctx stops the load, as [Run.Stop] does. Start adds the pace of the payments to the plan, which [Dump] needs.
+// open. Ending ctx stops the load, as [Run.Stop] does. The run keeps the pace of the payments in the plan, for [Dump].
 //
 // If command is empty the load runs in this process. Otherwise it is shared by
 // processes of that command, each of which must call [Child].
 func Start(ctx context.Context, plan *Plan, command []string) (*Run, error) {
-	if err := cmp.Or(plan.choosePace(), plan.validate()); err != nil {
+	if err := cmp.Or(plan.validate(), plan.choosePace()); err != nil {
 		return nil, err
 	}
-	r := &Run{parts: make([]part, 1)}
+	r := &Run{parts: make([]part, 1), plan: plan}
 	if len(command) > 0 {
 		r.parts = make([]part, plan.Workload.processes())
 	}
@@ -58,7 +61,10 @@ func Start(ctx context.Context, plan *Plan, command []string) (*Run, error) {
 
 	r.Began = time.Now().Add(leadTime)
 	at := recording.Now() + int64(leadTime)
-	err = cmp.Or(err, plan.recordPace(at))
+	if plan.Workload.hasPayments() {
+		plan.Workload.Pace.Began = at
+	}
+	err = cmp.Or(err, plan.recordPace())
 	for _, p := range r.parts {
 		if p != nil {
 			if err != nil {
@@ -108,13 +114,22 @@ func (r *Run) gather() (*Stats, error) {
 			all.Merge(stats)
 		}
 	})
-	return all, failure
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return all, errors.Join(failure, r.plan.recordPace())
 }
 
-// Change applies a step now, and ignores the step's At.
-func (r *Run) Change(step Step) {
-	step.At.Duration, step.Ramp = time.Since(r.Began)+leadTime, false
+// Change applies a step as soon as it can, and ignores the step's At. It returns when the step will begin.
+func (r *Run) Change(step Step) time.Time {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now := time.Since(r.Began)
+	step.At.Duration, step.Ramp = now+leadTime, false
+	if r.plan.Workload.hasPayments() {
+		step = r.plan.pacedStep(step, now)
+	}
 	r.each(func(p part) { p.change(step) })
+	return r.Began.Add(step.At.Duration)
 }
 
 // HangUp closes the sockets of all the load's Go clients, which then connect again.
@@ -130,6 +145,16 @@ func (r *Run) Stop() {
 func (r *Run) Progress() (totals Totals) {
 	r.each(func(p part) { totals.add(p.progress()) })
 	return totals
+}
+
+// Processes returns the ids of the load's child processes.
+func (r *Run) Processes() (ids []int) {
+	r.each(func(p part) {
+		if c, ok := p.(*child); ok {
+			ids = append(ids, c.process.Process.Pid)
+		}
+	})
+	return ids
 }
 
 // Wait returns once the load has ended, and every call is answered and recorded.

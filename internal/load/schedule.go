@@ -31,6 +31,8 @@ type schedule struct {
 
 	number uint64  // of the current call
 	due    float64 // nanoseconds from the start
+
+	tooLate bool // a change of pace came after its first call
 }
 
 func newSchedule(w Workload, script *recording.Script, preloaded uint64) *schedule {
@@ -50,6 +52,12 @@ func newSchedule(w Workload, script *recording.Script, preloaded uint64) *schedu
 
 // change adds a step that the workload didn't list.
 func (s *schedule) change(step Step) {
+	if step.Pace.First != 0 {
+		s.script.ChangePace(step.Pace)
+		s.ahead = append(s.ahead, step)
+		s.tooLate = s.tooLate || s.number >= step.Pace.First
+		return
+	}
 	i := 0
 	for previous := s.current; ; i++ {
 		if i == len(s.ahead) || s.ahead[i].At.Duration > step.At.Duration {
@@ -60,8 +68,16 @@ func (s *schedule) change(step Step) {
 	}
 }
 
+// reached reports whether a step applies to the next call.
+func (s *schedule) reached(step *Step) bool {
+	if step.Pace.First != 0 {
+		return s.number >= step.Pace.First
+	}
+	return float64(step.At.Duration) <= s.due
+}
+
 func (s *schedule) takeSteps() {
-	for len(s.ahead) > 0 && float64(s.ahead[0].At.Duration) <= s.due {
+	for len(s.ahead) > 0 && s.reached(&s.ahead[0]) {
 		s.current, s.ahead = s.ahead[0], s.ahead[1:]
 		s.calls = s.current.Mix.calls()
 		s.surelyTransfer = max(s.surelyTransfer, 1-1/s.calls)

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
+	"sort"
 	"time"
 )
 
@@ -23,7 +25,7 @@ type Payments struct {
 	// HoldSeconds is the time from a hold to its deadline, and ResolveSeconds the time from a hold to its resolve.
 	HoldSeconds    float64 `json:"hold_seconds" toml:"hold_seconds"`
 	ResolveSeconds float64 `json:"resolve_seconds" toml:"resolve_seconds"`
-	// CutSeconds is the time between cuts. Zero makes none.
+	// CutSeconds is the time between cuts, at the run's first rate. Zero makes none.
 	CutSeconds float64 `json:"cut_seconds" toml:"cut_seconds"`
 }
 
@@ -35,6 +37,38 @@ type Pace struct {
 	PerSecond float64 `json:"per_second"` // calls
 	Writer    string  `json:"writer"`     // the name in the certificate
 	Admin     bool    `json:"admin"`      // the writer has the admin role
+
+	Changes []PaceChange `json:"changes,omitempty"` // in order of their numbers
+}
+
+// A PaceChange sets the rate of calls from one call on.
+type PaceChange struct {
+	First     uint64  `json:"first"`   // the number of that call
+	Seconds   float64 `json:"seconds"` // from the run's beginning to that call
+	PerSecond float64 `json:"per_second"`
+}
+
+// Latest returns the last change, or else the initial pace.
+func (p *Pace) Latest() PaceChange { return p.at(p.Changes, math.MaxUint64) }
+
+// at returns the rate that is in force at call n.
+func (p *Pace) at(changes []PaceChange, n uint64) PaceChange {
+	if i := sort.Search(len(changes), func(i int) bool { return changes[i].First > n }); i > 0 {
+		return changes[i-1]
+	}
+	return PaceChange{First: p.First, PerSecond: p.PerSecond}
+}
+
+// ChangePace adds a change to a script that is in use. The change must lie beyond every operation that has been
+// computed so far, and beyond every earlier change. Only one goroutine may call it.
+func (s *Script) ChangePace(change PaceChange) {
+	s.paceChanges.Store(new(append(slices.Clip(*s.paceChanges.Load()), change)))
+}
+
+// secondsTo returns when call n is expected, from the run's beginning.
+func (s *Script) secondsTo(n uint64) float64 {
+	pace := s.Shape.Pace.at(*s.paceChanges.Load(), n)
+	return pace.Seconds + float64(n-pace.First)/pace.PerSecond
 }
 
 // maxLegs is the most that the API allows.
@@ -152,8 +186,7 @@ func (s *Script) Payment(n uint64, body Body, p *Payment) {
 	*p = Payment{Kind: s.Kind(n), ID: s.ID(n), Legs: p.Legs[:0], Memo: p.Memo[:0]}
 	switch p.Kind {
 	case Hold:
-		pace := &s.Shape.Pace
-		p.Expires = pace.Began + int64((float64(n-pace.First)/pace.PerSecond+s.Shape.Payments.HoldSeconds)*float64(time.Second))
+		p.Expires = s.Shape.Pace.Began + int64((s.secondsTo(n)+s.Shape.Payments.HoldSeconds)*float64(time.Second))
 		p.Legs = s.appendLegs(p.Legs, n)
 	case Transaction:
 		p.Legs = s.appendLegs(p.Legs, n)

@@ -223,11 +223,20 @@ func writeMeta(dir string, meta Meta) error {
 
 // SetPace adds the pace to the recording in dir, once the load is about to begin.
 func SetPace(dir string, pace Pace) error {
+	return changeMeta(dir, func(m *Meta) { m.Shape.Pace = pace })
+}
+
+// SetClusterVersion sets [Meta.ClusterVersion] in a recording that has been created.
+func SetClusterVersion(dir string, version int) error {
+	return changeMeta(dir, func(m *Meta) { m.ClusterVersion = version })
+}
+
+func changeMeta(dir string, change func(*Meta)) error {
 	meta, err := readMeta(dir)
 	if err != nil {
 		return err
 	}
-	meta.Shape.Pace = pace
+	change(&meta)
 	return writeMeta(dir, meta)
 }
 

@@ -74,6 +74,9 @@ func (l *lab) generate(ctx context.Context, dirs []string) (p Preloaded, err err
 	if l.options.Keep {
 		return p, errors.New("the directories of a generated history last only as long as the run: leave out --keep")
 	}
+	if l.options.Server != nil {
+		return p, errors.New("only the lab's own source tree can run on a generated history: use `ledgerlab run` in each tree")
+	}
 	l.progress("opening %d accounts, and generating %s of history", s.Load.Accounts, formatBytes(int64(s.Preload.Size)))
 	data, openings := l.workspace.path("generated"), s.preloadSpec()
 	openings.Bytes = 0

@@ -38,6 +38,7 @@ type instance struct {
 	status         status.Replica
 	peakMemory     int64
 	lastCPU        time.Duration
+	lastScheduled  schedulerTime
 	measured       bool // the load has ended, so later usage is the checker's and does not count
 
 	rebuild *Rebuild // if it began on a blank disk, in a founded cluster
@@ -72,6 +73,7 @@ func (c *cluster) expectExit(l *instance) {
 	defer c.mutex.Unlock()
 	l.exitExpected = true
 	l.measure()
+	l.schedulerTime()
 }
 
 // measure returns the process's usage, and saves the figures that will be unavailable after it

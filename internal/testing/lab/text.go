@@ -34,6 +34,15 @@ func (t *table) add(cells ...any) {
 	t.Rows = append(t.Rows, row)
 }
 
+func (t *table) print(out io.Writer) {
+	columns := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(columns)
+	for _, row := range append([][]string{t.Heading}, t.Rows...) {
+		fmt.Fprintln(columns, strings.Join(row, "\t"))
+	}
+	_ = columns.Flush() // like the other writes here, it can be reported nowhere
+}
+
 // formatNumber keeps three figures, or all that come before the point.
 func formatNumber(v float64) string {
 	if math.Abs(v) < 1000 {
@@ -57,7 +66,10 @@ func formatBytes(bytes int64) string {
 
 // tables returns the parts of the report that have any rows.
 func (r *Report) tables() []*table {
-	tables := []*table{r.phaseTable(), r.diskWorkTable(), r.climbTable(), r.rebuildTable(), r.milestoneTable(), r.replicaTable(), r.promiseTable(), r.targetTable()}
+	tables := []*table{
+		r.phaseTable(), r.refusalTable(), r.costTable(), r.diskWorkTable(), r.climbTable(),
+		r.rebuildTable(), r.milestoneTable(), r.replicaTable(), r.promiseTable(), r.targetTable(),
+	}
 	return slices.DeleteFunc(tables, func(t *table) bool { return len(t.Rows) == 0 })
 }
 
@@ -210,12 +222,7 @@ func (r *Report) verdict() string {
 // Print writes the report for a person.
 func (r *Report) Print(out io.Writer) {
 	for _, t := range r.tables() {
-		columns := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-		fmt.Fprintln(columns)
-		for _, row := range append([][]string{t.Heading}, t.Rows...) {
-			fmt.Fprintln(columns, strings.Join(row, "\t"))
-		}
-		_ = columns.Flush() // like the other writes here, it can be reported nowhere
+		t.print(out)
 	}
 	fmt.Fprintf(out, "\n%s\n\n", strings.Join(r.caveats(), "\n"))
 	fmt.Fprintln(out, strings.Join(append(r.problems(), r.verdict()), "\n"))

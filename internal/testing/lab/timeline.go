@@ -28,6 +28,7 @@ type sample struct {
 	at       time.Duration
 	replicas []replicaSample // by slot
 	voterLag uint64          // operations between the first voter and the last
+	unlisted uint64          // the most records that a voter has in no posting list
 }
 
 type replicaSample struct {
@@ -87,7 +88,7 @@ func (l *lab) takeSample() sample {
 			}
 		}
 	}
-	now.voterLag = l.voterLag()
+	now.voterLag, now.unlisted = l.voterLag(), l.unlistedRecords()
 	l.timeline = append(l.timeline, now)
 	return now
 }
@@ -120,15 +121,16 @@ func (m sample) String() string {
 		}
 		roles = append(roles, role)
 	}
-	return strings.Join(roles, ", ")
+	return strings.Join(roles, ", ") + wordIf(m.unlisted > minUnlistedRecords, fmt.Sprintf("; %d records unlisted", m.unlisted))
 }
 
 // beginPhase ends the current phase, and begins another unless the name is empty.
 func (l *lab) beginPhase(ctx context.Context, name string) {
+	costs := l.sampleCosts()
 	now := time.Since(l.began)
 	if len(l.phases) > 0 {
 		last := l.phases[len(l.phases)-1]
-		last.to, last.primary = now, -1
+		last.to, last.primary, last.lastCosts = now, -1, costs
 		l.locked(func() {
 			if m := l.primary(); m != nil {
 				last.primary = m.slot
@@ -138,7 +140,7 @@ func (l *lab) beginPhase(ctx context.Context, name string) {
 	if name == "" {
 		return
 	}
-	l.phases = append(l.phases, &Phase{name: name, from: now})
+	l.phases = append(l.phases, &Phase{name: name, from: now, firstCosts: costs})
 	if slices.Contains(l.options.Profile, name) {
 		for _, m := range l.members {
 			l.profiles.Go(func() { l.profile(ctx, m, name) })

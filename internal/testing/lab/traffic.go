@@ -23,9 +23,10 @@ func (d *stepRun) changeLoad() error {
 	return nil
 }
 
-func (l *lab) offer(change load.Step) {
+// offer changes the load, and returns when the change will begin.
+func (l *lab) offer(change load.Step) time.Time {
 	l.rate = cmp.Or(change.Rate, l.rate)
-	l.load.Change(change)
+	return l.load.Change(change)
 }
 
 // A ClimbStep is the result of offering one rate during a climb.
@@ -46,7 +47,9 @@ const (
 func (d *stepRun) climb() error {
 	usual, shortfalls := d.rate, 0
 	for rate := usual; shortfalls < 2 && len(d.report.Climb) < maxClimbSteps; rate *= climbStepFactor {
-		d.offer(load.Step{Rate: rate})
+		if err := sleep(d.ctx, time.Until(d.offer(load.Step{Rate: rate}))); err != nil {
+			return err
+		}
 		from, before := time.Since(d.began), d.load.Progress().Acknowledged
 		if err := sleep(d.ctx, climbStepTime); err != nil {
 			return err

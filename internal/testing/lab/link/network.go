@@ -322,6 +322,8 @@ type Stats struct {
 	// due, counted from the kernel's timestamp of its arrival, until it was done.
 	Writes                             int64
 	LateP50, LateP99, LateP999, Latest time.Duration
+	// LateWrites is how many of the writes were at least [LateBound] late.
+	LateWrites int64
 }
 
 // Stats returns the figures so far.
@@ -337,6 +339,11 @@ func (n *Network) Stats() Stats {
 		Bytes: map[Path]int64{}, OutOfDescriptors: n.outOfDescriptors.Load(), Writes: late.TotalCount(),
 		LateP50: at(50), LateP99: at(99), LateP999: at(99.9), Latest: at(100),
 	}
+	for _, bar := range late.Distribution() {
+		if bar.From >= LateBound.Microseconds() {
+			stats.LateWrites += bar.Count
+		}
+	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for key, p := range n.paths {
@@ -344,6 +351,9 @@ func (n *Network) Stats() Stats {
 	}
 	return stats
 }
+
+// LateBound is the lateness that distorts a short link: it is a whole crossing.
+const LateBound = time.Millisecond
 
 const maxLateness = time.Minute
 
