@@ -54,7 +54,7 @@ linters:
         protocol: # knows nothing of money, files or sockets
           files: ["**/internal/vsr/*.go", "!$test"]
           list-mode: strict
-          allow: [$gostd, github.com/zeebo/xxh3, github.com/ledgerlog/ledgerlog/internal/lineage, github.com/ledgerlog/ledgerlog/internal/wire]
+          allow: [$gostd, github.com/zeebo/xxh3, github.com/ledgerlog/ledgerlog/internal/lineage, github.com/ledgerlog/ledgerlog/internal/opcount, github.com/ledgerlog/ledgerlog/internal/wire]
           deny:
             - { pkg: os, desc: the protocol does no I/O }
             - { pkg: io/fs, desc: the protocol does no I/O }
@@ -67,6 +67,7 @@ linters:
             - $gostd
             - github.com/ledgerlog/ledgerlog/internal/cacheline
             - github.com/ledgerlog/ledgerlog/internal/order
+            - github.com/ledgerlog/ledgerlog/internal/opcount
             - github.com/ledgerlog/ledgerlog/internal/wire
             - github.com/ledgerlog/ledgerlog/internal/work
         statemachine: # joins money and storage
@@ -78,6 +79,7 @@ linters:
             - github.com/ledgerlog/ledgerlog/internal/cacheline
             - github.com/ledgerlog/ledgerlog/internal/ledger
             - github.com/ledgerlog/ledgerlog/internal/storage
+            - github.com/ledgerlog/ledgerlog/internal/opcount
             - github.com/ledgerlog/ledgerlog/internal/vsr
             - github.com/ledgerlog/ledgerlog/internal/wire
             - github.com/ledgerlog/ledgerlog/internal/work
@@ -156,6 +158,7 @@ linters:
             - github.com/ledgerlog/ledgerlog/internal/lineage
             - github.com/ledgerlog/ledgerlog/internal/order
             - github.com/ledgerlog/ledgerlog/internal/storage
+            - github.com/ledgerlog/ledgerlog/internal/opcount
             - github.com/ledgerlog/ledgerlog/internal/vsr
             - github.com/ledgerlog/ledgerlog/internal/wire
             - github.com/ledgerlog/ledgerlog/internal/work
@@ -173,11 +176,12 @@ linters:
             - github.com/ledgerlog/ledgerlog/internal/storage/kept # the index and the receipts must agree on which ids are UUIDv7
             - github.com/ledgerlog/ledgerlog/internal/storage/repair
             - github.com/ledgerlog/ledgerlog/internal/storage/vfs
+            - github.com/ledgerlog/ledgerlog/internal/opcount
             - github.com/ledgerlog/ledgerlog/internal/vsr
             - github.com/ledgerlog/ledgerlog/internal/wire
             - github.com/ledgerlog/ledgerlog/internal/work
         foundations: # anything may import them, so they import nothing of ours
-          files: ["**/internal/{cacheline,lineage,order,wire,work,storage/vfs}/*.go", "!$test"]
+          files: ["**/internal/{cacheline,lineage,opcount,order,wire,work,storage/vfs}/*.go", "!$test"]
           list-mode: strict
           allow: [$gostd, golang.org/x/sys/unix]
         clock:

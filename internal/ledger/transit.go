@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"hash/maphash"
+
+	"github.com/ledgerlog/ledgerlog/internal/opcount"
 )
 
 // This file has the end-to-end checksums of requests and answers. Replicas compare what they compute, but a
@@ -19,7 +21,10 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 func ChecksumOf(b []byte) Checksum { return Checksum(0).Extend(b) }
 
 // Extend returns the checksum of the bytes that c covers, followed by b.
-func (c Checksum) Extend(b []byte) Checksum { return Checksum(crc32.Update(uint32(c), castagnoli, b)) }
+func (c Checksum) Extend(b []byte) Checksum {
+	opcount.Checksummed(b)
+	return Checksum(crc32.Update(uint32(c), castagnoli, b))
+}
 
 // Syndrome returns zero unless b has changed since c was computed.
 //

@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/ledgerlog/ledgerlog/internal/opcount"
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
@@ -132,7 +133,7 @@ func (e Entry) Seal(parts ...[]byte) *Entry {
 	for _, part := range parts {
 		b = append(b, part...)
 	}
-	e.Hash = xxh3.Hash128(b[hashBytes:]).Bytes()
+	e.Hash = hashOf(b)
 	copy(b, e.Hash[:])
 	e.encoded = b
 	e.Body = b[bodyAt:]
@@ -170,7 +171,7 @@ func DecodeEntry(b []byte) (e *Entry, rest []byte, err error) {
 		return nil, nil, ErrBadEntry
 	}
 	size := StatedEntryBytes(b)
-	if size < headerBytes || size > min(len(b), MaxEntryBytes) || xxh3.Hash128(b[hashBytes:size]).Bytes() != Hash(b) {
+	if size < headerBytes || size > min(len(b), MaxEntryBytes) || hashOf(b[:size]) != Hash(b) {
 		return nil, nil, ErrBadEntry
 	}
 	r := wire.NewReader(b[hashBytes+4 : size])
@@ -217,4 +218,10 @@ func assert(ok bool, invariant string) {
 	if !ok {
 		panic("vsr: broken invariant: " + invariant)
 	}
+}
+
+// hashOf computes the hash that belongs at the front of an encoded entry.
+func hashOf(encoded []byte) Hash {
+	opcount.Checksummed(encoded[hashBytes:])
+	return xxh3.Hash128(encoded[hashBytes:]).Bytes()
 }

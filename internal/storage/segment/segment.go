@@ -21,6 +21,7 @@ import (
 	"hash/crc32"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/opcount"
 	"github.com/ledgerlog/ledgerlog/internal/order"
 )
 
@@ -99,6 +100,7 @@ type Reader interface {
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func checksum(first order.Position, records []byte) uint32 {
+	opcount.Checksummed(records)
 	return crc32.Update(uint32(first)^uint32(first>>32), castagnoli, records)
 }
 
