@@ -11,8 +11,9 @@
 //	LOG/disputes/LAST-FIRST        a branch of the log has found that this segment is not its own; see branch.go
 //	LOG/signatures/ENTRY-HASH      the branch that has this entry has written segments; only the name counts
 //	LOG/batches/POSITION-ENTRY     a batch ended here, with a snapshot unless ENTRY is zero; so its descriptors must exist
+//	LOG/scrub/cursor, stamps       how far the blobs have been read again; see scrub.go
 //
-// Everything under LOG is a function of the log alone, apart from signatures, so any replica may write any object, and none needs a lease.
+// Everything under LOG is a function of the log alone, apart from signatures and the scrubber's records, so any replica may write any object, and none needs a lease.
 // A descriptor is written after all that it refers to. The bucket is not trusted: a blob is checked against
 // its name, a descriptor against its checksum, and a block of records against its CRC.
 //

@@ -7,13 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"path"
-	"slices"
 	"strings"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
 	"github.com/ledgerlog/ledgerlog/internal/order"
-	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -92,28 +89,6 @@ func (a Archive) listPairs(ctx context.Context, dir string, from uint64, limit i
 		}
 	}
 	return pairs, nil
-}
-
-// Unlisted returns those of some segments whose blobs a listing does not show.
-func (a Archive) Unlisted(ctx context.Context, segments []checkpoint.Segment) ([]checkpoint.Segment, error) {
-	name := func(s checkpoint.Segment) string { return path.Base(a.BlobName(s.Ref)) }
-	sought := map[string]bool{}
-	for _, s := range segments {
-		sought[name(s)] = true
-	}
-	for after := ""; len(sought) > 0; {
-		names, err := a.Bucket.List(ctx, a.Dir(blobsDir), after, maxListed)
-		if err != nil {
-			return nil, naming(a.Dir(blobsDir), err)
-		}
-		for _, after = range names {
-			delete(sought, after)
-		}
-		if len(names) < maxListed {
-			break
-		}
-	}
-	return slices.DeleteFunc(slices.Clone(segments), func(s checkpoint.Segment) bool { return !sought[name(s)] }), nil
 }
 
 // Ranges lists this log's segments that end at a position or later, in order, up to a limit.

@@ -161,9 +161,13 @@ func appendChecksum(name string, text []byte) []byte {
 	return fmt.Appendf(slices.Clip(text), "%x\n", sha256.Sum256(append([]byte(name+"\n"), text...)))
 }
 
-func readDescriptor[T any](ctx context.Context, a Archive, name string) (fields T, err error) {
+func readDescriptor[T any](ctx context.Context, a Archive, name string) (T, error) {
+	return readDescriptorUpTo[T](ctx, a, name, maxDescriptorBytes)
+}
+
+func readDescriptorUpTo[T any](ctx context.Context, a Archive, name string, maxBytes int64) (fields T, err error) {
 	defer func() { err = naming(name, err) }()
-	body, err := a.Bucket.Read(ctx, name, 0, maxDescriptorBytes)
+	body, err := a.Bucket.Read(ctx, name, 0, maxBytes)
 	if err != nil {
 		return fields, err
 	}

@@ -38,6 +38,9 @@ type Blob struct {
 	blob.Ref
 }
 
+// Name returns the name of the blob's object.
+func (b Blob) Name() string { return b.In.BlobName(b.Ref) }
+
 // State lists the parts of a snapshot's state.
 func (a Archive) State(m *checkpoint.Manifest) (parts []Blob) {
 	state := a.StateAt(m.Base.Age)

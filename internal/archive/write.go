@@ -59,11 +59,6 @@ func (a Archive) CheckSegment(ctx context.Context, log *statemachine.Archive, ow
 	return a.CheckBlob(ctx, own.Ref)
 }
 
-// CheckBlobExists reads only a blob's last byte.
-func (a Archive) CheckBlobExists(ctx context.Context, ref blob.Ref) error {
-	return a.readRange(ctx, ref, make([]byte, min(ref.Size, 1)), objectBytes(ref)-1)
-}
-
 func (r *BlobReader) verifyRest() error {
 	for {
 		if _, err := r.NextChunk(); errors.Is(err, io.EOF) && r.next == r.ref.Chunks() {

@@ -76,7 +76,7 @@ type Config struct {
 	Log      wal.Options
 	Store    statemachine.Options
 	Rebuild  rebuild.Config  // Open fills in Self, Sites and Repairs
-	Archive  archiver.Config // Open fills in Cluster and Rand
+	Archive  archiver.Config // Open fills in Cluster, Rand and ScrubPeriod
 
 	// ScrubPeriod is the time in which all stored data is reread in search of corruption. Default 24 h.
 	ScrubPeriod time.Duration

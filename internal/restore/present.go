@@ -131,6 +131,9 @@ func takeSurvey(ctx context.Context, v archive.Inventory, ranUntil int64) (*surv
 // mergeRevocations joins the lists of some logs, which are in order of time. No log lifts another's revocation, because the
 // log may have been only a drill. Of two tokens for one name the later wins, unless any log of the family has replaced that token.
 func (s *survey) mergeRevocations(ctx context.Context, logs, family []*tip) (merged statemachine.Revocations, err error) {
+	if len(logs) == 1 { // so that the restore depends on no old snapshot
+		return s.own.present.Revoked, nil
+	}
 	lists := make([]statemachine.Revocations, len(logs))
 	for i, t := range logs {
 		if t == s.own {

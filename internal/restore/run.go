@@ -68,6 +68,15 @@ func (p *Plan) Run(ctx context.Context, disk vfs.FS, o Options) error {
 	return datadir.EndRestore(disk, p.Cluster, o.Slot, base.Roster.Version)
 }
 
+// SnapshotBlobs lists all that a restore downloads for the snapshot that it starts from: the state, and then the history.
+func SnapshotBlobs(in archive.Archive, m *checkpoint.Manifest) []archive.Blob {
+	return slices.Concat(snapshotParts(in, m))
+}
+
+func snapshotParts(in archive.Archive, m *checkpoint.Manifest) (state, history []archive.Blob) {
+	return in.State(m), in.Blobs(m.Held())
+}
+
 // placeSnapshot makes the snapshot the directory's only checkpoint, as yet without its segments. The checkpoint
 // names the new log already, because the id index belongs to one log and should be built only once.
 func (p *Plan) placeSnapshot(ctx context.Context, disk vfs.FS, o Options) error {
@@ -76,7 +85,7 @@ func (p *Plan) placeSnapshot(ctx context.Context, disk vfs.FS, o Options) error 
 		return err
 	}
 	defer blobs.Close()
-	state := p.baseIn.State(p.base)
+	state, _ := snapshotParts(p.baseIn, p.base)
 	if err := download(ctx, blobs, state, func(i int) { o.Advanced(state[i].Size) }); err != nil {
 		return err
 	}
@@ -112,7 +121,8 @@ func (p *Plan) rollForward(ctx context.Context, machine *statemachine.Machine, o
 	for _, s := range p.redone { // the redo is sequential, so it starts first
 		refs, redone = append(refs, archive.Blob{In: p.holderOf(s), Ref: s.Blob}), append(redone, s.Listing())
 	}
-	refs = append(refs, p.baseIn.Blobs(p.base.Held())...)
+	_, history := snapshotParts(p.baseIn, p.base)
+	refs = append(refs, history...)
 	arrived := make([]chan struct{}, len(refs))
 	for i := range arrived {
 		arrived[i] = make(chan struct{})

@@ -10,7 +10,7 @@
 // Its jobs touch the bucket only on [work.Archive], and nothing else waits for that lane.
 //
 // coordinator.go is the primary's part, worker.go runs a task, and batch.go has the two tasks themselves.
-// audit.go checks that the bucket still holds what the log says.
+// audit.go checks that the bucket still holds what the log says, and scrub.go reads its old blobs again. restorable.go says when a snapshot counts.
 package archiver
 
 import (
@@ -74,6 +74,8 @@ type Config struct {
 	CheckpointAfter time.Duration
 	// SnapshotInterval is the span of the log's age that a restore may have to redo. Default 1 h.
 	SnapshotInterval time.Duration
+	// ScrubPeriod is the span of the log's age in which all that a restore needs is read again. Default 24 h.
+	ScrubPeriod time.Duration
 }
 
 // An Archiver is one replica's part in archiving. It is idle, and sends nothing, while the log names no archive.
@@ -96,6 +98,7 @@ func New(host Host, config Config, store Store) *Archiver {
 	config.Interval = cmp.Or(config.Interval, 200*time.Millisecond)
 	config.CheckpointAfter = cmp.Or(config.CheckpointAfter, time.Minute)
 	config.SnapshotInterval = cmp.Or(config.SnapshotInterval, time.Hour)
+	config.ScrubPeriod = cmp.Or(config.ScrubPeriod, 24*time.Hour)
 	a := &Archiver{host: host, store: store, buckets: &buckets{open: config.Open}}
 	a.coordinator = coordinator{host: host, store: store, config: config, send: a.send}
 	a.worker = worker{host: host, config: config, send: a.send, store: store, buckets: a.buckets}

@@ -1,7 +1,6 @@
 package archiver
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +24,7 @@ import (
 
 // audit returns the progress to go back to, or the zero progress if the bucket holds what the log says, apart from [job.mend].
 // It looks at the archive's end. Before a snapshot, or if that end is missing, it looks for all that is retained.
+// It then reads back the history that is due to expire, and the blobs that the scrubber wants.
 func (j *job) audit(ctx context.Context, own *checkpoint.Manifest, beforeSnapshot bool) (none statemachine.ArchiveProgress, _ error) {
 	p := j.order.Progress
 	if p.Mark == 0 {
@@ -46,16 +46,43 @@ func (j *job) audit(ctx context.Context, own *checkpoint.Manifest, beforeSnapsho
 		}
 	}
 	if next > p.Through {
-		if held, err := j.holdsSnapshot(ctx, beforeSnapshot); held || err != nil {
+		if held, err := j.holdsSnapshot(ctx); err != nil {
+			return none, err
+		} else if held {
+			lost := j.scrubOld(ctx, own, beforeSnapshot)
+			if lost == nil {
+				return none, nil
+			} else if lost.isSegment() {
+				next = lost.held.First
+			}
+		}
+	}
+	if next <= p.Through {
+		if j.mend, err = j.lostRun(ctx, own, next); len(j.mend) > 0 || err != nil {
 			return none, err
 		}
-	} else if j.mend, err = j.lostRun(ctx, own, next); len(j.mend) > 0 || err != nil {
-		return none, err
 	}
 	if err := j.archive.RecordEnd(ctx, p.Through); err != nil {
 		return none, err
 	}
 	return statemachine.ArchiveProgress{Serial: p.Serial + 1, Mark: p.Mark, From: p.From, Through: next - 1}, nil
+}
+
+// scrubOld returns the first old blob that the scrubber finds lost, or nil. Any other failure only withholds a snapshot.
+func (j *job) scrubOld(ctx context.Context, own *checkpoint.Manifest, beforeSnapshot bool) *oldBlob {
+	s := scrub{job: j, beforeSnapshot: beforeSnapshot}
+	var err error
+	if beforeSnapshot {
+		err = j.checkOtherLogs(ctx)
+	}
+	if err == nil && !j.unreadableBlob {
+		if err = s.run(ctx, own); err != nil {
+			err = fmt.Errorf("no backup can succeed until the archive has been read back: %w", err)
+		}
+	}
+	j.unreadable = errors.Join(j.unreadable, err)
+	j.withheld, j.scrubBehind = beforeSnapshot && !s.finished, s.behind
+	return s.lost
 }
 
 // lostRun returns up to a batch of consecutive lost segments, from one that is known to be lost. It returns none if the progress must go back.
@@ -140,24 +167,17 @@ func (j *job) release(ctx context.Context, own *checkpoint.Manifest) (order.Posi
 	p := j.order.Progress
 	due := own.SealedFrom(max(j.oldest, own.Oldest, p.From, j.settings.Archive.Released()+1))
 	due = due[:sort.Search(len(due), func(i int) bool { return due[i].End()-1 > min(j.order.Due, p.Through) })]
-	count, bytes := 0, int64(0)
-	for ; count < min(len(due), archive.ListingPage) && bytes < 2*maxBatchBytes; count++ { // more than a batch adds, so expiry catches up
-		bytes += due[count].Size
-	}
-	backlog := Batch{Hurried: bytes > maxBatchBytes || count > maxBatchSegments}
-	j.meter.plan(bytes, backlog.Hurried)
-	// A release cannot pass a segment that fails, so every later task begins with that segment, and should read no other.
-	errs := j.checkEach(ctx, 1, due[:min(count, 1)], j.checkSegment)
-	if count > 1 && errs[0] == nil {
-		errs = append(errs, j.checkEach(ctx, j.streams(backlog), due[1:count], j.checkSegment)...)
-	}
-	lost, err := firstLost(due, errs)
-	if lost != 0 || errors.Is(err, archive.ErrForked) {
-		return lost, err
-	}
-	if err != nil {
-		count = slices.IndexFunc(errs, func(err error) bool { return err != nil })
+	sizes := sizesOf(j.archive.Blobs(due))
+	sizes = sizes[:countWithin(sizes, 2*maxBatchBytes)] // more than a batch adds, so expiry catches up
+	count, err := j.readBack(ctx, sizes, func(ctx context.Context, i int) error { return j.checkSegment(ctx, due[i]) })
+	switch {
+	case archive.IsLost(err):
+		return due[count].First, nil
+	case errors.Is(err, archive.ErrForked):
+		return 0, err
+	case err != nil:
 		j.unreadable = fmt.Errorf("history cannot expire until it has been read back: %w", err)
+		j.unreadableBlob = concerns(err, archive.Blob{In: j.archive, Ref: due[count].Ref})
 	}
 	if count > 0 {
 		j.note.Released, j.note.Serial = due[count-1].End()-1, p.Serial
@@ -188,53 +208,16 @@ func (j *job) firstLacking(ctx context.Context, own *checkpoint.Manifest, thorou
 	} else if len(lacking) > 0 {
 		return lacking[0].First, nil
 	}
-	trusted := slices.DeleteFunc(own.Held(), func(s checkpoint.Segment) bool { return !isArchived(s, &p) })
-	missing, err := j.firstMissingBlob(ctx, trusted)
-	return cmp.Or(missing, p.Through+1), err
+	return p.Through + 1, nil
 }
 
-// holdsSnapshot reports whether the bucket still has the latest snapshot, if there is one.
-// A thorough check covers that snapshot's kept receipts, which the next snapshot takes over unread.
-func (j *job) holdsSnapshot(ctx context.Context, thorough bool) (bool, error) {
+// holdsSnapshot reports whether the bucket still has the latest snapshot's descriptor, if there is a snapshot.
+func (j *job) holdsSnapshot(ctx context.Context) (bool, error) {
 	last := j.order.Progress.Snapshot
 	if last.Entry == 0 {
 		return true, nil
 	}
-	held, err := j.archive.HasSnapshotFrom(ctx, archive.Moment{Position: last.Position, Entry: last.Entry})
-	if err != nil || !held || !thorough {
-		return held, err
-	}
-	missing, err := j.firstMissingBlob(ctx, j.previousSnapshot(ctx).Thinned())
-	return missing == 0, err
-}
-
-// firstMissingBlob returns the position of the first segment whose blob is absent, or zero. It asks for the newest
-// blobs one by one, which also finds those that are too short. A listing covers the rest, and any that cannot be read.
-func (j *job) firstMissingBlob(ctx context.Context, segments []checkpoint.Segment) (order.Position, error) {
-	older := max(len(segments)-archive.ListingPage, 0)
-	unlisted, err := j.archive.Unlisted(ctx, segments[:older])
-	if err != nil {
-		return 0, err
-	}
-	segments = append(unlisted, segments[older:]...)
-	requests := 1
-	if j.config.Streams > 1 {
-		requests = archive.Parallelism // each moves one byte
-	}
-	errs := j.checkEach(ctx, requests, segments, func(ctx context.Context, s checkpoint.Segment) error { return j.archive.CheckBlobExists(ctx, s.Ref) })
-	var unreadable []checkpoint.Segment
-	var lost order.Position
-	for i := 0; i < len(errs) && lost == 0; i++ {
-		if archive.IsLost(errs[i]) {
-			lost = segments[i].First
-		} else if errs[i] != nil {
-			unreadable = append(unreadable, segments[i])
-		}
-	}
-	if unlisted, err = j.archive.Unlisted(ctx, unreadable); len(unlisted) > 0 {
-		lost = unlisted[0].First
-	}
-	return lost, err
+	return j.archive.HasSnapshotFrom(ctx, archive.Moment{Position: last.Position, Entry: last.Entry})
 }
 
 // withIdleTimeout is for reads of old objects. If those reads hang, they fail
@@ -246,28 +229,48 @@ func (j *job) withIdleTimeout(ctx context.Context) (context.Context, context.Can
 	return j.meter.withIdleTimeout(ctx, stallIntervals*j.config.Interval/2)
 }
 
-// checkEach checks some old segments side by side.
-func (j *job) checkEach(ctx context.Context, streams int, segments []checkpoint.Segment, check func(context.Context, checkpoint.Segment) error) []error {
-	ctx, cancel := j.withIdleTimeout(ctx)
-	defer cancel()
-	errs := make([]error, len(segments))
-	work.Parallel(streams, len(segments), func(_, i int) {
-		errs[i] = context.Cause(ctx)
-		if errs[i] == nil {
-			errs[i] = retry(ctx, func() error { return check(ctx, segments[i]) })
-		}
-	})
-	return errs
+// countWithin returns how many of some old blobs one task reads, given their sizes.
+func countWithin(sizes []int64, maxBytes int64) (count int) {
+	for bytes := int64(0); count < min(len(sizes), archive.ListingPage) && bytes < maxBytes; count++ {
+		bytes += sizes[count]
+	}
+	return count
 }
 
-// firstLost is given the result of each segment's check, and returns the position of the first that is lost, or zero.
-func firstLost(segments []checkpoint.Segment, errs []error) (order.Position, error) {
-	for i, err := range errs {
-		if archive.IsLost(err) {
-			return segments[i].First, nil
-		} else if err != nil {
-			return 0, err
+// readBack checks some old blobs side by side, given their sizes. It returns how many precede the first that fails, and that failure.
+func (j *job) readBack(ctx context.Context, sizes []int64, check func(ctx context.Context, i int) error) (int, error) {
+	if len(sizes) == 0 {
+		return 0, nil
+	}
+	var bytes int64
+	for _, size := range sizes {
+		bytes += size
+	}
+	backlog := Batch{Hurried: bytes > maxBatchBytes || len(sizes) > maxBatchSegments}
+	j.meter.plan(bytes, backlog.Hurried)
+	ctx, cancel := j.withIdleTimeout(ctx)
+	defer cancel()
+	errs := make([]error, len(sizes))
+	attempt := func(i int) {
+		errs[i] = context.Cause(ctx)
+		if errs[i] == nil {
+			errs[i] = retry(ctx, func() error { return check(ctx, i) })
 		}
 	}
-	return 0, nil
+	// Nothing counts after a blob that fails, so every later task begins with that blob, and should read no other.
+	attempt(0)
+	if errs[0] == nil {
+		work.Parallel(j.streams(backlog), len(sizes)-1, func(_, i int) { attempt(i + 1) })
+	}
+	if i := slices.IndexFunc(errs, func(err error) bool { return err != nil }); i >= 0 {
+		return i, errs[i]
+	}
+	return len(sizes), nil
+}
+
+func sizesOf(blobs []archive.Blob) (sizes []int64) {
+	for _, b := range blobs {
+		sizes = append(sizes, b.Size)
+	}
+	return sizes
 }

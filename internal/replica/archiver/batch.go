@@ -38,14 +38,20 @@ type job struct {
 	oldest     storage.Position         // the first that this replica retains
 	remembers  bool                     // see [statemachine.Rules.RemembersArchives]
 	note       statemachine.ArchiveNote // what an uploader has found so far
-	unreadable error                    // why the audit could not read back history that is due to expire
+	unreadable error                    // why the audit could not read back old history
 	mend       []checkpoint.Segment     // archived segments that the audit has found lost, and that this batch uploads again
 	blobs      *blob.Store
 	freshMark  uint64 // for an archive that has none yet
 	meter      *meter
 	archive    archive.Archive // reached through the meter
 	cancel     context.CancelFunc
-	previous   *checkpoint.Manifest // see previousSnapshot
+
+	sealedSettings statemachine.Settings // of the checkpoint
+	previous       *checkpoint.Manifest  // see previousSnapshot
+	previousErr    error                 // why that manifest is empty
+	unreadableBlob bool                  // a snapshot needs the object that stops history from expiring
+	withheld       bool                  // the audit has not vouched for all that a snapshot would take over
+	scrubBehind    bool                  // see [Message.ScrubBehind]
 }
 
 func (j *job) run(ctx context.Context, buckets *buckets, result *Message) (err error) {
@@ -56,17 +62,22 @@ func (j *job) run(ctx context.Context, buckets *buckets, result *Message) (err e
 	if err != nil {
 		return err
 	}
+	if j.sealedSettings, err = statemachine.DecodeSettings(own.Settings); err != nil {
+		return err
+	}
 	if j.order.Stage == verifying {
 		result.Progress, err = j.verify(ctx, own)
 		return err
 	}
-	batch, segments, err := j.choose(ctx, own)
-	if err != nil {
-		return err
-	}
-	result.Progress, err = j.audit(ctx, own, batch.Manifest != blob.Ref{})
+	batch, segments := j.choose(ctx, own)
+	result.Progress, err = j.audit(ctx, own, batch.hasSnapshot())
 	if err != nil || result.Progress.Serial != 0 {
 		return err
+	}
+	result.ScrubBehind = j.scrubBehind
+	if j.withheld {
+		batch.Manifest = blob.Ref{}
+		j.unreadable = errors.Join(j.unreadable, j.publishAccess(ctx, own)) // a revocation must not wait for the snapshot
 	}
 	if len(j.mend) > 0 {
 		batch, segments = firstBatch(j.mend)
@@ -76,7 +87,7 @@ func (j *job) run(ctx context.Context, buckets *buckets, result *Message) (err e
 			j.note.Announce(segments)
 		}
 	} else {
-		err = j.unreadable // which holds back only expiry, so new history goes first
+		err = j.unreadable // which holds back only expiry and snapshots, so new history goes first
 	}
 	if j.remembers && j.note != (statemachine.ArchiveNote{Mark: j.note.Mark}) {
 		result.Note = j.note
@@ -119,15 +130,14 @@ func firstBatch(backlog []checkpoint.Segment) (batch Batch, segments []checkpoin
 
 // choose returns the next batch and its segments, or the zero Batch if there is nothing to do.
 // After a failure the segments go alone, so that a snapshot that keeps failing holds back no history. The next batch tries that snapshot again.
-func (j *job) choose(ctx context.Context, own *checkpoint.Manifest) (Batch, []checkpoint.Segment, error) {
+func (j *job) choose(ctx context.Context, own *checkpoint.Manifest) (Batch, []checkpoint.Segment) {
 	batch, segments := firstBatch(own.SealedFrom(max(j.order.Progress.Through+1, own.Oldest)))
 	after := withSegments(j.order.Progress, segments)
-	settings, err := statemachine.DecodeSettings(own.Settings)
 	segmentsAlone := batch.Hurried || j.order.Problem != "" && len(segments) > 0
-	if !segmentsAlone && (j.config.snapshotDue(&after, own.Base, settings.Version) || j.membersHaveChanged(ctx, own.Base)) {
+	if !segmentsAlone && (j.config.snapshotDue(&after, own.Base, j.sealedSettings.Version) || j.membersHaveChanged(ctx, own.Base)) {
 		batch.Manifest = j.checkpoint.Manifest
 	}
-	return batch, segments, err
+	return batch, segments
 }
 
 // upload copies the blobs of a batch, and returns that batch with the archive's mark.
@@ -136,7 +146,7 @@ func (j *job) upload(ctx context.Context, own *checkpoint.Manifest, batch Batch,
 		return batch, err
 	}
 	refs := j.archive.Blobs(segments)
-	if batch.Manifest != (blob.Ref{}) {
+	if batch.hasSnapshot() {
 		after := withSegments(j.order.Progress, segments)
 		refs = append(append(refs, j.snapshotBlobs(ctx, own, &after)...), archive.Blob{In: j.archive, Ref: batch.Manifest})
 	}
@@ -236,22 +246,6 @@ func (j *job) checkMark(ctx context.Context, mark uint64) error {
 	return err
 }
 
-// snapshotBlobs lists what a snapshot needs besides its manifest and the archived segments. It leaves out
-// the kept receipts that the previous snapshot had, which may be far too many to read again every hour.
-func (j *job) snapshotBlobs(ctx context.Context, m *checkpoint.Manifest, p *statemachine.ArchiveProgress) []archive.Blob {
-	verified := map[blob.Ref]bool{}
-	for _, s := range j.previousSnapshot(ctx).Thinned() {
-		verified[s.Ref] = true
-	}
-	refs := j.archive.State(m)
-	for _, s := range m.Held() {
-		if !isArchived(s, p) && !verified[s.Ref] {
-			refs = append(refs, archive.Blob{In: j.archive, Ref: s.Ref})
-		}
-	}
-	return refs
-}
-
 func isArchived(s checkpoint.Segment, p *statemachine.ArchiveProgress) bool {
 	return !s.Thinned() && p.From <= s.First && s.First <= p.Through
 }
@@ -262,7 +256,7 @@ func (j *job) previousSnapshot(ctx context.Context) *checkpoint.Manifest {
 	if last := j.order.Progress.Snapshot; last.Entry != 0 && j.previous == nil {
 		ctx, cancel := j.withIdleTimeout(ctx)
 		defer cancel()
-		_, j.previous, _ = j.archive.ManifestAt(ctx, archive.Moment{Position: last.Position, Entry: last.Entry})
+		_, j.previous, j.previousErr = j.archive.ManifestAt(ctx, archive.Moment{Position: last.Position, Entry: last.Entry})
 	}
 	j.previous = cmp.Or(j.previous, new(checkpoint.Manifest))
 	return j.previous
@@ -286,17 +280,15 @@ func (j *job) verify(ctx context.Context, own *checkpoint.Manifest) (after state
 
 	var snapshot *checkpoint.Manifest
 	var refs []archive.Blob
-	if batch.Manifest != (blob.Ref{}) {
+	if batch.hasSnapshot() {
 		if snapshot, err = j.archive.Manifest(ctx, archive.Snapshot{Manifest: batch.Manifest}); err != nil {
 			return after, err
 		}
 		refs = j.snapshotBlobs(ctx, snapshot, &after)
 	}
-	bytes := sizeOf(refs)
-	for _, s := range segments {
-		bytes += s.Size
-	}
-	j.meter.plan(bytes, batch.Hurried)
+	fresh := slices.Concat(j.archive.Blobs(segments), refs)
+	saveStamps := j.stampNew(ctx, own, slices.DeleteFunc(slices.Clone(fresh), func(b archive.Blob) bool { return b.In != j.archive })) // without the state
+	j.meter.plan(sizeOf(fresh), batch.Hurried)
 
 	if snapshot != nil && snapshot.Oldest > after.Through+1 { // nothing is retained
 		after.From, after.Through, after.ThroughAge = snapshot.Oldest, snapshot.Oldest-1, snapshot.Base.Age
@@ -324,20 +316,24 @@ func (j *job) verify(ctx context.Context, own *checkpoint.Manifest) (after state
 		}
 		end = archive.Moment{Position: after.Snapshot.Position, Entry: after.Snapshot.Entry}
 	}
-	return after, j.archive.EndBatch(ctx, end)
+	if err := j.archive.EndBatch(ctx, end); err != nil {
+		return after, err
+	}
+	saveStamps()
+	if snapshot != nil {
+		err = j.planRestore(ctx, archive.Target{Position: end.Position})
+	}
+	return after, err
 }
 
 // publishSegments writes the descriptors of some segments, and with them all that a restore needs beyond the last snapshot.
 func (j *job) publishSegments(ctx context.Context, own *checkpoint.Manifest, segments []checkpoint.Segment) error {
-	settings, settingsErr := statemachine.DecodeSettings(own.Settings)
-	timeline, timelineErr := statemachine.TimelineOf(own)
-	if err := cmp.Or(settingsErr, timelineErr); err != nil {
+	timeline, err := statemachine.TimelineOf(own)
+	if err != nil {
 		return err
 	}
-	if j.accessHasChanged(ctx, settings) || j.membersHaveChanged(ctx, own.Base) {
-		if err := j.archive.PublishAccess(ctx, own); err != nil {
-			return err
-		}
+	if err := j.publishAccess(ctx, own); err != nil {
+		return err
 	}
 	if len(segments) > 0 {
 		if err := j.archive.Sign(ctx, &j.settings.Archive); err != nil {
@@ -345,6 +341,14 @@ func (j *job) publishSegments(ctx context.Context, own *checkpoint.Manifest, seg
 		}
 	}
 	return j.archive.PublishSegments(ctx, &j.settings.Archive, segments, j.streams(j.order.Batch), timeline...)
+}
+
+// publishAccess writes the revocations and members, if the previous snapshot lacks a change to them.
+func (j *job) publishAccess(ctx context.Context, own *checkpoint.Manifest) error {
+	if j.accessHasChanged(ctx, j.sealedSettings) || j.membersHaveChanged(ctx, own.Base) {
+		return j.archive.PublishAccess(ctx, own)
+	}
+	return nil
 }
 
 // membersHaveChanged reports whether the previous snapshot lacks a change of members or standbys.

@@ -37,6 +37,8 @@ type coordinator struct {
 	verified   []byte        // the body of the entry that ends the batch, which is proposed until it has been executed
 	committing bool          // a proposal of that entry, or of a note, is unanswered
 
+	scrubBehind bool // as the last uploader has said
+
 	usual    [verifying + 1]vsr.SlotSet // by stage, the replica that has last had it; empty after a failure
 	failures int                        // since the last success
 	resumeAt time.Duration              // when the next batch may begin
@@ -81,7 +83,7 @@ func (c *coordinator) proceed() {
 		c.committing = true
 		c.rest(silenceIntervals) // the entry's execution ends this rest
 		c.host.Commit(c.verified, func(error) { c.committing = false })
-	case (c.batchDue() || c.host.Now() >= c.auditAt) && c.host.FitPeers() != 0: // a new primary has yet to hear its peers
+	case (c.batchDue() || c.auditDue()) && c.host.FitPeers() != 0: // a new primary has yet to hear its peers
 		c.assign(uploading, Batch{})
 	}
 }
@@ -116,6 +118,8 @@ func (c *coordinator) dueForRelease() storage.Position {
 	return 0
 }
 
+func (c *coordinator) auditDue() bool { return c.scrubBehind || c.host.Now() >= c.auditAt }
+
 func (c *coordinator) batchDue() bool {
 	stored := c.host.Stored()
 	progress, newest := &stored.Settings.Archive.Progress, &stored.Checkpoint
@@ -143,7 +147,7 @@ func (c *coordinator) assign(next stage, batch Batch) {
 	worker := vsr.Slot(candidates.Ints()[c.config.Rand.IntN(candidates.Len())])
 	c.usual[next] = vsr.SetOf(worker)
 	c.order = Message{Task: c.config.Rand.Uint64() | 1, Stage: next, Worker: worker, Progress: c.order.Progress, Batch: batch, Problem: c.order.Problem}
-	c.order.Due = c.dueForRelease()
+	c.order.Due, c.order.Age = c.dueForRelease(), c.host.LogAge()
 	c.repeatAt, c.heardAt, c.advancedAt = c.host.Now(), c.host.Now(), c.host.Now()
 }
 
@@ -154,6 +158,9 @@ func (c *coordinator) onReply(from vsr.Slot, m Message) {
 	c.heardAt = c.host.Now()
 	if m.BytesDone > c.order.BytesDone {
 		c.order.BytesDone, c.order.Bytes, c.advancedAt = m.BytesDone, m.Bytes, c.host.Now()
+	}
+	if m.Done && c.order.Stage == uploading {
+		c.scrubBehind = m.ScrubBehind
 	}
 	switch {
 	case !m.Done:
@@ -166,7 +173,7 @@ func (c *coordinator) onReply(from vsr.Slot, m Message) {
 		c.host.LogEvent("the bucket has lost objects, which will be uploaded again", "after_position", m.Progress.Through)
 		c.verified = m.Progress.Encode()
 		c.rest(0)
-	case m.Batch == Batch{} && (m.Note.Released != 0 || !c.batchDue()): // only an audit was due
+	case m.Batch == Batch{} && (m.Note.Released != 0 || m.ScrubBehind || !c.batchDue()): // only an audit was due
 		c.order.Problem, c.failures, c.auditAt = "", 0, c.host.Now()+c.config.CheckpointAfter
 		c.rest(0)
 	case m.Batch == Batch{}:

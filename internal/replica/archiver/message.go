@@ -1,6 +1,8 @@
 package archiver
 
 import (
+	"time"
+
 	"github.com/ledgerlog/ledgerlog/internal/order"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
@@ -25,6 +27,8 @@ type Batch struct {
 	Hurried    bool           // more segments are waiting than one batch takes
 }
 
+func (b Batch) hasSnapshot() bool { return b.Manifest != blob.Ref{} }
+
 // A Message is the primary's order, which every replica hears, or a worker's reply to that order.
 type Message struct {
 	Reply  bool
@@ -42,6 +46,10 @@ type Message struct {
 	Due order.Position
 	// Note is for the log, in an uploader's last reply, even if the upload has failed. A verifier waits until the log has it.
 	Note statemachine.ArchiveNote
+	// Age is, in an order, the log's age by the primary's clock.
+	Age time.Duration
+	// ScrubBehind says, in an uploader's last reply, that more old blobs are to be read than one task does.
+	ScrubBehind bool
 
 	BytesDone, Bytes int64
 	// Problem says why the task has failed. In an order it is the latest failure since the last success.
@@ -68,6 +76,8 @@ func (m *Message) Walk(c *wire.Codec) {
 	c.Bool(14, &m.Batch.Hurried)
 	wire.Number(c, 15, &m.Due)
 	wire.Stored(c, 16, &m.Note, statemachine.ArchiveNote.Append, statemachine.ReadArchiveNote)
+	wire.Number(c, 17, &m.Age)
+	c.Bool(18, &m.ScrubBehind)
 	c.End()
 	c.Require(m.Stage <= verifying)
 }

@@ -92,6 +92,15 @@ func (m *meter) List(ctx context.Context, dir, after string, limit int) (names [
 	return names, err
 }
 
+func (m *meter) Stamps(ctx context.Context, dir string, names []string) (stamps []bucket.Stamp, err error) {
+	err = retry(ctx, func() error {
+		stamps, err = m.Bucket.Stamps(ctx, dir, names)
+		return err
+	})
+	m.done.Add(int64(len(stamps)))
+	return stamps, err
+}
+
 type meteredBody struct {
 	io.ReadCloser
 	ctx   context.Context

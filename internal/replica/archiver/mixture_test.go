@@ -110,6 +110,7 @@ func checkSharedSegment(live, other *fixture) {
 	other.elections++
 	other.backUp()
 	other.lose("/snapshots/")
+	other.lose("/batches/") // or a restore would miss that snapshot
 	live.backUp()
 	for _, f := range []*fixture{live, other} {
 		f.expireAll()

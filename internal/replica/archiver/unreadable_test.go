@@ -30,7 +30,8 @@ func (b unreadableObject) Read(ctx context.Context, name string, offset, length 
 	return b.Bucket.Read(ctx, name, offset, length)
 }
 
-func TestNoUnreadableOldObjectStopsABackup(t *testing.T) {
+// A restore to a new snapshot needs the old segment's blob, and not its descriptor.
+func TestAnUnreadableOldObjectStopsNoNewHistoryAndOnlyABackupThatNeedsIt(t *testing.T) {
 	for _, c := range []struct{ blob, hangs bool }{{true, false}, {false, true}, {true, true}} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFixture(t, 4096)
@@ -50,7 +51,8 @@ func TestNoUnreadableOldObjectStopsABackup(t *testing.T) {
 			err = f.catchUpTo(b)
 			f.pay(0)
 			state := f.machine.State()
-			if p := state.Settings.Archive.Progress; err == nil || p.Snapshot.Position != state.Position || state.Oldest != 1 {
+			p := state.Settings.Archive.Progress
+			if backedUp := p.Snapshot.Position == state.Position; err == nil || p.Through != state.Position || backedUp == c.blob || state.Oldest != 1 {
 				t.Errorf("%+v: history is %d to %d, the progress is %+v, and archiving says %v", c, state.Oldest, state.Position, p, err)
 			}
 		})

@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -61,6 +62,7 @@ func (w *worker) start(m Message) {
 	if stored.Checkpoint.Last+1 < m.Batch.End || !w.store.Pin(stored.Checkpoint) {
 		return
 	}
+	m.Age = cmp.Or(m.Age, w.host.LogAge()) // a primary of an earlier build sends none
 	ctx, cancel := context.WithCancel(w.lifetime)
 	j := &job{
 		config: w.config, order: m, settings: stored.Settings, checkpoint: stored.Checkpoint, blobs: w.store.Blobs(),
