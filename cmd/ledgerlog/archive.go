@@ -60,7 +60,7 @@ func (v *setArchiveVerb) Run(ctx context.Context) error {
 
 type archiveVerb struct {
 	Verify archiveVerifyVerb `cmd:"" help:"Check every object of an archive, execute its history again, and print the digests of its cuts."`
-	Repair archiveRepairVerb `cmd:"" help:"Upload again whatever is damaged or missing, as far as the cluster still retains it."`
+	Repair archiveRepairVerb `cmd:"" help:"Upload again whatever is damaged or missing, as far as the cluster still retains it. Then back up, and name every object that is still bad."`
 	Skip   archiveSkipVerb   `cmd:"" help:"Let all history so far expire even if it is not archived. That frees the disks in a long outage of the bucket."`
 	Prune  archivePruneVerb  `cmd:"" help:"Delete the oldest part of an archive. Prints a plan first."`
 }
@@ -83,38 +83,8 @@ func (v *archiveSkipVerb) Run(ctx context.Context) error {
 	return nil
 }
 
-type archiveRepairVerb struct{ backupVerb }
-
-func (v *archiveRepairVerb) Run(ctx context.Context) error {
-	c, err := v.connect(pki.RoleAdmin)
-	if err != nil {
-		return err
-	}
-	defer c.Close()
-	if err := c.RepairArchive(ctx); err != nil {
-		return err
-	}
-	if err := v.backUp(ctx, c); err != nil {
-		return err
-	}
-	var losses []archive.Loss
-	found, err := (&clusterArchive{target: v.target}).openWith(ctx, c)
-	if err == nil {
-		losses, err = found.AllLosses(ctx)
-	}
-	for _, loss := range losses {
-		fmt.Printf("STILL LOST  %v\n", loss.Err())
-	}
-	if err != nil { // only the replicas need access to the bucket
-		fmt.Printf("Whether older history is lost is unchecked, because this command cannot read the archive (%v): run `ledgerlog archive verify` where it can.\n", err)
-	}
-	if len(losses) > 0 {
-		return exitError{errors.New("archiving goes on, but history that the cluster no longer retains is still lost: " + lossAdvice), exitDeclined}
-	}
-	return nil
-}
-
-const lossAdvice = "put the objects back from the bucket's versions or a copy, or give them up with `ledgerlog archive prune`"
+const lossAdvice = "put the objects back from the bucket's versions or a copy, or give them up with `ledgerlog archive prune`; " +
+	"move away any that a copy of the cluster has written"
 
 // An archiveSource holds the flags by which a command that needs no cluster finds an archive.
 type archiveSource struct {
@@ -293,6 +263,20 @@ func withScratch(use func(*blob.Store) error) error {
 	return use(blobs)
 }
 
+// verifyArchive is [archive.Inventory.Verify] that shows its progress, and checks the posting lists too.
+func verifyArchive(ctx context.Context, found archive.Inventory, scratch *blob.Store) (archive.Report, error) {
+	var reached atomic.Uint64
+	defer reportProgress(func() string { return fmt.Sprintf("Verified through position %d of %d.", reached.Load(), found.End()) })()
+	report, err := found.Verify(ctx, scratch, func(p order.Position) { reached.Store(uint64(p)) })
+	own := archive.Inheritance{From: found, Range: archive.Range{First: 1, Last: found.End()}}
+	for parts := append([]archive.Inheritance{own}, report.Inherited...); err == nil && len(parts) > 0; parts = parts[1:] {
+		var damaged []error
+		damaged, err = archived.CheckLists(ctx, parts[0].From.Archive, parts[0].Range)
+		report.Problems = append(report.Problems, damaged...)
+	}
+	return report, err
+}
+
 type archiveVerifyVerb struct{ clusterArchive }
 
 func (v *archiveVerifyVerb) Run(ctx context.Context) error {
@@ -304,19 +288,10 @@ func (v *archiveVerifyVerb) Run(ctx context.Context) error {
 		return v.unvouched
 	}
 	var report archive.Report
-	var reached atomic.Uint64
-	stop := reportProgress(func() string { return fmt.Sprintf("Verified through position %d of %d.", reached.Load(), found.End()) })
 	err = withScratch(func(scratch *blob.Store) (err error) {
-		report, err = found.Verify(ctx, scratch, func(p order.Position) { reached.Store(uint64(p)) })
+		report, err = verifyArchive(ctx, found, scratch)
 		return err
 	})
-	own := archive.Inheritance{From: found, Range: archive.Range{First: 1, Last: found.End()}}
-	for parts := append([]archive.Inheritance{own}, report.Inherited...); err == nil && len(parts) > 0; parts = parts[1:] {
-		var damaged []error
-		damaged, err = archived.CheckLists(ctx, parts[0].From.Archive, parts[0].Range)
-		report.Problems = append(report.Problems, damaged...)
-	}
-	stop()
 	fmt.Printf("log         %v\nhistory     through position %d, in %d segments and %d snapshots\n", found.Log, found.End(), len(found.Segments), len(found.Snapshots))
 	var inherited []archive.Range
 	for _, each := range report.Inherited {

@@ -49,7 +49,7 @@ type verifier struct {
 
 // Verify checks every object against its hash, and that no descriptor is missing. It executes all history again, inherited or not,
 // from each snapshot to the next, and compares every outcome, balance, hold and cut's digest. Damage is a problem
-// in the report, and an outage is an error. The scratch store needs room for one snapshot's accounts.
+// in the report, and an outage is an error. The scratch store needs room for one snapshot's accounts. Without that store, nothing is executed.
 func (v Inventory) Verify(ctx context.Context, scratch *blob.Store, reached func(order.Position)) (Report, error) {
 	w := verifier{Inventory: v, scratch: scratch, read: map[string]bool{}, blobAt: map[order.Position]blob.Ref{}}
 	losses, err := v.AllLosses(ctx)
@@ -77,7 +77,10 @@ func (v Inventory) Verify(ctx context.Context, scratch *blob.Store, reached func
 	if err := w.note(err); err != nil {
 		return w.Report, err
 	}
-	w.replay, err = v.Load(ctx, scratch, &checkpoint.Manifest{Oldest: 1})
+	err = nil
+	if scratch != nil {
+		w.replay, err = v.Load(ctx, scratch, &checkpoint.Manifest{Oldest: 1})
+	}
 	for steps := w.steps(); err == nil && len(steps) > 0; steps = steps[1:] {
 		err = w.note(steps[0].check(ctx))
 		reached(steps[0].through)
@@ -203,12 +206,14 @@ func (w *verifier) checkSnapshot(ctx context.Context, from Archive, at Moment) e
 			}
 		}
 	}
-	state, err := from.Load(ctx, w.scratch, m)
-	if err != nil {
-		return err
+	if w.scratch != nil {
+		state, loadErr := from.Load(ctx, w.scratch, m)
+		if loadErr != nil {
+			return loadErr
+		}
+		err = state.Check(w.replayAt(at.Position))
+		w.replay, w.replayedTo = state, at.Position
 	}
-	err = state.Check(w.replayAt(at.Position))
-	w.replay, w.replayedTo = state, at.Position
 	for _, s := range m.Segments {
 		if archived, ok := w.blobAt[s.First]; ok && archived != s.Ref {
 			err = fmt.Errorf("the snapshot lists another segment at position %d", s.First)

@@ -22,13 +22,16 @@ import (
 // Nor does the progress let history expire. The audit reads that history back once it is due, and only then is it released.
 // So from cluster version 6, a loss before the end needs no lower progress: a batch of just the lost segments mends it in place.
 
-// audit returns the progress to go back to, or the zero progress if the bucket holds what the log says, apart from [job.mend].
+// audit returns the progress to go back to or to resume at, or the zero progress if the bucket holds what the log says, apart from [job.mend].
 // It looks at the archive's end. Before a snapshot, or if that end is missing, it looks for all that is retained.
 // It then reads back the history that is due to expire, and the blobs that the scrubber wants.
 func (j *job) audit(ctx context.Context, own *checkpoint.Manifest, beforeSnapshot bool) (none statemachine.ArchiveProgress, _ error) {
 	p := j.order.Progress
 	if p.Mark == 0 {
-		return none, j.checkBranch(ctx, own)
+		if err := j.checkBranch(ctx, own); err != nil {
+			return none, err
+		}
+		return j.resume(ctx, own)
 	}
 	if err := j.checkMark(ctx, p.Mark); err != nil {
 		return none, err

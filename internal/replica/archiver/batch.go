@@ -320,10 +320,15 @@ func (j *job) verify(ctx context.Context, own *checkpoint.Manifest) (after state
 		return after, err
 	}
 	saveStamps()
-	if snapshot != nil {
-		err = j.planRestore(ctx, archive.Target{Position: end.Position})
+	if snapshot == nil {
+		return after, nil
 	}
-	return after, err
+	if before.Snapshot.Entry == 0 { // as after a repair
+		if err := j.recordInheritedGaps(ctx, snapshot); err != nil {
+			return after, err
+		}
+	}
+	return after, j.planRestore(ctx, archive.Target{Position: end.Position})
 }
 
 // publishSegments writes the descriptors of some segments, and with them all that a restore needs beyond the last snapshot.

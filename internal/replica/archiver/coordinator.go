@@ -170,7 +170,9 @@ func (c *coordinator) onReply(from vsr.Slot, m Message) {
 		c.verified, c.auditAt = m.Progress.Encode(), c.host.Now()+c.config.CheckpointAfter
 		c.rest(0)
 	case m.Progress.Serial != 0:
-		c.host.LogEvent("the bucket has lost objects, which will be uploaded again", "after_position", m.Progress.Through)
+		if c.order.Progress.Mark != 0 {
+			c.host.LogEvent("the bucket has lost objects, which will be uploaded again", "after_position", m.Progress.Through)
+		}
 		c.verified = m.Progress.Encode()
 		c.rest(0)
 	case m.Batch == Batch{} && (m.Note.Released != 0 || m.ScrubBehind || !c.batchDue()): // only an audit was due

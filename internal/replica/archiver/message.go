@@ -38,7 +38,7 @@ type Message struct {
 	Done   bool // in a reply: the task has ended
 
 	// Progress is where the task begins. In the last reply of a verifier, it is where the task has ended.
-	// In that of an uploader it is zero, unless an audit has found that the archive must go back.
+	// In that of an uploader it is zero, unless an audit has found that the archive must go back, or can resume.
 	Progress statemachine.ArchiveProgress
 	// Batch is the result of an upload, and the subject of a verification.
 	Batch Batch

@@ -151,6 +151,19 @@ func TestABackupOrARepairSucceedsOnlyIfARestoreWould(t *testing.T) {
 	}
 }
 
+// A repair ends with such a check.
+func TestACheckWithoutExecutionNamesEveryLostObject(t *testing.T) {
+	f := withEveryKindOfObject(t)
+	for _, name := range f.bucket.Names() {
+		intact := f.bucket.Object(name)
+		harms["overwritten"].do(f, name)
+		if got, want := fmt.Sprint(f.problemsWith(nil)), fmt.Sprint(f.problems()); got != want {
+			t.Errorf("with %s damaged, the check finds %v, and a verification %v", name, got, want)
+		}
+		f.overwrite(name, intact)
+	}
+}
+
 // A countingBucket counts the bytes that are read of segments, kept receipts and manifests.
 type countingBucket struct {
 	bucket.Bucket

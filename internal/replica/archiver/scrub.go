@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -68,6 +69,8 @@ func (s *scrub) run(ctx context.Context, own *checkpoint.Manifest) error {
 	passed, failure := s.readBack(ctx, sizesOf(blobsOf(share)), func(ctx context.Context, i int) error { return s.check(ctx, share[i]) })
 	if archive.IsLost(failure) {
 		s.lost, failure = queue[passed], nil
+	} else if failure != nil && queue[passed].isHeld() {
+		failure = fmt.Errorf("%w; if only this object fails, delete it, and the cluster uploads it again", failure)
 	}
 	if err := errors.Join(failure, s.save(ctx, stored, queue, passed)); err != nil || s.lost != nil {
 		return err

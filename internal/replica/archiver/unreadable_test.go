@@ -12,7 +12,6 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -99,7 +98,6 @@ func TestNoUnreadableSnapshotPartOrSignatureStopsABackup(t *testing.T) {
 }
 
 func TestARepairBesideAnUnreadableObjectStopsNoBackup(t *testing.T) {
-	knownbug.Open(t, "archive-repair-beside-an-unreadable-object-stops-backups")
 	f := newFixture(t, 1<<30)
 	f.pay(4)
 	f.backUp()
