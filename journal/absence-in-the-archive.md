@@ -1,6 +1,6 @@
 # Only a record gives history up, and the log's progress can go back
 
-**Status: current.**
+**Status: current.** [The scrubber](a-backup-means-a-restore.md) has since replaced the look at each blob's last byte, and sees changed bytes.
 
 ## The problem
 

@@ -9,6 +9,8 @@
 **Fix.** That audit asks only whether a blob exists, so a listing now answers for one that cannot be read, as it does for older blobs. Checks of old objects end once they have moved no data for half the primary's limit.
 The object then holds back only expiry.
 
-**Test.** `TestNoUnreadableOldObjectStopsABackup`, in `internal/replica/archiver`.
+**Test.** `TestAnUnreadableOldObjectStopsNoNewHistoryAndOnlyABackupThatNeedsIt`, in `internal/replica/archiver`.
 
 **Cost.** While an object hangs, each batch begins 10 s late, or 20 s before a snapshot. Nothing expires while every request takes over 10 s. Until a refused blob is due to expire, only `archive verify` names it.
+
+**Since then.** New history is still archived, but [a snapshot that needs the unreadable blob no longer counts](../a-backup-means-a-restore.md).

@@ -1,14 +1,13 @@
-# One unreadable old object stops all backups after `archive repair`
+# One unreadable old object stopped all uploads after `archive repair`
 
-**Status: open.** Found by an independent check of the operator's tools.
+**Status: fixed.** Found by an independent check of the operator's tools.
 
-**How it shows.** The bucket refuses to read one retained segment. The operator runs `archive repair`. No later payment is archived, and nothing expires, until that object is readable or deleted. Status reports the stall.
+**How it showed.** The bucket refused to read one retained segment. The operator ran `archive repair`. No later payment was archived, and nothing expired, until that object was readable or deleted.
 
-**Cause.** A repair sets the progress to zero, and batches go in order. `Archive.store` replaces only an object that is missing or damaged, so the first batch fails for ever.
+**Cause.** A repair set the progress to zero, and batches go in order. `Archive.store` replaces only an object that is missing or damaged, so the first batch failed for ever.
 
-**Why it is not fixed.** No fix was built. To replace an unreadable object could overwrite another branch's descriptor, and would rewrite sound objects in any outage of reads.
-The fix to try is to keep a repair's progress apart from that of new uploads, as the audit does. That changes the replicated state.
+**Fix.** If the bucket still has the end of what the log has verified there, the progress resumes at that end. [The scrubber](../a-backup-means-a-restore.md) reads the older objects beside new uploads. No replicated state has changed.
 
-**Test.** `TestARepairBesideAnUnreadableObjectStopsNoBackup`, in `internal/replica/archiver`, is expected to fail.
+**Test.** `TestARepairBesideAnUnreadableObjectStopsNoBackup`, in `internal/replica/archiver`.
 
-**Cost.** None, since nothing has changed.
+**Cost.** The repair itself still waits for that object, since a restore needs it. If the archive's end or origin is lost too, batches still go in order from the oldest retained segment.
