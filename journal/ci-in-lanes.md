@@ -1,6 +1,6 @@
 # CI runs in three lanes, and each mutant first meets its last killer
 
-**Status: current.**
+**Status: partly superseded.** [A later entry](ci-in-15-minutes.md) has the present lanes, and one build for the mutants.
 
 ## The problem
 

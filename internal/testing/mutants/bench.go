@@ -2,92 +2,97 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strings"
+	"sync"
 )
 
 const simulator = "./internal/testing/sim"
 
-// fewMutants is how many mutants may use Go's own build cache, to which each adds up to 100 MB.
-// More get a temporary cache, which takes two minutes of one core to fill.
-const fewMutants = 10
-
 // A bench is what the trials of one run share.
 type bench struct {
 	root, dir string
-	cache     string        // the temporary build cache, which holds no mutant; or "" for Go's own
 	cores     chan struct{} // a semaphore, with a place for each core
-	searches  chan struct{} // a semaphore for searches of the seeds, each of which uses every core
+	shared    *program      // the schemata
+	original  *program      // the source with no mutant
+	apart     []mutant      // the mutants that the schemata lack
+	passes    sync.Map      // a func() error for each killer and binary, which runs the killer once with no mutant
 }
 
-// newBench builds the chosen mutants' judges without any mutant, in dir.
+// newBench prepares the chosen mutants' schemata in dir.
 func newBench(ctx context.Context, root, dir string, chosen []mutant) (*bench, error) {
-	b := &bench{root: root, dir: dir, cores: make(chan struct{}, runtime.GOMAXPROCS(0)), searches: make(chan struct{}, 2)}
-	if len(chosen) > fewMutants {
-		b.cache = filepath.Join(dir, "cache")
+	texts, apart, err := combine(root, chosen)
+	if err != nil {
+		return nil, err
+	}
+	b := &bench{root: root, dir: dir, cores: make(chan struct{}, runtime.GOMAXPROCS(0)), apart: apart}
+	if b.shared, err = newProgram(dir, texts); err != nil {
+		return nil, err
+	}
+	if b.original, err = newProgram(dir, nil); err != nil {
+		return nil, err
 	}
 	var judges []string
 	for _, m := range chosen {
-		judges = append(judges, m.judge())
-	}
-	slices.Sort(judges)
-	return b, compile(ctx, b.cache, nil, append([]string{"-o", dir + "/"}, slices.Compact(judges)...)...)
-}
-
-// original returns the test binary of a mutant's judge, without the mutant.
-func (b *bench) original(m mutant) string {
-	return filepath.Join(b.dir, filepath.Base(m.judge())+".test")
-}
-
-// build compiles the tests of a mutant's judge, with the mutated copies laid over the source.
-func (b *bench) build(ctx context.Context, m mutant, dir string) (binary string, err error) {
-	overlay, err := m.writeOverlay(b.root, dir)
-	if err != nil {
-		return "", err
-	}
-	var cache string
-	if b.cache != "" {
-		cache = filepath.Join(dir, "cache")
-		defer func() { err = errors.Join(err, os.RemoveAll(cache)) }()
-		if err := linkTree(b.cache, cache); err != nil {
-			return "", err
+		if !b.isApart(m) && !slices.Contains(judges, m.judge()) {
+			judges = append(judges, m.judge())
 		}
 	}
-	binary = filepath.Join(dir, "mutant.test")
-	// With GOGC=400, the compiler takes an eighth less time.
-	return binary, compile(ctx, cache, []string{"GOMAXPROCS=2", "GOGC=400"}, "-overlay", overlay, "-o", binary, m.judge())
+	if len(judges) > 1 {
+		err = b.shared.precompile(ctx, judges)
+	}
+	return b, err
 }
 
-func compile(ctx context.Context, cache string, environment []string, arguments ...string) error {
-	command := exec.CommandContext(ctx, "go", append([]string{"test", "-c", "-vet=off", "-ldflags=-s -w"}, arguments...)...)
-	command.Env = append(os.Environ(), environment...)
-	if cache != "" {
-		command.Env = append(command.Env, "GOCACHE="+cache)
+func (b *bench) isApart(m mutant) bool {
+	return slices.ContainsFunc(b.apart, func(apart mutant) bool { return apart.name == m.name })
+}
+
+// takeCore waits until a core is free.
+func (b *bench) takeCore() (release func()) {
+	b.cores <- struct{}{}
+	return func() { <-b.cores }
+}
+
+// A program is the source with some files replaced. It builds each package's tests at most once.
+type program struct {
+	dir, overlay string
+	binaries     sync.Map // a func() (string, error) for each package
+}
+
+// newProgram makes a program, in a new directory under parent.
+func newProgram(parent string, texts map[string]string) (*program, error) {
+	dir, err := os.MkdirTemp(parent, "program")
+	if err != nil {
+		return nil, err
 	}
+	overlay, err := writeOverlay(texts, dir)
+	return &program{dir: dir, overlay: overlay}, err
+}
+
+// binary returns the path of a package's test binary.
+func (p *program) binary(ctx context.Context, pkg string) (string, error) {
+	build, _ := p.binaries.LoadOrStore(pkg, sync.OnceValues(func() (string, error) {
+		binary := filepath.Join(p.dir, identifier(pkg)+".test")
+		return binary, p.run(ctx, "test", "-c", "-vet=off", "-ldflags=-s -w", "-overlay", p.overlay, "-o", binary, pkg)
+	}))
+	return build.(func() (string, error))()
+}
+
+// precompile compiles packages and their imports. Builds that begin together would otherwise each compile the same imports.
+func (p *program) precompile(ctx context.Context, packages []string) error {
+	return p.run(ctx, append([]string{"list", "-export", "-test", "-overlay", p.overlay}, packages...)...)
+}
+
+func (p *program) run(ctx context.Context, arguments ...string) error {
+	command := exec.CommandContext(ctx, "go", arguments...)
+	command.Env = append(os.Environ(), "GOGC=400") // the compiler takes an eighth less time
 	if out, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("the tests do not compile: %w\n%s", err, out)
 	}
 	return nil
-}
-
-// linkTree copies a directory as hard links.
-func linkTree(from, to string) error {
-	return filepath.WalkDir(from, func(path string, entry fs.DirEntry, err error) error {
-		link := to + strings.TrimPrefix(path, from)
-		switch {
-		case err != nil:
-			return err
-		case entry.IsDir():
-			return os.Mkdir(link, 0o700)
-		default:
-			return os.Link(path, link)
-		}
-	})
 }

@@ -13,21 +13,30 @@ import (
 // killersFile has a line for each mutant: its name, and then its killer.
 const killersFile = "internal/testing/mutants/killers.txt"
 
-// A killer is what catches a mutant: a test, such as "TestScripts/twin", or a seed, such as "seed 12".
+// A killer is what catches a mutant: a test, such as "TestScripts/twin", or a search of the seeds.
+// It is never one seed, since any change of timing gives every seed another run.
+//
+// A search such as "seeds with wipe,power cut" injects only those faults, which the simulator names in
+// faults.go and upgrade.go. Write one by hand for a mutant that ordinary seeds are slow to catch.
 type killer string
 
-// seed returns the killer's seed, or 0 if the killer is a test.
-func (k killer) seed() int {
-	seed, _ := strconv.Atoi(strings.TrimPrefix(string(k), "seed "))
-	return seed
+// anySeeds is the search of the seeds as they are drawn.
+const anySeeds killer = "seeds"
+
+func (k killer) isSearch() bool { return strings.HasPrefix(string(k), string(anySeeds)) }
+
+// flags returns the flags of a test binary that run only the killer, which is a test.
+func (k killer) flags() []string {
+	return []string{"-test.run=^" + strings.ReplaceAll(regexp.QuoteMeta(string(k)), "/", "$/^") + "$"}
 }
 
-// flags returns the flags of a test binary that run only the killer.
-func (k killer) flags() []string {
-	if seed := k.seed(); seed > 0 {
-		return []string{"-test.run=^TestSeeds$", "-first-seed=" + strconv.Itoa(seed), "-seeds=1"}
+// seedFlags returns the flags of the simulator's tests that run a part of the killer, which is a search.
+func (k killer) seedFlags(first, count int) []string {
+	flags := []string{"-first-seed=" + strconv.Itoa(first), "-seeds=" + strconv.Itoa(count)}
+	if faults, focused := strings.CutPrefix(string(k), "seeds with "); focused {
+		return append(flags, "-test.run=^TestFocusedSeeds$", "-focus="+faults)
 	}
-	return []string{"-test.run=^" + strings.ReplaceAll(regexp.QuoteMeta(string(k)), "/", "$/^") + "$"}
+	return append(flags, "-test.run=^TestSeeds$")
 }
 
 func readKillers() (map[string]killer, error) {

@@ -1,13 +1,18 @@
-// Command mutants tests the simulator. It plants one bug at a time in temporary
-// copies of source files, and fails unless each is reported as a broken promise.
+// Command mutants tests the tests. It plants one bug at a time in temporary copies of source files,
+// and fails unless a test catches each. The simulator must report a broken promise.
 //
-//	go run ./internal/testing/mutants [-record] [-both] [-seeds N] [NAME...]
+//	go run ./internal/testing/mutants [-record] [-in PATH] [-seeds N] [NAME...]
+//
+// A NAME may hold wildcards, as in 'bookmark-*'.
 //
 // A mutant that only changes a script's output, or only crashes, is not caught:
 // an author who rewrites the output would never notice.
 //
-// The script, seed or test that last caught a mutant is its killer, and is tried first. Only if the
-// killer misses does a search begin, so a stale record costs time but changes no verdict.
+// The test, script or search of the seeds that last caught a mutant is its killer, and is tried first.
+// If the killer misses, the others are tried, so a stale record costs time but changes no verdict.
+//
+// One build holds all the mutants that change only the bodies of functions. Any other mutant costs
+// a build of its own, of about 20 core-seconds. Journal: journal/ci-in-15-minutes.md.
 package main
 
 import (
@@ -18,20 +23,16 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"path"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
-	"time"
 )
 
 var (
-	seeds = flag.Int("seeds", 50000, "how many seeds a mutant may survive")
-	// -both tries the seeds on every mutant.
-	// Gain: it shows whether random seeds find a bug that a script catches. The gain was not measured.
-	// Off because one catch is enough, and the seeds take longer.
-	// Turn it on to judge a change to the simulator's generators of faults.
-	// No journal entry or document covers it. docs/testing.md describes the mutants.
-	both   = flag.Bool("both", false, "try the seeds even if a script catches the mutant")
+	seeds  = flag.Int("seeds", 50000, "how many seeds a mutant may survive")
+	in     = flag.String("in", "", "only the mutants that change a file whose path contains this, such as vsr/")
 	write  = flag.String("write", "", "only write one mutant to this directory, for go build -overlay DIR/overlay.json")
 	record = flag.Bool("record", false, "store what caught each mutant in "+killersFile)
 	judge  = flag.String("judge", "", "only the mutants that the \"simulator\" judges, or only the \"others\"")
@@ -58,7 +59,10 @@ func run(ctx context.Context, names []string) error {
 		return err
 	}
 	if *write != "" {
-		_, err := chosen[0].writeOverlay(root, *write)
+		texts, err := chosen[0].apply(root)
+		if err == nil {
+			_, err = writeOverlay(texts, *write)
+		}
 		return err
 	}
 	recorded, err := readKillers()
@@ -75,21 +79,17 @@ func run(ctx context.Context, names []string) error {
 		return err
 	}
 
-	// A search for a late seed is the longest job, so those mutants go first.
-	slices.SortStableFunc(chosen, func(x, y mutant) int { return cmp.Compare(recorded[y.name].seed(), recorded[x.name].seed()) })
 	found, failures := make([]killer, len(chosen)), make([]error, len(chosen))
 	var trials sync.WaitGroup
 	for i, m := range chosen {
-		b.cores <- struct{}{}
 		trials.Go(func() {
-			defer func() { <-b.cores }()
-			began := time.Now()
-			found[i], failures[i] = b.try(ctx, m, recorded[m.name])
+			t := &trial{mutant: m, bench: b}
+			found[i], failures[i] = t.run(ctx, recorded[m.name])
 			if failures[i] != nil {
 				failures[i] = fmt.Errorf("%s: %w", m.name, failures[i])
 				return
 			}
-			fmt.Printf("%-40s %4.0f s  %s\n", m.name, time.Since(began).Seconds(), found[i])
+			fmt.Println(t.report(found[i]))
 		})
 	}
 	trials.Wait()
@@ -104,7 +104,7 @@ func run(ctx context.Context, names []string) error {
 	if *record {
 		failures = append(failures, writeKillers(recorded))
 	} else if stale > 0 {
-		fmt.Printf("%d mutants needed a search. Run with -record to save the next run that time.\n", stale)
+		fmt.Printf("%d mutants have a new killer. Run with -record to save the next run that time.\n", stale)
 	}
 	if err := errors.Join(failures...); err != nil {
 		return cmp.Or(ctx.Err(), err)
@@ -114,17 +114,28 @@ func run(ctx context.Context, names []string) error {
 }
 
 // choose returns the mutants that the command line selects.
-func choose(names []string) ([]mutant, error) {
-	chosen := slices.DeleteFunc(slices.Clone(mutants), func(m mutant) bool { return len(names) > 0 && !slices.Contains(names, m.name) })
-	if len(chosen) < len(names) {
-		return nil, fmt.Errorf("not all of %q name mutants: see internal/testing/mutants/mutants.go", names)
-	}
-	switch *judge {
-	case "":
-		return chosen, nil
-	case "simulator", "others":
-		return slices.DeleteFunc(chosen, func(m mutant) bool { return (m.judge() == simulator) != (*judge == "simulator") }), nil
-	default:
+func choose(patterns []string) ([]mutant, error) {
+	if !slices.Contains([]string{"", "simulator", "others"}, *judge) {
 		return nil, fmt.Errorf("-judge is %q, but must be simulator or others", *judge)
 	}
+	for _, pattern := range patterns {
+		if !slices.ContainsFunc(mutants, func(m mutant) bool { return m.matches(pattern) }) {
+			return nil, fmt.Errorf("no mutant in internal/testing/mutants is named %q", pattern)
+		}
+	}
+	chosen := slices.DeleteFunc(slices.Clone(mutants), func(m mutant) bool {
+		named := len(patterns) == 0 || slices.ContainsFunc(patterns, m.matches)
+		placed := slices.ContainsFunc(m.patches, func(p patch) bool { return strings.Contains(path.Join("internal", p.file), *in) })
+		judged := *judge == "" || (m.judge() == simulator) == (*judge == "simulator")
+		return !named || !placed || !judged
+	})
+	if len(chosen) == 0 {
+		return nil, errors.New("no mutant meets all the conditions")
+	}
+	return chosen, nil
+}
+
+func (m mutant) matches(pattern string) bool {
+	matches, _ := path.Match(pattern, m.name) // a malformed pattern names no mutant
+	return matches
 }

@@ -17,6 +17,7 @@ type mutant struct {
 	stalls  bool // it breaks only P5, so only for this one does a stall count
 	patches []patch
 	tests   []string // arguments of go test, for a bug outside the simulated code
+	alone   bool     // it needs a build of its own, because its tests would notice the other mutants' switches, as counts of allocations do
 }
 
 // A patch replaces text that occurs exactly once in a file under internal.
@@ -33,19 +34,15 @@ func (m mutant) apply(root string) (map[string]string, error) {
 		}
 		text := cmp.Or(files[path], string(original))
 		if n := strings.Count(text, p.old); n != 1 {
-			return nil, fmt.Errorf("the patch no longer applies: %s has %q %d times; update internal/testing/mutants/mutants.go", p.file, p.old, n)
+			return nil, fmt.Errorf("the patch no longer applies: %s has %q %d times; update it in internal/testing/mutants", p.file, p.old, n)
 		}
 		files[path] = strings.Replace(text, p.old, p.new, 1)
 	}
 	return files, nil
 }
 
-// writeOverlay writes the mutated copies to a directory, with the file that lays them over the source.
-func (m mutant) writeOverlay(root, dir string) (overlay string, err error) {
-	files, err := m.apply(root)
-	if err != nil {
-		return "", err
-	}
+// writeOverlay writes changed copies of files to a directory, with the file that lays them over the source.
+func writeOverlay(files map[string]string, dir string) (overlay string, err error) {
 	copies := map[string]string{}
 	for path, text := range files {
 		copies[path] = filepath.Join(dir, strconv.Itoa(len(copies))+".go")

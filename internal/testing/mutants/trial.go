@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,8 +10,10 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
 )
 
 // judge returns the package whose tests must catch the mutant.
@@ -43,7 +46,7 @@ func (m mutant) flags() (flags []string) {
 	return append(flags, "-test.timeout=10m")
 }
 
-// suspects returns whatever seems to have caught the mutant, given the output of its tests.
+// suspects returns the tests that seem to have caught the mutant, given their output.
 func (m mutant) suspects(output string) (suspects []killer) {
 	if m.tests != nil {
 		for _, found := range regexp.MustCompile(`--- FAIL: (\S+)`).FindAllStringSubmatch(output, -1) {
@@ -53,103 +56,137 @@ func (m mutant) suspects(output string) (suspects []killer) {
 		}
 		return suspects
 	}
-	violation := `violation of (` + m.promises() + `)`
 	for _, failure := range strings.Split(output, "--- FAIL: TestScripts/")[1:] {
-		if regexp.MustCompile(violation).MatchString(failure) {
+		if regexp.MustCompile(m.violation()).MatchString(failure) {
 			suspects = append(suspects, killer("TestScripts/"+strings.Fields(failure)[0]))
 		}
 	}
-	if found := regexp.MustCompile(`(seed \d+): ` + violation).FindStringSubmatch(output); found != nil {
-		suspects = append(suspects, killer(found[1]))
-	}
 	return suspects
 }
+
+// violation returns the pattern of the simulator's report that catches the mutant.
+func (m mutant) violation() string { return `violation of (` + m.promises() + `)` }
 
 var errSurvived = errors.New("it SURVIVED")
 
 // A trial is the hunt for one mutant.
 type trial struct {
 	mutant
-	bench  *bench
-	binary string // the judge's tests, with the mutant
+	bench   *bench
+	binary  string       // the judge's tests, with the mutant
+	control *program     // where a killer must pass, with no mutant switched on
+	used    atomic.Int64 // the processor time of its tests, in nanoseconds
+	seed    int          // the seed that ended its search, or 0
 }
 
-// try returns what caught the mutant. The caller holds a place in b.cores.
-func (b *bench) try(ctx context.Context, m mutant, recorded killer) (killer, error) {
-	dir, err := os.MkdirTemp(b.dir, "mutant")
+// run builds the mutant unless the schemata hold it, and returns what caught it.
+func (t *trial) run(ctx context.Context, recorded killer) (killer, error) {
+	b := t.bench
+	mutated := b.shared
+	t.control = b.shared
+	if b.isApart(t.mutant) {
+		texts, err := t.apply(b.root)
+		if err != nil {
+			return "", err
+		}
+		if mutated, err = newProgram(b.dir, texts); err != nil {
+			return "", err
+		}
+		defer func() { _ = os.RemoveAll(mutated.dir) }()
+		t.control = b.original
+	}
+	release := b.takeCore()
+	binary, err := mutated.binary(ctx, t.judge())
+	release()
 	if err != nil {
 		return "", err
 	}
-	defer func() { _ = os.RemoveAll(dir) }()
-	binary, err := b.build(ctx, m, dir)
-	if err != nil {
-		return "", err
-	}
-	t := trial{m, b, binary}
-	if recorded != "" && !*both {
+	t.binary = binary
+	return t.hunt(ctx, recorded)
+}
+
+// hunt tries the recorded killer, then all the mutant's tests or all the scripts, and then any seeds.
+func (t *trial) hunt(ctx context.Context, recorded killer) (killer, error) {
+	var searchErr error
+	if recorded.isSearch() && t.tests == nil {
+		searchErr = t.search(ctx, recorded)
+		if !errors.Is(searchErr, errSurvived) {
+			return recorded, searchErr
+		}
+	} else if recorded != "" {
 		if found, err := t.attempt(ctx, recorded.flags()...); err == nil {
 			return found, nil
 		}
 	}
 	found, err := t.attempt(ctx)
-	if m.tests != nil || err == nil && !*both {
+	if t.tests != nil || err == nil {
 		return found, err
 	}
-	seed, seedErr := t.searchSeeds(ctx)
-	switch {
-	case seedErr == nil:
-		return seed, nil
-	case err == nil:
-		return found, nil
-	default:
-		return "", fmt.Errorf("the scripts: %w; %d seeds: %w", err, *seeds, seedErr)
+	if recorded != anySeeds {
+		searchErr = t.search(ctx, anySeeds)
 	}
-}
-
-// searchSeeds tries the seeds in rounds, and queues again for each round. It also gives up the
-// trial's core. So a mutant that survives every seed holds up no other mutant.
-func (t *trial) searchSeeds(ctx context.Context) (found killer, err error) {
-	const round = 500 // seeds
-	<-t.bench.cores
-	defer func() { t.bench.cores <- struct{}{} }()
-	err = errSurvived
-	for tried := 0; tried < *seeds && errors.Is(err, errSurvived) && ctx.Err() == nil; tried += round {
-		if tried > 0 && tried%(10*round) == 0 {
-			fmt.Printf("%s has survived %d seeds so far\n", t.name, tried)
-		}
-		t.bench.searches <- struct{}{}
-		found, err = t.attempt(ctx, "-test.run=^TestSeeds$", "-test.cpu="+strconv.Itoa(cap(t.bench.cores)), "-hunt="+t.promises(),
-			"-first-seed="+strconv.Itoa(tried+1), "-seeds="+strconv.Itoa(min(round, *seeds-tried)))
-		<-t.bench.searches
+	if searchErr != nil {
+		return "", fmt.Errorf("the scripts: %w; %d seeds: %w", err, *seeds, searchErr)
 	}
-	return found, err
+	return anySeeds, nil
 }
 
 // attempt runs tests, and returns one that fails with the mutant and passes without it.
 // What fails without a mutant would seem to catch them all.
 func (t *trial) attempt(ctx context.Context, flags ...string) (killer, error) {
-	output, _ := t.test(ctx, t.binary, flags) // failure is the hope, and the output tells which kind
+	defer t.bench.takeCore()()
+	output, _ := t.test(ctx, t.binary, t.name, flags) // failure is the hope, and the output tells which kind
 	err := errSurvived
 	if t.tests != nil {
 		err = fmt.Errorf("it SURVIVED its tests:\n%s", output)
 	}
 	for _, suspect := range t.suspects(output) {
-		output, failure := t.test(ctx, t.bench.original(t.mutant), suspect.flags())
-		if failure == nil {
+		if err = t.passesWithout(ctx, suspect.flags()); err == nil {
 			return suspect, nil
 		}
-		err = fmt.Errorf("%s fails without the mutant too:\n%s", suspect, output)
 	}
 	return "", err
 }
 
+// passesWithout returns nil if tests pass without the mutant. Mutants with the same killer share one run.
+func (t *trial) passesWithout(ctx context.Context, flags []string) error {
+	key := fmt.Sprint(t.control.dir, t.judge(), t.flags(), flags)
+	passes, _ := t.bench.passes.LoadOrStore(key, sync.OnceValue(func() error {
+		binary, err := t.control.binary(ctx, t.judge())
+		if err != nil {
+			return err
+		}
+		if output, err := t.test(ctx, binary, "", flags); err != nil {
+			return fmt.Errorf("%q fails without the mutant too:\n%s", flags, output)
+		}
+		return nil
+	}))
+	return cmp.Or(ctx.Err(), passes.(func() error)())
+}
+
 // test runs a binary with the mutant's flags, and then with more, which override those.
-func (t *trial) test(ctx context.Context, binary string, more []string) (string, error) {
+func (t *trial) test(ctx context.Context, binary, active string, more []string) (string, error) {
 	command := exec.CommandContext(ctx, binary, slices.Concat(t.flags(), more)...)
 	command.Dir = filepath.Join(t.bench.root, t.judge())
+	command.Env = append(command.Environ(), switchVariable+"="+active)
 	if t.judge() == simulator {
-		command.Env = append(command.Environ(), "GOMAXPROCS=2") // each of its tests at once takes a gibibyte
+		command.Env = append(command.Env, "GOMAXPROCS=1") // each of its tests at once takes a core and a gibibyte
 	}
 	output, err := command.CombinedOutput()
+	if state := command.ProcessState; state != nil {
+		t.used.Add(int64(state.UserTime() + state.SystemTime()))
+	}
 	return string(output), err
+}
+
+// report describes a trial that has caught its mutant.
+func (t *trial) report(found killer) string {
+	line := fmt.Sprintf("%-44s %6.1f core-s  %s", t.name, time.Duration(t.used.Load()).Seconds(), found)
+	if found.isSearch() {
+		line += fmt.Sprintf(" (seed %d)", t.seed)
+	}
+	if t.bench.isApart(t.mutant) {
+		line += " (built alone)"
+	}
+	return line
 }
