@@ -9,9 +9,11 @@ import sys
 import time
 import uuid
 from pathlib import Path
+from typing import Any
 
 import grpc
 import status_pb2
+from google.protobuf.message import Message
 from ledgerlog.v1 import ledger_pb2, ledger_pb2_grpc, stream_pb2
 
 addresses = os.environ.get("LEDGERLOG_ADDRESS", "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402")
@@ -28,12 +30,12 @@ FINAL = {
 }
 
 
-def new_id():
+def new_id() -> str:
     """Returns a UUIDv7, a random UUID that begins with the time. It is the cheapest id for the cluster to remember."""
     return str(uuid.UUID(f"{time.time_ns() // 1_000_000:012x}7{uuid.uuid4().hex[13:]}"))
 
 
-def failure_of(error):
+def failure_of(error: grpc.RpcError) -> stream_pb2.Failure:
     """Returns the replica's account of an error, which is empty if the error did not come from a replica."""
     failure = stream_pb2.Failure()
     details = dict(error.trailing_metadata() or ()).get("grpc-status-details-bin", b"")
@@ -42,7 +44,7 @@ def failure_of(error):
     return failure
 
 
-def call(method, request):
+def call(method: str, request: Message) -> Any:
     """Any replica takes any call, and every write carries an idempotency key. So after a failure, a
     client only has to send the same request to the next replica."""
     for attempt in range(21):
