@@ -77,6 +77,9 @@ func (c *Comparison) add(server, run int, report *Report, err error) {
 	if parts := report.saturated(); len(parts) > 0 {
 		c.Caveats = append(c.Caveats, label+" saturated "+strings.Join(parts, ", "))
 	}
+	if report.PeakMissed {
+		c.Caveats = append(c.Caveats, label+": "+peakMissedCaveat)
+	}
 	for name, value := range report.comparedFigures {
 		c.row(name).Values[server][run] = &value
 	}

@@ -3,6 +3,7 @@
 package lab
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/load"
@@ -10,93 +11,57 @@ import (
 
 // journal/lab-measures-the-server.md has the runs that set these constants.
 const (
-	seekInterval = time.Second
-	// The factors by which a peakSeeker changes the rate after each interval.
-	slowStartFactor = 1.10
-	increaseFactor  = 1.02
-	decreaseFactor  = 0.95
-	leastFactor     = 0.85
-
-	// targetListLag is the seconds of load by which the posting lists may trail the log. Lists that keep up trail by about 1.5.
-	targetListLag = 3
-	// The gains of the controller for that lag, as shares of the rate for each second of lag.
-	proportionalGain = 0.1
-	integralGain     = 0.02
-	// minUnlistedRecords is a few times the records of one list, which a replica never has complete.
-	minUnlistedRecords = 1 << 18
+	seekInterval     = time.Second
+	decreaseFactor   = 0.95
+	increaseStep     = 0.01 // for each interval since the last congestion
+	defaultMaxFactor = 1.10
 )
 
-// A peakSeeker is a congestion controller for the load. It keeps the rate near the most that the cluster carries without a
-// standing queue, and without putting off its posting lists. The queue gets slow start, and then multiplicative increase and
-// decrease. The lists' lag gets a proportional-integral controller, because that lag reacts too slowly for fixed steps.
+const peakMissedCaveat = "The load had not reached the peak when the last search began, so the capacity is too low. Raise load.rate."
+
+// A peakSeeker is a congestion controller for the load, with multiplicative decrease and an increase that accelerates.
+// It keeps the rate near the most that the cluster carries without a standing queue.
 type peakSeeker struct {
-	congested bool    // slow start has ended
-	listLag   float64 // seconds, as of the previous interval
+	congested bool // it has met the cluster's limit, so slow start has ended
+	calm      int  // intervals since then
 }
 
 // A seekSample is what happened during one interval.
 type seekSample struct {
 	rate                  float64 // first-time writes a second that were offered
 	prompt, slow, refused int64   // writes; see [load.SlowAnswer]
-	unlisted              float64 // the mean of the most records that any voter had in no posting list
 }
 
 // next returns the factor by which to change the rate.
-func (p *peakSeeker) next(s seekSample) float64 {
-	lag := max(s.unlisted-minUnlistedRecords, 0) / s.rate
-	forLists := max(1-proportionalGain*(lag-p.listLag)-integralGain*(lag-targetListLag), leastFactor)
-	p.listLag = lag
-
+func (p *peakSeeker) next(s seekSample, maxFactor float64) float64 {
 	queued := s.slow > s.prompt || float64(s.prompt) < s.rate*seekInterval.Seconds()/2
 	shedding := s.refused > (s.prompt+s.slow)/100
-	p.congested = p.congested || queued || shedding || lag > targetListLag
 	switch {
-	case !p.congested:
-		return slowStartFactor
 	case queued || shedding:
-		return min(decreaseFactor, forLists)
-	case lag < targetListLag/2: // the lists keep up, and their lag is only noise
-		return increaseFactor
+		p.congested, p.calm = true, 0
+		return decreaseFactor
+	case !p.congested:
+		return maxFactor
 	}
-	return min(forLists, slowStartFactor)
+	p.calm++
+	return min(1+increaseStep*float64(p.calm), maxFactor)
 }
 
 // seekPeak keeps the load at the cluster's peak for a time, and leaves the rate there. The capacity is the mean rate of receipts.
 func (d *stepRun) seekPeak() error {
+	d.report.PeakMissed = !d.seeker.congested
 	began, first := time.Now(), d.load.Progress()
 	for last, end := first, began.Add(d.For.Duration); time.Now().Before(end); {
-		from := time.Since(d.began)
 		if err := sleep(d.ctx, seekInterval); err != nil {
 			return err
 		}
 		now := d.load.Progress()
-		s := seekSample{rate: d.rate, unlisted: d.meanUnlisted(from), slow: now.Slow - last.Slow, refused: now.Refused - last.Refused}
+		s := seekSample{rate: d.rate, slow: now.Slow - last.Slow, refused: now.Refused - last.Refused}
 		s.prompt = now.Acknowledged - last.Acknowledged - s.slow
-		d.offer(load.Step{Rate: d.rate * d.seeker.next(s)})
+		d.offer(load.Step{Rate: d.rate * d.seeker.next(s, cmp.Or(d.Factor, defaultMaxFactor))})
 		last = now
 	}
 	d.report.Capacity = float64(d.load.Progress().Acknowledged-first.Acknowledged) / time.Since(began).Seconds()
 	d.detail("capacity %.0f a second", d.report.Capacity)
 	return nil
-}
-
-// meanUnlisted averages the samples since some time.
-func (l *lab) meanUnlisted(from time.Duration) float64 {
-	var sum, count float64
-	l.locked(func() {
-		for i := len(l.timeline) - 1; i >= 0 && l.timeline[i].at >= from; i-- {
-			sum += float64(l.timeline[i].unlisted)
-			count++
-		}
-	})
-	return ratio(sum, count)
-}
-
-func (c *cluster) unlistedRecords() (most uint64) {
-	for _, m := range c.members {
-		if m.role().Votes() {
-			most = max(most, m.instance.status.Lists.UnlistedRecords)
-		}
-	}
-	return most
 }

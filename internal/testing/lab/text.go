@@ -170,6 +170,9 @@ func (r *Report) caveats() []string {
 	if r.Machine.InMemory {
 		caveats = append(caveats, "The work directory is in memory, so syncs cost nothing. Choose one on a disk with --work-dir.")
 	}
+	if r.PeakMissed {
+		caveats = append(caveats, peakMissedCaveat)
+	}
 	if p := r.Preload; p.Operations > 0 {
 		caveats = append(caveats, fmt.Sprintf(
 			"Preloaded with %s operations: %s in %s segments and %s of state, shared by hard link. A rebuilder's copy is its own.",

@@ -106,6 +106,15 @@ func (c *cluster) voterLag() uint64 {
 	return slices.Max(positions) - slices.Min(positions)
 }
 
+func (c *cluster) unlistedRecords() (most uint64) {
+	for _, m := range c.members {
+		if m.role().Votes() {
+			most = max(most, m.instance.status.Lists.UnlistedRecords)
+		}
+	}
+	return most
+}
+
 func (m sample) String() string {
 	var roles []string
 	for _, g := range m.replicas {
@@ -121,7 +130,7 @@ func (m sample) String() string {
 		}
 		roles = append(roles, role)
 	}
-	return strings.Join(roles, ", ") + wordIf(m.unlisted > minUnlistedRecords, fmt.Sprintf("; %d records unlisted", m.unlisted))
+	return strings.Join(roles, ", ")
 }
 
 // beginPhase ends the current phase, and begins another unless the name is empty.
