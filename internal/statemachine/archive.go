@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
@@ -120,14 +121,18 @@ func ReadArchiveProgress(r *wire.Reader) ArchiveProgress {
 type ArchiveEntry struct {
 	Progress ArchiveProgress
 	Note     ArchiveNote
+	Backfill checkpoint.Backfill // zero before [checkpoint.HashesVersion]
 }
 
-// DecodeArchiveEntry decodes what [ArchiveProgress.Encode] or [ArchiveNote.Encode] wrote.
+// DecodeArchiveEntry decodes what [ArchiveProgress.Encode], [ArchiveNote.Encode] or [EncodeBackfill] wrote.
 func DecodeArchiveEntry(body []byte) (ArchiveEntry, error) {
 	r := wire.NewReader(body)
 	e := ArchiveEntry{Progress: ReadArchiveProgress(r)}
 	if r.Len() > 0 {
 		e.Note = ReadArchiveNote(r)
+	}
+	if r.Len() > 0 {
+		e.Backfill = checkpoint.ReadBackfill(r)
 	}
 	return e, r.Finish()
 }

@@ -5,8 +5,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
@@ -28,7 +26,7 @@ type ArchiveMemory struct {
 type rememberedArchive struct {
 	mark      uint64          // see [ArchiveProgress.Mark]
 	through   ledger.Position // any segment up to here is this branch's
-	announced pairs           // the later segments that this branch may have written, the latest first; see [fingerprint]
+	announced pairs           // the later segments that this branch may have written, the latest first, as fingerprints
 	last      Anchor          // the last announced segment that is within through, and was not skipped
 }
 
@@ -50,24 +48,17 @@ type ArchiveNote struct {
 func (n *ArchiveNote) Announce(segments []checkpoint.Segment) {
 	var list []pair
 	for _, s := range segments {
-		list = append(list, fingerprint(s.End()-1, s.Ref))
+		list = append(list, s.Fingerprint())
 	}
 	n.announced = pairsOf(list)
 }
 
-func fingerprint(last ledger.Position, ref blob.Ref) pair {
-	return pair{uint64(last), xxh3.Hash(ref.Append(nil))}
-}
-
 // An Anchor is the fingerprint of the last segment that a branch is known to have in an archive. Branches never
 // meet again, so an archive that has this segment has the branch's history before it too. The zero Anchor names no segment.
-type Anchor pair
+type Anchor = checkpoint.Fingerprint
 
 // AnchorOf returns the anchor of the segment that ends at a position.
-func AnchorOf(last ledger.Position, ref blob.Ref) Anchor { return fingerprint(last, ref) }
-
-// Last returns the segment's last position.
-func (a Anchor) Last() ledger.Position { return ledger.Position(a[0]) }
+func AnchorOf(last ledger.Position, ref blob.Ref) Anchor { return checkpoint.FingerprintOf(last, ref) }
 
 func (m *ArchiveMemory) of(mark uint64) rememberedArchive {
 	if i := slices.IndexFunc(m.archives[:], func(each rememberedArchive) bool { return each.mark == mark }); i >= 0 {
@@ -160,7 +151,7 @@ func (a Archive) VerifiedIn(mark uint64) ledger.Position {
 
 // VouchesFor reports whether this branch has verified or announced a segment in the archive that has a mark.
 func (a *Archive) VouchesFor(mark uint64, last ledger.Position, ref blob.Ref) bool {
-	return a.Memory.of(mark).vouchesFor(fingerprint(last, ref))
+	return a.Memory.of(mark).vouchesFor(AnchorOf(last, ref))
 }
 
 // AnchorIn returns this branch's anchor in the archive that has a mark.

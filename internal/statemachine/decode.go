@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/cacheline"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
@@ -83,6 +84,9 @@ func (g *group) decode(entries []*vsr.Entry, applied *vsr.Base, release *Release
 		}
 		if e.Kind == vsr.KindOperations && ledger.HasAfters(e.Body) && !release.At(version).RefusesIDsInDoubt {
 			return unreadable(e, fmt.Errorf(`cluster version %d has no "after" in its entries`, version))
+		}
+		if g.entries[len(g.entries)-1].backfill().From != 0 && version < checkpoint.HashesVersion {
+			return unreadable(e, fmt.Errorf("cluster version %d has no table of hashes", version))
 		}
 		if last := len(g.entries) - 1; last > 0 && !g.canExpand(g.entries[last]) {
 			g.dropLast() // the entry may name an account that this same group opens

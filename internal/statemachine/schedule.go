@@ -29,7 +29,7 @@ func (s *replicatedState) finish(e *groupEntry, checkpointed bool) (hash uint64)
 	}
 	if checkpointed {
 		s.noteTerms(s.history.Open().Span().End()-1, e.Time)
-		s.beginCheckpoint()
+		s.beginCheckpoint(e.backfill())
 	}
 	return hash
 }
@@ -142,7 +142,7 @@ func (s *replicatedState) scheduleCheckWord() (check uint64) {
 // checkpointDue reports whether a checkpoint falls on the next entry.
 func (s *replicatedState) checkpointDue(e *groupEntry) bool {
 	// A checkpoint at each upgrade means that no segment holds records of two versions.
-	requested := e.Kind == s.rules().CheckpointKind || e.Kind == vsr.KindSettings || e.Kind == vsr.KindUpgrade
+	requested := e.Kind == s.rules().CheckpointKind || e.Kind == vsr.KindSettings || e.Kind == vsr.KindUpgrade || e.backfill().From != 0
 	// History expires only at checkpoints, so a log with little traffic needs them too.
 	aged := s.settings.RetainAge > 0 && e.Age-s.checkpointAge >= s.settings.RetainAge
 	cut := e.newCut && s.mayCut(e.Time, e.Age)
@@ -150,7 +150,7 @@ func (s *replicatedState) checkpointDue(e *groupEntry) bool {
 }
 
 // beginCheckpoint stages a checkpoint. The open segment must be empty.
-func (s *replicatedState) beginCheckpoint() {
+func (s *replicatedState) beginCheckpoint(backfill checkpoint.Backfill) {
 	s.lastCheckpoint = s.applied.Index
 	s.checkpointAge = s.applied.Age
 	s.entryBytes = 0
@@ -164,5 +164,7 @@ func (s *replicatedState) beginCheckpoint() {
 	count, listed := s.accounts.Changes()
 	changes := checkpoint.Changes{Rows: s.accounts.Directory().Len(), Count: count, Listed: listed && s.rules().Deltas}
 	rotation := s.history.Rotate(changes, s.chunkBytes())
-	s.history.StageCheckpoint(manifest, tablesOf(s.accounts, &s.cuts, rotation), s.chunkBytes())
+	state := tablesOf(s.accounts, &s.cuts, rotation)
+	state.Backfill = backfill
+	s.history.StageCheckpoint(manifest, state, s.chunkBytes())
 }
