@@ -110,7 +110,7 @@ func (c *cluster) corruptObject(victims) {
 	c.note(fault, "corrupt the object %s", name)
 
 	scratch := filepath.Join(c.root, "failed-restore")
-	for _, args := range [][]string{{"archive", "verify"}, {"restore", scratch, "--from", "file://" + c.vault(), "--to", "latest", "--accept-data-loss"}} {
+	for _, args := range [][]string{{"archive", "verify"}, {"restore", scratch, "--from", "file://" + c.vault(), "--to", "latest", "--accept-data-loss", "--drill", "drill"}} {
 		c.observe("archive", true, strings.Contains(c.operate(1, args...), name), "%v names the damaged object", args)
 	}
 	must(os.RemoveAll(scratch))
@@ -131,6 +131,7 @@ func (c *cluster) destroyAndRestore() {
 	c.keepSealing()
 	time.Sleep(2 * time.Second)
 	last := c.awaitArchive("later writes are archived", func(s archiveStatus) bool { return uint64(s.Through) > max(undoable, uint64(s.SnapshotPosition))+500 })
+	oldID := c.endpoints[c.primary].standing().LogID
 	c.kill(c.all()...)
 	c.stop()
 	c.running.Wait()
@@ -144,7 +145,7 @@ func (c *cluster) destroyAndRestore() {
 	target := c.betweenCheckpoints(max(undoable, uint64(last.SnapshotPosition)), uint64(last.Through))
 	c.note(fault, "destroy every replica, and restore to position %d", target)
 	founder := pick(c.members...)
-	text := c.operate(0, "restore", c.data(founder), "--slot", fmt.Sprint(founder), "--from", "file://"+c.vault(), "--to", fmt.Sprint(target), "--accept-data-loss")
+	text := c.operate(0, "restore", c.data(founder), "--slot", fmt.Sprint(founder), "--from", "file://"+c.vault(), "--to", fmt.Sprint(target), "--accept-data-loss", "--replaces", oldID)
 	c.observe("archive", true, strings.Contains(text, fmt.Sprintf("ends at position %d.", target)), "the restore ends where it was told to: %s", text)
 	receipts := c.forgetAfter(target, began)
 	c.Restored = c.now()

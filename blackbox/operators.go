@@ -56,7 +56,7 @@ func (c *cluster) threeBlank(s []int) {
 	}
 	c.expectSilence()
 	for range 5 {
-		code, text := c.command(context.Background(), "init", "--config", config, "--timeout", "500ms")
+		code, text := c.command(context.Background(), "init", "--new-ledger", "blackbox", "--config", config, "--timeout", "500ms")
 		c.observe("init", false, code == 0 && strings.Contains(text, "Founded"), "init founded a new log while two members had the old one: %s", text)
 	}
 	c.note(light, "")
@@ -112,7 +112,7 @@ func (c *cluster) salvage() {
 	c.mark("lost")
 	old := c.awaitRecords(c.anywhere(), kept)
 	without := "--without=" + strings.ReplaceAll(strings.Trim(fmt.Sprint(upTo(slots)), "[]"), " ", ",")
-	c.expectNoSalvage(dir, "while the cluster runs", "--accept-data-loss", without)
+	c.expectNoSalvage(dir, "while the cluster runs", "--accept-data-loss", "--replaces", oldID, without)
 
 	c.kill(c.all()...)
 	c.unlisten() // salvage rightly takes an open peer port for a running replica
@@ -121,11 +121,11 @@ func (c *cluster) salvage() {
 	}
 	copyDir(dir, c.data(twin))
 	must(os.RemoveAll(filepath.Join(c.data(twin), "wal")))
-	c.expectNoSalvage(c.data(twin), "of a directory without its write-ahead log", "--accept-data-loss", without)
+	c.expectNoSalvage(c.data(twin), "of a directory without its write-ahead log", "--accept-data-loss", "--replaces", oldID, without)
 	c.expectNoSalvage(dir, "without its flag", without)
-	c.expectNoSalvage(dir, "that does not name the silent replicas", "--accept-data-loss")
+	c.expectNoSalvage(dir, "that does not name the silent replicas", "--accept-data-loss", "--replaces", oldID)
 
-	code, text := c.command(context.Background(), "salvage", dir, "--accept-data-loss", without, "--timeout", "1s")
+	code, text := c.command(context.Background(), "salvage", dir, "--accept-data-loss", "--replaces", oldID, without, "--timeout", "1s")
 	c.observe("salvage", 0, code, "the exit code of salvage: %s", text)
 	must(c.listen())
 	c.reset()

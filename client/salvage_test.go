@@ -64,9 +64,9 @@ func (r unfoundedReplica) Status() status.Replica {
 	return report
 }
 
-func (r unfoundedReplica) Found(ctx context.Context, settings statemachine.Settings) (vsr.LogID, error) {
+func (r unfoundedReplica) Found(ctx context.Context, settings statemachine.Settings, mayBegin bool) (vsr.LogID, error) {
 	r.Set(apitest.Healthy)
-	return r.Replica.Found(ctx, settings)
+	return r.Replica.Found(ctx, settings, mayBegin)
 }
 
 func TestInitRecognisesItsFoundingOfALogThatKeptMoreThanItShares(t *testing.T) { initSalvagedAt(t, 1) }

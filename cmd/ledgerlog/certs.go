@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/config"
 	"github.com/ledgerlog/ledgerlog/internal/dev"
@@ -31,12 +32,17 @@ func (certsCreateVerb) Run(parent *certsVerb) error {
 	if err := pki.Generate(cluster.Certs, cluster.Name, cluster.Hosts()); err != nil {
 		return err
 	}
+	if err := (permit{cluster.Name, time.Now().Add(permitLifetime).Truncate(time.Second)}).save(cluster.Certs); err != nil {
+		return err
+	}
 	fmt.Printf(`Wrote the certificates of cluster %q to %s. Hand them out like this:
 
   replica N    ca.crt, replica-N.crt and replica-N.key, kept off its data disk
   a client     ca.crt, and the .crt and .key of read, write or admin
   nobody       ca.key: lock it away until you need to make or renew another
-`, cluster.Name, cluster.Certs)
+
+%s lets 'ledgerlog init' found an empty ledger, once, within a day. Delete it if this cluster has a ledger already.
+`, cluster.Name, cluster.Certs, permitName)
 	return nil
 }
 

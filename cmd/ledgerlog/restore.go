@@ -32,6 +32,7 @@ type restoreVerb struct {
 	// Gain: a cluster can run again from its archive alone. Off because later payments are undone, and the log gets a new id.
 	// Turn it on once the plan is right. Journal: journal/restore-by-redo.md.
 	AcceptDataLoss bool `help:"Carry out the plan. Without it, the directory is not touched."`
+	purposeFlags
 }
 
 func (v *restoreVerb) Run(ctx context.Context) error {
@@ -43,20 +44,34 @@ func (v *restoreVerb) Run(ctx context.Context) error {
 	if err != nil {
 		return explainLoss(err)
 	}
+	logs := []vsr.LogID{plan.Log}
+	for _, later := range plan.Later {
+		logs = append(logs, later.Log)
+	}
+	cluster, newest := plan.Cluster, logs[len(logs)-1]
+	if err := cmp.Or(v.checkDrill(cluster), v.checkReplaces(logs...)); err != nil {
+		return err
+	}
+	if err := v.checkGiven(cluster, newest); err != nil && v.AcceptDataLoss {
+		return err
+	}
 	storedURL := plan.ArchiveURL
 	plan.ArchiveURL = v.From // the new log reads its older history from its own bucket
 	slot := vsr.Slot(*cmp.Or(v.Slot, new(uint8(plan.Members.Ints()[0]))))
 	if err := plan.CheckSlot(slot); err != nil {
 		return err
 	}
-	printRestorePlan(plan, storedURL)
+	printRestorePlan(plan, storedURL, v.Drill)
+	if v.Drill != "" {
+		plan.Cluster, plan.ArchiveURL = v.Drill, ""
+	}
 	if v.Export != "" {
 		if err := v.export(ctx, plan); err != nil {
 			return fmt.Errorf("nothing was exported or restored: %w", err)
 		}
 	}
 	if !v.AcceptDataLoss {
-		fmt.Println("\nNothing has been restored. To go ahead, run the command with --accept-data-loss")
+		fmt.Printf("\nNothing has been restored. To go ahead, run the command with%s\n", v.toGoAhead(cluster, newest))
 		return nil
 	}
 	return v.restore(ctx, plan, slot)
@@ -130,6 +145,10 @@ func (v *restoreVerb) restore(ctx context.Context, plan *restore.Plan, slot vsr.
 		return explainLoss(err)
 	}
 	fmt.Printf("\nRestored %s in %v. The new log is %v, and ends at position %d.\n", showBytes(total), time.Since(began).Round(time.Millisecond), options.Log, plan.Target)
+	if v.Drill != "" {
+		printDrillSteps(v.Drill, slot)
+		return nil
+	}
 	fmt.Println("Stop every replica of the old log. Move their directories aside, and keep them: they may hold writes that the archive lacks.")
 	fmt.Printf("Start replica %d on this directory and every other replica on a new one, and then run `ledgerlog init`.\n", slot)
 	return nil

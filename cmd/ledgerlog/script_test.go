@@ -93,9 +93,9 @@ func exits(ts *testscript.TestScript, _ bool, args []string) {
 	}
 }
 
-// ports FILE... sets $PORT0 to $PORT9 to free addresses, and expands them in the files.
+// ports FILE... sets $PORT0 to $PORT11 to free addresses, and expands them in the files.
 func ports(ts *testscript.TestScript, _ bool, files []string) {
-	for i := range 10 {
+	for i := range 12 {
 		address, err := apitest.FreeAddress()
 		ts.Check(err)
 		ts.Setenv(fmt.Sprint("PORT", i), address)

@@ -63,7 +63,7 @@ func found(t *testing.T) Bench {
 	operator, err := client.New(client.Options{Addresses: cluster.ClientAddresses(), Timeout: time.Minute})
 	must(t, err)
 	defer operator.Close()
-	_, err = operator.Init(t.Context())
+	_, err = operator.InitNewLedger(t.Context(), cluster.Name)
 	must(t, err)
 
 	w, err := parse(t, `

@@ -58,7 +58,7 @@ func newCluster(t *testing.T) *cluster {
 	settings := statemachine.DefaultSettings()
 	settings.SegmentBytes, settings.CheckpointBytes, settings.ChunkBytes = 4<<10, 8<<10, 4<<10
 	c.eventually("the founding", func() bool {
-		_, err := c.nodes[0].Found(t.Context(), settings)
+		_, err := c.nodes[0].Found(t.Context(), settings, true)
 		return err == nil || errors.Is(err, replica.ErrFounded)
 	})
 	c.awaitVotes()

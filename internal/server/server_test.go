@@ -49,7 +49,7 @@ func foundWith(t *testing.T, change func(*config.Cluster)) *cluster {
 	c.client, err = client.New(client.Options{Addresses: c.config.ClientAddresses(), TLS: c.holding(certs, "admin"), Timeout: 2 * time.Minute})
 	c.must(err)
 	t.Cleanup(func() { c.client.Close() })
-	_, err = c.client.Init(t.Context())
+	_, err = c.client.InitNewLedger(t.Context(), c.config.Name)
 	c.must(err)
 	c.awaitReady()
 	return c

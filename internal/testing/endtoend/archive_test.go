@@ -155,7 +155,7 @@ func (c *archivedCluster) checkRestore(url string, kept int) {
 	}
 	target := fmt.Sprint(c.receipts[kept-1].Position)
 	c.command("archive", "prune", "--from", url, "--before", target, "--accept-data-loss")
-	out := c.command("restore", c.Path(1, ""), "--slot", "1", "--from", url, "--to", target, "--accept-data-loss")
+	out := c.command("restore", c.Path(1, ""), "--slot", "1", "--from", url, "--to", target, "--accept-data-loss", "--replaces", c.admin.LogID())
 	out += c.command("archive", "verify", "--from", url) + c.command("verify", c.Path(1, ""))
 	for _, want := range []string{fmt.Sprintf("Undone: %d payments", len(c.ops)-kept), "absent      positions 1 to", "receipts of expired operations"} {
 		if !strings.Contains(out, want) {

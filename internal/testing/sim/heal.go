@@ -15,12 +15,14 @@ import (
 // livenessTimeout is how long a healed cluster gets for each thing that it must do.
 const livenessTimeout = 100 * election
 
-// found sends init to a process.
-func (w *world) found(p *process) *request {
+// found sends init to a process, and asks for an empty ledger.
+func (w *world) found(p *process) *request { return w.foundBy(p, (*replica.Replica).Found) }
+
+func (w *world) foundBy(p *process, found func(*replica.Replica, statemachine.Settings, func(vsr.LogID, error))) *request {
 	w.note("%v is told to init", p)
 	r := w.begin(p)
 	p.input(func() {
-		p.replica.Found(w.plan.settings, func(id vsr.LogID, err error) {
+		found(p.replica, w.plan.settings, func(id vsr.LogID, err error) {
 			w.end(r, err, func() {
 				if err != nil {
 					w.note("init at %v fails: %v", p, err)

@@ -88,7 +88,7 @@ func (c *Cluster) found() {
 	admin := c.Client(client.Options{})
 	defer admin.Close()
 	ctx := c.Within(2 * time.Minute)
-	_, err := admin.Init(ctx)
+	_, err := admin.InitNewLedger(ctx, c.Config.Name)
 	c.Must(err)
 	c.AwaitReady()
 	_, err = admin.OpenAccount(ctx, Bank, "EUR", client.Unlimited)

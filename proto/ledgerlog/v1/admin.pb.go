@@ -118,7 +118,11 @@ func (x *GetStatusResponse) GetStatusJson() string {
 }
 
 type InitRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster's name, to ask for an empty ledger if no replica holds one. Without it, such a call
+	// fails with REASON_UNCONFIRMED. Never set it to end an outage: replicas that have lost all their
+	// files look just like new ones.
+	NewLedger     string `protobuf:"bytes,1,opt,name=new_ledger,json=newLedger,proto3" json:"new_ledger,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -151,6 +155,13 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
 	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *InitRequest) GetNewLedger() string {
+	if x != nil {
+		return x.NewLedger
+	}
+	return ""
 }
 
 type InitResponse struct {
@@ -1911,8 +1922,10 @@ const file_ledgerlog_v1_admin_proto_rawDesc = "" +
 	"\x11GetStatusResponse\x12/\n" +
 	"\x06status\x18\x01 \x01(\v2\x17.google.protobuf.StructR\x06status\x12\x1f\n" +
 	"\vstatus_json\x18\x02 \x01(\tR\n" +
-	"statusJson\"\r\n" +
-	"\vInitRequest\"%\n" +
+	"statusJson\",\n" +
+	"\vInitRequest\x12\x1d\n" +
+	"\n" +
+	"new_ledger\x18\x01 \x01(\tR\tnewLedger\"%\n" +
 	"\fInitResponse\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\tR\x05logId\"?\n" +
 	"\rResumeRequest\x12\x18\n" +

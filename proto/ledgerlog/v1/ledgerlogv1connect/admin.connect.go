@@ -94,7 +94,8 @@ const (
 type AdminServiceClient interface {
 	// Returns what this replica knows about itself and its peers. It works without a quorum.
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
-	// Founds a new cluster, whose replicas must all be running and blank. The cluster's settings
+	// Founds a cluster, whose replicas must all be running. They must be blank, but for one that holds
+	// salvaged, restored or migrated history. A new ledger's settings
 	// are taken from the [log] table in this replica's configuration file. The call is safe to
 	// repeat: a cluster that has history refuses it with REASON_ALREADY_FOUNDED.
 	Init(context.Context, *connect.Request[v1.InitRequest]) (*connect.Response[v1.InitResponse], error)
@@ -415,7 +416,8 @@ func (c *adminServiceClient) SetRebuildMaxRate(ctx context.Context, req *connect
 type AdminServiceHandler interface {
 	// Returns what this replica knows about itself and its peers. It works without a quorum.
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
-	// Founds a new cluster, whose replicas must all be running and blank. The cluster's settings
+	// Founds a cluster, whose replicas must all be running. They must be blank, but for one that holds
+	// salvaged, restored or migrated history. A new ledger's settings
 	// are taken from the [log] table in this replica's configuration file. The call is safe to
 	// repeat: a cluster that has history refuses it with REASON_ALREADY_FOUNDED.
 	Init(context.Context, *connect.Request[v1.InitRequest]) (*connect.Response[v1.InitResponse], error)
