@@ -93,7 +93,7 @@ func TestReplicasWhoseOutputIsNotReadServeFailOverAndExit(t *testing.T) {
 			}
 
 			replicas := []*exec.Cmd{start(0), start(1), start(2)}
-			run("init", "--new-ledger", c.Config.Name)
+			run("init", "--new-ledger", cluster.Name)
 			run("account", "open", "alice", "--currency", "EUR")
 			expectExit(start(1), 1) // its ports are taken
 			must(replicas[0].Process.Signal(syscall.SIGTERM))

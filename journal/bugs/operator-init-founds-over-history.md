@@ -1,6 +1,6 @@
 # `init` founded an empty ledger beside running replicas that held the old one
 
-**Status: partly fixed.**
+**Status: fixed.**
 
 **How it showed.** A cluster had grown from three to five, and the first three still had their first cluster file. They lost their disks. `status` advised `init`, and `init` succeeded.
 
@@ -18,7 +18,9 @@ Every replica now [keeps a watermark by default](../a-watermark-by-default.md), 
 
 **Cost.** To discard a ledger on purpose, the watermarks must be deleted too. The cluster files of a new cluster must agree on its slots.
 
-**What remains.** Blank replicas that have lost their watermarks too, which no survivor has yet reached and whose files name none, hold exactly what a new cluster holds. `init` founds a log for them.
-`TestInitFoundsNoLogBesideSurvivorsThatItCannotReach` shows that, and is expected to fail: to refuse them would forbid every new cluster. The new log has its own id, and changes nothing on the survivors' disks.
+**The last case.** Blank replicas that have lost their watermarks too, which no survivor has yet reached and whose files name none, hold exactly what a new cluster holds.
+That was once taken for a proof that nothing could help, but it assumes that only replicas hold evidence. A replica now founds an empty ledger only if the call names the cluster.
+`init` does so only if it can spend the one-time file that `certs` made, or is given `--new-ledger NAME`.
+`TestInitFoundsNoLogBesideSurvivorsThatItCannotReach` and `new-ledger.txtar` test that.
 
-A record beside the operator's certificates was considered. It would miss any other operator's machine, and would refuse the documented way to discard a ledger, which keeps the certificates.
+A record of each founding beside the operator's certificates had been rejected, because any other machine would lack it. A permit has the opposite default: a machine that lacks it is refused.
