@@ -57,3 +57,19 @@ func TestAnIdleClusterAuditsItsBucket(t *testing.T) {
 		t.Error("the primary has not committed the lower progress")
 	}
 }
+
+func TestAScrubThatIsBehindGoesOnWithoutAPause(t *testing.T) {
+	f := newFixture(t, 0)
+	f.backUp()
+	host := &idlePrimary{now: time.Minute, stored: f.machine.State()}
+	c := &New(host, Config{Rand: rand.New(rand.NewPCG(1, 1))}, f.machine).coordinator
+	c.send = func(vsr.Slot, Message) {}
+	c.tick()
+	for _, behind := range []bool{true, true, false} {
+		c.onReply(1, Message{Task: c.order.Task, Done: true, ScrubBehind: behind})
+		c.tick()
+		if goesOn := c.order.Stage == uploading; goesOn != behind {
+			t.Errorf("after an uploader has said %t, the order is %+v", behind, c.order)
+		}
+	}
+}

@@ -29,7 +29,7 @@ const scrubSlices = 1440
 type oldBlob struct {
 	archive.Blob
 	held  checkpoint.Segment // zero unless the next snapshot takes the blob over
-	turn  time.Duration      // the blob's last turn by the goal of the pass
+	turn  time.Duration      // see [scrub.turnOf]
 	stamp bucket.Stamp       // listed only before a snapshot
 }
 
@@ -103,12 +103,19 @@ func (s *scrub) choosePass(stored archive.ScrubCursor) bool {
 	return s.beforeSnapshot || now-stored.Goal >= period/scrubSlices
 }
 
-// findOld lists what the next snapshot takes over. Unless that snapshot is about to be made, it adds all else that the latest one needs.
+// findOld lists what the next snapshot takes over. Unless that snapshot is about to be made,
+// it adds all else that the latest one needs, and keeps only the blobs that are due.
 func (s *scrub) findOld(ctx context.Context, own *checkpoint.Manifest) error {
-	takesOver, listed := s.takesOver(ctx, &s.order.Progress), map[archive.Blob]bool{}
+	listed := map[archive.Blob]bool{}
+	add := func(b archive.Blob, held checkpoint.Segment) {
+		if turn := s.turnOf(b); (s.beforeSnapshot || s.isDue(turn)) && !listed[b] {
+			s.old, listed[b] = append(s.old, &oldBlob{Blob: b, held: held, turn: turn}), true
+		}
+	}
+	takesOver := s.takesOver(ctx, &s.order.Progress)
 	for _, held := range own.Held() {
-		if b := (archive.Blob{In: s.archive, Ref: held.Ref}); takesOver(held) {
-			s.old, listed[b] = append(s.old, &oldBlob{Blob: b, held: held}), true
+		if takesOver(held) {
+			add(archive.Blob{In: s.archive, Ref: held.Ref}, held)
 		}
 	}
 	switch {
@@ -119,27 +126,27 @@ func (s *scrub) findOld(ctx context.Context, own *checkpoint.Manifest) error {
 		return s.previousErr
 	default:
 		for _, b := range restore.SnapshotBlobs(s.archive, s.previous) {
-			if !listed[b] {
-				s.old = append(s.old, &oldBlob{Blob: b})
-			}
+			add(b, checkpoint.Segment{})
 		}
-	}
-	goal, period := s.cursor.Goal, s.config.ScrubPeriod
-	for _, b := range s.old {
-		phase := time.Duration(binary.LittleEndian.Uint64(b.Hash[:]) % uint64(period))
-		b.turn = goal - (goal+period-phase)%period
 	}
 	slices.SortStableFunc(s.old, func(a, b *oldBlob) int { return cmp.Compare(a.turn, b.turn) })
 	return nil
 }
 
-func (s *scrub) isDue(b *oldBlob) bool { return b.turn > s.cursor.Done }
+// turnOf returns a blob's last turn by the goal of the pass.
+func (s *scrub) turnOf(b archive.Blob) time.Duration {
+	goal, period := s.cursor.Goal, s.config.ScrubPeriod
+	phase := time.Duration(binary.LittleEndian.Uint64(b.Hash[:]) % uint64(period))
+	return goal - (goal+period-phase)%period
+}
+
+func (s *scrub) isDue(turn time.Duration) bool { return turn > s.cursor.Done }
 
 // queue returns the blobs that are due, and then any others that a snapshot would take over without a stamp.
 func (s *scrub) queue() []*oldBlob {
 	var due, unstamped []*oldBlob
 	for _, b := range s.old {
-		if s.isDue(b) {
+		if s.isDue(b.turn) {
 			due = append(due, b)
 		} else if s.beforeSnapshot && !s.intact.Has(b.Blob) {
 			unstamped = append(unstamped, b)
@@ -210,7 +217,7 @@ func (s *scrub) save(ctx context.Context, stored archive.ScrubCursor, queue []*o
 			return err
 		}
 	}
-	if passed < len(queue) && s.isDue(queue[passed]) {
+	if passed < len(queue) && s.isDue(queue[passed].turn) {
 		s.cursor.Done = queue[passed].turn - 1
 	} else {
 		s.cursor.Done = s.cursor.Goal

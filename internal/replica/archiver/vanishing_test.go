@@ -51,6 +51,9 @@ func twoLogs(t *testing.T) (first archive.Archive, second *fixture) {
 
 // planOf returns what the plan of a restore tells its reader, or nothing if the plan fails or names a loss.
 func planOf(ctx context.Context, a archive.Archive) string {
+	if _, err := archive.Logs(ctx, a.Bucket); err != nil { // by which the command chooses its log
+		return ""
+	}
 	found, err := a.TakeInventory(ctx)
 	if err != nil {
 		return ""

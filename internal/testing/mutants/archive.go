@@ -31,7 +31,7 @@ func init() {
 		archiver("changed-blob-is-taken-over", "SucceedsOnlyIfARestoreWould",
 			patch{"archive/scrub.go", `known[b.key()] == hashOf(now[i])`, `known.Has(b)`}),
 		archiver("archived-blob-is-never-due", "SucceedsOnlyIfARestoreWould",
-			patch{"replica/archiver/scrub.go", `return b.turn > s.cursor.Done`, `return false`}),
+			patch{"replica/archiver/scrub.go", `return turn > s.cursor.Done`, `return false`}),
 		archiver("repair-trusts-the-old-stamps", "SucceedsOnlyIfARestoreWould",
 			patch{"archive/scrub.go", `c.Restarts != fresh.Restarts`, `false`}),
 		archiver("listed-object-vanishes-silently", "JustSeenChangesNoPlan",
