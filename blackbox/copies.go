@@ -38,7 +38,7 @@ func (c *cluster) playMeeting(s []int, m meeting) {
 	}
 	for _, slot := range snapshots {
 		c.takeImage(slot)
-		copyDir(c.file("image", slot), c.data(former(slot)))
+		imageDir(c.file("image", slot), c.data(former(slot)))
 		copyDir(c.file("image-watermark", slot), c.file("watermark", former(slot)))
 	}
 	c.note(fault, "copy the cluster, from snapshots of %v", snapshots)

@@ -21,6 +21,16 @@ func copyDir(from, to string) {
 	_ = exec.Command("cp", "-a", "--sparse=always", from, to).Run()
 }
 
+// imageDir copies a data directory as an image of its device would, so that nothing in the copy shows what it is.
+func imageDir(from, to string) {
+	copyDir(from, to)
+	self, err := os.Executable()
+	must(err)
+	if text, err := exec.Command(filepath.Join(filepath.Dir(self), "rebind"), to).CombinedOutput(); err != nil {
+		must(fmt.Errorf("rebind, which blackbox/run builds beside this program: %w: %s", err, text))
+	}
+}
+
 // takeImage copies a replica's data and its watermark, as a snapshot of its machine would.
 func (c *cluster) takeImage(slot int) {
 	c.suspend(slot)
@@ -71,7 +81,7 @@ func (c *cluster) wipe(slot int) {
 // putBack restores a replica's image. If it has none, the disk is left blank.
 func (c *cluster) putBack(slot int, withWatermark bool) {
 	c.spend(slot)
-	copyDir(c.file("image", slot), c.data(slot))
+	imageDir(c.file("image", slot), c.data(slot))
 	c.damaged[slot] = c.imageDamaged[slot]
 	c.comeBack(slot, c.lineages[slot].image)
 	if withWatermark {
@@ -169,11 +179,11 @@ func (c *cluster) damage(dir string, draw *rand.Rand) {
 		}
 		data, err := os.ReadFile(path)
 		must(err)
-		must(os.Remove(path))
 		how, at := []string{"deleted", "truncated", "flipped", "zeroed"}[draw.IntN(4)], draw.IntN(len(data)+1)
 		c.note(fault, "damage %s: it is %s at %d of %d", strings.TrimPrefix(path, c.root), how, at, len(data))
 		switch {
 		case how == "deleted":
+			must(os.Remove(path))
 			continue
 		case how == "truncated" || at == len(data):
 			data = data[:at]
@@ -182,7 +192,7 @@ func (c *cluster) damage(dir string, draw *rand.Rand) {
 		default:
 			clear(data[at:min(at+4096, len(data))])
 		}
-		must(os.WriteFile(path, data, 0o600))
+		must(os.WriteFile(path, data, 0o600)) // in place, or the file would be exposed as a copy
 	}
 }
 

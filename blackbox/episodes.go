@@ -211,7 +211,7 @@ var episodes = map[string]func(c *cluster, s []int){
 		must(os.RemoveAll(c.data(twin)))
 		if c.draw.IntN(2) == 0 {
 			c.freeze(s[0])
-			copyDir(c.data(s[0]), c.data(twin))
+			imageDir(c.data(s[0]), c.data(twin))
 			c.start(s[0])
 		}
 		c.note(fault, "twin %d", s[0])

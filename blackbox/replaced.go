@@ -71,7 +71,7 @@ func (c *cluster) endWait() (ended bool) {
 func (c *cluster) replace(slot int) {
 	c.spend(slot)
 	c.note(fault, "replace the machine of %d", slot)
-	copyDir(c.data(slot), c.data(former(slot)))
+	imageDir(c.data(slot), c.data(former(slot)))
 	copyDir(c.file("watermark", slot), c.file("watermark", former(slot)))
 	if c.damaged[slot] {
 		c.excuse(damagedDisk, former(slot))
@@ -83,12 +83,14 @@ func (c *cluster) replace(slot int) {
 // changeMachines has a stopped slot's machine and its former machine change places.
 func (c *cluster) changeMachines(slot int) {
 	c.note(fault, "change the machine of %d for its other one", slot)
-	for _, pair := range [][2]string{{c.data(slot), c.data(former(slot))}, {c.file("watermark", slot), c.file("watermark", former(slot))}} {
+	exchange := func(transfer func(from, to string), a, b string) {
 		moving := c.file("moving", slot)
-		copyDir(pair[0], moving)
-		copyDir(pair[1], pair[0])
-		copyDir(moving, pair[1])
+		transfer(a, moving)
+		transfer(b, a)
+		transfer(moving, b)
 	}
+	exchange(imageDir, c.data(slot), c.data(former(slot)))
+	exchange(copyDir, c.file("watermark", slot), c.file("watermark", former(slot)))
 }
 
 // expectWait checks that a cold start answers nothing while some members run on replaced disks, and that status names just those.

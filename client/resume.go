@@ -21,7 +21,7 @@ type ResumePlan struct {
 // A Disk is what one replica has reported about its data.
 type Disk struct {
 	Slot                int
-	Trust               string    // "vouched", "unvouched", "replaced", "gone back" or "no history"
+	Trust               string    // "vouched", "unvouched", "replaced", "copied", "gone back" or "no history"
 	HeadIndex, HeadView uint64    // the last entry of its log
 	HeadTime            time.Time // that entry's time; zero if the log is empty
 }

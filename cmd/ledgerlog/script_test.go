@@ -18,6 +18,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/config"
 	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
+	"github.com/ledgerlog/ledgerlog/internal/testing/image"
 	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
@@ -42,6 +43,7 @@ func scriptParams() testscript.Params {
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"await": await, "exits": exits, "ports": ports, "addresses": addresses, "post": post, "killpid": killPID, "corrupt": corrupt,
 			"despite": despite, "capture": capture, "knownbug": knownBug, "mute": mute, "dialled": dialled, "unpack": unpack,
+			"rebind": rebind,
 		},
 	}
 }
@@ -172,5 +174,12 @@ func corrupt(ts *testscript.TestScript, _ bool, args []string) {
 		data := []byte(ts.ReadFile(file))
 		data[9] ^= 1
 		ts.Check(os.WriteFile(file, data, 0o644))
+	}
+}
+
+// rebind DIR... makes copies of data directories pass for their originals, as images of whole devices do.
+func rebind(ts *testscript.TestScript, _ bool, dirs []string) {
+	for _, dir := range dirs {
+		ts.Check(image.Rebind(ts.MkAbs(dir)))
 	}
 }

@@ -77,7 +77,7 @@ func (s scrape) cluster() {
 }
 
 func (s scrape) coldStart() {
-	for _, trust := range []status.Trust{status.Vouched, status.Unvouched, status.GoneBack, status.NoHistory} {
+	for _, trust := range []status.Trust{status.Vouched, status.Unvouched, status.Copied, status.GoneBack, status.NoHistory} {
 		s.gauge("disk_trust", "Whether a cold start would find the disk in the state.", boolValue(s.ColdStart.Trust == trust), "state", string(trust))
 	}
 	s.gauge("disk_went_back_timestamp_seconds", "When this process started on a disk that was older than its watermark; 0 if it did not.", float64(max(s.ColdStart.WentBackAt.Unix(), 0)))

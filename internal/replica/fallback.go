@@ -34,7 +34,7 @@ func (r *Replica) disownLostHistory(disk *vsr.Disk) error {
 	if slices.ContainsFunc(markers, lost) {
 		disk.Hole = vsr.Hole{} // the disk has held more than its log shows
 	}
-	if err != nil || !disk.EverSeated || !slices.ContainsFunc(markers, lost) {
+	if err != nil || !disk.HadHistory() || !slices.ContainsFunc(markers, lost) {
 		return err
 	}
 	r.probe("disk has lost its newest checkpoint")

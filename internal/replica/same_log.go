@@ -66,7 +66,7 @@ func (c *logCheck) identify(scan *wal.ScanResult) (disk vsr.Disk, named bool) {
 	if disk.Base.Index > 0 {
 		return disk, true
 	}
-	if !disk.EverSeated || scan.Report().Stranded == 0 {
+	if !disk.HadHistory() || scan.Report().Stranded == 0 {
 		return disk, false
 	}
 	disk.Base.Roster.Members = c.config.founding().Members

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
 )
 
 func (c *restartable) requireNoPeerCalledSilent() {
@@ -34,7 +36,7 @@ func TestPeersThatHaveLostTheirGenerationAreNotCalledSilent(t *testing.T) {
 	for slot, later := range c.images() {
 		hardState, err := vfs.ReadFile(later, "wal/promise")
 		if err == nil {
-			err = vfs.WriteFileAtomic(disks[slot], "wal/promise", hardState)
+			err = errors.Join(disks[slot].Overwrite("wal/promise", hardState), wal.Rebind(disks[slot]))
 		}
 		if err != nil {
 			t.Fatal(err)

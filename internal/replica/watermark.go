@@ -42,8 +42,15 @@ func (w *watermarkWriter) open() (*vsr.Watermark, error) {
 	return found, err
 }
 
-// logStart warns if the comparison with the watermark has exposed the disk.
+// logStart warns if the disk has been exposed as a copy or an old image, or if a copy would go unnoticed.
 func (w *watermarkWriter) logStart() {
+	if !w.log.ExposesCopies() {
+		w.logger.Warn("the data directory's file system shows no birth times, so a copy of the directory would pass for the original; never start one")
+	}
+	if w.protocol.DiskState() == vsr.Copied {
+		w.probe("disk is a copy")
+		w.logger.Warn("the data directory is a copy: it keeps its data, but counts as blank until it has caught up; to take a stopped cluster to new disks, use `ledgerlog move`")
+	}
 	if w.protocol.DiskState() == vsr.GoneBack {
 		w.wentBackAt = w.env.Wall()
 		w.logger.Warn("the data directory holds less than its watermark records: it was put back from an old image, or its log is damaged; " +

@@ -62,7 +62,7 @@ func (r *Replica) storeDiskID() { r.hardState.Disk, r.hardState.LastingID = r.wa
 // recordHistory notes that this disk is seated.
 func (r *Replica) recordHistory() {
 	if !r.hardState.EverSeated {
-		r.hardState.EverSeated = true
+		r.hardState.EverSeated, r.hardState.Copied = true, false
 		r.storeDiskID()
 	}
 }
@@ -74,13 +74,14 @@ type DiskState uint8
 const (
 	NoHistory DiskState = iota // it has not been seated since it was last blank
 	GoneBack                   // it fell short of its watermark when the process started, and so has no history
+	Copied                     // its files are copies of another disk's, so it has no history
 	Replaced                   // another replica's log names a later disk in its slot, so it counts as having no history
 	Unvouched                  // it has history, but no watermark shows that it is not an old image
 	Vouched                    // it has history, and reaches a watermark that has been kept up to date
 )
 
 func (s DiskState) String() string {
-	return [...]string{"no history", "gone back", "replaced", "unvouched", "vouched"}[s]
+	return [...]string{"no history", "gone back", "copied", "replaced", "unvouched", "vouched"}[s]
 }
 
 // watermarkPatience is how many of Tuning.Watermark a write of the watermark may take, retries
@@ -116,11 +117,11 @@ type watermarkKeeper struct {
 func (r *Replica) compareWithWatermark(found *Watermark) {
 	state, keeper := &r.hardState, &r.watermark
 	ours := found != nil && found.Log == r.log.roster().Log
-	if ours && state.EverSeated && !r.reaches(*found) {
+	if ours && state.HadHistory() && !r.reaches(*found) {
 		// The disk has forgotten, so it counts as blank until it is seated again. Its data is
 		// still a true prefix of the log, which saves copying.
 		r.probe("disk has gone back")
-		state.EverSeated = false
+		state.EverSeated, state.Copied = false, false
 		keeper.wentBack = true
 	}
 	state.Vouched = state.Vouched && state.EverSeated && ours && keeper.vouches
@@ -271,6 +272,8 @@ func (m Report) diskState() DiskState {
 		return Unvouched
 	case m.WentBack:
 		return GoneBack
+	case m.Copied:
+		return Copied
 	}
 	return NoHistory
 }

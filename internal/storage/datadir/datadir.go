@@ -69,9 +69,9 @@ func Claim(disk vfs.FS, cluster string, slot vsr.Slot, build vsr.Versions, repai
 	return lock, nil
 }
 
-// CheckFinished fails if a salvage, a restore or a migration of the directory was interrupted.
+// CheckFinished fails if a salvage, a restore, a migration or a move of the directory was interrupted, or if a move has retired it.
 func CheckFinished(disk vfs.FS) error {
-	return errors.Join(CheckNotSalvaging(disk), checkNotFilling(disk))
+	return errors.Join(CheckNotSalvaging(disk), checkNotFilling(disk), checkNotMoved(disk))
 }
 
 // RaiseVersion durably raises the cluster version in a claimed directory's label. That must come

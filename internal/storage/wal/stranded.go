@@ -119,6 +119,7 @@ func WithoutHistory(state vsr.HardState) vsr.HardState {
 		state.EverSeated, state.Vouched = false, false
 		state.Disk, state.LastingID = 0, false // the id ends with the history
 	}
+	state.Copied = false
 	return state
 }
 
@@ -128,7 +129,7 @@ func (l *Log) admitLoss(found *replay) error {
 	found.disk.HardState = WithoutHistory(found.disk.HardState)
 	state := l.control.state
 	state.hardState = found.disk.HardState
-	if err := l.control.ensureTwoCopies(l.fs, state); err != nil {
+	if err := l.control.ensureTwoCopies(state); err != nil {
 		return err
 	}
 	if l.stranded == 0 {

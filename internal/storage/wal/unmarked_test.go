@@ -27,7 +27,7 @@ func checkDamageToTheLastWriteButOne(t *testing.T, bodyBytes, unmarkedWrites int
 	claimsHistoryAfter := func(damage func(write []byte)) bool {
 		damaged, data := disk.Clone(), bytes.Clone(data)
 		damage(data[third.offset:])
-		check(t, vfs.WriteFileAtomic(damaged, third.file.name, data))
+		check(t, damaged.Overwrite(third.file.name, data))
 		_, found := open(t, damaged, vsr.Base{}, 0)
 		return found.EverSeated
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/config"
 	"github.com/ledgerlog/ledgerlog/internal/server"
+	"github.com/ledgerlog/ledgerlog/internal/testing/image"
 	"github.com/ledgerlog/ledgerlog/internal/testing/testcluster"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -31,18 +32,19 @@ func (c forkable) stop() {
 	}
 }
 
-func (c forkable) save(image string, slots ...int) {
+func (c forkable) save(name string, slots ...int) {
 	for _, slot := range slots {
 		c.Must(os.RemoveAll(filepath.Join(c.Path(slot, ""), "BALLAST"))) // it is large, and holds nothing
-		c.Must(os.CopyFS(c.Path(slot, image), os.DirFS(c.Path(slot, ""))))
+		c.Must(os.CopyFS(c.Path(slot, name), os.DirFS(c.Path(slot, ""))))
 	}
 }
 
-func (c forkable) restore(image string, slots ...int) {
+func (c forkable) restore(name string, slots ...int) {
 	for _, slot := range slots {
 		c.Must(os.RemoveAll(c.Path(slot, "")))
 		c.Must(os.RemoveAll(server.DefaultWatermark(c.Path(slot, ""), "test", vsr.Slot(slot)))) // it would expose the image
-		c.Must(os.CopyFS(c.Path(slot, ""), os.DirFS(c.Path(slot, image))))
+		c.Must(os.CopyFS(c.Path(slot, ""), os.DirFS(c.Path(slot, name))))
+		c.Must(image.Rebind(c.Path(slot, "")))
 	}
 }
 

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/testing/image"
 )
 
 // A workspace is the directory that holds one run's data. It is locked during the run, so that the
@@ -113,9 +114,17 @@ func Build(ctx context.Context, command, dir string) (string, error) {
 	return binary, nil
 }
 
-// cloneDir copies a replica's directory. Files that are never written again are
-// shared by hard link.
+// cloneDir makes an image of a replica's directory, which passes for the original.
 func cloneDir(from, to string) error {
+	if err := copyDir(from, to); err != nil {
+		return err
+	}
+	return image.Rebind(to)
+}
+
+// copyDir copies a replica's directory. Files that are never written again are
+// shared by hard link.
+func copyDir(from, to string) error {
 	return filepath.WalkDir(from, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil {
 			return err

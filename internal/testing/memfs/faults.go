@@ -19,7 +19,7 @@ func (m *FS) Clone() *FS {
 	copies := make(map[*inode]*inode, len(m.names))
 	copyOf := func(n *inode) *inode {
 		if copies[n] == nil {
-			copies[n] = &inode{data: n.data.clone(), removed: n.removed, unsynced: slices.Clone(n.unsynced), bad: n.bad}
+			copies[n] = &inode{data: n.data.clone(), born: n.born, removed: n.removed, unsynced: slices.Clone(n.unsynced), bad: n.bad}
 			if n.cache != nil {
 				copies[n].cache = new(n.cache.clone())
 			}
@@ -42,7 +42,8 @@ func (m *FS) Clone() *FS {
 
 func (m *FS) emptyCopy() *FS {
 	return &FS{
-		dirs:     slices.Clone(m.dirs),
+		dirs:     maps.Clone(m.dirs),
+		births:   m.births,
 		names:    make(map[string]*inode, len(m.names)),
 		durable:  make(map[string]*inode, len(m.names)),
 		capacity: m.capacity,
@@ -75,7 +76,7 @@ func (m *FS) Crash(rng *rand.Rand) *FS {
 	crashed := m.emptyCopy()
 	for _, name := range slices.Sorted(maps.Keys(names)) {
 		n := names[name].crash(rng)
-		n.bad = names[name].bad
+		n.bad, n.born = names[name].bad, names[name].born
 		crashed.names[name], crashed.durable[name] = n, n
 		crashed.used += int64(n.data.size)
 	}

@@ -22,7 +22,7 @@ import (
 // An FS is one disk, as one process sees it.
 type FS struct {
 	mu       sync.Mutex
-	dirs     []string          // all directories, which are durable at once
+	dirs     map[string]int64  // the birth times of all directories, which are durable at once
 	names    map[string]*inode // the files that the process sees
 	durable  map[string]*inode // the files as of their directories' last syncs
 	unsynced []nameChange      // the changes that lead from durable to names, in order
@@ -32,6 +32,7 @@ type FS struct {
 	ballast  int64 // bytes; see vfs.FS.SetBallast
 	capacity int64 // bytes, or 0 for no limit
 	inodes   int   // the most files, or 0 for no limit
+	births   int64 // the latest birth time
 	locked   bool
 
 	calls   int   // calls so far; see FailAfter
@@ -65,7 +66,7 @@ func (c nameChange) crossesDirs() bool {
 
 // New returns a blank disk.
 func New() *FS {
-	return &FS{dirs: []string{"."}, names: map[string]*inode{}, durable: map[string]*inode{}}
+	return &FS{dirs: map[string]int64{".": 1}, births: 1, names: map[string]*inode{}, durable: map[string]*inode{}}
 }
 
 // FailAfter lets this many more calls succeed, and fails every later call with err. If the first
@@ -131,7 +132,7 @@ func (m *FS) Create(name string, mode vfs.Mode) (vfs.File, error) {
 		return nil, err
 	}
 	name = path.Clean(name)
-	if !slices.Contains(m.dirs, path.Dir(name)) {
+	if m.dirs[path.Dir(name)] == 0 {
 		return nil, missing("create", name)
 	}
 	if old := m.names[name]; old != nil {
@@ -139,7 +140,7 @@ func (m *FS) Create(name string, mode vfs.Mode) (vfs.File, error) {
 	} else if m.inodes > 0 && len(m.names) >= m.inodes {
 		return nil, &fs.PathError{Op: "create", Path: name, Err: syscall.ENOSPC}
 	}
-	node := new(inode)
+	node := &inode{born: m.nextBirth()}
 	m.change(nameChange{to: name, node: node})
 	return &file{fs: m, node: node, name: name, mode: mode}, nil
 }
@@ -187,7 +188,7 @@ func (m *FS) Rename(from, to string) error {
 	switch {
 	case m.names[from] == nil:
 		return missing("rename", from)
-	case !slices.Contains(m.dirs, path.Dir(to)):
+	case m.dirs[path.Dir(to)] == 0:
 		return missing("rename", to)
 	case from != to:
 		m.change(nameChange{from: from, to: to, node: m.names[from]})
@@ -203,7 +204,7 @@ func (m *FS) List(dir string) ([]string, error) {
 		return nil, err
 	}
 	dir = path.Clean(dir)
-	if !slices.Contains(m.dirs, dir) {
+	if m.dirs[dir] == 0 {
 		return nil, missing("list", dir)
 	}
 	prefix := dir + "/"
@@ -219,7 +220,7 @@ func (m *FS) List(dir string) ([]string, error) {
 	for name := range m.names {
 		add(name)
 	}
-	for _, name := range m.dirs {
+	for name := range m.dirs {
 		add(name)
 	}
 	slices.Sort(list)
@@ -233,8 +234,8 @@ func (m *FS) MkdirAll(dir string) error {
 	if err := m.count(); err != nil {
 		return err
 	}
-	for dir = path.Clean(dir); !slices.Contains(m.dirs, dir); dir = path.Dir(dir) {
-		m.dirs = append(m.dirs, dir)
+	for dir = path.Clean(dir); m.dirs[dir] == 0; dir = path.Dir(dir) {
+		m.dirs[dir] = m.nextBirth()
 	}
 	return nil
 }
@@ -247,7 +248,7 @@ func (m *FS) SyncDir(dir string) error {
 		return err
 	}
 	dir = path.Clean(dir)
-	if !slices.Contains(m.dirs, dir) {
+	if m.dirs[dir] == 0 {
 		return missing("sync", dir)
 	}
 	// A rename between directories is atomic, so syncing either directory makes it durable in both.

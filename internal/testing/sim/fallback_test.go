@@ -47,7 +47,7 @@ func flipFirstBit(m *machine, name string) {
 	content, err := vfs.ReadFile(m.disk.fs, name)
 	must(err)
 	content[0] ^= 1
-	must(vfs.WriteFileAtomic(m.disk.fs, name, content))
+	must(m.disk.fs.Overwrite(name, content))
 	m.disk.everDamaged = true
 }
 

@@ -21,7 +21,7 @@ func (s *script) corruptBytesInLogs(target []byte, machines []*machine) {
 			content, _ := vfs.ReadFile(m.disk.fs, block.file)
 			if at := bytes.Index(content, target); at >= 0 && path.Dir(block.file) == "wal" && path.Base(block.file) != "promise" {
 				content[at] ^= 1
-				must(vfs.WriteFileAtomic(m.disk.fs, block.file, content))
+				must(m.disk.fs.Overwrite(block.file, content))
 			}
 		}
 		m.disk.everDamaged = true

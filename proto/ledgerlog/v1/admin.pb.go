@@ -330,7 +330,7 @@ func (x *ResumeResponse) GetToken() string {
 type Disk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Slot  uint32                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
-	// "vouched", "unvouched", "replaced", "gone back" or "no history".
+	// "vouched", "unvouched", "replaced", "copied", "gone back" or "no history".
 	Trust string `protobuf:"bytes,2,opt,name=trust,proto3" json:"trust,omitempty"`
 	// The index, view and time of the last entry in its log.
 	HeadIndex     uint64                 `protobuf:"varint,3,opt,name=head_index,json=headIndex,proto3" json:"head_index,omitempty"`

@@ -1,0 +1,179 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+)
+
+// A binding ties the hard state to the files in which it was stored, and so exposes a copy of those files. The original
+// of a copy may have acknowledged more, or may still be running. So a copy keeps its data, but has no history.
+//
+// A zero field binds nothing. The file system may not show that fact, or 862f73da may have stored the hard state.
+// An image of a whole device keeps every birth time, and only its volume can expose it.
+type binding struct {
+	controlBorn int64  // the birth time of the control file, which is made anew at each start and each stop
+	dirBorn     int64  // that of the log's directory, which differs even if the files are hard links
+	newestBorn  int64  // that of controlState.newestFile, which may be the only file that a restore has found changed
+	volume      uint64 // see [vfs.Identity]
+}
+
+// renewedControlName is where the next control file is written, before it takes the name of the present one.
+const renewedControlName = controlName + ".new"
+
+// bindingOf returns the binding of the files as they are now.
+func bindingOf(disk vfs.FS, control string, newestFile uint64) (binding, error) {
+	controlID, controlErr := disk.Identify(control)
+	dirID, dirErr := disk.Identify(dir)
+	newestBorn, newestErr := birthOfFile(disk, newestFile)
+	return binding{controlID.Born, dirID.Born, newestBorn, controlID.Volume}, errors.Join(controlErr, dirErr, newestErr)
+}
+
+// birthOfFile returns the birth time of a file of entries, or zero if there is no such file.
+func birthOfFile(disk vfs.FS, number uint64) (int64, error) {
+	id, err := disk.Identify(fileName(number, liveSuffix))
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	}
+	return id.Born, err
+}
+
+// isCopy reports whether the files that b was stored in are other files than the present ones.
+func (b binding) isCopy(present binding) bool {
+	// A file system does not lose its birth times, so files that have none now are on another file system.
+	otherControl := b.controlBorn != 0 && b.controlBorn != present.controlBorn
+	otherDir := b.dirBorn != 0 && b.dirBorn != present.dirBorn
+	// A missing file is damage, and a container may hide the volume.
+	return otherControl || otherDir || differ(b.newestBorn, present.newestBorn) || differ(b.volume, present.volume)
+}
+
+func differ[T int64 | uint64](a, b T) bool { return a != 0 && b != 0 && a != b }
+
+// exposeCopy takes the history from the state that has been read, if the files are copies. It writes nothing.
+func (c *controlFile) exposeCopy() error {
+	if c.copies == 0 {
+		return nil
+	}
+	present, err := bindingOf(c.disk, controlName, c.state.newestFile)
+	if err == nil && c.binding.isCopy(present) {
+		c.state.hardState = asCopy(c.state.hardState)
+	}
+	return err
+}
+
+// asCopy returns the hard state of a copy of a disk. A disk that had no history, such as the result of a salvage, loses nothing.
+func asCopy(state vsr.HardState) vsr.HardState {
+	hadHistory := state.HadHistory()
+	state = WithoutHistory(state)
+	state.Copied, state.Disk, state.LastingID = hadHistory, 0, false
+	return state
+}
+
+// renew durably binds the state to the present files, in a new control file. An earlier copy is then exposed even
+// if it is written over these files, which keeps their birth times. A full disk keeps its control file.
+func (c *controlFile) renew() error {
+	if c.copies == 0 {
+		return nil
+	}
+	err := c.replaceFile()
+	if !vfs.IsNoSpace(err) {
+		return err
+	}
+	if err := c.disk.Remove(renewedControlName); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return c.rebind()
+}
+
+// replaceFile atomically puts a new control file, with the same state, in place of the present one.
+func (c *controlFile) replaceFile() error {
+	file, err := c.disk.Create(renewedControlName, vfs.Direct)
+	if err != nil {
+		return err
+	}
+	bound, err := bindingOf(c.disk, renewedControlName, c.state.newestFile)
+	if err == nil {
+		blocks := vfs.Aligned(controlBlocks * vfs.BlockSize)
+		for i := range uint64(controlBlocks) { // two versions, each in the blocks to which store would write it
+			encodeControl(blocks[i*vfs.BlockSize:], c.state, bound, c.version+2-(c.version+i)%2)
+		}
+		_, err = file.WriteAt(blocks, 0)
+	}
+	if err == nil {
+		err = file.Sync()
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	if err := c.disk.Rename(renewedControlName, controlName); err != nil {
+		return err
+	}
+	if file, err = c.disk.Open(controlName, vfs.Direct); err != nil {
+		return err
+	}
+	_ = c.file.Close() // the file has no name, so nothing in it matters
+	c.file, c.binding, c.version, c.copies = file, bound, c.version+2, 2
+	return c.disk.SyncDir(dir)
+}
+
+// rebind durably binds the state to the present files, in the present control file.
+func (c *controlFile) rebind() (err error) {
+	if c.binding, err = bindingOf(c.disk, controlName, c.state.newestFile); err != nil {
+		return err
+	}
+	if err := c.ensureTwoCopies(c.state); err != nil {
+		return err
+	}
+	return c.overwrite(c.state)
+}
+
+// Renew makes the control file anew when the replica stops, which exposes the copies that were taken while it ran.
+// No other call may run concurrently. A log that has failed, or has been deleted, is left as it is.
+func (l *Log) Renew() error {
+	if l.failure != nil || l.CheckPresent() != nil {
+		return nil //nolint:nilerr // that failure has stopped the replica, and has been reported
+	}
+	if err := l.control.renew(); err != nil {
+		l.failure = fmt.Errorf("wal: %w", err)
+	}
+	return l.failure
+}
+
+// ExposesCopies reports whether the file system shows birth times. Without those, a copy passes for its original.
+func (l *Log) ExposesCopies() bool { return l.control.binding.controlBorn != 0 }
+
+// Rebind makes a copy of a stopped replica's directory pass for its original, unless a replica has already started on
+// the copy. That is safe only if the original holds nothing more, and never runs again. Tests use it to make
+// images that nothing exposes.
+func Rebind(disk vfs.FS) error { return rewriteControl(disk, func(*vsr.HardState) {}) }
+
+// Retire makes a stopped replica's directory count as a copy, for every release.
+func Retire(disk vfs.FS) error {
+	return rewriteControl(disk, func(state *vsr.HardState) { *state = asCopy(*state) })
+}
+
+// IsCopy reports whether a start would find that a directory has been copied since a replica last ran on it.
+func IsCopy(disk vfs.FS) (bool, error) {
+	c, err := readControl(disk)
+	if err != nil || c.file == nil {
+		return false, err
+	}
+	present, err := bindingOf(disk, controlName, c.state.newestFile)
+	return c.binding.isCopy(present), errors.Join(err, c.close())
+}
+
+// rewriteControl changes the stored hard state, if there is one, and binds it to the present files.
+func rewriteControl(disk vfs.FS, change func(*vsr.HardState)) error {
+	c, err := readControl(disk)
+	if err != nil {
+		return err
+	}
+	if c.copies > 0 {
+		change(&c.state.hardState)
+		err = c.rebind()
+	}
+	return errors.Join(err, c.close())
+}
