@@ -60,9 +60,14 @@ Look-ups change no state, so they give the new answer at once. `upgrade finalize
 **On real processes.** Five replicas that had forgotten ids under 21020fdc went from 862f73da to this build one at a time, and were finalised. One was then wiped. Meanwhile JSON clients made 34,076 transfers,
 half with UUIDv7 ids and half with UUIDv4 ids and `after`. None was put in doubt, and the balance matched. At version 7 the commands of e27a0155, of 862f73da and of this build each retried a forgotten id, and none paid or was told "never".
 
+A second check used a build whose least `retain-ids` was lowered, and set it to 15 s. Five processes took 20 kills, about half of them with a wipe, under new and repeated ids of eight kinds, with and without `after`.
+A reader saw 153,012 payments, no id among them twice, and the balance matched. No look-up called a paid id absent. One kind came from clocks up to 40 s ahead, whose forgotten ids put the present second in doubt,
+and so 30,834 new UUIDv7 ids without `after` were refused. With leads of up to 12 s none was. At the real minimum, that takes a clock which is a day ahead.
+
 ## Wrong guesses
 
 - We took `after` for a property of the call. But one operation's value covered every operation of its batch, also a forgotten retry that had none. A missing value now counts as zero there.
 - We meant to refuse an id before looking for its copies in the same group of entries. A copy without `after` that follows one with it would then be refused in one grouping, and be a duplicate in another.
   `TestNoIDRunsTwiceUnderRetainIDs` executes each log in both ways.
 - We meant to begin the bound on dates at the upgrade's entry. A restore raises the version without that entry, so the first checkpoint at version 7 does it.
+- We gave `after` to the simulator's random load alone. Seed 1000000428 then failed, because the writes that should fill the disks were all in doubt, and made no record. The scripted writes now have `after` too.

@@ -84,7 +84,7 @@ func (f *flight) unpack(script *recording.Script, call *recording.Call, visit fu
 		call.Sent, call.Done, call.Status, call.NoSpace = f.sent, f.done, status, noSpace
 		if f.err == nil {
 			f.setAnswer(script, i, call)
-			markExpired(call)
+			call.MarkUntraced()
 		}
 		visit(s)
 	}

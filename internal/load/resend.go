@@ -79,7 +79,7 @@ func (r *resender) submitUntilAnswered(w pendingWrite) ([]client.Receipt, error)
 		ctx, cancel := context.WithTimeout(context.Background(), min(r.Timeout.Duration, time.Until(w.deadline)))
 		receipts, err := r.Submit(ctx, w.ops)
 		cancel()
-		if err == nil || errors.Is(err, client.ErrIDExpired) {
+		if err == nil || untraced(err) != 0 {
 			return receipts, err
 		}
 		if !errors.Is(err, client.ErrRefused) {

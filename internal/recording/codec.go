@@ -50,6 +50,14 @@ func (c *Call) hasRecord() bool {
 	return c.Status == Answered && (c.Kind == Write || c.Kind == Lookup && c.Found)
 }
 
+// MarkUntraced makes a call Unknown if its outcome says that the id has expired or is in doubt.
+func (c *Call) MarkUntraced() {
+	if c.Outcome == idExpired || c.Outcome == idInDoubt {
+		c.Expired, c.InDoubt = c.Outcome == idExpired, c.Outcome == idInDoubt
+		c.Status, c.Found, c.Outcome = Unknown, false, 0
+	}
+}
+
 // following is stored in place of the kind of a write that follows another in a batch.
 const following = Lookup + 1
 
@@ -57,8 +65,12 @@ const following = Lookup + 1
 const refusedForSpace = Unknown + 1
 
 func appendCall(b []byte, c, previous *Call) []byte {
-	if c.Expired {
-		c = &Call{Kind: c.Kind, Subject: c.Subject, Body: c.Body, Retry: c.Retry, Follows: c.Follows, Sent: c.Sent, Done: c.Done, Found: c.Kind == Lookup, Outcome: idExpired}
+	if c.Expired || c.InDoubt {
+		outcome := idExpired
+		if c.InDoubt {
+			outcome = idInDoubt
+		}
+		c = &Call{Kind: c.Kind, Subject: c.Subject, Body: c.Body, Retry: c.Retry, Follows: c.Follows, Sent: c.Sent, Done: c.Done, Found: c.Kind == Lookup, Outcome: outcome}
 	}
 	status := c.Status
 	if c.NoSpace {
@@ -126,9 +138,7 @@ func readCall(r *wire.Reader, c, previous *Call) {
 	if c.Kind == Lookup {
 		c.Kept, c.Retry = c.Retry, false
 	}
-	if c.Outcome == idExpired {
-		c.Status, c.Expired, c.Found, c.Outcome = Unknown, true, false, 0
-	}
+	c.MarkUntraced()
 	r.Require(c.Subject < 1<<OperationBits)
 	r.Require(c.Kind != Write || c.Body <= Changed)
 }

@@ -66,6 +66,8 @@ const (
 	// The outcomes of payments lie between these two.
 	debitsBlocked
 	tooManyCuts Outcome = 23
+
+	idInDoubt Outcome = 24 // stored in place of [Call.InDoubt]
 )
 
 // Recordable reports whether a record in the log can have the outcome.
@@ -139,6 +141,7 @@ type Call struct {
 	Status     Status
 	NoSpace    bool // the write was Refused because the cluster was short of disk space
 	Expired    bool // the write or look-up is Unknown, because its id is dated in expired history
+	InDoubt    bool // the write or look-up is Unknown, because the cluster may have forgotten its id
 
 	Position  uint64  // of the operation that was written or found
 	Time      int64   // the log's timestamp of that operation, in Unix nanoseconds

@@ -375,6 +375,11 @@ var mutations = map[string]struct {
 	"P2: an opening is told that it has expired": {[]rule{onlyOldIDsExpire}, func(s *fixture) {
 		late(s, recording.Call{Status: recording.Unknown, Expired: true})
 	}},
+	"P2: an id is in doubt, and none is forgotten": {[]rule{onlyOldIDsExpire}, func(s *fixture) {
+		call := toldExpired(s, recording.Write, true)
+		call.Expired, call.InDoubt = false, true
+		late(s, call)
+	}},
 	"P2: a UUIDv7 expires before its record": {[]rule{onlyOldIDsExpire}, func(s *fixture) {
 		call := toldExpired(s, recording.Lookup, true)
 		call.Sent, call.Done = at(fixtureCalls), at(fixtureCalls+1)

@@ -19,6 +19,8 @@ func (c *checker) checkCalls() error {
 			}
 			if call.Expired {
 				c.checkExpiredID(w, call)
+			} else if call.InDoubt {
+				c.checkIDInDoubt(w, call)
 			}
 			if call.Kind == recording.Write {
 				c.checkWrite(w, call, seenBefore(call.Sent))
