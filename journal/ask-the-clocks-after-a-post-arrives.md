@@ -52,6 +52,8 @@ These are latencies in virtual time, with no disk. The gateway is 42 ms from the
 | Version 6: the gateway still reads, since the primary may be of 862f73da | 46 ms | 92 ms |
 | Version 7 | 46 ms | 50 ms |
 
+Five real replicas were upgraded from 862f73da one at a time, with one rollback and primaries of both builds, and then finalised. Of 273,245 writes, 88,075 of them posts, none was refused or lost (one run).
+
 Two costs remain. A gateway of 862f73da mixes posts with other writes, which then share the wait. And a member that is heard but cannot hear the primary no longer helps to outvote a fast clock.
 
 ## The later form: no round trip of its own

@@ -6,7 +6,7 @@ func init() {
 		mutants = append(mutants, mutant{name: name, tests: []string{"./internal/replica", "-run=" + test}, patches: []patch{change}})
 	}
 	add("post-waits-for-no-clocks", "APrimaryThatWasSuspended", patch{"replica/sequencer/posts.go", `p.question = s.host.AskClocks()`, ``})
-	add("post-waits-for-no-read-at-version-6", "TestAPostWaitsForOneRoundTrip", patch{"replica/deadlines.go", `primaryAsksFrom vsr.Version = 7`, `primaryAsksFrom vsr.Version = 6`})
+	add("post-waits-for-no-read-at-version-6", "TestAPostWaitsForOneRoundTrip", patch{"replica/deadlines.go", `Roster.Version < primaryAsksFrom`, `Roster.Version < primaryAsksFrom-1`})
 	add("readings-outlive-a-suspension", "TestFramesThatWaitedOut", patch{"clock/clock.go", ` && p.answered.covers(q)`, ``})
 	add("old-reply-answers-a-new-question", "TestFramesThatWaitedOut", patch{"replica/clock.go", `clock.Question{Ticket: m.Ticket}`, `clock.Question{Ticket: m.Ticket + 9}`})
 	add("post-in-doubt-awaits-only-a-quorum", "TestOneFastClockAndAPause", patch{"replica/sequencer/posts.go", ` && s.host.AwaitsClocks(w.question)`, ` && false`})
