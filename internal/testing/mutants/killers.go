@@ -20,10 +20,19 @@ const killersFile = "internal/testing/mutants/killers.txt"
 // faults.go and upgrade.go. Write one by hand for a mutant that ordinary seeds are slow to catch.
 type killer string
 
-// anySeeds is the search of the seeds as they are drawn.
-const anySeeds killer = "seeds"
+// These are the searches of the seeds as they are drawn.
+const (
+	anySeeds     killer = "seeds"
+	paymentSeeds killer = "seeds of payments"
+)
 
 func (k killer) isSearch() bool { return strings.HasPrefix(string(k), string(anySeeds)) }
+
+// focus returns the faults that a search injects, or "" if each seed draws its own.
+func (k killer) focus() string {
+	_, faults, _ := strings.Cut(string(k), "seeds with ")
+	return faults
+}
 
 // flags returns the flags of a test binary that run only the killer, which is a test.
 func (k killer) flags() []string {
@@ -33,8 +42,8 @@ func (k killer) flags() []string {
 // seedFlags returns the flags of the simulator's tests that run a part of the killer, which is a search.
 func (k killer) seedFlags(first, count int) []string {
 	flags := []string{"-first-seed=" + strconv.Itoa(first), "-seeds=" + strconv.Itoa(count)}
-	if faults, focused := strings.CutPrefix(string(k), "seeds with "); focused {
-		return append(flags, "-test.run=^TestFocusedSeeds$", "-focus="+faults)
+	if k.focus() != "" {
+		return append(flags, "-test.run=^TestFocusedSeeds$", "-focus="+k.focus())
 	}
 	return append(flags, "-test.run=^TestSeeds$")
 }

@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"strconv"
 	"sync"
+
+	"github.com/ledgerlog/ledgerlog/internal/testing/sim"
 )
 
 // batch is how many seeds one process of a search runs. They take a few seconds.
@@ -19,13 +21,16 @@ const focusedSeeds = 400
 // processes run at once. So little work is wasted on a mutant that many seeds catch, and the search for
 // a rare catch leaves no core idle.
 func (t *trial) search(ctx context.Context, search killer) error {
-	limit := *seeds
-	if search != anySeeds {
+	first, limit := 1, *seeds
+	if search == paymentSeeds {
+		first = sim.FirstPaymentSeed
+	}
+	if search.focus() != "" {
 		limit = min(limit, focusedSeeds)
 	}
 	for tried := 0; tried < limit && ctx.Err() == nil; {
 		width := min(1+tried/(3*batch), cap(t.bench.cores))
-		t.seed = t.searchRound(ctx, search, tried+1, width)
+		t.seed = t.searchRound(ctx, search, first+tried, width)
 		if t.seed > 0 {
 			return t.passesWithout(ctx, search.seedFlags(t.seed, 1)) // too short to be worth waiting for a core
 		}

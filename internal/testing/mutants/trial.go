@@ -26,10 +26,20 @@ func (m mutant) judge() string {
 
 // promises returns the pattern of the promises whose violation catches the mutant.
 func (m mutant) promises() string {
-	if m.stalls {
+	switch {
+	case m.tests != nil:
+		return "." // as for any other test, every failure counts
+	case m.stalls:
 		return "P5"
+	default:
+		return "P[1-4]|exactly once|true time"
 	}
-	return "P[1-4]|exactly once|true time"
+}
+
+// needsPayments reports whether the mutant's test is TestPaymentSeeds. That test has few seeds, so a
+// search of those seeds and the later ones takes its place.
+func (m mutant) needsPayments() bool {
+	return m.judge() == simulator && len(m.tests) == 2 && slices.Contains([]string{"-run=PaymentSeeds", "-run=TestPaymentSeeds"}, m.tests[1])
 }
 
 // flags returns the flags of the test binary that run all the mutant's tests, or else all the scripts.
@@ -107,6 +117,9 @@ func (t *trial) run(ctx context.Context, recorded killer) (killer, error) {
 
 // hunt tries the recorded killer, then all the mutant's tests or all the scripts, and then any seeds.
 func (t *trial) hunt(ctx context.Context, recorded killer) (killer, error) {
+	if t.needsPayments() {
+		return paymentSeeds, t.search(ctx, paymentSeeds)
+	}
 	var searchErr error
 	if recorded.isSearch() && t.tests == nil {
 		searchErr = t.search(ctx, recorded)
