@@ -8,7 +8,6 @@ import (
 	"maps"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"text/tabwriter"
 	"time"
@@ -38,12 +37,8 @@ func (v *simVerb) Run(ctx context.Context) error {
 	if v.Seeds == 0 {
 		return v.traceOne()
 	}
-	// Runs are short and share nothing, so the live heap is tiny and collecting it
-	// at the usual pace would take most of the time.
 	parallel := cmp.Or(max(v.Parallel, 0), runtime.GOMAXPROCS(0))
-	debug.SetGCPercent(1000)
-	// At that pace, whatever outlives its run by one collection would grow the heap without end.
-	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), int64(2+parallel/2)<<30))
+	sim.TuneHeap(1000, 2+parallel/2)
 
 	t := tally{sizes: map[int]int{}, hits: map[string]int{}, hitIn: map[string]int{}}
 	began := time.Now()

@@ -67,8 +67,9 @@ func (c *greyCluster) measureHedged(clients []*hedgingClient, rate int, span tim
 			call.ops = append(call.ops, c.next())
 		}
 		caller.calls = append(caller.calls, call)
+		degraded := c.degradedSlots()
 		for _, client := range clients {
-			client.chooseLinks(c.world)
+			client.chooseLinks(c.world, degraded)
 			client.send(c.world)
 			client.hedge(c.world)
 		}
@@ -86,8 +87,18 @@ func (c *greyCluster) measureHedged(clients []*hedgingClient, rate int, span tim
 	return s
 }
 
+// degradedSlots returns the replicas that tell their clients to prefer another.
+func (w *world) degradedSlots() (degraded slotSet) {
+	for _, m := range w.machines {
+		if m.process != nil && m.process.replica.Status().Degraded {
+			degraded |= only(m.slot)
+		}
+	}
+	return degraded
+}
+
 // chooseLinks makes the two best replicas that are ready the active one and the spare.
-func (h *hedgingClient) chooseLinks(w *world) {
+func (h *hedgingClient) chooseLinks(w *world, degraded slotSet) {
 	var ready []*process
 	for i := range w.machines {
 		if p := w.machines[(int(h.home)+i)%len(w.machines)].process; p != nil && p.replica.Ready() {
@@ -96,7 +107,7 @@ func (h *hedgingClient) chooseLinks(w *world) {
 	}
 	penalty := func(p *process) time.Duration {
 		left := max(h.ejectedUntil[p.slot]-w.now, 0)
-		if left == 0 && p.replica.Status().Degraded {
+		if left == 0 && degraded.has(p.slot) {
 			return 1
 		}
 		return left

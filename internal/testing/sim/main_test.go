@@ -5,7 +5,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"runtime"
-	"runtime/debug"
 	"strconv"
 	"testing"
 )
@@ -20,9 +19,7 @@ func TestMain(m *testing.M) {
 	if *creditSweep {
 		worldGiB = 3 // its overloads are longer; the collector takes 12% of the time, and 18% with 1
 	}
-	given := debug.SetMemoryLimit(-1) // by GOMEMLIMIT
-	debug.SetMemoryLimit(min(given, int64(4+worldGiB*parallel.Get().(int))<<30))
-	debug.SetGCPercent(400) // a seed's live heap is tiny, and the usual pace would collect it all the time
+	TuneHeap(400, 4+worldGiB*parallel.Get().(int))
 	m.Run()
 }
 
