@@ -86,6 +86,7 @@ func run(ctx context.Context, names []string) error {
 			t := &trial{mutant: m, bench: b}
 			found[i], failures[i] = t.run(ctx, recorded[m.name])
 			if failures[i] != nil {
+				fmt.Println(m.name, "was NOT CAUGHT; the reason follows at the end")
 				failures[i] = fmt.Errorf("%s: %w", m.name, failures[i])
 				return
 			}

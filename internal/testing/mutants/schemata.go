@@ -179,7 +179,8 @@ func combine(root string, chosen []mutant) (texts map[string]string, apart []mut
 	s := schemata{root: root, files: map[string]*switchedFile{}}
 	for _, m := range chosen {
 		failure := errNotSwitchable
-		if !m.alone {
+		dropsSwitch := strings.HasPrefix(m.judge(), "./cmd/") // the commands' scripts start each process with a clean environment
+		if !m.alone && !dropsSwitch {
 			failure = s.add(m)
 		}
 		if errors.Is(failure, errNotSwitchable) {
