@@ -104,7 +104,7 @@ func (a Archive) inheritedLosses(ctx context.Context, absent Range) (losses []Lo
 		if i > 0 {
 			heir.Log = chain[i-1].Log
 		}
-		from, err := Archive{Bucket: a.Bucket, Log: predecessor.Log}.inventoryAt(ctx, absent.First)
+		from, err := a.Earlier(predecessor).inventoryAt(ctx, absent.First)
 		if err != nil {
 			return nil, err
 		}

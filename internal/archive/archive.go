@@ -17,7 +17,8 @@
 // A descriptor is written after all that it refers to. The bucket is not trusted: a blob is checked against
 // its name, a descriptor against its checksum, and a block of records against its CRC.
 //
-// Start reading at descriptor.go. catalog.go finds descriptors, blobs.go reads what they name, and absence.go tells a loss from a gap.
+// Start reading at descriptor.go. catalog.go finds descriptors, blobs.go reads what they name, absence.go tells a loss from a gap,
+// and listed.go tells the log's objects from a copy's.
 package archive
 
 import (
@@ -25,7 +26,9 @@ import (
 	"fmt"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
+	"github.com/ledgerlog/ledgerlog/internal/order"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -36,6 +39,9 @@ type Archive struct {
 
 	blobPrefix string                // of the base names of blobs; see [Archive.StateAt]
 	reader     *statemachine.Archive // see [Archive.ReadBy]
+
+	hashes        *checkpoint.Index // see [Archive.JudgedBy]
+	judgedThrough order.Position    // the last position at which hashes are this log's
 }
 
 var (

@@ -105,14 +105,17 @@ func (a Archive) listRanges(ctx context.Context, dir string, from order.Position
 	return ranges, err
 }
 
-// Segment reads the descriptor of one of this log's segments.
+// Segment reads the descriptor of one of this log's segments. With an error, it returns only the log and the range.
 func (a Archive) Segment(ctx context.Context, r Range) (Segment, error) {
 	s, err := readDescriptor[Segment](ctx, a, a.SegmentName(r))
 	s.Log = a.Log
-	if err == nil && a.reader != nil && s.displacesOwn(a.reader) {
-		return Segment{}, naming(a.SegmentName(r), ErrForked)
+	if err == nil {
+		err = a.checkListed(s)
 	}
-	return s, err
+	if err != nil {
+		return Segment{Log: a.Log, Range: r}, err
+	}
+	return s, nil
 }
 
 // Moments lists this log's snapshots, in order.
@@ -143,7 +146,7 @@ func (a Archive) Snapshot(ctx context.Context, m Moment) (Snapshot, error) {
 // SegmentFrom returns the first segment that ends at a position or later, or [ErrNotArchived]. If the segment begins after
 // that position, those between were pruned or never archived. History from before a restore is sought in the predecessors' archives too.
 func (a Archive) SegmentFrom(ctx context.Context, p order.Position) (Segment, error) {
-	best, err := a.Ranges(ctx, p, 1)
+	best, err := a.OwnRanges(ctx, p, 1)
 	if err != nil {
 		return Segment{}, err
 	}
@@ -157,8 +160,8 @@ func (a Archive) SegmentFrom(ctx context.Context, p order.Position) (Segment, er
 			chainErr = nil // no earlier log shares the position either
 			break
 		}
-		from := Archive{Bucket: a.Bucket, Log: predecessor.Log}
-		switch next, err := from.Ranges(ctx, p, 1); {
+		from := a.Earlier(predecessor)
+		switch next, err := from.OwnRanges(ctx, p, 1); {
 		case err != nil:
 			return Segment{}, err
 		case len(next) == 0 || next[0].Last > predecessor.Shared:

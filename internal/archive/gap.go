@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"github.com/ledgerlog/ledgerlog/internal/order"
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 )
 
 // A Gap is a range that was pruned, or expired unarchived.
@@ -13,11 +14,15 @@ type Gap struct {
 	Range
 	// LastTime is that of the last record, in Unix nanoseconds. It is zero unless a pruning has read that record's descriptor.
 	LastTime int64 `json:"last_time,omitempty"`
+	// EndsIn is the fingerprint of the last segment, which tells the gap from a copy's. It is zero before cluster version 7.
+	EndsIn checkpoint.Fingerprint `json:"ends_in,omitzero"`
 }
 
 // RecordGap writes a gap, unless that range has one.
-func (a Archive) RecordGap(ctx context.Context, gap Gap) error {
-	_, err := establish(ctx, a, a.gapName(gap.Range), gap)
+func (a Archive) RecordGap(ctx context.Context, gap Gap) (err error) {
+	if gap.EndsIn, err = a.fingerprintThrough(gap.Last); err == nil {
+		_, err = establish(ctx, a, a.gapName(gap.Range), gap)
+	}
 	return err
 }
 
@@ -34,14 +39,14 @@ func (a Archive) TimeOfPruned(ctx context.Context, last order.Position) (int64, 
 		if log.Shared < last {
 			return 0, nil
 		}
-		a.Log = log.Log
+		a = a.Earlier(log)
 		gaps, err := a.listRanges(ctx, gapsDir, last, 1) // a pruning's gap begins at 1, so it is listed first
 		if err != nil {
 			return 0, errors.Join(err, chainErr)
 		} else if len(gaps) == 0 || gaps[0].Last != last {
 			continue
 		}
-		if gap, err := readDescriptor[Gap](ctx, a, a.gapName(gaps[0])); gap.LastTime != 0 || err != nil {
+		if gap, foreign, err := a.gap(ctx, gaps[0]); gap.LastTime != 0 && !foreign || err != nil {
 			return gap.LastTime, err
 		}
 	}

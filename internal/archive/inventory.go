@@ -50,7 +50,7 @@ func (a Archive) inventoryFrom(ctx context.Context, p order.Position) (v Invento
 	for _, end := range v.batches {
 		v.Expect(end)
 	}
-	if v.Gaps, err = a.listRanges(ctx, gapsDir, p, math.MaxInt); err != nil {
+	if v.Gaps, err = a.ownGaps(ctx, p); err != nil {
 		return v, err
 	}
 	v.implied, err = v.impliedGap(ctx, max(p, 1))
@@ -66,7 +66,7 @@ func (a Archive) inventoryAt(ctx context.Context, p order.Position) (v Inventory
 	} else if len(v.Segments) == 0 {
 		return a.inventoryFrom(ctx, p)
 	}
-	v.Gaps, err = a.listRanges(ctx, gapsDir, p, math.MaxInt)
+	v.Gaps, err = a.ownGaps(ctx, p)
 	return v, err
 }
 

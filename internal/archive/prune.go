@@ -47,6 +47,7 @@ func (v Inventory) PlanPruning(ctx context.Context, keep Point) (Pruning, error)
 		}
 		oldest, p.Through, p.Restorable = m, m.FirstRecord()-1, at.Position
 	}
+	p.archive = v.JudgedBy(v.IndexOf(ctx, oldest)) // for the gaps' fingerprints
 	remove := func(stage int, ref blob.Ref) {
 		if !spared[ref] {
 			spared[ref] = true
@@ -156,12 +157,15 @@ func (p Pruning) Run(ctx context.Context) error {
 		return err
 	}
 	for _, loss := range p.GivenUp {
+		if loss.In.Log == p.archive.Log {
+			loss.In = p.archive
+		}
 		if err := loss.In.RecordGap(ctx, Gap{Range: loss.Range}); err != nil {
 			return err
 		}
 	}
 	if p.Segments > 0 {
-		if err := p.archive.RecordGap(ctx, Gap{Range{1, p.Through}, p.lastTime}); err != nil {
+		if err := p.archive.RecordGap(ctx, Gap{Range: Range{1, p.Through}, LastTime: p.lastTime}); err != nil {
 			return err
 		}
 	}

@@ -3,11 +3,13 @@ package archive
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/order"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
 )
 
@@ -35,6 +37,20 @@ func (a Archive) CheckReceipts(ctx context.Context, r Range, lookUp LookUp, isCl
 		}
 	}
 	return err
+}
+
+// CheckSkipped returns [ErrForked] if a range that expired by a skip has a segment that neither an announcement
+// nor a receipt shows to be the log's. The log's own unfinished batch may look like that, but so does a copy's.
+func (a Archive) CheckSkipped(ctx context.Context, log *statemachine.Archive, mark uint64, r Range, lookUp LookUp) error {
+	if _, err := a.CheckAnnounced(ctx, log, mark, r.Last+1); !errors.Is(err, ErrForked) {
+		return err
+	}
+	c, err := a.compareReceipts(ctx, r, lookUp)
+	if err != nil || c.own == 0 && len(c.unmatched) == 0 || c.own == c.segment.Last {
+		return err
+	}
+	return naming(a.SegmentName(c.segment), fmt.Errorf("nothing shows that the skipped segments from position %d to here are this log's: "+
+		"delete their descriptors, or else take it that %w", r.First, ErrForked))
 }
 
 // compareReceipts looks up the last records of the last intact segment that ends within a range. Branches never meet again, so those records decide.

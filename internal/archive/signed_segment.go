@@ -3,6 +3,7 @@ package archive
 import (
 	"bytes"
 	"context"
+	"errors"
 	"math"
 	"slices"
 
@@ -14,7 +15,7 @@ import (
 // descriptor has its writer's signature too. Branches share the segments from before their fork, and a branch
 // that finds such a segment signed by another adds its own signature, while it can still compare that segment.
 
-// ReadBy returns the archive for a branch's old reads. [Archive.Segment] then refuses another branch's descriptor of verified history.
+// ReadBy returns the archive for a branch's old reads. [Archive.Segment] then refuses another branch's descriptor of verified history, where no hash decides.
 func (a Archive) ReadBy(log *statemachine.Archive) Archive {
 	a.reader = log
 	return a
@@ -31,18 +32,23 @@ func (s Segment) displacesOwn(log *statemachine.Archive) bool {
 }
 
 // timedSegmentFrom is [Archive.SegmentFrom] for a search by time. Another branch's times say nothing of the reader's history.
-// So such a segment is passed over where the reader has skipped history, and is later than any time beyond the reader's progress.
+// So such a segment is passed over where the reader has skipped history, and is later than any time beyond the reader's progress or hashes.
 func (a Archive) timedSegmentFrom(ctx context.Context, p order.Position) (Segment, error) {
 	for {
 		s, err := a.SegmentFrom(ctx, p)
-		if err != nil || a.reader == nil || s.Log != a.Log || !s.signedByOthers(a.reader) {
+		if a.reader == nil || s.Log != a.Log || err != nil && !errors.Is(err, ErrForked) {
 			return s, err
 		}
-		if s.First > a.reader.Progress.Through {
+		foreign := err != nil || s.signedByOthers(a.reader)
+		skipped := a.reader.Memory.SkippedWithin(s.First, s.Last)
+		switch {
+		case foreign && s.First > a.reader.Progress.Through || a.hashes != nil && s.First >= a.hashes.End():
 			s.FirstTime, s.LastTime = math.MaxInt64, math.MaxInt64
 			return s, nil
+		case !foreign || skipped == 0:
+			return s, err
 		}
-		p = max(s.Last, a.reader.Memory.SkippedWithin(s.First, s.Last)) + 1
+		p = max(s.Last, skipped) + 1
 	}
 }
 

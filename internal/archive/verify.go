@@ -45,6 +45,9 @@ type verifier struct {
 	read       map[string]bool             // the names of blobs, whether intact or not
 	blobAt     map[order.Position]blob.Ref // of each segment so far, by its first position
 	previous   Segment                     // the last whose descriptor was read
+
+	newest   *checkpoint.Index // of the newest intact snapshot, or nil
+	newestAt Moment
 }
 
 // Verify checks every object against its hash, and that no descriptor is missing. It executes all history again, inherited or not,
@@ -52,7 +55,10 @@ type verifier struct {
 // in the report, and an outage is an error. The scratch store needs room for one snapshot's accounts. Without that store, nothing is executed.
 func (v Inventory) Verify(ctx context.Context, scratch *blob.Store, reached func(order.Position)) (Report, error) {
 	w := verifier{Inventory: v, scratch: scratch, read: map[string]bool{}, blobAt: map[order.Position]blob.Ref{}}
-	losses, err := v.AllLosses(ctx)
+	if err := w.note(w.judgeByNewestSnapshot(ctx)); err != nil {
+		return w.Report, err
+	}
+	losses, err := w.AllLosses(ctx)
 	for _, loss := range losses {
 		w.Problems = append(w.Problems, loss.Err())
 	}
@@ -86,6 +92,41 @@ func (v Inventory) Verify(ctx context.Context, scratch *blob.Store, reached func
 		reached(steps[0].through)
 	}
 	return w.Report, err
+}
+
+// judgeByNewestSnapshot takes the hashes of the newest intact snapshot, and drops the gaps that they contradict.
+func (w *verifier) judgeByNewestSnapshot(ctx context.Context) error {
+	for _, at := range slices.Backward(w.Snapshots) {
+		_, m, err := w.ManifestAt(ctx, at)
+		if IsLost(err) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		w.newest, w.newestAt = w.IndexOf(ctx, m), at
+		gaps, err := w.JudgedBy(w.newest).ownGaps(ctx, 0)
+		if err != nil {
+			return err
+		}
+		// An upload records its gap before its snapshot.
+		w.Gaps = slices.DeleteFunc(slices.Clone(w.Gaps), func(r Range) bool {
+			return r.Last <= at.Position && !slices.Contains(gaps, r) && !slices.Contains(w.implied, r)
+		})
+		break
+	}
+	return nil
+}
+
+// checkListed reports a problem if an object has a segment that the newest snapshot contradicts.
+func (w *verifier) checkListed(object string, s checkpoint.Sealed) error {
+	if w.newest == nil || s.IsBlank() {
+		return nil
+	}
+	verdict, err := w.newest.Judge(s)
+	if verdict == checkpoint.Foreign {
+		err = naming(object, fmt.Errorf("%w: %s has another segment at position %d", errInconsistent, w.SnapshotName(w.newestAt), s.First))
+	}
+	return w.note(err)
 }
 
 // A step checks one segment or snapshot.
@@ -165,6 +206,9 @@ func (w *verifier) checkSegment(ctx context.Context, from Archive, r Range) erro
 	if s.Log == w.previous.Log && s.FollowsAnother(w.previous.Anchor()) {
 		w.Problems = append(w.Problems, naming(from.SegmentName(r), fmt.Errorf("%w: the segment follows another than %s", errInconsistent, from.SegmentName(w.previous.Range))))
 	}
+	if err := w.checkListed(from.SegmentName(r), s.Sealed()); err != nil {
+		return err
+	}
 	w.previous = s
 	w.read[from.BlobName(s.Blob)], w.blobAt[s.First] = true, s.Blob
 	err = from.Scan(ctx, s.Listing(), func(block []ledger.StoredRecord) error {
@@ -196,6 +240,10 @@ func (w *verifier) replayAt(p order.Position) *statemachine.Replay {
 func (w *verifier) checkSnapshot(ctx context.Context, from Archive, at Moment) error {
 	_, m, err := from.ManifestAt(ctx, at)
 	if err != nil {
+		return err
+	}
+	last, lookErr := from.IndexOf(ctx, m).At(at.Position)
+	if err := cmp.Or(w.note(lookErr), w.checkListed(from.SnapshotName(at), last)); err != nil {
 		return err
 	}
 	for _, b := range append(from.State(m), from.Blobs(m.Held())...) {

@@ -148,7 +148,11 @@ func (a Archive) PublishSegments(ctx context.Context, log *statemachine.Archive,
 	if err != nil {
 		return err
 	}
-	previous := log.AnchorIn(log.Progress.Mark)
+	previous, err := a.fingerprintThrough(segments[0].First - 1)
+	if err != nil {
+		return err
+	}
+	previous = cmp.Or(previous, log.AnchorIn(log.Progress.Mark))
 	for listed := range slices.Chunk(segments, streams) {
 		described, errs := make([]Segment, len(listed)), make([]error, len(listed))
 		work.Parallel(streams, len(listed), func(_, i int) { described[i], errs[i] = a.describe(ctx, listed[i]) })

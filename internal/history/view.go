@@ -19,6 +19,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 	"github.com/ledgerlog/ledgerlog/internal/storage/postings"
 	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
 )
@@ -48,8 +49,8 @@ type Archive interface {
 	Reject(*postings.List) error
 	// Parallel runs some pieces of work that wait for the bucket.
 	Parallel(pieces int, do func(piece int))
-	// Confirm runs a step, and fails unless all that the step has read through its argument came from the log's own bucket.
-	Confirm(step func(archived.Reader)) error
+	// Confirm runs a step, and fails unless all that the step has read through its argument is of the log that has some hashes.
+	Confirm(hashes *checkpoint.Index, step func(archived.Reader)) error
 }
 
 // Read runs one step of a read. Neither the step's result nor its error counts until the archive has confirmed it.
@@ -57,8 +58,11 @@ func (v *View) Read(step func(*View) error) error {
 	if v.Archive == nil {
 		return step(v)
 	}
-	var err error
-	refusal := v.Archive.Confirm(func(a archived.Reader) { err = step(&View{Retained: v.Retained, Lists: v.Lists, Archive: a}) })
+	hashes, err := v.Retained.Hashes()
+	if err != nil {
+		return v.fromArchive(err)
+	}
+	refusal := v.Archive.Confirm(hashes, func(a archived.Reader) { err = step(&View{Retained: v.Retained, Lists: v.Lists, Archive: a}) })
 	return cmp.Or(v.fromArchive(refusal), err)
 }
 

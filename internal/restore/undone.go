@@ -26,15 +26,22 @@ type Undone struct {
 	Uncounted []error
 
 	from *tip
-	// parts are the archived pieces of the log's whole history, in order. Earlier logs hold what had expired before the fork.
+	// parts are the archived pieces of the range, and of all history after the newest snapshot, in order.
+	// Earlier logs hold what had expired before the fork.
 	parts []part
 }
 
 // A part is the positions of one segment that belong to a log's history.
 type part struct {
 	archive.Range
-	segment archive.Range
+	segment archive.Segment
+	lost    error // why segment has only its range
 	in      archive.Archive
+}
+
+// needed returns the positions that an export reads. Records name accounts by their ordinals, and an account may have been opened after the newest snapshot.
+func (u *Undone) needed() archive.Range {
+	return archive.Range{First: min(u.First, u.from.newest().End()), Last: u.Last}
 }
 
 // findParts passes over a lost origin, since the positions that it would lead to are named as uncounted.
@@ -44,12 +51,20 @@ func (u *Undone) findParts(ctx context.Context) error {
 		return err
 	}
 	for _, each := range append(inherited, archive.Inheritance{From: u.from.Inventory, Range: archive.Range{First: 1, Last: u.Last}}) {
-		for _, r := range each.From.Overlapping(each.Range) {
-			u.parts = append(u.parts, part{overlap(r, each.Range), r, each.From.Archive})
+		segments, errs := each.From.Describe(ctx, each.From.Overlapping(overlap(each.Range, u.needed())))
+		for i, s := range segments {
+			if errs[i] != nil && !archive.IsLost(errs[i]) {
+				return errs[i]
+			}
+			u.parts = append(u.parts, part{overlap(s.Range, each.Range), s, errs[i], each.From.Archive})
 		}
 	}
 	slices.SortFunc(u.parts, func(a, b part) int { return cmp.Compare(a.First, b.First) })
-	return nil
+	var mixed error
+	if u.parts, mixed, err = u.from.ownParts(ctx, u.parts); mixed != nil {
+		u.Uncounted = append(u.Uncounted, mixed)
+	}
+	return err
 }
 
 func overlap(a, b archive.Range) archive.Range {
@@ -70,11 +85,10 @@ func (u *Undone) partsOf(r archive.Range) (parts []part, holes []archive.Range) 
 
 // scan passes visit the part's records, in blocks that are not empty.
 func (p part) scan(ctx context.Context, visit func([]ledger.StoredRecord) error) error {
-	s, err := p.in.Segment(ctx, p.segment)
-	if err != nil {
-		return err
+	if p.lost != nil {
+		return p.lost
 	}
-	return p.in.Scan(ctx, s.Listing(), func(block []ledger.StoredRecord) error {
+	return p.in.Scan(ctx, p.segment.Listing(), func(block []ledger.StoredRecord) error {
 		first := block[0].Position
 		if r := overlap(p.Range, archive.Range{First: first, Last: block[len(block)-1].Position}); r.First <= r.Last {
 			return visit(block[r.First-first : r.Last-first+1])
@@ -84,9 +98,8 @@ func (p part) scan(ctx context.Context, visit func([]ledger.StoredRecord) error)
 }
 
 func (p part) payments(ctx context.Context) (count int64, err error) {
-	if p.Range == p.segment {
-		s, err := p.in.Segment(ctx, p.segment)
-		return s.Payments, err
+	if p.Range == p.segment.Range {
+		return p.segment.Payments, p.lost
 	}
 	err = p.scan(ctx, func(block []ledger.StoredRecord) error {
 		for i := range block {
@@ -99,9 +112,17 @@ func (p part) payments(ctx context.Context) (count int64, err error) {
 	return count, err
 }
 
+// newest returns the newest intact snapshot, or else the empty log.
+func (t *tip) newest() *checkpoint.Manifest {
+	return cmp.Or(t.snapshot, &checkpoint.Manifest{Oldest: 1})
+}
+
 // undoneAfter counts a log's payments after a position.
 func (t *tip) undoneAfter(ctx context.Context, kept ledger.Position) (Undone, error) {
 	u := Undone{Log: t.Log, Range: archive.Range{First: kept + 1, Last: t.End()}, from: t}
+	if u.Records() == 0 {
+		return u, nil
+	}
 	if err := u.findParts(ctx); err != nil {
 		return u, err
 	}
@@ -118,6 +139,9 @@ func (t *tip) undoneAfter(ctx context.Context, kept ledger.Position) (Undone, er
 	}
 	for _, hole := range holes {
 		given := fmt.Errorf("positions %d to %d are %w", hole.First, hole.Last, archive.ErrNotArchived)
+		if len(t.Overlapping(hole)) > 0 {
+			given = fmt.Errorf("no segment of positions %d to %d is known to be the log's: %w", hole.First, hole.Last, ErrMixed)
+		}
 		u.Uncounted = append(u.Uncounted, cmp.Or(errors.Join(t.Losses(hole)...), given))
 	}
 	return u, nil
@@ -148,10 +172,8 @@ func (u *Undone) Export(ctx context.Context, scratch *blob.Store, visit func(*le
 	if len(u.Uncounted) > 0 || u.Records() == 0 {
 		return errors.Join(u.Uncounted...)
 	}
-	newest := cmp.Or(u.from.snapshot, &checkpoint.Manifest{Oldest: 1})
-	// Records name accounts by their ordinals, and an account may have been opened after the newest snapshot.
-	needed := archive.Range{First: min(u.First, newest.End()), Last: u.Last}
-	parts, holes := u.partsOf(needed)
+	newest := u.from.newest()
+	parts, holes := u.partsOf(u.needed())
 	if len(holes) > 0 {
 		return fmt.Errorf("the accounts of log %v are not known, because positions %d to %d are %w", u.Log, holes[0].First, holes[0].Last, archive.ErrNotArchived)
 	}

@@ -1,18 +1,25 @@
 package archived
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"sync/atomic"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
 	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 )
 
-// Confirm implements [history.Archive]. Another bucket may take the archive's place, or leave it, at any time. So the bucket
-// is checked before a step's first request and after its last, and only then do other steps see what the step has cached.
+// Confirm implements [history.Archive]. Another bucket may take the archive's place, or leave it, at any time. If the log has
+// the hash of every segment, each object is judged as it is read, and that is enough. Otherwise the bucket too is checked before
+// a step's first request and after its last, and only then do other steps see what the step has cached.
 // A step that the cache answers makes no request.
-func (r Reader) Confirm(step func(Reader)) error {
+func (r Reader) Confirm(hashes *checkpoint.Index, step func(Reader)) error {
+	if r.hashes = hashes; hashes.IsComplete() {
+		step(r)
+		return nil
+	}
 	guard := &guardedBucket{Bucket: r.Archive.Bucket, check: r.checkOwn}
 	tentative := r
 	tentative.Archive.Bucket, tentative.Cache = guard, r.Cache.overlay()
@@ -27,6 +34,18 @@ func (r Reader) Confirm(step func(Reader)) error {
 	}
 	tentative.Cache.commit()
 	return nil
+}
+
+// confirmAbsence runs a check that concludes something from what the bucket lacks. No hash shows that a copy lacks what the log's own bucket has.
+func (r Reader) confirmAbsence(check func() error) error {
+	if r.hashes == nil || !r.hashes.IsComplete() {
+		return check() // the whole step is confirmed
+	}
+	if err := r.checkOwn(); err != nil {
+		return err
+	}
+	err := check()
+	return cmp.Or(r.checkOwn(), err)
 }
 
 func (r Reader) checkOwn() error {

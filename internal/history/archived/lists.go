@@ -104,7 +104,7 @@ func (r Reader) cachedList(p order.Position) *postings.List {
 
 // Reject implements [history.Archive].
 func (r Reader) Reject(list *postings.List) error {
-	err := r.checkMark()
+	err := r.confirmAbsence(r.checkMark)
 	if err == nil {
 		r.Cache.rejected.Add(list.Descriptor, struct{}{})
 	}

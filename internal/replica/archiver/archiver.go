@@ -10,6 +10,7 @@
 // Its jobs touch the bucket only on [work.Archive], and nothing else waits for that lane.
 //
 // coordinator.go is the primary's part, worker.go runs a task, and batch.go has the two tasks themselves.
+// backfill.go gives the log the hashes of history from before cluster version 7.
 // audit.go checks that the bucket still holds what the log says, and scrub.go reads its old blobs again. restorable.go says when a snapshot counts.
 package archiver
 

@@ -131,7 +131,7 @@ func (j *job) checkBranch(ctx context.Context, own *checkpoint.Manifest) error {
 	}
 	ownThrough, err := j.archive.CompareBranch(ctx, own, *log)
 	if err == nil && ownThrough == 0 {
-		ownThrough, err = j.checkExpired(ctx, origin, own.FirstRecord(), forgotten)
+		ownThrough, err = j.checkExpired(ctx, origin, own, forgotten)
 	}
 	j.note.Mark, j.note.Own = origin.Mark, ownThrough
 	return err
@@ -146,11 +146,18 @@ func (j *job) recordInheritance(ctx context.Context, origin archive.Origin) {
 
 // checkExpired judges an archive in which no segment beyond the progress can be compared, since none is held any more.
 // It returns the end of the last segment that it has found to be this branch's, or zero.
-func (j *job) checkExpired(ctx context.Context, origin archive.Origin, held order.Position, forgotten bool) (ownThrough order.Position, err error) {
-	log := &j.settings.Archive
+func (j *job) checkExpired(ctx context.Context, origin archive.Origin, own *checkpoint.Manifest, forgotten bool) (ownThrough order.Position, err error) {
+	log, held := &j.settings.Archive, own.FirstRecord()
+	unverified := archive.Range{First: log.VerifiedIn(origin.Mark) + 1, Last: held - 1}
+	if ownThrough, err = j.judged(own).LastListed(ctx, unverified); ownThrough != 0 || err != nil {
+		return ownThrough, err
+	}
 	if !origin.Remembered && !j.store.Past().ForgetsIDs() {
 		isClosed := func(id ledger.ID) bool { return j.store.Past().Closes(id) }
-		err = j.archive.CheckReceipts(ctx, archive.Range{First: log.VerifiedIn(origin.Mark) + 1, Last: held - 1}, j.store.Lookup, isClosed)
+		err = j.archive.CheckReceipts(ctx, unverified, j.store.Lookup, isClosed)
+	}
+	if err == nil && !origin.Remembered && !forgotten && log.SkipThrough >= unverified.First {
+		err = j.archive.CheckSkipped(ctx, log, origin.Mark, unverified, j.store.Lookup)
 	}
 	if err != nil || !j.remembers {
 		return 0, err

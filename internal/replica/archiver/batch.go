@@ -75,6 +75,8 @@ func (j *job) run(ctx context.Context, buckets *buckets, result *Message) (err e
 		return err
 	}
 	result.ScrubBehind = j.scrubBehind
+	result.Backfill, err = j.backfill(ctx, own)
+	j.unreadable = errors.Join(j.unreadable, err)
 	if j.withheld {
 		batch.Manifest = blob.Ref{}
 		j.unreadable = errors.Join(j.unreadable, j.publishAccess(ctx, own)) // a revocation must not wait for the snapshot
@@ -294,7 +296,7 @@ func (j *job) verify(ctx context.Context, own *checkpoint.Manifest) (after state
 		after.From, after.Through, after.ThroughAge = snapshot.Oldest, snapshot.Oldest-1, snapshot.Base.Age
 	}
 	if after.From > before.Through+1 {
-		if err := j.publishGap(ctx, after.From); err != nil {
+		if err := j.publishGap(ctx, own, after.From); err != nil {
 			return after, err
 		}
 	}
@@ -345,7 +347,7 @@ func (j *job) publishSegments(ctx context.Context, own *checkpoint.Manifest, seg
 			return err
 		}
 	}
-	return j.archive.PublishSegments(ctx, &j.settings.Archive, segments, j.streams(j.order.Batch), timeline...)
+	return j.stamping(own).PublishSegments(ctx, &j.settings.Archive, segments, j.streams(j.order.Batch), timeline...)
 }
 
 // publishAccess writes the revocations and members, if the previous snapshot lacks a change to them.
@@ -372,17 +374,17 @@ func (j *job) accessHasChanged(ctx context.Context, now statemachine.Settings) b
 }
 
 // publishGap gives up the history before a position that has expired unarchived.
-func (j *job) publishGap(ctx context.Context, before storage.Position) error {
+func (j *job) publishGap(ctx context.Context, own *checkpoint.Manifest, before storage.Position) error {
 	reached := j.settings.Archive.VerifiedIn(j.order.Batch.Mark) // a copy of the bucket has the same mark, and may lack the end
 	if j.order.Progress.Snapshot.Entry != 0 {
-		return j.archive.PublishGap(ctx, reached, before)
+		return j.stamping(own).PublishGap(ctx, reached, before)
 	}
 	// A repair, a move or an audit lowers the progress, and leaves it without a snapshot. What the archive had reached until then is lost, not given up.
 	found, err := j.archive.TakeInventory(ctx)
 	if err != nil {
 		return err
 	}
-	if err := j.archive.PublishGap(ctx, max(reached, found.End()), before); err != nil {
+	if err := j.stamping(own).PublishGap(ctx, max(reached, found.End()), before); err != nil {
 		return err
 	}
 	return j.archive.RecordEnd(ctx, min(reached, before-1))

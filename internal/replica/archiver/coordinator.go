@@ -188,6 +188,11 @@ func (c *coordinator) onReply(from vsr.Slot, m Message) {
 	if m.Done && m.Note != (statemachine.ArchiveNote{}) {
 		c.commitNote(m.Note)
 	}
+	if m.Done && m.Backfill != "" {
+		c.host.Probe("archive: old hashes are filled in")
+		c.host.Commit([]byte(m.Backfill), func(error) {}) // if that fails, the next uploader makes another
+		c.auditAt = c.host.Now() + silenceIntervals*c.config.Interval // by when the entry's checkpoint is usually written
+	}
 }
 
 // commitNote proposes a note once. If that fails, the next uploader makes another.

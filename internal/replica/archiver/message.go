@@ -50,13 +50,18 @@ type Message struct {
 	Age time.Duration
 	// ScrubBehind says, in an uploader's last reply, that more old blobs are to be read than one task does.
 	ScrubBehind bool
+	// Backfill is, in an uploader's last reply, the body of an entry that adds old hashes to the log. It is empty before cluster version 7.
+	Backfill string
 
 	BytesDone, Bytes int64
 	// Problem says why the task has failed. In an order it is the latest failure since the last success.
 	Problem string
 }
 
-const maxProblemBytes = 1024
+const (
+	maxProblemBytes  = 1024
+	maxBackfillBytes = 128 << 10 // twice what a part of the table of hashes takes
+)
 
 // Walk encodes or decodes the message.
 func (m *Message) Walk(c *wire.Codec) {
@@ -78,6 +83,7 @@ func (m *Message) Walk(c *wire.Codec) {
 	wire.Stored(c, 16, &m.Note, statemachine.ArchiveNote.Append, statemachine.ReadArchiveNote)
 	wire.Number(c, 17, &m.Age)
 	c.Bool(18, &m.ScrubBehind)
+	wire.String(c, 19, &m.Backfill, maxBackfillBytes)
 	c.End()
 	c.Require(m.Stage <= verifying)
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/restore"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -68,9 +67,19 @@ func TestARestoreRefusesACopysSegmentThatOnlySignaturesContradict(t *testing.T) 
 	live.expectMixtureRefused(archive.Target{Position: 62})
 }
 
-func TestARestoreRefusesACopysSegmentFromBeforeVersion6(t *testing.T) {
-	knownbug.Open(t, "archive-restore-splices-a-copys-snapshot")
-	live, other := newFixtureAt(t, beforeTimelines), newFixtureAt(t, beforeTimelines)
+// This is the limit on earlier releases' archives: version 5 has stored nothing that ties a segment to the one before it.
+func TestARestoreTellsACopysLastSegmentsOnlyFromVersion6On(t *testing.T) {
+	for version, want := range map[vsr.Version]error{beforeTimelines: nil, beforeTimelines + 1: restore.ErrMixed, beforeTimelines + 2: restore.ErrMixed} {
+		live := mixedAt(t, version)
+		if _, _, err := live.restore(archive.Target{Position: 62}); !errors.Is(err, want) {
+			t.Errorf("at version %d, a restore says %v, want %v", version, err, want)
+		}
+	}
+}
+
+// mixedAt returns a log whose archive has a copy's snapshot and segments through position 52, and then the log's own last segment.
+func mixedAt(t *testing.T, version vsr.Version) *fixture {
+	live, other := newFixtureAt(t, version), newFixtureAt(t, version)
 	live.backUp()
 	other.bucket = live.mirror()
 	other.backUp()
@@ -83,7 +92,7 @@ func TestARestoreRefusesACopysSegmentFromBeforeVersion6(t *testing.T) {
 		live.must(live.catchUp())
 	}
 	live.mixIn(other.bucket)
-	live.expectMixtureRefused(archive.Target{Position: 62})
+	return live
 }
 
 func TestARestoreRefusesTheLogsSegmentAfterACopys(t *testing.T) {

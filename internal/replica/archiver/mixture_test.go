@@ -6,10 +6,10 @@ import (
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
+	"github.com/ledgerlog/ledgerlog/internal/history"
 	oldreads "github.com/ledgerlog/ledgerlog/internal/history/archived"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/testing/membucket"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -64,8 +64,7 @@ func TestNoOldReadIsServedFromAMixtureOfTwoBuckets(t *testing.T) {
 	live.expectID(3, want, cache)
 }
 
-func TestNoOldReadIsServedFromAMixtureThatTheLogCannotJudge(t *testing.T) {
-	knownbug.Open(t, "archive-test-copys-bucket-at-the-same-url-is-served")
+func TestNoOldReadIsServedFromAMixtureThatNoSignatureCanJudge(t *testing.T) {
 	for name, age := range map[string]func(*fixture) *fixture{
 		"many elections later": func(f *fixture) *fixture {
 			f.forgetSignatures()
@@ -164,9 +163,12 @@ func (f *fixture) expectEachFoundByTime(segments []archive.Range) {
 	for _, want := range segments {
 		s, err := bucket.Segment(f.Context(), want)
 		f.must(err)
-		if got, _, err := reader.SegmentAfter(s.LastTime - 1); archive.Range(got) != want || err != nil {
-			f.Errorf("the time of position %d leads to %v, with %v", want.Last, got, err)
-		}
+		f.must((&history.View{Retained: f.machine.Past(), Archive: reader}).Read(func(v *history.View) error {
+			if got, _, err := v.Archive.SegmentAfter(s.LastTime - 1); archive.Range(got) != want || err != nil {
+				f.Errorf("the time of position %d leads to %v, with %v", want.Last, got, err)
+			}
+			return nil
+		}))
 	}
 }
 

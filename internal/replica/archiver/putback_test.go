@@ -10,7 +10,6 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/history"
 	oldreads "github.com/ledgerlog/ledgerlog/internal/history/archived"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // A swappable is a log whose position 3 has expired, and whose bucket a test may exchange for a copy's at any moment.
@@ -100,7 +99,6 @@ func TestACopyThatComesAndGoesWithinOneStepIsNotServed(t *testing.T) {
 }
 
 func TestACopyFromManyElectionsAgoThatComesAndGoesIsNotServed(t *testing.T) {
-	knownbug.Open(t, "archive-putting-the-bucket-back-serves-the-copy")
 	s := newSwappable(t)
 	s.forgetSignatures()
 	s.pay(1)

@@ -38,7 +38,9 @@ func (m *Manifest) Index(read func(blob.Ref) ([]byte, error)) *Index {
 func (x *Index) End() order.Position { return x.manifest.End() }
 
 // IsComplete reports whether every position before End is listed.
-func (x *Index) IsComplete() bool { return x.manifest.FirstHashed() == 1 && !x.manifest.Hashes.HasBlanks }
+func (x *Index) IsComplete() bool {
+	return x.manifest.FirstHashed() == 1 && !x.manifest.Hashes.HasBlanks
+}
 
 // At returns the segment that holds a position. Its fingerprint is blank if the checkpoint does not know that segment.
 func (x *Index) At(p order.Position) (Sealed, error) {

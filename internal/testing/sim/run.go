@@ -151,6 +151,7 @@ func (w *world) runSeed() {
 	}
 	w.requireRecovery()
 	w.requireBackup()
+	w.requireHashes()
 	w.runLaterPhases()
 }
 
