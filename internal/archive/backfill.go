@@ -26,10 +26,8 @@ type oldSegment struct {
 // Backfill returns up to maxRows of the rows that precede the first position that a checkpoint has a hash for, or none if the archive has no
 // earlier segment. The archive must be judged by that checkpoint. With [ErrForked] it may return the rows after the contradiction.
 func (a Archive) Backfill(ctx context.Context, log *statemachine.Archive, before order.Position, maxRows, streams int) (b checkpoint.Backfill, _ error) {
-	if first, err := a.OwnRanges(ctx, 1, 1); err != nil || len(first) == 0 || first[0].First >= before {
-		if chain, chainErr := a.predecessors(ctx); err != nil || len(chain) == 0 {
-			return b, cmp.Or(err, chainErr)
-		}
+	if first, err := a.SegmentFrom(ctx, 1); errors.Is(err, ErrNotArchived) || first.First >= before {
+		return b, nil // a pruned archive is asked at every audit, so this takes no inventory
 	}
 	names, err := a.oldSegments(ctx, log, before)
 	if err != nil || len(names) == 0 {

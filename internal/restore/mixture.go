@@ -70,6 +70,42 @@ func (p *Plan) checkOneBranch(ctx context.Context, snapshots []archive.Moment, m
 	return ctx.Err()
 }
 
+// confirmTime resolves a target's time again, now without a copy's segments, whose times say nothing of the log's.
+func (p *Plan) confirmTime(ctx context.Context, to archive.Target) (err error) {
+	if to.Time.IsZero() {
+		return nil
+	}
+	p.point, err = p.own.Resolve(ctx, to)
+	if errors.Is(err, archive.ErrForked) {
+		object, _ := errors.AsType[*archive.ObjectError](err)
+		return fmt.Errorf("the newest snapshot contradicts %s: %w", object.Name, ErrMixed)
+	} else if err != nil {
+		return err
+	}
+	next, err := p.nextSegments(ctx, p.point.Position)
+	if len(next) > 1 {
+		return errMixed(p.SegmentName(next[0].Range), p.SegmentName(next[1].Range), next[0].First)
+	} else if archive.IsLost(err) {
+		return nil // findTerms decides whether the restore needs that object
+	}
+	return err
+}
+
+// nextSegments returns the segments that begin just after a position, without those that the newest snapshot shows to be a copy's.
+func (p *Plan) nextSegments(ctx context.Context, after ledger.Position) (next []archive.Segment, _ error) {
+	for _, r := range p.Overlapping(archive.Range{First: after + 1, Last: after + 1}) {
+		if r.First <= after {
+			continue
+		}
+		if s, err := p.own.Segment(ctx, r); err == nil {
+			next = append(next, s)
+		} else if !errors.Is(err, archive.ErrForked) {
+			return nil, err
+		}
+	}
+	return next, nil
+}
+
 func errMixed(one, other string, at ledger.Position) error {
 	return fmt.Errorf("%s and %s have different segments at position %d: %w", one, other, at, ErrMixed)
 }

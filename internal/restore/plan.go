@@ -42,6 +42,7 @@ type Plan struct {
 	Undone Undone   // of this log
 	Later  []Undone // of each log to which the cluster has moved on since, in order
 
+	own     archive.Inventory // as the newest snapshot judges it, if that snapshot may be used
 	point   archive.Point
 	view    vsr.View // the highest that is archived
 	base    *checkpoint.Manifest
@@ -60,10 +61,6 @@ func NewPlan(ctx context.Context, v archive.Inventory, to archive.Target, maxFro
 	if p.point, err = v.Resolve(ctx, to); err != nil {
 		return nil, withHeirsAhead(ctx, v, err)
 	}
-	p.Target = p.point.Position
-	if p.Target == 0 && !to.Time.IsZero() {
-		return nil, errors.New("nothing had been written by that time")
-	}
 	origin, err := v.Origin(ctx)
 	if err != nil {
 		return nil, err
@@ -78,6 +75,17 @@ func NewPlan(ctx context.Context, v archive.Inventory, to archive.Target, maxFro
 	p.Cluster, p.Present, p.Latest, p.PassedOver, p.view = origin.Cluster, s.present, s.limits, s.lost, s.own.base.View
 	p.LatestVersion, p.SourceMark = s.version, origin.Mark
 	snapshots := s.own.intactSnapshots()
+	p.own = v
+	if newest := s.own.newest(); newest.End()-1 <= maxFrom {
+		p.own.Archive = v.JudgedBy(v.IndexOf(ctx, newest))
+	}
+	if err := p.confirmTime(ctx, to); err != nil {
+		return nil, err
+	}
+	p.Target = p.point.Position
+	if p.Target == 0 && !to.Time.IsZero() {
+		return nil, errors.New("nothing had been written by that time")
+	}
 	if err := p.chooseSnapshot(ctx, snapshots, maxFrom); err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package restore
 import (
 	"cmp"
 	"context"
+	"reflect"
 	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
@@ -58,10 +59,17 @@ func (p *Plan) findTerms(ctx context.Context, snapshots []archive.Moment) error 
 
 // changesAtTarget returns the changes that followed the target's record. The next segment has all of them, and a snapshot has those so far.
 func (p *Plan) changesAtTarget(ctx context.Context, snapshots []archive.Moment) (statemachine.Timeline, error) {
-	if i := slices.IndexFunc(p.Segments, func(r archive.Range) bool { return r.First == p.Target+1 }); i >= 0 {
-		next, err := p.Segment(ctx, p.Segments[i])
-		p.closure.Age = next.Listing().LastAge
-		return next.Changes, err
+	next, err := p.nextSegments(ctx, p.Target)
+	if err != nil {
+		return nil, err
+	} else if len(next) > 0 {
+		for _, other := range next {
+			if !reflect.DeepEqual(other.Changes, next[0].Changes) {
+				return nil, errMixed(p.SegmentName(next[0].Range), p.SegmentName(other.Range), other.First)
+			}
+			p.closure.Age = max(p.closure.Age, other.LastAge)
+		}
+		return next[0].Changes, nil
 	}
 	for _, at := range slices.Backward(snapshots) {
 		if at.Position != p.Target {
@@ -86,7 +94,7 @@ func (p *Plan) boundUnrecorded(ctx context.Context, snapshots []archive.Moment) 
 	case err != nil || len(timeline) > 0 || sinceFounding:
 		return err
 	case len(p.changes) == 0:
-		p.closure.Through, p.LimitsUnknown = p.Target, !p.baseIsOwn
+		p.closure.Through, p.closure.AnyRetention, p.LimitsUnknown = p.Target, len(p.redone) > 0, !p.baseIsOwn
 	case !p.baseIsOwn:
 		p.closure.Through = p.changes[0].Position
 	default:

@@ -33,7 +33,11 @@ func (j *job) backfill(ctx context.Context, own *checkpoint.Manifest) (body stri
 	ctx, cancel := j.withIdleTimeout(ctx)
 	defer cancel()
 	rows := checkpoint.HashRows(int(j.settings.ChunkBytes))
-	found, err := j.judged(own).Backfill(ctx, log, before, rows, j.streams(Batch{Hurried: true}))
+	streams := 1
+	if j.config.Streams > 1 {
+		streams = archive.Parallelism // descriptors are small, and the next batch is waiting
+	}
+	found, err := j.judged(own).Backfill(ctx, log, before, rows, streams)
 	if len(found.Rows) > 0 {
 		// The rows are for ever, so the bucket must not have been exchanged meanwhile.
 		if err = errors.Join(j.checkMark(ctx, p.Mark), j.archive.CheckOwn(ctx, log, p.Mark)); err == nil {

@@ -6,11 +6,13 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
 	oldreads "github.com/ledgerlog/ledgerlog/internal/history/archived"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/restore"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -357,5 +359,57 @@ func TestAfterASkipTheHashesJudgeWhatVersion5HadBegun(t *testing.T) {
 		if err := live.catchUp(); own && err != nil || !own && !errors.Is(err, archive.ErrForked) {
 			t.Errorf("after %s, archiving says %v", name, err)
 		}
+	}
+}
+
+func TestARestoreToATimeBelievesNoCopysTimes(t *testing.T) {
+	for name, entries := range map[string]int{"in place of": 1, "beside": 2} {
+		live, other := withTestCopy(t, 0)
+		live.pay(1)
+		target := archive.Target{Time: time.Unix(0, live.clock())}
+		live.snapshotNow()
+		other.outwait(live)
+		other.pay(entries)
+		other.must(other.catchUp())
+		live.overwriteSegments(other)
+		plan, err := restore.NewPlan(t.Context(), live.inventory(), target, math.MaxInt64)
+		if !errors.Is(err, restore.ErrMixed) {
+			live.must(err)
+			t.Errorf("with a copy's later segment %s the log's, the restore ends at position %d", name, plan.Target)
+		}
+	}
+}
+
+func TestARestoreToTheForkTakesNoCopysSettings(t *testing.T) {
+	live, other := withTestCopy(t, 0)
+	other.set(func(s *statemachine.Settings) { s.MaxAccounts = 7 })
+	for _, f := range []*fixture{live, other} {
+		f.pay(1)
+		f.snapshotNow()
+	}
+	live.overwriteSegments(other)
+	plan, _, err := live.restore(archive.Target{Position: 2})
+	live.must(err)
+	if plan.Settings.MaxAccounts != 0 {
+		t.Errorf("the restored log allows %d accounts", plan.Settings.MaxAccounts)
+	}
+}
+
+// The cluster shortens retention, refuses an id as expired, and is lost before another snapshot is archived.
+func TestARestoreBeforeVersion6RunsNoIDThatAnUnrecordedChangeHadExpired(t *testing.T) {
+	f := newFixtureAt(t, beforeTimelines)
+	f.set(func(s *statemachine.Settings) { s.RetainBytes = 0 })
+	_, unused := f.payDated(rand.New(rand.NewPCG(1, 1)))
+	f.backUp()
+	f.expireAll()
+	f.pay(1)
+	f.problem = "an upload has failed, so segments go alone"
+	uploaded, err := f.task(f.bucket, uploading, Batch{})
+	f.must(err)
+	_, err = f.task(f.bucket, verifying, uploaded.Batch)
+	f.must(err)
+	restored, plan := f.restoredAs(8, archive.Target{}, f.clock())
+	if !f.isExpired(unused) || !restored.isExpired(unused) || plan.Settings.RetainAge != 0 {
+		t.Errorf("the id's expiry is %v, and after a restore with %+v it is %v", f.isExpired(unused), plan.Settings, restored.isExpired(unused))
 	}
 }
