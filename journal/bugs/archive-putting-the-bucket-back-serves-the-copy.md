@@ -1,6 +1,6 @@
 # Putting the real bucket back served a test copy's payments to reads in progress
 
-**Status: partly fixed.** An independent check of [the earlier fix](archive-test-copys-bucket-at-the-same-url-is-served.md) found it.
+**Status: limit.** It is fixed from cluster version 7. What earlier versions did not store is [a stated limit](../../docs/guarantees.md#earlier-releases-archives). An independent check of [the earlier fix](archive-test-copys-bucket-at-the-same-url-is-served.md) found it.
 
 **How it showed.** A copy's bucket was at the archive's URL, and was rightly refused. Readers retried while the operator put the real bucket back. One or two pages of `ReadLog` had the copy's payments.
 
@@ -12,9 +12,9 @@ Distrusting only the steps that follow a failed check was rejected, because the 
 
 A copy may also both arrive and leave between the two checks of one step. Its objects are then refused one by one, as in [a mixture of two buckets](archive-test-copys-bucket-at-the-same-url-is-served.md).
 
-**What is open.** Such a copy is still served, and cached, in the cases in which a mixture is: the log cannot judge the signature of its segments.
+Such a copy was still served, and cached, where the log could not judge the signatures of its segments. Now [the table of hashes](../the-log-holds-every-segments-hash.md) judges each segment, whenever the bucket comes or goes.
 
 **Test.** `TestPuttingTheBucketBackConfirmsNoReadOfTheCopy`, `TestNoStepSeesWhatAnotherHasReadFromTheCopy` and `TestACopyThatComesAndGoesWithinOneStepIsNotServed`, in `internal/replica/archiver`.
-`TestACopyFromManyElectionsAgoThatComesAndGoesIsNotServed` shows what remains, and is expected to fail.
+`TestACopyFromManyElectionsAgoThatComesAndGoesIsNotServed` needs the table.
 
-**Cost.** Two more requests for each step that reaches the bucket, or two for each of its first requests if those run side by side. Concurrent steps may fetch the same object. A failed check no longer empties the cache.
+**Cost.** None for a log that has every hash. Otherwise two more requests for each step that reaches the bucket, or two for each of its first requests if those run side by side. Concurrent steps may fetch the same object. A failed check no longer empties the cache.

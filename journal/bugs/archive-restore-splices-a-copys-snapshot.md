@@ -1,6 +1,6 @@
 # A restore from a mixed bucket joined a test copy's snapshot to the real log's records
 
-**Status: partly fixed.** Found by an independent check of the archive.
+**Status: limit.** It is fixed from cluster version 7. What earlier versions did not store is [a stated limit](../../docs/guarantees.md#earlier-releases-archives). Found by an independent check of the archive.
 
 **How it showed.** A test copy's objects were added to the real bucket, and nothing was overwritten. A restore began at the copy's snapshot, redid a real segment, and exited 0.
 An account had 15,590 in place of 150, which no branch had ever had.
@@ -37,11 +37,14 @@ It also misses the bug once the log has signed at a later entry, as after any el
 | `TestARestoreAcceptsACopysDescriptorOfASharedSegment` | passes | fails | passes |
 | `TestARestoreAcceptsTheSnapshotOfACopyThatHasPaidNothing` | passes | passes | passes |
 
-**What is open.** The chain does not protect descriptors from before version 6, or one that is uploaded again without its predecessor.
-By reading, a restore also joins two branches if the copy's snapshot retains no segment, the contradicting object cannot be read, or the copy is of an earlier log from which the restore starts.
+**What the chain left open.** It did not protect a descriptor that was uploaded again without its predecessor. A restore also joined two branches if the copy's snapshot retained no segment,
+or if the copy was of an earlier log from which the restore starts. A restore to before the fork counted the undone payments of both branches, and could take the copy's changes of settings.
+A restore to a time believed the copy's times.
 
-A restore to before the fork works. Its plan counts the undone payments of both branches where their segments overlap.
+Each snapshot now has [the table of hashes](../the-log-holds-every-segments-hash.md), and the plan compares those tables in place of the retained segments.
 
-**Test.** `mixed_restore_test.go` in `internal/replica/archiver`. `TestARestoreRefusesACopysSegmentFromBeforeVersion6` is expected to fail.
+**The limit.** Descriptors from before version 6 have no chain. If a copy's have overwritten the log's, and no later snapshot of the log lists those positions, nothing contradicts them.
+
+**Test.** `mixed_restore_test.go` and `hashes_test.go` in `internal/replica/archiver`. `TestARestoreTellsACopysLastSegmentsOnlyFromVersion6On` shows both sides of the limit.
 
 **Cost.** A plan reads one more descriptor, and up to two more snapshots' manifests. A mixed bucket is refused even where the restore would have used only the log's own objects. Descriptors of version 6 have one more field, which alters about one simulated run in twelve.

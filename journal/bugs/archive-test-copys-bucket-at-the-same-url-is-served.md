@@ -1,6 +1,6 @@
 # A test copy's bucket that took the archive's place, at the same URL, was served as the cluster's own
 
-**Status: partly fixed.** The fix needs one segment that was archived at cluster version 6. An independent check of the archive found the bug.
+**Status: limit.** It is fixed from cluster version 7. What earlier versions did not store is [a stated limit](../../docs/guarantees.md#earlier-releases-archives). An independent check of the archive found the bug.
 
 **How it showed.** A test copy went on in its own copy of the bucket, and the real cluster's history expired. The copy was then put at the real archive's URL. Old reads gave the test copy's payments.
 If the copy ended where retained history began, `backup` and `archive verify` passed too. A restored log took such a bucket for its predecessor's even at a new URL, if the copy had begun after the restore's snapshot.
@@ -22,17 +22,19 @@ They went on doing so from their caches after the real objects were put back. So
 
 A hash tree with its root in the state would need no list of signatures. It was not built: its nodes would be new objects that every repair, move, restore and pruning must keep, and whose loss would make expired history unreadable.
 
-**What is open.** In a mixture, a copy's segment is still served if:
+**What signatures left open.** In a mixture, a copy's segment was still served if:
 
 - the copy signed it before the last 256 views in which the cluster archived anything, since the log remembers no more signatures;
 - it belongs to a log from before a restore or salvage, whose later signatures the new log does not know;
 - the copy wrote it before cluster version 6, and so did not sign it.
 
-By reading, a copy's gaps are also believed where the log's own segments are missing.
+A copy's gaps were also believed where the log's own segments were missing.
+
+Version 7 ends all four with [the table of hashes](../the-log-holds-every-segments-hash.md). The first three remain only for history that was thinned before that version, until the log has taken in its hashes.
 
 **Test.** `swapped_test.go`, `mixture_test.go` and `TestAnotherBranchsCopyOfTheBucketIsRefusedAtTheSameURL` in `internal/replica/archiver`, `TestOldReadsUseNoListOfAnotherHistory`, and the script `archive-of-a-test-copy`, which runs real replicas.
-`TestNoOldReadIsServedFromAMixtureThatTheLogCannotJudge` shows the first two open cases, and is expected to fail.
+`TestNoOldReadIsServedFromAMixtureThatNoSignatureCanJudge` and `TestACopysGapExplainsNoLoss` show the last fix, and `TestFinalisingTakesInTheHashesOfExpiredHistory` shows both sides of the limit.
 
-**Cost.** Two more requests for each step of an old read that reaches the bucket, and one more for each audit. Each posting list that a read uses takes up to four more, unless they are cached, and needs the segment at its end.
+**Cost.** A log that has every hash pays the following only to conclude something from an absence, and in audits. Two more requests for each step of an old read that reaches the bucket, and one more for each audit. Each posting list that a read uses takes up to four more, unless they are cached, and needs the segment at its end.
 A segment from before the fork is refused, although it is right, if the copy's descriptor replaces the log's after that history has been read back or skipped.
 Adding a signature replaces an intact descriptor, which happens only where two branches have met in one bucket.

@@ -16,7 +16,8 @@ import (
 // a step's first request and after its last, and only then do other steps see what the step has cached.
 // A step that the cache answers makes no request.
 func (r Reader) Confirm(hashes *checkpoint.Index, step func(Reader)) error {
-	if r.hashes = hashes; hashes.IsComplete() {
+	r.hashes = hashes
+	if hashes.IsComplete() {
 		step(r)
 		return nil
 	}

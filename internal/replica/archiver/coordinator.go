@@ -191,8 +191,9 @@ func (c *coordinator) onReply(from vsr.Slot, m Message) {
 	if m.Done && m.Backfill != "" {
 		c.host.LogEvent("the log takes in hashes of old archived history")
 		c.host.Probe("archive: old hashes are filled in")
-		c.host.Commit([]byte(m.Backfill), func(error) {}) // if that fails, the next uploader makes another
-		c.auditAt = c.host.Now() + silenceIntervals*c.config.Interval // by when the entry's checkpoint is usually written
+		// The next audit goes on from the entry's checkpoint, or makes the same backfill again.
+		c.host.Commit([]byte(m.Backfill), func(error) {})
+		c.auditAt = c.host.Now() + silenceIntervals*c.config.Interval
 	}
 }
 

@@ -10,6 +10,8 @@ func init() {
 			patch{"statemachine/timeline_redo.go", `after, now.ClosedThrough)`, `after, 0)`}),
 		restore("restore-of-version-5-reopens-closed-seconds", "ExpiredBetweenSnapshots",
 			patch{"statemachine/timeline_redo.go", `through = each.End() - 1`, `through = 0`}),
+		restore("restore-of-version-5-trusts-its-snapshots-retention", "AnUnrecordedChange",
+			patch{"restore/terms.go", `p.Target, len(p.redone) > 0,`, `p.Target, false,`}),
 		restore("thinning-after-a-restore-reopens-closed-seconds", "InAnyHistory",
 			patch{"statemachine/timeline_redo.go", `s.thinning.closed.with(closed)`, `s.thinning.closed.with(nil)`}),
 		restore("segments-lack-their-changes", "SettingsInAnOutage",
