@@ -117,14 +117,14 @@ func (w *verifier) judgeByNewestSnapshot(ctx context.Context) error {
 	return nil
 }
 
-// checkListed reports a problem if an object has a segment that the newest snapshot contradicts.
+// checkListed returns an error if an object has a segment that the newest snapshot contradicts. Nothing is compared with such an object.
 func (w *verifier) checkListed(object string, s checkpoint.Sealed) error {
 	if w.newest == nil || s.IsBlank() {
 		return nil
 	}
 	verdict, err := w.newest.Judge(s)
 	if verdict == checkpoint.Foreign {
-		err = naming(object, fmt.Errorf("%w: %s has another segment at position %d", errInconsistent, w.SnapshotName(w.newestAt), s.First))
+		return naming(object, fmt.Errorf("%w: %s has another segment at position %d", errInconsistent, w.SnapshotName(w.newestAt), s.First))
 	}
 	return w.note(err)
 }
