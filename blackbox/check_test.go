@@ -97,7 +97,7 @@ func sound() *Record {
 var observed = []string{
 	"crash", "emptied", "exit-code", "init", "late-copy", "member", "readyz", "rebuild", "removal", "resume", "salvage", "sigterm", "standbys", "swap",
 	"unsafe-change", "verify", "watermark", "wrong-log", "slow-link", "failover", "old-batch", "set-aside", "unanswered", "finalize",
-	"late-retry", "denied", "replaced-disk", "copy-starts", "both-serve", "branch-kept",
+	"late-retry", "denied", "replaced-disk", "copy-starts", "both-serve", "copied", "branch-kept",
 	"cut", "cut-digest", "expiry", "old-reader", "archive",
 }
 

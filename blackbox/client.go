@@ -115,7 +115,6 @@ type request struct {
 	padding        int           // kilobytes of further transfers, between accounts that are not this run's
 	invalid        bool          // one further transfer is malformed
 	foreign        bool          // it names another log, which only the batch stream can
-	horizon        bool          // it names the horizon of the latest response, which only the batch stream can
 	acceptsExpired bool          // a batch, or a look-up on the stream, may get the outcome ID_EXPIRED
 	oldProgram     bool          // it does not set `understands`
 	after          *uint64       // the highest position that was known before its ids were first sent; every copy names the same

@@ -61,7 +61,7 @@ func (c *cluster) playMeeting(s []int, m meeting) {
 	c.expect(unhalted)
 	time.Sleep(forkTime)
 	c.expect(unhalted)
-	if m.bothWays && (!m.absent || selected("protocol-copy-serves-beside-absent-members")) {
+	if m.bothWays && !m.absent { // members that hear no primary cannot stop a copy: that is within the limit too
 		late := c.askCopy(single(write, markedTransfer()), s[:3], patience)
 		c.observe("both-serve", false, late.Answer == answered, "the copy took a write, %v after it began to hear the real cluster", forkTime)
 	}

@@ -196,11 +196,7 @@ var episodes = map[string]func(c *cluster, s []int){
 		c.split(s[:1], c.others(s[0]))
 		c.putBack(s[0], false)
 		c.start(s[0])
-		trust := ""
-		for began := c.now(); trust == "" && c.now() < began+resumeLimit; time.Sleep(pause) {
-			trust = c.endpoints[s[0]].standing().ColdStart.Trust
-		}
-		c.observe("watermark", "gone back", trust, "the disk of replica %d, which is an old image", s[0])
+		c.observe("watermark", "gone back", c.awaitTrust(s[0]), "the disk of replica %d, which is an old image", s[0])
 	},
 	// A second process claims a slot, on a blank disk or a clone, and some replicas reach it instead.
 	"twin": func(c *cluster, s []int) {
@@ -524,6 +520,7 @@ var episodes = map[string]func(c *cluster, s []int){
 	"former-members":       (*cluster).formerMembers,
 	"old-snapshot":         (*cluster).oldSnapshot,
 	"replaced-answers":     (*cluster).replacedAnswers,
+	"plain-copies":         (*cluster).plainCopies,
 	"copy-meets":           (*cluster).copyMeets,
 	playedApart:            (*cluster).imagesBeforeShrink,
 	"removed-returns":      (*cluster).removedReturns,

@@ -122,10 +122,10 @@ func (c *cluster) lateCopy(line *delayLine, behind endpoint, via string, at int,
 		time.Sleep(time.Until(next))
 		commit()
 	}
-	c.attemptAt(behind, single(balance, Op{ID: op.Debit}), via, at) // this opens the connection, and learns the horizon
+	c.attemptAt(behind, single(balance, Op{ID: op.Debit}), via, at) // this opens the connection
 	line.Lock()
 	late, answer := single(write, op), make(chan Call)
-	late.patience, late.horizon = 4*c.retainAge, true
+	late.patience = 4 * c.retainAge
 	go func() { answer <- c.attemptAt(behind, late, via, at)[0] }()
 	if age == 0 {
 		commit()

@@ -65,9 +65,6 @@ func wanted(name string) bool {
 	return (*only == "" && name != playedApart || slices.Contains(splitList(*only), name)) && !slices.Contains(splitList(*skip), name)
 }
 
-// selected reports whether to make a check that is expected to fail. The bug's name is that of its page in journal/bugs.
-func selected(bug string) bool { return os.Getenv("LEDGERLOG_KNOWN_BUG") == bug }
-
 // repertoire returns the episodes that are to be played under load.
 func (c *cluster) repertoire() []string {
 	for _, name := range splitList(*only + "," + *skip) {

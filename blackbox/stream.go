@@ -35,7 +35,6 @@ type stream struct {
 	ctx     context.Context // ends when the present wire breaks
 	out     chan *pb.StreamRequest
 	tag     uint64
-	horizon uint64 // of the latest response
 	waiting map[uint64]chan *pb.StreamResponse
 }
 
@@ -53,7 +52,6 @@ func (s *stream) connect() {
 			defer cancel()
 			for resp, err := w.Recv(); err == nil; resp, err = w.Recv() {
 				s.mu.Lock()
-				s.horizon = resp.Horizon
 				if reply := s.waiting[resp.Tag]; reply != nil {
 					delete(s.waiting, resp.Tag)
 					reply <- resp
@@ -102,11 +100,6 @@ func (s *stream) send(ctx context.Context, r *request) error {
 	}
 	req := &pb.StreamRequest{Verb: pb.Verb_VERB_SUBMIT, TimeoutMicros: uint64(r.deadline.Microseconds()), AcceptsExpired: r.acceptsExpired, After: r.after}
 	req.Understands = r.understands()
-	if r.horizon {
-		s.mu.Lock()
-		req.Horizon = s.horizon
-		s.mu.Unlock()
-	}
 	if r.foreign {
 		req.LogId = packID(nil, randomID())
 	}

@@ -69,7 +69,7 @@ Each row has two histories that give a replica the same disk and the same messag
 The last three rest on what version 4 stores. Its log keeps no list of cold starts, and until finalising we may store nothing else.
 The file `cold-starts` could tell some of those cases apart, but it is only a hint, and [has condemned sound replicas](bugs/stall-stale-cold-start-condemns-a-sound-replica.md). A rebuild from a checkpoint does not restore that file, so the absence of a cold start from it proves nothing. A wrong verdict would let a copy take payments. A halt loses nothing, and ends when the copy is stopped.
 The side that dials could yield instead, since a copy usually dials the real addresses. Then one old snapshot at a member's address could halt an upgraded cluster, for ever after the upgrade.
-The model has the fourth and fifth rows (`meeting-v4-g4-ignores-version`, `meeting-v4-needs-proof`). The third is only argued.
+The model had the fourth and fifth rows, until version 4 was retired (`meeting-v4-g4-ignores-version`, `meeting-v4-needs-proof`). The third is only argued.
 `TestAMemberJoinsACopyOnlyIfItKnowsOfNoCommitSinceTheSnapshots` has both sides of the first two rows. `TestAnUpgradedCopyHaltsTheRealClusterOnlyIfItBeganAtVersion4` has the fourth, its mirror, and a copy from just after the upgrade.
 
 In the third row the replica keeps its old state, so on a disk that is over half full its rebuild waits for an operator. That stays: the other choice is to delete what may be the only copy of some writes.

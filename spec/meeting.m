@@ -27,7 +27,6 @@ const
   HEARSAY: false;      -- a standing may take a primary's or a donor's word for a commit that the log does not hold yet
   FAILED_CALLS: false; -- a roll call may raise its caller's view and go no further
   FORGETS: false;      -- a list leaves out a cold start that never committed, once another has followed it
-  UPGRADE: false;      -- the log is founded at version 4, where a cold start begins no generation
   SALVAGE: false;      -- needs WIPES or WATERMARKS, for the blank replicas; a copy that is salvaged is a restore drill
   EXITS: false;        -- checks on whose word a process exits; to the rest of the model an exit is a restart
   STRAYS: false;       -- demands that a copy stops for a real member that hears no primary, which no rule can give
@@ -73,11 +72,6 @@ const
   M_EXIT_IGNORES_WATERMARK: false; -- G6: in both cases it goes by its standing alone
   M_VOTER_STAYS: false;        -- G6: a process that calls itself a voter ignores that its slot is taken
   M_ONLY_PRIMARY_TELLS: false; -- G6: no follower says that the primary's slot is taken
-  M_UPGRADE_IS_COLD: false;    -- version 4: G2 takes the upgrade for a cold start
-  M_EARLY_HEARSAY: false;      -- version 4: a replica from before the upgrade takes a standing by hearsay
-  M_TRUSTS_VERSION_4: false;   -- version 4: a replica from before the upgrade relies on G1, and keeps no replaced log
-  M_G4_IGNORES_VERSION: false; -- version 4: G4 takes the time before the upgrade for one more generation
-  M_NEEDS_PROOF: false;        -- version 4: a primary from before the upgrade goes on if it admits the upgraded side's list
   M_KEEPS_STANDING: false;     -- salvage: the disk keeps its standing
 
 type
@@ -85,15 +79,14 @@ type
   View: 0..VIEWS;
   Slot: scalarset(N);  -- a machine; search.c needs this name
   Place: 0..3;         -- the slot in which a machine runs
-  Kind: enum { Plain, ColdStart, Upgrade };
+  Kind: enum { Plain, ColdStart };
 
 var
   log: array [Id] of record
     parent, index, generation: Id; view: View; kind: Kind;
     standby: Place;                       -- the slot that is not a member
     seated: array [Place] of boolean;     -- by this cold start; only for the mutants of G5
-    start: Id;                            -- ghost: the last cold start, even one of version 4
-    committed: boolean;                   -- ghost: by a primary of that cold start
+    committed: boolean;                   -- ghost: by a primary of that generation
     drill: boolean;                       -- ghost: a copy founded this log
   end;
   last: Id;
@@ -155,14 +148,6 @@ begin
   return generation;
 end;
 
-function Version4(generation: Id): boolean; begin return UPGRADE & generation = 0; end;
-
-function LastColdStart(generation: Id): Id; -- as far as a list shows
-begin
-  if log[generation].kind = Upgrade & !M_UPGRADE_IS_COLD then return 0; end;
-  return generation;
-end;
-
 function Latest(): Id; -- ghost: the last entry that was made, of those that have committed
 var e: Id;
 begin
@@ -195,7 +180,7 @@ begin
 end;
 
 function Together(m: Slot; p: Slot): boolean; -- one roster seats both
-begin return rep[m].voter & rep[p].voter & log[rep[m].head].start = log[rep[p].head].start & (m = p | Peers(m, p)); end;
+begin return rep[m].voter & rep[p].voter & log[rep[m].head].generation = log[rep[p].head].generation & (m = p | Peers(m, p)); end;
 
 function Follows(m: Slot; p: Slot): boolean; begin return rep[p].leads & rep[m].view = rep[p].view & Together(m, p); end;
 
@@ -215,8 +200,6 @@ function Admits(m: Slot; h: Id): boolean;
 var successor: Id;
 begin
   if M_ANY_LIST then return true; end;
-  -- Version 4 has rules of its own, which are not modelled. This stands for them.
-  if Version4(rep[m].generation) & Version4(log[h].generation) then return Agree(rep[m].commit, h); end;
   successor := Successor(h, rep[m].generation);
   return Lists(h, rep[m].generation) & (successor = 0 | Reaches(log[successor].parent, m));
 end;
@@ -251,7 +234,7 @@ begin return Beats(rep[m].head, rep[caller].head) & (Admits(caller, rep[m].head)
 
 -- G2. A voter with a working primary takes nothing from another cold start.
 function SameColdStart(m: Slot; h: Id): boolean;
-begin return LastColdStart(log[h].generation) = LastColdStart(log[rep[m].head].generation); end;
+begin return log[h].generation = log[rep[m].head].generation; end;
 
 function Heeds(m: Slot; h: Id): boolean;
 begin return Admits(m, h) & AdmitsWatermark(m, h) & (SameColdStart(m, h) | !InTouch(m) | M_LEAVES_PRIMARY); end;
@@ -264,7 +247,7 @@ begin return (Admits(m, rep[p].head) | M_ANY_VIEW) & (rep[m].generation = rep[p]
 function SavesTail(m: Slot; h: Id): boolean;
 begin return log[rep[m].head].generation != log[h].generation & !M_DROPS_TAILS; end;
 
-function LastWrite(m: Slot): Id; -- the last committed entry that is no view's first, no upgrade and no swap
+function LastWrite(m: Slot): Id; -- the last committed entry that is no view's first and no swap
 var e: Id;
 begin
   e := rep[m].commit;
@@ -287,7 +270,7 @@ begin
   a := rep[p].head; b := rep[m].head;
   shared := Shared(a, b); ours := Successor(a, shared); theirs := Successor(b, shared);
   if ours = 0 then return false; end;
-  if theirs = 0 | M_RESTARTED_STOPS | Version4(shared) & !M_G4_IGNORES_VERSION then return true; end;
+  if theirs = 0 | M_RESTARTED_STOPS then return true; end;
   return Beats(log[theirs].parent, log[ours].parent)
     | !Beats(log[ours].parent, log[theirs].parent) & !GoesOnAtATie(WroteBeyond(judge, b), WroteBeyond(m, a));
 end;
@@ -297,12 +280,6 @@ end;
 function StopsFor(p: Slot; judge: Slot; m: Slot): boolean;
 begin
   if rep[p].logId != rep[m].logId | !Admits(m, rep[m].head) & !M_STALE_LIST then return false; end;
-  if !M_G4_IGNORES_VERSION then
-    if Version4(rep[m].generation) then return false; end;
-    if Version4(rep[p].generation) then
-      return !Lists(rep[p].head, rep[m].generation) & (!Admits(p, rep[m].head) | !M_NEEDS_PROOF);
-    end;
-  end;
   return (!Admits(m, rep[p].head) | M_STOPS_UNTESTED) & (YieldsTo(p, judge, m) | M_ALWAYS_STOPS);
 end;
 
@@ -375,8 +352,7 @@ begin
   log[last].parent := rep[p].head; log[last].index := log[last].index + 1; log[last].view := rep[p].view;
   log[last].kind := kind; log[last].committed := false;
   for s: Place do log[last].seated[s] := false; end;
-  if kind = ColdStart then log[last].start := last; end;
-  if kind = Upgrade | kind = ColdStart & !Version4(log[last].generation) then log[last].generation := last; end;
+  if kind = ColdStart then log[last].generation := last; end;
   rep[p].head := last;
 end;
 
@@ -409,16 +385,12 @@ end;
 
 procedure Replace(m: Slot; e: Id; h: Id); -- machine m's log becomes e, which is part of log h
 begin
-  if !Within(rep[m].commit, e) then
-    -- Version 4 may have forked and left no sign in a list. So a replica from that time keeps any log that it replaces.
-    assert Version4(rep[m].generation) & !M_TRUSTS_VERSION_4 "OVERWRITTEN: a replica replaced an entry that it had committed";
-    rep[m].commit := 0; rep[m].commitIndex := 0; rep[m].commitView := 0;
-  end;
+  assert Within(rep[m].commit, e) "OVERWRITTEN: a replica replaced an entry that it had committed";
   if !Within(rep[m].counted, e) then
-    assert SavesTail(m, h) | Version4(log[h].generation) "DROPPED: an acknowledged entry was not saved";
+    assert SavesTail(m, h) "DROPPED: an acknowledged entry was not saved";
     rep[m].counted := 0;
   end;
-  if rep[m].voter & log[e].start != log[rep[m].head].start then Restart(m); end; -- the roster does not seat it
+  if rep[m].voter & log[e].generation != log[rep[m].head].generation then Restart(m); end; -- the roster does not seat it
   if rep[m].leads then StepDown(m); end;
   rep[m].head := e;
 end;
@@ -430,7 +402,7 @@ begin
   if generation > rep[m].generation then rep[m].generation := generation; end;
   if v > rep[m].commitView then rep[m].commitView := v; end;
   if M_GENERATION_NOT_STORED | M_BLANK_STORES_NONE & !rep[m].history then rep[m].generation := log[rep[m].commit].generation; end;
-  if M_GENERATION_NOT_STORED | M_VIEW_NOT_STORED | Version4(rep[m].generation) then rep[m].commitView := log[rep[m].commit].view; end;
+  if M_GENERATION_NOT_STORED | M_VIEW_NOT_STORED then rep[m].commitView := log[rep[m].commit].view; end;
 end;
 
 -- Machine m takes log e from peer p, whose list is that of log h. It stores p's standing, up to what it was given.
@@ -448,7 +420,7 @@ var h: Id;
 begin
   h := rep[p].head;
   for e: Id do
-    if e <= last & log[e].start = log[h].start then
+    if e <= last & log[e].generation = log[h].generation then
       if Within(e, h) then log[e].committed := true; end;
       assert !log[e].committed | Agree(e, h) "FORKED: two commits contradict each other with no cold start between them";
     end;
@@ -464,7 +436,7 @@ begin
   last := 0; i := 0;
   for e: Id do
     log[e].parent := 0; log[e].index := 0; log[e].generation := 0; log[e].view := 0; log[e].kind := Plain;
-    log[e].standby := 3; log[e].start := 0; log[e].committed := e = 0; log[e].drill := false;
+    log[e].standby := 3; log[e].committed := e = 0; log[e].drill := false;
     for s: Place do log[e].seated[s] := false; end;
   end;
   for m: Slot do
@@ -477,9 +449,6 @@ end;
 
 ruleset r: Slot do
   rule "write" WRITES & rep[r].leads & rep[r].voter & last < ENTRIES ==> begin Append(r, Plain); end;
-
-  rule "upgrade" Version4(log[rep[r].head].generation) & rep[r].leads & rep[r].voter & last < ENTRIES ==>
-  begin Append(r, Upgrade); end;
 
   rule "restart" ANY_TIME & rep[r].voter ==> begin Restart(r); end;
 
@@ -510,7 +479,7 @@ ruleset r: Slot do
     end;
 
     rule "tells its standing to"
-      HEARSAY & Peers(r, q) & Admits(r, rep[r].head) & Heeds(q, rep[r].head) & (!Version4(rep[q].generation) | M_EARLY_HEARSAY) ==>
+      HEARSAY & Peers(r, q) & Admits(r, rep[r].head) & Heeds(q, rep[r].head) ==>
     begin
       Join(q, rep[r].head); Learn(q, 0, rep[r].generation, rep[r].commitView); EnterView(q, rep[r].commitView);
       if rep[r].commitIndex > rep[q].commitIndex then rep[q].commitIndex := rep[r].commitIndex; end;
@@ -528,7 +497,7 @@ ruleset r: Slot do
 
     rule "takes a higher view from" FAILED_CALLS & rep[r].leads & Peers(q, r) & rep[q].view > rep[r].view & TakesView(r, q) ==>
     begin
-      assert Agree(rep[q].commit, rep[r].head) | log[rep[q].commit].start = log[rep[r].head].start
+      assert Agree(rep[q].commit, rep[r].head) | log[rep[q].commit].generation = log[rep[r].head].generation
         "DEPOSED: a replica of another branch made a primary resign";
       EnterView(r, rep[q].view);
     end;
@@ -553,7 +522,7 @@ ruleset r: Slot do
       MayLead(r, q) & (!LAST_CALL | last = ENTRIES - 1) & rep[r].history & rep[q].history & Quorum(r, q)
       & !InTouch(r) & !InTouch(q) & Answers(r, r) & Answers(q, r) & !Vetoes(q, r) ==>
     begin
-      assert Within(rep[q].commit, rep[r].head) | Version4(rep[q].generation) "ENLISTED: a replica answered another branch's roll call";
+      assert Within(rep[q].commit, rep[r].head) "ENLISTED: a replica answered another branch's roll call";
       CloseRollCall(r, q);
     end;
 
@@ -593,7 +562,7 @@ function Lost(m: Slot; commit: Id): boolean;
 begin
   return exists start: Id do
     log[start].kind = ColdStart & (Within(start, rep[m].head) | Within(start, rep[m].generation)) & exists e: Id do
-      log[e].committed & log[e].start = log[log[start].parent].start & Within(e, commit) & !Within(e, start)
+      log[e].committed & log[e].generation = log[log[start].parent].generation & Within(e, commit) & !Within(e, start)
     end
   end;
 end;
@@ -613,10 +582,6 @@ begin
   return ours > 0 & theirs > 0 & log[ours].parent = log[theirs].parent;
 end;
 
--- To G4, a cold start of version 4 is invisible, and an upgrade is a restart whose place in the log proves nothing.
-function UpgradedApart(m: Slot; p: Slot): boolean;
-begin return !Version4(rep[m].generation) & (Version4(rep[p].generation) | Version4(Shared(rep[m].head, rep[p].head))); end;
-
 invariant "REFUSED: a replica cannot rejoin although the log has not forked"
   Forked() | forall p: Slot do !Current(p) | !Working(p) | forall m: Slot do
     !Peers(p, m) | Admits(m, rep[p].head) & (!Follows(m, p) | Heeds(m, rep[p].head)) & (rep[m].view <= rep[p].view | TakesView(p, m))
@@ -628,7 +593,7 @@ invariant "SILENCED: an answer to a roll call does not count although the log ha
   end end;
 
 invariant "VETOED: a log that lacks the caller's commit stops a roll call"
-  forall p: Slot do Version4(rep[p].generation) | !HoldsStanding(p) | forall m: Slot do
+  forall p: Slot do !HoldsStanding(p) | forall m: Slot do
     !Peers(m, p) | !Vetoes(m, p) | Within(rep[p].commit, rep[m].head)
   end end;
 
@@ -637,10 +602,10 @@ invariant "HALTED: a primary stops although the log has not forked"
   Forked() | forall p: Slot do !Current(p) | !Working(p) | forall m: Slot do !StopsFor(p, p, m) end end;
 
 invariant "HALTED: a copy stops the real cluster"
-  forall p: Slot do !Working(p) | forall m: Slot do !CopyOf(m, p) | UpgradedApart(m, p) | !StopsFor(p, p, m) end end;
+  forall p: Slot do !Working(p) | forall m: Slot do !CopyOf(m, p) | !StopsFor(p, p, m) end end;
 
 invariant "HALTED: at a tie, a side without writes stops the side that has them"
-  UPGRADE | forall p: Slot do !Working(p) | forall q: Slot do
+  forall p: Slot do !Working(p) | forall q: Slot do
     !Working(q) | !Tied(p, q) | Within(LastWrite(p), rep[q].head) | !Within(LastWrite(q), rep[p].head) | !StopsFor(p, p, q)
   end end;
 
@@ -686,5 +651,5 @@ invariant "DEFECTED: a replica votes in a log that lacks the commit in its water
 invariant "SPLIT: two primaries whose commits contradict each other both go on"
   forall p: Slot do !Working(p) | forall q: Slot do
     !Working(q) | Agree(rep[p].commit, rep[q].commit) | rep[p].logId != rep[q].logId
-    | Version4(rep[p].generation) & Version4(rep[q].generation) | StopsForSideOf(p, q) | StopsForSideOf(q, p)
+    | StopsForSideOf(p, q) | StopsForSideOf(q, p)
   end end;

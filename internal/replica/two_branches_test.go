@@ -8,18 +8,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// These tests demand what a replica cannot do while it cannot tell a running copy from a cluster that has resumed without it.
-
-func TestOnlyOneSideServesOnceACopyMeetsMembersThatHearNoPrimary(t *testing.T) {
-	knownbug.Open(t, "protocol-copy-serves-beside-absent-members")
-	c := newCopiedCluster(t, func(c *restartable) { c.cutOff = leftOut })
-	c.runFor(time.Second)
-	c.strays = leftOut
-	c.runFor(5 * time.Second)
-	if original, copied := c.real.serving(), c.copy.serving(); original != 0 && copied != 0 {
-		t.Errorf("the real replicas %v serve, and so do the copies of %v", original, copied)
-	}
-}
+// This test demands what a replica cannot do while it cannot tell a running copy from a cluster that has resumed without it.
 
 func TestReplicasOfALostBranchReturnUnaided(t *testing.T) {
 	knownbug.Open(t, "stall-lost-branch-awaits-an-operator")

@@ -1,6 +1,6 @@
 # A replica that found its write-ahead log corrupt still claimed its history, so a cold start lost confirmed payments
 
-**Status: partly fixed.**
+**Status: limit.** What remains is a disk that has lost its last second unseen, beside two members that are left out. That is [a stated limit](../../docs/guarantees.md#the-limit).
 
 **Who found it.** An independent check of cold starts.
 
@@ -20,7 +20,7 @@ The first version also took the uncommitted entries that an installed checkpoint
 **Cost.** A cold start stalled if three of five logs were corrupt, until [such logs could be mended](core-three-corrupt-logs-stall-a-cold-start.md).
 
 **What remains.** Damage within the very last write cannot be told from a torn write. So `resume` or `cold_start_wait` can still lose that one write,
-if the other holders are absent. `TestDamageInTheLastWriteCostsTheHistory` is expected to fail. Taking every torn write for damage would stall a cluster after an ordinary power cut,
+if the other holders are absent. `TestDamageLosesAWriteOnlyIfItIsTheLastAndItsOtherHoldersAreLeftOut` checks that from both sides. Taking every torn write for damage would stall a cluster after an ordinary power cut,
 and a second sync before each acknowledgement would double the disk's share of every commit.
 
 The same holds for damage that erases every trace of the later writes. [Two other gaps](core-damage-before-the-last-write-still-passes-for-a-torn-write.md) have been closed.

@@ -1,6 +1,6 @@
 # A majority of an earlier membership, with at least one undetected image among them, can still start a second cluster
 
-**Status: partly fixed.** The case with no image is fixed. So is the case in which the log shows that a machine was replaced: [that machine no longer answers for its slot](../generations.md). The rest is [a proven limit](../../docs/guarantees.md#the-limit), and all but one of its cases need an operator's consent.
+**Status: limit.** [A copy of a directory now has no history](../a-copy-has-no-history.md), and cannot cause this. What remains needs a disk that has gone back unseen, and is [a stated limit](../../docs/guarantees.md#the-limit). The case with no image is fixed. So is the case in which the log shows that a machine was replaced: [that machine no longer answers for its slot](../generations.md). All but one of the other cases need an operator's consent.
 
 **How it shows.** Old machines are cut off from a healthy quorum, and restart their old log. At most two of them are members.
 `blackbox/run -every -seed 9110 -only images-before-shrink` loses receipts in that way, after it has given the consent.
@@ -11,7 +11,7 @@
 | Images from before an addition | Refused without `--allow-old-disks`, whatever the settings | `limit-wait-and-addition`, `limit-addition` |
 | Images from before a shrinking, with or without swaps | Likewise | `limit-wait-and-shrinking`; for the default settings, only the simulator |
 | With `cold_start_wait`: snapshots and a replaced machine, or the setting turned on after a change | The setting is ignored without `start --allow-old-disks` | `limit-wait-and-new-machine` |
-| With the default settings: an image, and other machines that answer in the healthy members' slots | **Open,** and nobody is asked | `limit-new-machines` |
+| With the default settings: an image, and other machines that answer in the healthy members' slots | **The limit,** and nobody is asked | `limit-new-machines` |
 
 **The case with no image.** Two seats are vacant, the power fails, and two seated machines are replaced. The roll call's entry then rests on the disks in the vacant seats. A vacant seat named no disk,
 so in a later call an earlier machine of that slot counted too. Now a vacant seat names its last disk. A roster's layout is unchanged: such a seat is written with a reserved incarnation.
@@ -24,7 +24,7 @@ An earlier build would take it for a filled seat, and count its disk as a witnes
 if the images are from a moment when two seats were vacant. The primary cannot know which images exist.
 
 **Tests.** The scripts above and `changes-that-old-disks-miss`, `TestTheColdStartWaitTakesEffectOnlyOnceItsRiskIsAccepted`, and the command's script `old-disks`.
-`TestAQuorumOfOldDisksStartsNoSecondCluster` has the cases with images, and is expected to fail.
+`TestOldDisksStartASecondClusterOnlyIfNothingExposesThem` plays each case twice: with copies, which lose nothing, and with images, which do.
 `TestTheLimitOfAColdStartFromBothSides` tries 35 fates of three disks, and loses a write exactly where the limit says.
 [When the two sides meet](../../docs/guarantees.md#when-two-branches-meet), both keep their data. Writes that the second one has taken meanwhile are on another branch.
 

@@ -1,6 +1,6 @@
 # With `cold_start_wait`, two snapshots from before a growth formed a cluster of their own
 
-**Status: partly fixed.**
+**Status: limit.** [A copy of a directory now has no history](../a-copy-has-no-history.md), and cannot cause this. What remains needs a disk that has gone back unseen, and is [a stated limit](../../docs/guarantees.md#the-limit).
 
 **How it showed.** A cluster grew from three members to five. Two machines were restored whole and cut off. They were a vouched majority of the old three, and went on alone.
 
@@ -10,7 +10,7 @@
 For the rest, `member add` is always refused without `--allow-old-disks`, and `cold_start_wait` is ignored without it. See [the design](../old-machines.md).
 
 **Test.** The scripts `snapshots-from-before-growth` and `changes-that-old-disks-miss`, and the specification's `forks-snapshots-before-growth` and `forks-grow-2-1`. The seeds now restore real images from before a growth.
-`TestSnapshotsFromBeforeMembersWereAddedStartNoSecondCluster`, in `internal/testing/sim`, shows what remains, and is expected to fail.
+`TestOldDisksStartASecondClusterOnlyIfNothingExposesThem`, in `internal/testing/sim`, checks what remains from both sides.
 
 **Cost.** `member add` needs `--allow-old-disks`, and a cold start with more than f silent machines needs `resume`.
 

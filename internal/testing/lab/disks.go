@@ -49,14 +49,19 @@ func (c *cluster) imagePath(m *member) string { return c.workspace.path("%s-imag
 
 // saveImage takes a snapshot of a disk, as a hypervisor would: with the machine
 // frozen for a moment.
-func (d *stepRun) saveImage(m *member) error {
+func (d *stepRun) saveImage(m *member) error { return d.save(m, cloneDir) }
+
+// saveCopy is like saveImage, but copies the files, as cp would. A replica can tell such a copy from its original.
+func (d *stepRun) saveCopy(m *member) error { return d.save(m, copyDir) }
+
+func (d *stepRun) save(m *member, duplicate func(from, to string) error) error {
 	if err := os.RemoveAll(d.imagePath(m)); err != nil {
 		return err
 	}
 	if !m.running() {
-		return cloneDir(m.dir, d.imagePath(m))
+		return duplicate(m.dir, d.imagePath(m))
 	}
-	return errors.Join(d.pause(m), cloneDir(m.dir, d.imagePath(m)), d.resume(m))
+	return errors.Join(d.pause(m), duplicate(m.dir, d.imagePath(m)), d.resume(m))
 }
 
 // restoreImage puts the snapshot back, and starts the member without telling it.

@@ -67,6 +67,7 @@ func (w *world) restoreMachine(m *machine, image *disk) {
 // and random faults silence any number. So during those faults, a machine whose watermark has been
 // fooled loses the watermark. [world.requireShortColdStart] tests a fooled watermark.
 func (w *world) checkDiskState(p *process) bool {
+	w.checkCopy(p)
 	forgot := w.amnesia[p.slot].forgot
 	switch p.replica.Protocol().DiskState() {
 	case vsr.GoneBack:

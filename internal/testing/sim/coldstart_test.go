@@ -33,6 +33,8 @@ func (s *script) coldStartCommand(verb string, words []string) bool {
 			}
 			s.restoreMachine(m, m.images[0])
 		})
+	case "as-copy":
+		each(func(m *machine) { m.disk = m.disk.fileCopy() })
 	case "replace-machine":
 		each(func(m *machine) { s.replaceMachine(m, slices.Contains(words, "copy")) })
 	case "switch-machine":

@@ -22,6 +22,8 @@ type disk struct {
 	everDamaged         bool          // a sector has been corrupted or made unreadable
 	memoryEverCorrupted bool          // a process on this disk had corrupt memory, and may have left a wrong bookmark
 	copied              bool          // a rebuild has begun to copy a peer's checkpoint to this disk
+	copiedFiles         bool          // the files are copies of another disk's
+	unexposed           bool          // no process has started on those copies yet
 	promised            vsr.View      // the highest view that a process has claimed to have stored on this disk
 	checkpointed        vsr.Index     // the entry of the newest committed checkpoint
 }

@@ -33,6 +33,7 @@ var faults = append(crashes, []*fault{
 	{"wipe", (*world).wipeDisk},
 	{"wipe", (*world).wipeDisk},
 	{"old image", (*world).oldImage},
+	{"old copy", (*world).oldCopy},
 	{"corrupt sectors", (*world).corruptDisk},
 	{"corrupt sectors", (*world).corruptDisk},
 	{"unreadable sectors", (*world).unreadableSectors},

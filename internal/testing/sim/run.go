@@ -196,6 +196,11 @@ func (w *world) runLaterPhases() {
 		w.heal()
 		w.requireRecovery()
 	}
+	if w.chance(0.1) {
+		w.runCopies()
+		w.heal()
+		w.requireRecovery()
+	}
 	if w.chance(0.2) {
 		w.requireProgressWithinBudget()
 		w.heal()

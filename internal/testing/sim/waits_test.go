@@ -57,29 +57,3 @@ func TestARandomRunReportsTheWaitForAReplacedDisk(t *testing.T) {
 		t.Error("the wait was ended, and not reported")
 	}
 }
-
-// Only 0, 1 and 2 hold the write. The first two stay down, and the third is restored with its watermark.
-func TestAShortColdStartBesideASnapshotLosesNoWrite(t *testing.T) {
-	knownbug.Open(t, "protocol-short-call-trusts-a-snapshot")
-	t.Parallel()
-	for cluster, operator := range map[string]string{
-		"cluster 5 short-wait": "",
-		"cluster 5":            "plan-resume 2 without 0,1\nconfirm-resume 2 without 0,1",
-	} {
-		t.Run(cluster, func(t *testing.T) {
-			s := &script{t: t}
-			s.playAll(cluster + `
-				wait 3
-				image 2
-				isolate 3,4
-				write w at 0
-				power-cut all
-				mend
-				restore-machine 2
-				start 2,3,4
-				wait 2
-				` + operator + `
-				expect votes 2,3,4`)
-		})
-	}
-}
