@@ -47,6 +47,7 @@ For the same reason, nothing is recorded before the archive's first segment.
 | `archive skip` | Segments that expired unverified are adopted only if they are listed. |
 | A restore | Its snapshot, the next and the newest must agree with every segment that it redoes, and the chain must be unbroken. Times, changes of settings and undone payments go by the newest snapshot's table, and beyond that by the chain. |
 | `archive verify`, `archive repair` | Every segment and snapshot must agree with the newest snapshot. |
+| `archive prune` | So must the oldest snapshot that it keeps. |
 | A rebuild from the archive | Nothing new. It fetches blobs by the names in a peer's manifest. |
 
 A restore refuses a mixture, although it could pick the segments that the newest snapshot lists. That snapshot may be the copy's, and only a running cluster could say so.
@@ -74,3 +75,6 @@ Version 7 still writes signatures and announcements. Stopping that would have ad
 
 `hashes_test.go` in `internal/statemachine` and `internal/replica/archiver`. Each simulated run with an archive ends by comparing the table with the bucket, and
 `TestRandomRunsThatUpgradeToATableOfHashes` upgrades from version 6 amid faults.
+
+One run used three real replicas of 862f73da, with thinned history and a test copy. They were upgraded one by one under a light load and finalised, and then one was killed and one was rebuilt.
+Old reads were right at each stage. With the copy's segments written over the log's, the rebuilt replica refused those positions and served the rest, and `restore`, `archive verify` and `archive repair` all named the copy's objects.

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"slices"
 
@@ -108,6 +109,22 @@ func (a Archive) fingerprintThrough(last order.Position) (none checkpoint.Finger
 		return none, err
 	}
 	return s.Fingerprint, nil
+}
+
+// checkSameBranch returns an error if the hashes of a later snapshot contradict an earlier one. A part of them that is lost contradicts nothing.
+func (a Archive) checkSameBranch(ctx context.Context, earlier, later *checkpoint.Manifest) error {
+	last, err := a.IndexOf(ctx, earlier).At(earlier.End() - 1)
+	var contradicted bool
+	if err == nil && !last.IsBlank() {
+		contradicted, err = a.IndexOf(ctx, later).Contradicts(last.Fingerprint)
+	}
+	if contradicted {
+		name := func(m *checkpoint.Manifest) string { return a.SnapshotName(Moment{m.End() - 1, m.Base.Index}) }
+		return fmt.Errorf("%w: %s and %s have different histories; move away the objects that a copy of the cluster has written", errInconsistent, name(earlier), name(later))
+	} else if IsLost(err) {
+		return nil
+	}
+	return err
 }
 
 // LastListed judges the segments within a range by the last intact one, since branches never meet again. It returns that

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -35,7 +36,7 @@ func (v Inventory) PlanPruning(ctx context.Context, keep Point) (Pruning, error)
 		return Pruning{}, err
 	}
 	p := Pruning{archive: v.Archive, Snapshots: len(included) - 1}
-	var oldest *checkpoint.Manifest // that is kept
+	var oldest, newest *checkpoint.Manifest // that are kept
 	spared := map[blob.Ref]bool{}
 	for _, at := range slices.Backward(v.Snapshots[p.Snapshots:]) {
 		_, m, err := v.ManifestAt(ctx, at)
@@ -45,7 +46,10 @@ func (v Inventory) PlanPruning(ctx context.Context, keep Point) (Pruning, error)
 		for _, s := range m.Held() {
 			spared[s.Ref] = true
 		}
-		oldest, p.Through, p.Restorable = m, m.FirstRecord()-1, at.Position
+		oldest, newest, p.Through, p.Restorable = m, cmp.Or(newest, m), m.FirstRecord()-1, at.Position
+	}
+	if err := v.checkSameBranch(ctx, oldest, newest); err != nil {
+		return p, err
 	}
 	p.archive = v.JudgedBy(v.IndexOf(ctx, oldest)) // for the gaps' fingerprints
 	remove := func(stage int, ref blob.Ref) {

@@ -413,3 +413,13 @@ func TestARestoreBeforeVersion6RunsNoIDThatAnUnrecordedChangeHadExpired(t *testi
 		t.Errorf("the id's expiry is %v, and after a restore with %+v it is %v", f.isExpired(unused), plan.Settings, restored.isExpired(unused))
 	}
 }
+
+func TestAPruningKeepsNoCopysSnapshotInPlaceOfTheLogs(t *testing.T) {
+	live, other := withCopysSnapshot(t, 5, 1)
+	live.snapshotNow()
+	live.addMissing(other)
+	if plan, err := live.inventory().PlanPruning(t.Context(), archive.Point{Position: 60}); err == nil {
+		t.Errorf("the plan deletes %d snapshots, and keeps the one at position %d", plan.Snapshots, plan.Restorable)
+	}
+	live.pruneBefore(archive.Target{})
+}

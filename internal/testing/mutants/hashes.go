@@ -26,6 +26,8 @@ func init() {
 			patch{"restore/plan.go", `newest.End()-1 <= maxFrom {`, `newest.End() == 0 {`}),
 		hashes("do-not-judge-undone-payments", "CountsNoPaymentOfACopy",
 			patch{"restore/mixture.go", `foreign[p.segment.Anchor()] = true`, `own = append(own, p)`}),
+		hashes("do-not-judge-a-pruning", "APruningKeepsNoCopys",
+			patch{"archive/listed.go", `if contradicted {`, `if contradicted && false {`}),
 		hashes("are-not-verified", "HasNoChainToTheLogs",
 			patch{"archive/verify.go", `if w.newest == nil || s.IsBlank() {`, `if true {`}),
 		hashes("leave-a-skip-in-doubt-adopted", "BeforeVersion6WithoutReceipts",
