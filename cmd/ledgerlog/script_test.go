@@ -17,9 +17,12 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"github.com/ledgerlog/ledgerlog/internal/config"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
 	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
 	"github.com/ledgerlog/ledgerlog/internal/testing/image"
 	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"ledgerlog": main}) }
@@ -43,7 +46,8 @@ func scriptParams() testscript.Params {
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"await": await, "exits": exits, "ports": ports, "addresses": addresses, "post": post, "killpid": killPID, "corrupt": corrupt,
 			"despite": despite, "capture": capture, "knownbug": knownBug, "mute": mute, "dialled": dialled, "unpack": unpack,
-			"rebind": rebind,
+			"watermarked": watermarked,
+			"rebind":      rebind,
 		},
 	}
 }
@@ -153,6 +157,25 @@ func dialled(ts *testscript.TestScript, _ bool, args []string) {
 	conn, err := listener.Accept()
 	ts.Check(err)
 	ts.Defer(func() { conn.Close() })
+}
+
+// watermarked DIR... waits until each running replica's directory records that its watermark names its log.
+func watermarked(ts *testscript.TestScript, _ bool, dirs []string) {
+	deadline := time.Now().Add(2 * time.Minute)
+	for _, dir := range dirs {
+		disk, err := vfs.ReadOnly(ts.MkAbs(dir))
+		ts.Check(err)
+		for {
+			log, err := wal.Inspect(disk, vsr.Base{})
+			if err == nil && log.Disk.Watermarked {
+				break
+			}
+			if time.Now().After(deadline) {
+				ts.Fatalf("%s never recorded its watermark: %v", dir, err)
+			}
+			time.Sleep(50 * time.Millisecond)
+		}
+	}
 }
 
 // killpid FILE kills the process whose id is in the file.

@@ -20,7 +20,7 @@ type watermarkFlag struct {
 
 // shortfall describes the committed entries that a directory's watermark records and its log lacks. It returns "" if there
 // are none. It prints a note if the default watermark is absent, and fails if a named one is.
-func (f watermarkFlag) shortfall(ctx context.Context, dataDir string, disk vfs.FS, label datadir.Label, log *vsr.Disk) (string, error) {
+func (f watermarkFlag) shortfall(ctx context.Context, dataDir string, label datadir.Label, log *vsr.Disk) (string, error) {
 	path := cmp.Or(f.Watermark, server.DefaultWatermark(dataDir, label.Cluster, label.Slot))
 	parent, err := vfs.ReadOnly(filepath.Dir(path))
 	if err != nil {
@@ -37,7 +37,7 @@ func (f watermarkFlag) shortfall(ctx context.Context, dataDir string, disk vfs.F
 		return "", fmt.Errorf("the watermark %s is missing, unreadable or corrupt: check the path, or leave out --watermark", path)
 	case mark == nil:
 		fmt.Printf("note        no watermark can be read at %s, so an old image would pass: name the replica's with --watermark\n", path)
-	case datadir.IsSuperseded(disk, log, mark):
+	case log.Superseded(mark):
 		return fmt.Sprintf("the directory lacks log %v, which %s records", mark.Log, path), nil
 	case log.LacksCommitsOf(*mark):
 		return fmt.Sprintf("the log ends at entry %d, and lacks the committed entry %d that %s records", log.Head().Index, mark.Stored.Index, path), nil

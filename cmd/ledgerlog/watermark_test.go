@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/server"
-	"github.com/ledgerlog/ledgerlog/internal/storage/datadir"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
 	"github.com/ledgerlog/ledgerlog/internal/storage/watermark"
@@ -42,7 +41,7 @@ func TestVerifyReportsDamageToTheLastWriteIfTheWatermarkNamesIt(t *testing.T) {
 	must(t, started.Write(vsr.Write{HardState: wal.WithoutHistory(found.HardState)}))
 	must(t, started.Close())
 	must(t, (&verifyVerb{Dir: dir}).Run(t.Context()))
-	must(t, datadir.RecordWatermarked(disk, vsr.LogID{1}))
+	recordWatermarked(t, disk)
 	if (&verifyVerb{Dir: dir}).Run(t.Context()) == nil {
 		t.Error("a start has hidden the loss")
 	}
@@ -58,8 +57,17 @@ func TestVerifyFailsAnImageWhoseWatermarkHasMovedOnToAnotherLog(t *testing.T) {
 
 	disk, err := vfs.OS(dir)
 	must(t, err)
-	must(t, datadir.RecordWatermarked(disk, vsr.LogID{1}))
+	recordWatermarked(t, disk)
 	if (&verifyVerb{Dir: dir}).Run(t.Context()) == nil {
 		t.Error("verify passes a directory that a start refuses")
 	}
+}
+
+// recordWatermarked notes in a hard state what a replica notes once it has stored its watermark.
+func recordWatermarked(t *testing.T, disk vfs.FS) {
+	log, found, err := wal.Open(disk, vsr.Base{}, wal.Options{})
+	must(t, err)
+	found.DataLog, found.Watermarked = vsr.LogID{1}, true
+	must(t, log.Write(vsr.Write{HardState: found.HardState}))
+	must(t, log.Close())
 }

@@ -8,6 +8,10 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
+// defaultAskPeersTimeout bounds a blank replica's wait for its peers' revocations. Peers that are starting
+// too accept connections, but do not answer yet.
+const defaultAskPeersTimeout = time.Second
+
 // inquiryInterval is the least time between two inquiries of one peer.
 const inquiryInterval = time.Second
 

@@ -1,48 +1,12 @@
 package node
 
 import (
-	"cmp"
 	"context"
-	"iter"
-	"sync"
-	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
-	"github.com/ledgerlog/ledgerlog/internal/transport"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
-
-// defaultAskPeersTimeout bounds the wait for peers before the directory is opened. Peers that are starting
-// too accept connections, but do not answer yet. An answer takes four round trips.
-const defaultAskPeersTimeout = time.Second
-
-// askPeers is [replica.Config.AskPeers]. It uses the addresses in the cluster file.
-func (c *Config) askPeers(slots vsr.SlotSet, parts ...[]byte) iter.Seq2[vsr.Slot, []byte] {
-	return func(yield func(vsr.Slot, []byte) bool) {
-		var asking sync.WaitGroup
-		defer asking.Wait()
-		ctx, cancel := context.WithTimeout(context.Background(), cmp.Or(c.AskPeersTimeout, defaultAskPeersTimeout))
-		defer cancel()
-		config := transport.Config{Self: c.Replica.Slot, Dial: c.DialPeer, Credentials: c.Credentials, CongestionControl: c.CongestionControl}
-		locations := c.ClusterFile.Locations()
-		var replies [vsr.MaxSlots][]byte
-		ended := make(chan vsr.Slot, vsr.MaxSlots)
-		for slot := range slots.All {
-			asking.Go(func() {
-				if address := locations[slot].Peer; address != "" {
-					replies[slot], _ = transport.Ask(ctx, config, slot, address, parts...) // a failure is no reply
-				}
-				ended <- slot
-			})
-		}
-		for range slots.Len() {
-			if slot := <-ended; !yield(slot, replies[slot]) {
-				return
-			}
-		}
-	}
-}
 
 // followPeers tells the transport where the replica's peers are, if that has changed. For each
 // peer it gives the address in the log, and then the address in the cluster file.

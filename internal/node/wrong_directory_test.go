@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"path"
@@ -15,15 +14,13 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/pki"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/status"
-	"github.com/ledgerlog/ledgerlog/internal/storage/datadir"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// tooShortToAsk makes a node open its directory with no answer from its peers.
+// tooShortToAsk makes a blank node start without its peers' revocations.
 const tooShortToAsk = -1
 
 // replaceLast stops the last node, and starts another on a disk and a watermark, which may be nil.
@@ -88,6 +85,10 @@ func diskOfAnotherLog(t *testing.T, accounts uint64) *memfs.FS {
 func (c *cluster) startOnDiskOfAnotherLog(disk *memfs.FS, watermark vfs.FS) {
 	before := filesUnder(c.t, disk, ".")
 	n, err := c.replaceLast(disk, watermark)
+	c.expectRefusal(n, err, disk, before)
+}
+
+func (c *cluster) expectRefusal(n *node.Node, err error, disk *memfs.FS, before map[string]string) {
 	if err == nil {
 		c.eventually("the stranger to stop", func() bool { return n.Err() != nil || n.Status().Ready })
 		err = n.Err()
@@ -100,60 +101,12 @@ func (c *cluster) startOnDiskOfAnotherLog(disk *memfs.FS, watermark vfs.FS) {
 	}
 }
 
-func TestAWatermarkKeepsADiskOfAnotherLogUnchanged(t *testing.T) {
-	c := newCluster(t)
-	watermark := c.vouchForLast()
-	c.askPeersTimeout = tooShortToAsk
-	c.startOnDiskOfAnotherLog(diskOfAnotherLog(t, 0), watermark)
-}
-
 func TestADiskOfAnotherLogIsUnchangedEvenWithNoWatermark(t *testing.T) {
 	for _, accounts := range []uint64{0, 50, 200} {
 		t.Run(fmt.Sprint(accounts, " accounts"), func(t *testing.T) {
 			disk, c := diskOfAnotherLog(t, accounts), newCluster(t)
-			c.askPeersTimeout = time.Minute
 			c.startOnDiskOfAnotherLog(disk, nil)
 		})
-	}
-}
-
-func TestADiskOfAnotherLogIsUnchangedEvenIfThePeersAnswerLate(t *testing.T) {
-	knownbug.Open(t, "operator-wrong-directory-is-changed")
-	c := newCluster(t)
-	c.askPeersTimeout = tooShortToAsk
-	c.startOnDiskOfAnotherLog(diskOfAnotherLog(t, 0), nil)
-}
-
-// The other side of that limit. Until its peers answer, the replica is as one that is first back after a power cut.
-func TestADiskOfAnotherLogKeepsItsLogAndItsIdentityIfThePeersAnswerLate(t *testing.T) {
-	disk, c := diskOfAnotherLog(t, 50), newCluster(t)
-	before, err := wal.Inspect(disk.Clone(), vsr.Base{})
-	check(t, err)
-	c.askPeersTimeout = tooShortToAsk
-	n, err := c.replaceLast(disk, nil)
-	check(t, err)
-	c.eventually("the stranger to stop", func() bool { return errors.Is(n.Err(), vsr.ErrWrongLog) })
-
-	after, err := wal.Inspect(disk, vsr.Base{})
-	check(t, err)
-	before.Disk.Vouched = false // as after any start without a watermark
-	if after.Disk.Head() != before.Disk.Head() || after.Disk.Base != before.Disk.Base || after.Disk.HardState != before.Disk.HardState {
-		t.Errorf("the disk held %+v, and holds %+v", before.Disk, after.Disk)
-	}
-}
-
-func TestAStartDoesNotAwaitAPeerWhoseAnswerCannotMatter(t *testing.T) {
-	c := newCluster(t)
-	c.vouchForLast() // so that its disk holds a commit
-	check(t, c.nodes[1].Shutdown(context.Background()))
-	frozen := c.listen(c.addresses[1])
-	defer frozen.Close()
-	c.askPeersTimeout = time.Hour
-	began := time.Now()
-	_, err := c.replaceLast(c.disks[2], nil)
-	check(t, err)
-	if took := time.Since(began); took > 9*time.Second { // a handshake gives up after 10 s
-		t.Errorf("the start took %v", took)
 	}
 }
 
@@ -166,9 +119,8 @@ func (c *cluster) markLast() (watermark *memfs.FS) {
 	_, err := c.replaceLast(c.disks[2], watermark)
 	check(c.t, err)
 	c.eventually("the disk to name its log", func() bool {
-		disk := c.disks[2].Clone()
-		log, err := wal.Inspect(disk, vsr.Base{})
-		return err == nil && datadir.Watermarked(disk, log.Disk.Base.Roster.Log)
+		log, err := wal.Inspect(c.disks[2].Clone(), vsr.Base{})
+		return err == nil && log.Disk.Watermarked
 	})
 	return watermark
 }
@@ -191,7 +143,7 @@ func (c *cluster) loseCheckpoints() *memfs.FS {
 
 func newMarkedCluster(t *testing.T, defaultWatermarks bool) (c *cluster, watermark *memfs.FS) {
 	c = newCluster(t)
-	c.defaultWatermarks, c.logFileBytes, c.askPeersTimeout = defaultWatermarks, 64<<10, time.Minute
+	c.defaultWatermarks, c.logFileBytes = defaultWatermarks, 64<<10
 	return c, c.markLast()
 }
 
@@ -204,7 +156,7 @@ func TestADiskOfAnotherLogIsUnchangedEvenWithNoCheckpoints(t *testing.T) {
 	})
 	t.Run("only the watermark tells", func(t *testing.T) {
 		c, watermark := newMarkedCluster(t, true)
-		c.askPeersTimeout = tooShortToAsk
+		c.stopFirstTwo()
 		c.startOnDiskOfAnotherLog(disk.Clone(), watermark)
 	})
 }
@@ -229,40 +181,80 @@ func TestAVouchedDiskOfThisLogWithNoCheckpointsIsRebuilt(t *testing.T) {
 	c.awaitVotes()
 }
 
-func TestADiskOfAnotherLogWithNoCheckpointsIsUnchangedEvenIfThePeersAnswerLate(t *testing.T) {
-	knownbug.Open(t, "operator-wrong-directory-without-checkpoints-is-overwritten")
-	other, _ := newMarkedCluster(t, true)
-	c, _ := newMarkedCluster(t, true)
-	c.askPeersTimeout = tooShortToAsk
-	c.startOnDiskOfAnotherLog(other.loseCheckpoints(), nil)
-}
-
-func TestARefusalClaimsNoMoreThanThatTheDataIsUnchanged(t *testing.T) {
-	disk, c := diskOfAnotherLog(t, 0), newCluster(t)
-	check(t, disk.Remove("LABEL"))
-	before := filesUnder(t, disk, ".")
-	c.askPeersTimeout = time.Minute
-	_, err := c.replaceLast(disk, nil)
-	after := filesUnder(t, disk, ".")
-	if !errors.Is(err, vsr.ErrWrongLog) || strings.Contains(err.Error(), "nothing was changed") && !maps.Equal(before, after) {
-		t.Errorf("stopped with %v, and the label is %q", err, after["LABEL"])
-	}
-	delete(after, "LABEL")
-	if !maps.Equal(before, after) {
-		t.Error("more than the label was changed")
+func (c *cluster) stopFirstTwo() {
+	for _, n := range c.nodes[:2] {
+		check(c.t, n.Shutdown(context.Background()))
 	}
 }
 
-// A salvage by e27a0155, after a rollback, leaves the note of the log before.
+func TestAWatermarkKeepsADiskOfAnotherLogUnchanged(t *testing.T) {
+	c := newCluster(t)
+	watermark := c.vouchForLast()
+	c.stopFirstTwo()
+	c.startOnDiskOfAnotherLog(diskOfAnotherLog(t, 0), watermark)
+}
+
+func TestADiskOfAnotherLogIsUnchangedEvenIfThePeersAnswerLate(t *testing.T) {
+	other, ownWatermark := newMarkedCluster(t, true)
+	lacksCheckpoints := other.loseCheckpoints()
+	lacksLabel := diskOfAnotherLog(t, 200)
+	check(t, lacksLabel.Remove("LABEL"))
+	for name, wrong := range map[string]struct {
+		disk      *memfs.FS
+		watermark vfs.FS
+	}{
+		"with no checkpoint yet":               {disk: diskOfAnotherLog(t, 0)},
+		"with a label to repair":               {disk: lacksLabel},
+		"with its checkpoints lost":            {disk: lacksCheckpoints.Clone()},
+		"with its own watermark beside it too": {disk: lacksCheckpoints.Clone(), watermark: ownWatermark},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			c.stopFirstTwo()
+			before := filesUnder(t, wrong.disk, ".")
+			n, err := c.replaceLast(wrong.disk, wrong.watermark)
+			check(t, err)
+			c.eventually("the stranger to miss its peers", func() bool { return strings.Contains(n.Status().Notice, "no word from") })
+			for slot := range 2 {
+				c.start(slot, c.disks[slot], c.listen(c.addresses[slot]))
+			}
+			// The cold start awaits the third slot, so the two go on without it.
+			c.eventually("the others to resume", func() bool {
+				for _, peer := range c.nodes[:2] {
+					if plan, err := peer.Resume(t.Context(), vsr.SetOf(2), ""); err == nil {
+						_, _ = peer.Resume(t.Context(), vsr.SetOf(2), plan.Token)
+					}
+				}
+				return c.nodes[0].Status().Ready
+			})
+			c.expectRefusal(n, nil, wrong.disk, before)
+		})
+	}
+}
+
+// 862f73da kept the log's id in this file, and an earlier release could leave it stale.
 func TestADiskOfThisLogWithNoCheckpointsIsRebuiltDespiteAStaleNote(t *testing.T) {
-	knownbug.Open(t, "operator-stale-note-refuses-a-disk-of-the-right-log")
-	other, _ := newMarkedCluster(t, true)
-	stale, err := vfs.ReadFile(other.loseCheckpoints(), "WATERMARKED")
-	check(t, err)
 	c, watermark := newMarkedCluster(t, true)
 	disk := c.loseCheckpoints()
-	check(t, vfs.WriteFileAtomic(disk, "WATERMARKED", stale))
-	_, err = c.replaceLast(disk, watermark)
+	check(t, vfs.WriteFileAtomic(disk, "WATERMARKED", []byte(vsr.LogID{1}.String()+"\n")))
+	_, err := c.replaceLast(disk, watermark)
 	check(t, err)
 	c.awaitVotes()
+}
+
+func TestDataThatNamesNoLogIsSetAsideWhole(t *testing.T) {
+	other, _ := newMarkedCluster(t, true)
+	disk := other.loseCheckpoints()
+	check(t, disk.Remove("wal/promise"))
+	before := filesUnder(t, disk, ".")
+	c := newCluster(t)
+	_, err := c.replaceLast(disk, nil)
+	check(t, err)
+	c.awaitVotes()
+	after := filesUnder(t, disk, "set-aside-1")
+	for name, contents := range before {
+		if kept, ok := after["set-aside-1/"+name]; !ok || kept != contents {
+			t.Errorf("%s was not kept", name)
+		}
+	}
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"iter"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -66,9 +65,6 @@ type Config struct {
 	// AwaitWatermark, if set, runs the first read of the watermark, and returns false if it has
 	// given up waiting for that read. The watermark then counts as missing.
 	AwaitWatermark func(read func()) (ended bool)
-	// AskPeers, if set, is called before the first write to a directory that holds a log. It sends
-	// a frame to each of the slots, and yields each slot's reply, or nil if none comes in time.
-	AskPeers func(slots vsr.SlotSet, parts ...[]byte) iter.Seq2[vsr.Slot, []byte]
 
 	Protocol vsr.Tuning
 	Flow     flow.Tuning   // Open fills in Tick

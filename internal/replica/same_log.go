@@ -1,112 +1,154 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 
-	"github.com/ledgerlog/ledgerlog/internal/clock"
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 	"github.com/ledgerlog/ledgerlog/internal/storage/datadir"
+	"github.com/ledgerlog/ledgerlog/internal/storage/repair"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs/deferred"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
-// A logCheck refuses a directory of another log before anything is written to it. The directory's
-// label does not name the log, so the check goes by the watermark and by the peers. It only spares
-// the directory: the protocol keeps the logs apart whether or not the check has noticed.
+// A replica writes nothing to a directory with data until its peers have confirmed that directory's log. It opens the
+// directory through an overlay, which keeps the changes in memory. Then it only polls its peers, replays its log, and
+// answers for its status. [vsr.Replica.LogConfirmed] ends that wait. A start that fails leaves the directory as it was.
+
+// A logCheck is the state of that wait.
 type logCheck struct {
-	*shared
-	mark    *vsr.Watermark // nil if there is none
-	asked   *vsr.Roster    // the roster whose members were last asked, or nil
-	refusal error          // what came of asking those members
+	overlay  *deferred.FS
+	waiting  bool // the directory holds data, and the overlay has not been flushed
+	flushing bool // a job is flushing the overlay
 }
 
-// scanAndAsk scans the log after a checkpoint, and meanwhile asks the checkpoint's members which log they run.
-// After a power cut no member answers, and a restart should not wait for the disk and then for that timeout.
-func (c *logCheck) scanAndAsk(base vsr.Base) *wal.ScanResult {
-	var asking work.Task
-	defer asking.Wait()
-	if c.config.AskPeers != nil {
-		c.config.Store.Scheduler.Start("question to the peers", &asking, func() { c.ask(base.Roster) })
+// errUnnamed reports a directory that holds data, but does not say of which log.
+var errUnnamed = errors.New("the data directory holds data that names no log")
+
+// nameLog says which log a scanned directory's data belongs to, or returns zero if it holds no data. It refuses a
+// directory whose watermark has moved on. hadFiles says whether the store had files before it was opened.
+func (s *shared) nameLog(scan *wal.ScanResult, hadFiles bool, mark *vsr.Watermark) (vsr.LogID, error) {
+	disk := scan.Disk()
+	// Entries that no commit covers are those of an interrupted founding, which the next founding may replace.
+	if disk.Base.Index == 0 && !hadFiles && scan.Report().Stranded == 0 {
+		return vsr.LogID{}, nil
 	}
-	return wal.Scan(c.config.FS, base)
+	if disk.NamedLog() == (vsr.LogID{}) {
+		disk.DataLog = s.logInOtherFiles(&disk)
+	}
+	log := disk.NamedLog()
+	switch {
+	case log == vsr.LogID{}:
+		return log, errUnnamed
+	case disk.Superseded(mark):
+		return log, fmt.Errorf("the data directory belongs to a different log than the watermark: it holds log %v, and this replica last ran log %v; "+
+			"check --dir and --watermark, and keep both; if the directory is the right one, move the watermark aside", log, mark.Log)
+	}
+	return log, nil
 }
 
-// ask sets c.refusal for a roster. It does not repeat a question to the same members about the same log.
-func (c *logCheck) ask(roster vsr.Roster) {
-	if c.asked == nil || c.asked.Log != roster.Log || c.asked.Members != roster.Members {
-		c.asked, c.refusal = &roster, c.askPeers(&roster)
+// logInOtherFiles returns the log that a founding entry names, or the checkpoint that was being copied, or zero.
+// Those are all that a directory has if its hard state is lost, or is that of 862f73da.
+func (s *shared) logInOtherFiles(disk *vsr.Disk) vsr.LogID {
+	if len(disk.Tail) > 0 && disk.Tail[0].Roster != nil {
+		return disk.Tail[0].Roster.Log
 	}
-}
-
-// run checks the log that a scan has found.
-func (c *logCheck) run(scan *wal.ScanResult) error {
-	if scan.Err() != nil {
-		return nil //nolint:nilerr // opening the log reports the scan's error
-	}
-	disk, named := c.identify(scan)
-	if !named {
-		return nil
-	}
-	if datadir.IsSuperseded(c.config.FS, &disk, c.mark) {
-		return fmt.Errorf("the data directory belongs to a different log than the watermark: it holds log %v, and this replica last ran log %v; "+
-			"check --dir and --watermark, and keep both; if the directory is the right one, move the watermark aside", disk.Base.Roster.Log, c.mark.Log)
-	}
-	if c.config.AskPeers != nil {
-		c.ask(disk.Base.Roster)
-	}
-	return c.refusal
-}
-
-// identify returns the scanned disk with a roster that names its log, or false if nothing names one.
-//
-// A disk that has lost its checkpoints still has history, but no roster. The cluster file then names the members.
-// The hard state names the log if the disk is vouched for. Otherwise the note of the watermark does, which may be stale unless the disk was seated.
-func (c *logCheck) identify(scan *wal.ScanResult) (disk vsr.Disk, named bool) {
-	disk = scan.Disk()
-	if disk.Base.Index > 0 {
-		return disk, true
-	}
-	if !disk.HadHistory() || scan.Report().Stranded == 0 {
-		return disk, false
-	}
-	disk.Base.Roster.Members = c.config.founding().Members
-	if disk.Vouched {
-		disk.Base.Roster.Log = disk.VouchedLog
-		return disk, disk.VouchedLog != vsr.LogID{}
-	}
-	disk.Base.Roster.Log, named = datadir.WatermarkedLog(c.config.FS)
-	return disk, named
-}
-
-// askPeers fails if a quorum of the roster's members vote in another log. It stops waiting as soon
-// as too few members are left to make such a quorum.
-func (c *logCheck) askPeers(roster *vsr.Roster) error {
-	membership := vsr.Membership{Members: roster.Members}
-	awaited := roster.Members &^ vsr.SetOf(c.config.Slot)
-	var foreignVoters vsr.SlotSet
-	for slot, reply := range c.config.AskPeers(awaited, c.strangersPoll()...) {
-		awaited &^= vsr.SetOf(slot)
-		from, _, err := DecodeFrame(slot, reply)
-		if err == nil && from.Voter && from.Log != roster.Log {
-			foreignVoters |= vsr.SetOf(slot)
+	markers, _ := checkpoint.Markers(s.config.FS) // whatever cannot be read names nothing
+	for _, marker := range markers {
+		if encoded, err := marker.ReadCopy(s.config.FS); err == nil {
+			if manifest, err := checkpoint.Decode(encoded); err == nil {
+				return manifest.Base.Roster.Log
+			}
 		}
-		if membership.HasQuorum(foreignVoters) {
-			return fmt.Errorf("%w: it holds log %s, and they run log %s; its data was not changed; "+
-				"keep this directory, which may hold the only copy of its log, and find out which log is the right one", vsr.ErrWrongLog, roster.Log, from.Log)
+	}
+	return vsr.LogID{}
+}
+
+// openNamedDisk opens the directory through an overlay. Data that names no log can never be confirmed, and may
+// be the last of another log. So it is set aside, and the replica starts blank.
+func (r *Replica) openNamedDisk(real vfs.FS) (disk vsr.Disk, err error) {
+	if disk, err = r.openDeferred(real, false); errors.Is(err, errUnnamed) {
+		if err := r.closeDisk(); err != nil {
+			return disk, err
 		}
-		if !membership.HasQuorum(foreignVoters | awaited) {
-			break
+		r.machine = nil
+		disk, err = r.openDeferred(real, true)
+	}
+	if err != nil {
+		return disk, err
+	}
+	if r.logCheck.waiting = disk.Unconfirmed != (vsr.LogID{}); r.logCheck.waiting {
+		return disk, nil
+	}
+	return disk, r.flushOverlay()
+}
+
+func (r *Replica) openDeferred(real vfs.FS, setAside bool) (disk vsr.Disk, err error) {
+	if r.logCheck.overlay, err = deferred.New(real); err != nil {
+		return disk, fmt.Errorf("measure free space: %w", err)
+	}
+	r.config.FS = repair.UnreadableAsCorrupt(r.logCheck.overlay, r.repairs)
+	if r.dirLock, err = datadir.Claim(r.config.FS, r.config.Cluster, r.config.Slot, r.config.Release.Stored(), r.repairs); err != nil {
+		return disk, err
+	}
+	if setAside {
+		if err := datadir.BeginSetAside(r.config.FS, errUnnamed.Error()); err != nil {
+			return disk, err
 		}
+	}
+	return r.openDisk()
+}
+
+// flushOverlay makes the deferred writes. No other job may be using the disk.
+func (r *Replica) flushOverlay() error {
+	if err := r.logCheck.overlay.Flush(); err != nil {
+		return err
+	}
+	if err := r.log.Renew(); err != nil {
+		return err
+	}
+	if !r.log.ExposesCopies() {
+		r.logger.Warn("the data directory's file system shows no birth times, so a copy of the directory would pass for the original; never start one")
 	}
 	return nil
 }
 
-// strangersPoll returns a poll from a log that nobody holds. A peer answers such a poll with its own
-// identity, and does not take the poll as a claim to the slot.
-func (c *logCheck) strangersPoll() [][]byte {
-	from := vsr.Sender{Slot: c.config.Slot, Incarnation: 1, Log: vsr.LogID{1}, Versions: c.config.Release.Versions()}
-	// The holdover clock of a new process has not been set yet, and so equals its monotonic clock.
-	now := c.env.Now()
-	reading := clock.Reading{Monotonic: now, Wall: c.env.Wall().UnixNano(), Holdover: int64(now)}
-	return vsr.Encode(timedFrame(protocolChannel, from, reading).Encoded(), vsr.Poll{Nonce: 1})
+// stepUnconfirmed takes the place of [Replica.Step] until the overlay has been flushed.
+func (r *Replica) stepUnconfirmed() {
+	r.readClock()
+	sends, _ := r.protocol.Drain() // there is no write
+	for _, send := range sends {
+		r.dispatch(send)
+	}
+	r.pollReplies = r.pollReplies[:0]
+	r.observe()
+	switch check := &r.logCheck; {
+	case !r.protocol.LogConfirmed():
+		r.executor.Step()
+	case !check.flushing && r.executor.Idle():
+		check.flushing = true
+		r.env.Go(work.Log, func() func() {
+			err := r.flushOverlay()
+			if vfs.IsNoSpace(err) {
+				err = errors.Join(err, r.logCheck.overlay.FS.SetBallast(0)) // frees space for the next start
+			}
+			return r.then("open the data directory", err, func() {
+				check.waiting = false
+				r.protocol.Admit()
+				r.logEvent("peers have confirmed the log", "log", r.state.Log)
+			})
+		})
+	}
+}
+
+// tickUnconfirmed takes the place of [Replica.Tick] until the overlay has been flushed.
+func (r *Replica) tickUnconfirmed() {
+	r.readClock()
+	r.protocol.Tick(r.hints())
+	r.executor.Tick(false)
+	r.tickPeers()
+	r.tickedAt = r.now
 }

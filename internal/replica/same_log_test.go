@@ -1,32 +1,19 @@
 package replica
 
 import (
-	"iter"
-	"math/rand/v2"
-	"slices"
+	"errors"
+	"maps"
+	"path"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/storage/datadir"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
-
-// A watchedLog calls a function before it opens a file of entries of the write-ahead log.
-type watchedLog struct {
-	vfs.FS
-	beforeOpen func()
-}
-
-func (w watchedLog) Open(name string, mode vfs.Mode) (vfs.File, error) {
-	if strings.HasSuffix(name, ".log") {
-		w.beforeOpen()
-	}
-	return w.FS.Open(name, mode)
-}
 
 // diskWithACheckpoint returns a copy of the disk of slot 0.
 func diskWithACheckpoint(t *testing.T) (*restartable, *memfs.FS) {
@@ -43,53 +30,136 @@ func diskWithACheckpoint(t *testing.T) (*restartable, *memfs.FS) {
 	return c, c.disks[0].Clone()
 }
 
-// The scan of the log and the question to the peers each wait for the other to begin.
-func TestARestartAsksItsPeersOnceAndWhileItReadsItsLog(t *testing.T) {
-	c, disk := diskWithACheckpoint(t)
-	meet := func(began chan struct{}, other <-chan struct{}) func() {
-		return sync.OnceFunc(func() {
-			close(began)
-			select {
-			case <-other:
-			case <-time.After(time.Minute):
-				t.Error("the scan and the question came one after the other")
-			}
-		})
-	}
-	scanning, asking, questions := make(chan struct{}), make(chan struct{}), 0
-	beforeAsking := meet(asking, scanning)
-	r, err := Open(Config{
-		Cluster: "test", Sites: []string{"a", "b", "c", "d", "e"}, Rand: rand.New(rand.NewPCG(1, 1)),
-		FS: watchedLog{disk, meet(scanning, asking)},
-		AskPeers: func(vsr.SlotSet, ...[]byte) iter.Seq2[vsr.Slot, []byte] {
-			questions++
-			beforeAsking()
-			return func(func(vsr.Slot, []byte) bool) {}
-		},
-	}, &machine{c: &c.cluster})
+// allFiles returns the contents of every file in a directory and below it.
+func allFiles(disk vfs.FS, name string) map[string]string {
+	names, err := disk.List(name)
 	if err != nil {
-		t.Fatal(err)
+		data, _ := vfs.ReadFile(disk, name)
+		return map[string]string{name: string(data)}
 	}
-	defer r.Close()
-	if questions != 1 {
-		t.Errorf("the peers were asked %d times", questions)
+	files := map[string]string{}
+	for _, base := range names {
+		maps.Copy(files, allFiles(disk, path.Join(name, base)))
+	}
+	return files
+}
+
+// expectRefusal checks that the machines in some slots stop because of their directories, and leave those as they were.
+func (c *restartable) expectRefusal(before map[vsr.Slot]map[string]string) {
+	c.t.Helper()
+	c.mayExit = true
+	c.runFor(5 * time.Second)
+	for slot, files := range before {
+		r := c.machines[slot].replica
+		if !errors.Is(r.Err(), vsr.ErrWrongLog) {
+			c.t.Errorf("replica %d has the error %v", slot, r.Err())
+		}
+		if err := r.Close(); err != nil || !maps.Equal(files, allFiles(c.disks[slot], ".")) {
+			c.t.Errorf("the directory of replica %d was changed, or did not close: %v", slot, err)
+		}
 	}
 }
 
-func TestPeersAreAskedAgainIfTheLogHasAnotherRosterThanItsCheckpoint(t *testing.T) {
-	var asked []vsr.SlotSet
-	check := logCheck{shared: &shared{env: &machine{c: &cluster{}}, config: Config{
-		Release: statemachine.ThisRelease(),
-		AskPeers: func(slots vsr.SlotSet, _ ...[]byte) iter.Seq2[vsr.Slot, []byte] {
-			asked = append(asked, slots|vsr.SetOf(0))
-			return func(func(vsr.Slot, []byte) bool) {}
-		},
-	}}}
-	three, five := vsr.FirstSlots(3), vsr.FirstSlots(5)
-	for _, roster := range []vsr.Roster{{Members: three}, {Members: three}, {Members: five}, {Members: five, Log: vsr.LogID{2}}} {
-		check.ask(roster)
+func TestTwoWrongDirectoriesDoNotConfirmEachOther(t *testing.T) {
+	t.Parallel()
+	other, _ := diskWithACheckpoint(t)
+	c, wrong := newRestartableAt(t, other.now), other.images()
+	c.machines[1].distance, c.machines[2].distance = 100*ms, 100*ms
+	before := map[vsr.Slot]map[string]string{}
+	for slot := range vsr.SetOf(3, 4).All {
+		before[slot] = allFiles(wrong[slot], ".")
+		c.start(slot, wrong[slot])
 	}
-	if want := []vsr.SlotSet{three, five, five}; !slices.Equal(asked, want) {
-		t.Errorf("asked %v, want %v", asked, want)
+	c.expectRefusal(before)
+}
+
+func TestALoneReplicaReplaysItsLogAndWritesNothing(t *testing.T) {
+	t.Parallel()
+	c := newRestartable(t)
+	position, disks := c.machines[0].replica.Position(), c.images()
+	before := allFiles(disks[0], ".")
+	c.restart(disks, vsr.SetOf(1, 2, 3, 4))
+	c.runFor(10 * time.Second)
+	if got := c.machines[0].replica.Position(); got < position-1 { // no entry records the last commit
+		t.Errorf("it has executed through position %d of %d", got, position)
 	}
+	if !maps.Equal(before, allFiles(disks[0], ".")) {
+		t.Error("its directory was changed")
+	}
+}
+
+// The disk's members may be out of date, so that it never hears a quorum of them.
+func TestOnePeerConfirmsALogThatNobodyOpposes(t *testing.T) {
+	t.Parallel()
+	c := newRestartable(t)
+	c.restart(c.images(), vsr.SetOf(2, 3, 4))
+	if !c.within(time.Second, func() bool { return !c.machines[0].replica.logCheck.waiting }) {
+		t.Error("the replica still waits")
+	}
+}
+
+// midCopy returns a blank disk of slot 4 as it is once it has stored its first file of history.
+func midCopy(t *testing.T) (*restartable, *memfs.FS) {
+	c, _ := diskWithACheckpoint(t)
+	c.start(4, memfs.New())
+	if !c.within(10*time.Second, func() bool { return len(allFiles(c.disks[4], "blobs")) > 0 }) {
+		t.Fatal("the rebuild has not begun")
+	}
+	return c, c.disks[4].Clone()
+}
+
+func TestADirectoryInMidCopyServesOnlyItsOwnLog(t *testing.T) {
+	t.Parallel()
+	own, disk := midCopy(t)
+	for name := range allFiles(disk, "checkpoints") { // so that only the hard state names the log
+		_ = disk.Remove(name)
+	}
+	for name := range allFiles(disk, "wal") {
+		if strings.HasSuffix(name, ".log") {
+			_ = disk.Remove(name)
+		}
+	}
+	other := newRestartableAt(t, own.now)
+	other.start(4, disk.Clone())
+	other.expectRefusal(map[vsr.Slot]map[string]string{4: allFiles(disk, ".")})
+
+	fresh := &restartable{cluster: cluster{t: t, now: other.now}}
+	fresh.restart([]*memfs.FS{memfs.New(), memfs.New(), memfs.New(), memfs.New(), disk.Clone()}, 0)
+	fresh.runFor(time.Second)
+	var result error
+	founder := fresh.machines[0]
+	founder.after(0, func() {
+		founder.replica.Found(statemachine.DefaultSettings(), func(_ vsr.LogID, err error) { result = err })
+	})
+	if fresh.runFor(5 * time.Second); !errors.Is(result, ErrFounded) {
+		t.Errorf("a founding beside the directory gives %v", result)
+	}
+
+	own.start(4, disk)
+	if !own.within(10*time.Second, own.machines[4].replica.Ready) {
+		t.Error("the rebuild has not ended")
+	}
+	if dirs, _ := datadir.SetAsideDirs(disk); len(dirs) > 0 {
+		t.Errorf("the replica made %v", dirs)
+	}
+}
+
+func TestAStartThatFailsLeavesItsUnfinishedWorkUndone(t *testing.T) {
+	t.Parallel()
+	c, disk := diskWithACheckpoint(t)
+	if err := errors.Join(datadir.BeginSetAside(disk, "a test"), disk.Remove("LABEL")); err != nil {
+		t.Fatal(err)
+	}
+	before := allFiles(disk, ".")
+	_, err := Open(Config{Cluster: "test", Sites: []string{"a", "b", "c"}, FS: disk, WatermarkFS: othersWatermark(t), WatermarkName: "watermark"}, c.machines[0])
+	if err == nil || !maps.Equal(before, allFiles(disk, ".")) {
+		t.Errorf("the start gives %v, or has changed the directory", err)
+	}
+}
+
+// othersWatermark returns a device whose watermark belongs to another slot.
+func othersWatermark(t *testing.T) vfs.FS {
+	c := newRestartable(t)
+	watermarkLast(c)
+	return c.watermarks[4]
 }

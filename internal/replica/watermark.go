@@ -3,7 +3,6 @@ package replica
 import (
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/storage/datadir"
 	"github.com/ledgerlog/ledgerlog/internal/storage/watermark"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/work"
@@ -15,7 +14,6 @@ type watermarkWriter struct {
 	*shared
 	file    *watermark.File // nil if the replica keeps no watermark
 	failing bool            // the last write failed, and that has been logged
-	paired  vsr.LogID       // the last log given to [datadir.RecordWatermarked]; only store uses it
 
 	wentBackAt time.Time // see [status.ColdStart.WentBackAt]
 }
@@ -42,11 +40,8 @@ func (w *watermarkWriter) open() (*vsr.Watermark, error) {
 	return found, err
 }
 
-// logStart warns if the disk has been exposed as a copy or an old image, or if a copy would go unnoticed.
+// logStart warns if the disk has been exposed as a copy or an old image.
 func (w *watermarkWriter) logStart() {
-	if !w.log.ExposesCopies() {
-		w.logger.Warn("the data directory's file system shows no birth times, so a copy of the directory would pass for the original; never start one")
-	}
 	if w.protocol.DiskState() == vsr.Copied {
 		w.probe("disk is a copy")
 		w.logger.Warn("the data directory is a copy: it keeps its data, but counts as blank until it has caught up; to take a stopped cluster to new disks, use `ledgerlog move`")
@@ -65,7 +60,7 @@ func (w *watermarkWriter) step() {
 		return
 	}
 	w.env.Go(work.Watermark, func() func() {
-		err := w.store(*mark)
+		err := w.file.Store(*mark)
 		return func() {
 			w.readClock()
 			w.noteResult(err)
@@ -74,25 +69,10 @@ func (w *watermarkWriter) step() {
 	})
 }
 
-// store makes a watermark durable. The disk must then record that the watermark names its log, for [logCheck].
-// The hard state of a disk that is vouched for does so already.
-func (w *watermarkWriter) store(mark vsr.Watermark) error {
-	if err := w.file.Store(mark); err != nil {
-		return err
-	}
-	if w.config.WatermarkCannotVouch && w.paired != mark.Log {
-		if err := datadir.RecordWatermarked(w.config.FS, mark.Log); err != nil {
-			return err
-		}
-		w.paired = mark.Log
-	}
-	return nil
-}
-
 // writeLast brings the watermark up to date when the process stops. No job may be running.
 func (w *watermarkWriter) writeLast() {
 	if mark, due := w.protocol.Watermark(); due {
-		w.noteResult(w.store(mark))
+		w.noteResult(w.file.Store(mark))
 	}
 }
 

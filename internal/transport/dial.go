@@ -8,7 +8,6 @@ import (
 	"net"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 const (
@@ -115,26 +114,3 @@ func (t *Transport) dial(p *peer, address string, class trafficClass, timeout ti
 	return c, nil
 }
 
-// Ask sends one frame to a peer on a connection of its own, and returns the peer's first reply. It
-// is for a replica that has no [Transport] yet, and does not use the listener or the callbacks.
-// The connection is of the urgent class, so the peer does not report this replica as up or down.
-func Ask(ctx context.Context, config Config, to vsr.Slot, address string, parts ...[]byte) (reply []byte, err error) {
-	t, err := newIdle(ctx, config)
-	if err != nil {
-		return nil, err
-	}
-	defer t.stop()
-	c, err := t.dial(&peer{slot: to}, address, urgentClass, dialTimeout)
-	if err != nil {
-		return nil, err
-	}
-	c.send(parts...)
-	err = c.run(t.ctx, func(frame []byte) {
-		reply = frame
-		t.stop()
-	})
-	if reply == nil {
-		return nil, err
-	}
-	return reply, nil
-}

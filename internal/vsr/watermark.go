@@ -202,7 +202,7 @@ func (r *Replica) awaitsWatermark() bool {
 func (r *Replica) Watermark() (Watermark, bool) {
 	// Only a voter knows that it has forgotten nothing. Any other replica may continue a
 	// watermark that vouches for it, but must not begin one: it could be an old image.
-	entitled := r.watermark.kept && (r.voter || r.hardState.Vouched)
+	entitled := r.watermark.kept && !r.admission.pending && (r.voter || r.hardState.Vouched)
 	through := r.readableThrough()
 	// A disk may be vouched for and yet know of no commit, if the power failed just after the founding.
 	// Its watermark's view must still rise, or a repeated founding would wait for ever.
@@ -252,12 +252,12 @@ func (r *Replica) WatermarkWritten(durable bool) {
 		return
 	}
 	k.stored, k.pending = mark, false
+	r.hardState.Watermarked = mark.Log == r.hardState.DataLog
 	r.upstream.ackDue = r.upstream.ackDue || r.holdsOpening() // that acknowledgement may have been waiting
 	// After a slow write the watermark is already out of date, so it vouches for nothing yet.
 	_, movedOn := r.Watermark()
 	if k.vouches && r.voter && (!movedOn || r.now-k.began <= watermarkPatience*r.tuning.Watermark) {
 		r.hardState.Vouched, r.hardState.Disk = true, k.disk
-		r.hardState.VouchedLog = mark.Log
 	}
 }
 

@@ -74,11 +74,14 @@ func asCopy(state vsr.HardState) vsr.HardState {
 
 // renew durably binds the state to the present files, in a new control file. An earlier copy is then exposed even
 // if it is written over these files, which keeps their birth times. A full disk keeps its control file.
-func (c *controlFile) renew() error {
-	if c.copies == 0 {
-		return nil
+func (c *controlFile) renew() (err error) {
+	if c.copies == 0 { // nothing is stored yet
+		if c.file != nil {
+			c.binding, err = bindingOf(c.disk, controlName, 0)
+		}
+		return err
 	}
-	err := c.replaceFile()
+	err = c.replaceFile()
 	if !vfs.IsNoSpace(err) {
 		return err
 	}
@@ -130,7 +133,7 @@ func (c *controlFile) rebind() (err error) {
 	return c.overwrite(c.state)
 }
 
-// Renew makes the control file anew when the replica stops, which exposes the copies that were taken while it ran.
+// Renew makes the control file anew when the replica stops, which exposes the copies that were taken while it ran. See also [Options.RenewsLater].
 // No other call may run concurrently. A log that has failed, or has been deleted, is left as it is.
 func (l *Log) Renew() error {
 	if l.failure != nil || l.CheckPresent() != nil {

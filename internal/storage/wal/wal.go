@@ -38,6 +38,8 @@ var (
 
 // Options configure a log. A zero size means the default.
 type Options struct {
+	// RenewsLater says that the disk defers its writes, so that a new file has no identity yet. The caller calls [Log.Renew] once they are made.
+	RenewsLater bool
 	// FileBytes is the size at which the log moves on to another file. The first
 	// files are smaller, and one write is never split, so a file can be larger.
 	FileBytes int64
