@@ -216,7 +216,7 @@ func TestADiskOfAnotherLogIsUnchangedEvenIfThePeersAnswerLate(t *testing.T) {
 			check(t, err)
 			c.eventually("the stranger to miss its peers", func() bool { return strings.Contains(n.Status().Notice, "no word from") })
 			for slot := range 2 {
-				c.start(slot, c.disks[slot], c.listen(c.addresses[slot]))
+				c.nodes[slot] = c.start(slot, c.disks[slot], c.listen(c.addresses[slot]))
 			}
 			// The cold start awaits the third slot, so the two go on without it.
 			c.eventually("the others to resume", func() bool {

@@ -15,14 +15,48 @@ import (
 )
 
 // A replica writes nothing to a directory with data until its peers have confirmed that directory's log. It opens the
-// directory through an overlay, which keeps the changes in memory. Then it only polls its peers, replays its log, and
+// directory through an overlay, which keeps the changes in memory. Then it only polls its peers, replays and scrubs its data, and
 // answers for its status. [vsr.Replica.LogConfirmed] ends that wait. A start that fails leaves the directory as it was.
 
-// A logCheck is the state of that wait.
+// A logCheck is the state of that wait. It is also the replica's [Env], because no job may use the disk during the flush.
 type logCheck struct {
-	overlay  *deferred.FS
-	waiting  bool // the directory holds data, and the overlay has not been flushed
-	flushing bool // a job is flushing the overlay
+	Env
+	overlay *deferred.FS
+
+	waiting   bool     // the directory holds data, and the overlay has not been flushed
+	confirmed bool     // the flush is due or running, so new jobs are held
+	flushing  bool     // the flush is running
+	running   int      // the jobs that began during the wait, and have not ended
+	held      []func() // each starts a job
+}
+
+// Go implements [work.Runner].
+func (c *logCheck) Go(lane work.Lane, job work.Job) {
+	switch {
+	case !c.waiting:
+		c.Env.Go(lane, job)
+	case c.confirmed:
+		c.held = append(c.held, func() { c.Env.Go(lane, job) })
+	default:
+		c.running++
+		c.Env.Go(lane, func() func() {
+			then := job()
+			return func() {
+				c.running--
+				if then != nil {
+					then()
+				}
+			}
+		})
+	}
+}
+
+// end ends the wait, and starts the jobs that were held.
+func (c *logCheck) end() {
+	for _, start := range c.held {
+		start()
+	}
+	c.waiting, c.held = false, nil
 }
 
 // errUnnamed reports a directory that holds data, but does not say of which log.
@@ -80,7 +114,8 @@ func (r *Replica) openNamedDisk(real vfs.FS) (disk vsr.Disk, err error) {
 	if err != nil {
 		return disk, err
 	}
-	if r.logCheck.waiting = disk.Unconfirmed != (vsr.LogID{}); r.logCheck.waiting {
+	r.logCheck.waiting = disk.Unconfirmed != vsr.LogID{}
+	if r.logCheck.waiting {
 		return disk, nil
 	}
 	return disk, r.flushOverlay()
@@ -125,23 +160,25 @@ func (r *Replica) stepUnconfirmed() {
 	}
 	r.pollReplies = r.pollReplies[:0]
 	r.observe()
-	switch check := &r.logCheck; {
-	case !r.protocol.LogConfirmed():
-		r.executor.Step()
-	case !check.flushing && r.executor.Idle():
-		check.flushing = true
-		r.env.Go(work.Log, func() func() {
-			err := r.flushOverlay()
-			if vfs.IsNoSpace(err) {
-				err = errors.Join(err, r.logCheck.overlay.FS.SetBallast(0)) // frees space for the next start
-			}
-			return r.then("open the data directory", err, func() {
-				check.waiting = false
-				r.protocol.Admit()
-				r.logEvent("peers have confirmed the log", "log", r.state.Log)
-			})
-		})
+	r.executor.Step()
+
+	check := &r.logCheck
+	check.confirmed = check.confirmed || r.protocol.LogConfirmed()
+	if !check.confirmed || check.flushing || check.running > 0 {
+		return
 	}
+	check.flushing = true
+	check.Env.Go(work.Log, func() func() {
+		err := r.flushOverlay()
+		if vfs.IsNoSpace(err) {
+			err = errors.Join(err, check.overlay.FS.SetBallast(0)) // frees space for the next start
+		}
+		return r.then("open the data directory", err, func() {
+			check.end()
+			r.logEvent("peers have confirmed the log", "log", r.state.Log)
+			r.protocol.Admit()
+		})
+	})
 }
 
 // tickUnconfirmed takes the place of [Replica.Tick] until the overlay has been flushed.
@@ -149,6 +186,9 @@ func (r *Replica) tickUnconfirmed() {
 	r.readClock()
 	r.protocol.Tick(r.hints())
 	r.executor.Tick(false)
+	r.ioBudget.Tick(r.now, r.state.AppendedBytes, false)
+	r.scrubber.Tick(r.maintenance.Checkpoint())
+	r.divergence.Tick(r.executor.Idle())
 	r.tickPeers()
 	r.tickedAt = r.now
 }

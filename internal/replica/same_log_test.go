@@ -131,7 +131,8 @@ func TestADirectoryInMidCopyServesOnlyItsOwnLog(t *testing.T) {
 	founder.after(0, func() {
 		founder.replica.Found(statemachine.DefaultSettings(), func(_ vsr.LogID, err error) { result = err })
 	})
-	if fresh.runFor(5 * time.Second); !errors.Is(result, ErrFounded) {
+	fresh.runFor(5 * time.Second)
+	if !errors.Is(result, ErrFounded) {
 		t.Errorf("a founding beside the directory gives %v", result)
 	}
 

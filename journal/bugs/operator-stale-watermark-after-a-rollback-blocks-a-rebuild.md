@@ -1,6 +1,6 @@
 # A watermark that a rollback left behind blocks a later rebuild
 
-**Status: open.** Nothing is lost, and status gives the remedy.
+**Status: fixed.**
 
 **Found by** an independent check of the operator's tools.
 
@@ -18,6 +18,10 @@ The wiped replica then rejoined after a rollback. But a wiped member of a live c
 **Why no rule helps.** e27a0155 writes only in the data directory, and the wipe erases that. So the machine has the same files as a live member whose addresses lead to a drill, restored by the same build from the same archive, and it hears the same messages.
 Ignoring the watermark until the upgrade is finalised has the same flaw, for every cluster that has yet to finalise.
 
-**What to do.** Delete the default watermarks when you roll back.
+**Fix.** The cause is gone. This build votes only at cluster version 6 or later, which e27a0155 cannot run, and the one release that it can be rolled back to keeps the watermark.
+A machine renews a stale watermark when it votes under 862f73da, or in the founding that follows a migration, a salvage or a restore, and a cluster reaches version 6 in no other way.
+A machine that sat out that whole upgrade is like any other that has missed a founding: it waits, and status gives the remedy.
 
-**Test.** `TestAWipedMemberRejoinsALogThatItsWatermarkHasMissed` in `internal/replica` is expected to fail.
+**Test.** The marked test staged a founding by a build that ignores the watermark, and is deleted. `TestAWipedMemberJoinsNoOtherLogThanItsWatermarks` keeps the other side.
+
+**Cost.** A cluster cannot go back to e27a0155.

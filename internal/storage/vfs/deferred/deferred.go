@@ -43,7 +43,8 @@ func New(disk vfs.FS) (*FS, error) {
 // Flushed reports whether [FS.Flush] has succeeded.
 func (d *FS) Flushed() bool { return d.flushed.Load() }
 
-// Flush makes the deferred calls. No other call may run concurrently. After an error the FS can only be discarded.
+// Flush makes the deferred calls. No other call may run concurrently, except a read of a file that is open.
+// After an error the FS can only be discarded.
 func (d *FS) Flush() error {
 	for _, call := range d.redo {
 		if err := call(); err != nil {

@@ -56,7 +56,7 @@ func (f *file) overlay() (_ []change, bytes int64, ok bool) {
 	}
 	f.fs.mu.Lock()
 	defer f.fs.mu.Unlock()
-	return f.changes, f.bytes, f.origin == "" || len(f.changes) > 0
+	return f.changes, f.bytes, !f.fs.Flushed() && (f.origin == "" || len(f.changes) > 0)
 }
 
 func (f *file) Size() (int64, error) {
