@@ -160,7 +160,9 @@ func (r *Replica) stepUnconfirmed() {
 	}
 	r.pollReplies = r.pollReplies[:0]
 	r.observe()
-	r.executor.Step()
+	if r.primaryLost() { // see tickUnconfirmed
+		r.executor.Step()
+	}
 
 	check := &r.logCheck
 	check.confirmed = check.confirmed || r.protocol.LogConfirmed()
@@ -175,6 +177,7 @@ func (r *Replica) stepUnconfirmed() {
 		}
 		return r.then("open the data directory", err, func() {
 			check.end()
+			r.probe("peers confirm the log")
 			r.logEvent("peers have confirmed the log", "log", r.state.Log)
 			r.protocol.Admit()
 		})
@@ -185,10 +188,13 @@ func (r *Replica) stepUnconfirmed() {
 func (r *Replica) tickUnconfirmed() {
 	r.readClock()
 	r.protocol.Tick(r.hints())
-	r.executor.Tick(false)
-	r.ioBudget.Tick(r.now, r.state.AppendedBytes, false)
-	r.scrubber.Tick(r.maintenance.Checkpoint())
-	r.divergence.Tick(r.executor.Idle())
 	r.tickPeers()
 	r.tickedAt = r.now
+	// The flush must await any job. So jobs begin only once the peers have had time to answer.
+	if r.primaryLost() {
+		r.executor.Tick(false)
+		r.ioBudget.Tick(r.now, r.state.AppendedBytes, false)
+		r.scrubber.Tick(r.maintenance.Checkpoint())
+		r.divergence.Tick(r.executor.Idle())
+	}
 }
