@@ -27,6 +27,8 @@ type network struct {
 	links [vsr.MaxSlots][vsr.MaxSlots]link // by sender, then receiver
 	rules []*rule
 
+	lastSent *packet
+
 	bottlenecks     []*bottleneck // the grey faults in force, oldest first
 	bottlenecksEver int
 }
@@ -92,10 +94,7 @@ func (w *world) send(p *packet) {
 	if p.from.dead || p.from.crashed() {
 		return
 	}
-	var err error
-	if p.sender, p.message, err = replica.DecodeFrame(p.from.slot, p.frame); err != nil {
-		violate(soundness, "%v sent a frame that does not decode: %v", p.from, err)
-	}
+	w.decodeSent(p)
 	w.digest.Write(p.frame)
 	w.checkFrame(p)
 	p.sentAt = w.now
@@ -119,6 +118,20 @@ func (w *world) send(p *packet) {
 	}
 	w.traceFrame(p, "sent")
 	w.passBottlenecks(p, 0)
+}
+
+// decodeSent fills in a packet's sender and message. A frame that goes to several peers is decoded once.
+func (w *world) decodeSent(p *packet) {
+	last := w.net.lastSent
+	w.net.lastSent = p
+	if last != nil && last.from == p.from && bytes.Equal(last.frame, p.frame) {
+		p.sender, p.message = last.sender, last.message
+		return
+	}
+	var err error
+	if p.sender, p.message, err = replica.DecodeFrame(p.from.slot, p.frame); err != nil {
+		violate(soundness, "%v sent a frame that does not decode: %v", p.from, err)
+	}
 }
 
 // propagate delivers a frame after the delay of its link.
