@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 	"github.com/ledgerlog/ledgerlog/internal/storage/datadir"
 	"github.com/ledgerlog/ledgerlog/internal/storage/repair"
@@ -90,9 +91,14 @@ func (s *shared) logInOtherFiles(disk *vsr.Disk) vsr.LogID {
 	if len(disk.Tail) > 0 && disk.Tail[0].Roster != nil {
 		return disk.Tail[0].Roster.Log
 	}
-	markers, _ := checkpoint.Markers(s.config.FS) // whatever cannot be read names nothing
+	blobs, err := blob.Inspect(s.config.FS)
+	if err != nil {
+		return vsr.LogID{} // whatever cannot be read names nothing
+	}
+	defer blobs.Close()
+	markers, _ := checkpoint.Markers(s.config.FS)
 	for _, marker := range markers {
-		if encoded, err := marker.ReadCopy(s.config.FS); err == nil {
+		if encoded, err := blobs.ReadAll(marker.Manifest); err == nil {
 			if manifest, err := checkpoint.Decode(encoded); err == nil {
 				return manifest.Base.Roster.Log
 			}

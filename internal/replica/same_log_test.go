@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 	"github.com/ledgerlog/ledgerlog/internal/storage/datadir"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
@@ -163,4 +164,54 @@ func othersWatermark(t *testing.T) vfs.FS {
 	c := newRestartable(t)
 	watermarkLast(c)
 	return c.watermarks[4]
+}
+
+func TestAnInterruptedFoundingIsRepeatedBesideADiskThatNamesItsLog(t *testing.T) {
+	t.Parallel()
+	c := &restartable{cluster: cluster{t: t, now: time.Second}}
+	found := func() {
+		c.runFor(time.Second)
+		founder := c.machines[0]
+		founder.after(0, func() { founder.replica.Found(statemachine.DefaultSettings(), func(vsr.LogID, error) {}) })
+	}
+	c.restart([]*memfs.FS{memfs.New(), memfs.New(), memfs.New(), memfs.New(), memfs.New()}, 0)
+	found()
+	if !c.within(time.Second, func() bool { return c.machines[4].replica.state.Durable == 1 }) {
+		t.Fatal("the founding entry has not arrived")
+	}
+	disks := c.images()
+	if err := vfs.WriteFileAtomic(disks[4], "blobs/1.tmp", nil); err != nil { // as if it had begun to execute
+		t.Fatal(err)
+	}
+	c.restart(disks, 0)
+	if c.machines[4].replica.state.Log == (vsr.LogID{}) {
+		t.Fatal("the disk names no log")
+	}
+	found()
+	c.pay(1)
+}
+
+// 862f73da stores no log in the hard state, and an upgrade must not cost a rebuild its progress.
+func TestTheCheckpointThatIsBeingCopiedNamesTheLog(t *testing.T) {
+	t.Parallel()
+	c, _ := diskWithACheckpoint(t)
+	c.start(4, memfs.New())
+	copying := func() bool {
+		markers, _ := checkpoint.Markers(c.disks[4])
+		return len(markers) == 1 && markers[0].Copying
+	}
+	if !c.within(10*time.Second, copying) {
+		t.Fatal("no checkpoint is being copied")
+	}
+	disk := c.disks[4].Clone()
+	for name := range allFiles(disk, "wal") {
+		_ = disk.Remove(name)
+	}
+	c.start(4, disk)
+	if !c.within(10*time.Second, c.machines[4].replica.Ready) {
+		t.Error("the rebuild has not ended")
+	}
+	if dirs, _ := datadir.SetAsideDirs(disk); len(dirs) > 0 {
+		t.Errorf("the replica made %v", dirs)
+	}
 }
