@@ -112,4 +112,3 @@ func (t *Transport) dial(p *peer, address string, class trafficClass, timeout ti
 	c.address = address
 	return c, nil
 }
-
