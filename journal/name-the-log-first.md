@@ -37,6 +37,7 @@ To refute, the disk must know that a watermark has named its log, since after a 
 - The first version dropped messages while it waited. Eight of the simulator's scripts failed, two because they no longer reached the state that they test. With the last 64 messages delayed instead, every script's output is as before.
 - It also neither scrubbed nor repaired its memory while it waited, and two tests of a lone replica failed. Those jobs now run on the overlay, and the flush waits for them.
 - A replica whose execution hung then never joined. So those jobs begin only after an election timeout of silence.
+- Syncs were all deferred at first. In one seed of 1,800 a start then called a checkpoint durable whose marker a killed process had left unsynced. Nobody had been told, but a sync changes nothing, so what the disk already holds is now synced at once.
 - Some repairs at a start carry on if the disk is full, and a flush cannot. So the overlay refuses a write that would not fit.
 - The id could not reuse the bytes of `VouchedLog`. 862f73da keeps those when it rebuilds a disk into another log, so a rollback could leave them stale. It zeroes the new bytes.
 

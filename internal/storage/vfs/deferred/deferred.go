@@ -4,7 +4,7 @@
 // included, and in the same order. So a crash during a flush leaves what a crash could have left without the overlay.
 // From then on every call goes straight to the disk. [FS.Discard] leaves the disk as it was.
 //
-// Until the flush has ended, a sync makes nothing durable. The caller must promise nothing to anybody before then.
+// Until the flush has ended, a sync makes durable only what the disk already held. The caller must promise none of its own changes before then.
 package deferred
 
 import (
@@ -230,11 +230,12 @@ func (d *FS) SyncDir(dir string) error {
 	if d.Flushed() {
 		return d.FS.SyncDir(dir)
 	}
-	_, err := d.List(dir)
-	if err == nil {
-		d.later(func() {}, func() error { return d.FS.SyncDir(dir) })
+	err := d.FS.SyncDir(dir) // for the names that a killed process has left
+	if _, _, made := d.lookUp(dir); err != nil && (!made || !errors.Is(err, fs.ErrNotExist)) {
+		return err
 	}
-	return err
+	d.later(func() {}, func() error { return d.FS.SyncDir(dir) })
+	return nil
 }
 
 // SetBallast does nothing before the flush. Its caller compares the ballast with [vfs.Space] at each measurement.

@@ -154,3 +154,19 @@ func TestAFullDiskRefusesAWriteAtOnceUnlessItNeedsNoSpace(t *testing.T) {
 		t.Errorf("a write in place gives %v", err)
 	}
 }
+
+func TestASyncMakesWhatAKilledProcessLeftDurableAtOnce(t *testing.T) {
+	under := memfs.New()
+	left, _ := under.Create("left", vfs.Cached)
+	_, _ = left.WriteAt([]byte("unsynced"), 0)
+	overlay, _ := New(under)
+	f, _ := overlay.Open("left", vfs.Cached)
+	if err := errors.Join(f.Sync(), overlay.SyncDir(".")); err != nil {
+		t.Fatal(err)
+	}
+	for seed := range uint64(20) {
+		if got := contents(under.Crash(rand.New(rand.NewPCG(seed, 1))), ".")["left"]; got != "unsynced" {
+			t.Fatalf("after a power cut the file holds %q", got)
+		}
+	}
+}

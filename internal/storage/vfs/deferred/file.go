@@ -135,7 +135,7 @@ func (f *file) change(c change, call func() error) error {
 }
 
 func (f *file) Sync() error {
-	if f.fs.Flushed() {
+	if _, _, changed := f.overlay(); !changed {
 		return f.real.Sync()
 	}
 	f.later(func() {}, func() error { return f.real.Sync() })
