@@ -22,7 +22,7 @@ type moveVerb struct {
 }
 
 func (v *moveVerb) Run(ctx context.Context) error {
-	if within, err := filepath.Rel(v.Dir, v.To); err == nil && filepath.IsLocal(within) {
+	if within, err := filepath.Rel(resolve(v.Dir), resolve(v.To)); err == nil && filepath.IsLocal(within) {
 		return fmt.Errorf("%s is within %s: name a directory outside it", v.To, v.Dir)
 	}
 	from, err := openStopped(v.Dir, vfs.OS)
@@ -83,4 +83,15 @@ func (v *moveVerb) carryWatermark(label datadir.Label) error {
 		return err
 	}
 	return file.Store(*mark)
+}
+
+// resolve follows the symbolic links in as much of an absolute path as exists.
+func resolve(path string) string {
+	if resolved, err := filepath.EvalSymlinks(path); err == nil {
+		return resolved
+	}
+	if parent := filepath.Dir(path); parent != path {
+		return filepath.Join(resolve(parent), filepath.Base(path))
+	}
+	return path
 }

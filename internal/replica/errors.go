@@ -40,3 +40,6 @@ type WrongFounderError = vsr.WrongFounderError
 
 // An UnlistedError refuses a founding at a replica that a peer's cluster file lacks.
 type UnlistedError = vsr.UnlistedError
+
+// A CopyError refuses a founding on a copy of a directory.
+type CopyError = vsr.CopyError

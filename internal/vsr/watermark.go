@@ -62,7 +62,8 @@ func (r *Replica) storeDiskID() { r.hardState.Disk, r.hardState.LastingID = r.wa
 // recordHistory notes that this disk is seated.
 func (r *Replica) recordHistory() {
 	if !r.hardState.EverSeated {
-		r.hardState.EverSeated, r.hardState.Copied = true, false
+		r.hardState.EverSeated = true
+		r.hardState.Copied, r.hardState.OriginalSeated = false, false
 		r.storeDiskID()
 	}
 }
@@ -121,7 +122,7 @@ func (r *Replica) compareWithWatermark(found *Watermark) {
 		// The disk has forgotten, so it counts as blank until it is seated again. Its data is
 		// still a true prefix of the log, which saves copying.
 		r.probe("disk has gone back")
-		state.EverSeated, state.Copied = false, false
+		state.EverSeated, state.OriginalSeated = false, false
 		keeper.wentBack = true
 	}
 	state.Vouched = state.Vouched && state.EverSeated && ours && keeper.vouches

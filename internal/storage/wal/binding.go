@@ -15,7 +15,7 @@ import (
 // A zero field binds nothing. The file system may not show that fact, or 862f73da may have stored the hard state.
 // An image of a whole device keeps every birth time, and only its volume can expose it.
 type binding struct {
-	controlBorn int64  // the birth time of the control file, which is made anew at each start and each stop
+	controlBorn int64  // the birth time of the control file, which is often made anew: see renewal.go
 	dirBorn     int64  // that of the log's directory, which differs even if the files are hard links
 	newestBorn  int64  // that of controlState.newestFile, which may be the only file that a restore has found changed
 	volume      uint64 // see [vfs.Identity]
@@ -64,11 +64,12 @@ func (c *controlFile) exposeCopy() error {
 	return err
 }
 
-// asCopy returns the hard state of a copy of a disk. A disk that had no history, such as the result of a salvage, loses nothing.
+// asCopy returns the hard state of a copy of a disk.
 func asCopy(state vsr.HardState) vsr.HardState {
 	hadHistory := state.HadHistory()
 	state = WithoutHistory(state)
-	state.Copied, state.Disk, state.LastingID = hadHistory, 0, false
+	state.Copied, state.OriginalSeated = true, hadHistory
+	state.Disk, state.LastingID = 0, false // a founding stores an id before the history
 	return state
 }
 
@@ -111,6 +112,8 @@ func (c *controlFile) replaceFile() error {
 	if err := errors.Join(err, file.Close()); err != nil {
 		return err
 	}
+	c.replacing.Lock()
+	defer c.replacing.Unlock()
 	if err := c.disk.Rename(renewedControlName, controlName); err != nil {
 		return err
 	}
@@ -133,7 +136,7 @@ func (c *controlFile) rebind() (err error) {
 	return c.overwrite(c.state)
 }
 
-// Renew makes the control file anew when the replica stops, which exposes the copies that were taken while it ran. See also [Options.RenewsLater].
+// Renew makes the control file anew, and binds the hard state to the present files. See [Options.RenewsLater].
 // No other call may run concurrently. A log that has failed, or has been deleted, is left as it is.
 func (l *Log) Renew() error {
 	if l.failure != nil || l.CheckPresent() != nil {
@@ -151,11 +154,14 @@ func (l *Log) ExposesCopies() bool { return l.control.binding.controlBorn != 0 }
 // Rebind makes a copy of a stopped replica's directory pass for its original, unless a replica has already started on
 // the copy. That is safe only if the original holds nothing more, and never runs again. Tests use it to make
 // images that nothing exposes.
-func Rebind(disk vfs.FS) error { return rewriteControl(disk, func(*vsr.HardState) {}) }
+func Rebind(disk vfs.FS) error { return rewriteControl(disk, (*controlFile).rebind) }
 
-// Retire makes a stopped replica's directory count as a copy, for every release.
+// Retire makes a stopped replica's directory count as a copy, for every release, and also if a backup is written over it.
 func Retire(disk vfs.FS) error {
-	return rewriteControl(disk, func(state *vsr.HardState) { *state = asCopy(*state) })
+	return rewriteControl(disk, func(c *controlFile) error {
+		c.state.hardState = asCopy(c.state.hardState)
+		return c.renew()
+	})
 }
 
 // IsCopy reports whether a start would find that a directory has been copied since a replica last ran on it.
@@ -168,15 +174,14 @@ func IsCopy(disk vfs.FS) (bool, error) {
 	return c.binding.isCopy(present), errors.Join(err, c.close())
 }
 
-// rewriteControl changes the stored hard state, if there is one, and binds it to the present files.
-func rewriteControl(disk vfs.FS, change func(*vsr.HardState)) error {
+// rewriteControl calls rewrite on the control file, if that holds a state.
+func rewriteControl(disk vfs.FS, rewrite func(*controlFile) error) error {
 	c, err := readControl(disk)
 	if err != nil {
 		return err
 	}
 	if c.copies > 0 {
-		change(&c.state.hardState)
-		err = c.rebind()
+		err = rewrite(c)
 	}
 	return errors.Join(err, c.close())
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // copied is what a copy of a disk with the state seated finds.
-var copied = vsr.HardState{View: seated.View, Copied: true}
+var copied = vsr.HardState{View: seated.View, Copied: true, OriginalSeated: true}
 
 // seatedDisk returns a running log of eight entries.
 func seatedDisk(t *testing.T) (*memfs.FS, *Log) {
@@ -98,20 +98,17 @@ func TestACopyOfAnyBoundFileCostsTheHistory(t *testing.T) {
 }
 
 // cp and rsync --inplace keep the birth time of a file that they overwrite.
-func TestACopyThatIsWrittenOverTheOriginalHasNoHistoryAfterAStartOrAStop(t *testing.T) {
+func TestACopyThatIsWrittenOverTheOriginalHasNoHistoryAfterAStartAStopOrAMove(t *testing.T) {
 	for _, meanwhile := range []func(*memfs.FS, *Log) error{
 		func(disk *memfs.FS, _ *Log) error { return reopen(disk) },
-		func(_ *memfs.FS, l *Log) error { return l.Renew() },
+		func(_ *memfs.FS, l *Log) error { return l.Seal() },
+		func(disk *memfs.FS, _ *Log) error { return Retire(disk) },
 	} {
 		disk, l := seatedDisk(t)
 		backup, err := vfs.ReadFile(disk, controlName)
 		check(t, err)
 		check(t, meanwhile(disk, l))
-		requireState(t, disk.Clone(), seated)
-		file, err := disk.Open(controlName, vfs.Cached)
-		check(t, err)
-		_, err = file.WriteAt(backup, 0)
-		check(t, err)
+		check(t, disk.Overwrite(controlName, backup))
 		requireState(t, disk.Clone(), copied)
 	}
 }
@@ -138,11 +135,11 @@ func TestAnUnboundDiskKeepsItsHistoryAndIsBoundByItsNextStart(t *testing.T) {
 	requireState(t, disk.Copy(), copied)
 }
 
-func TestACopyOfADiskWithoutHistoryIsAsGoodAsItsOriginal(t *testing.T) {
+func TestACopyOfADiskWithoutHistoryKnowsThatItIsOne(t *testing.T) {
 	disk, l := seatedDisk(t)
 	salvaged := vsr.HardState{View: 1}
 	check(t, l.Write(vsr.Write{HardState: salvaged}))
-	requireState(t, disk.Copy(), salvaged)
+	requireState(t, disk.Copy(), vsr.HardState{View: 1, Copied: true})
 }
 
 // A crowdedFS has no room for a second control file.

@@ -27,7 +27,7 @@ func syncNamed(file vfs.File) error {
 // CheckPresent returns [ErrDeleted] if the log's directory has been moved, or any file in use has been deleted.
 // [Log.Write] notices only the file that it writes, and an idle log writes none.
 func (l *Log) CheckPresent() error {
-	if l.control.file.Deleted() || slices.ContainsFunc(l.filesInUse(), l.lost) {
+	if l.control.deleted() || slices.ContainsFunc(l.filesInUse(), l.lost) {
 		return ErrDeleted
 	}
 	file, err := l.fs.Open(controlName, vfs.Direct)

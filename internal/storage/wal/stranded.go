@@ -119,7 +119,7 @@ func WithoutHistory(state vsr.HardState) vsr.HardState {
 		state.EverSeated, state.Vouched = false, false
 		state.Disk, state.LastingID = 0, false // the id ends with the history
 	}
-	state.Copied = false
+	state.OriginalSeated = false
 	return state
 }
 

@@ -23,6 +23,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/repair"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
@@ -76,6 +77,8 @@ type Log struct {
 	offset  int64    // where the next write goes in current
 	buffer  []byte   // aligned memory for one write
 	failure error    // the first failure, which every later Write returns
+
+	renewedAge time.Duration // the log's age when the control file was last renewed, or current was begun
 
 	// Only Prepare uses this field.
 	growing *logFile // the file that is being made into the spare, or nil
@@ -244,6 +247,9 @@ func (l *Log) append(entries []*vsr.Entry) error {
 	}
 	size = vfs.RoundUp(size)
 	if err := l.makeRoom(int64(size)); err != nil {
+		return err
+	}
+	if err := l.renewIfDue(entries[0]); err != nil {
 		return err
 	}
 	file, start := l.current, l.offset

@@ -23,3 +23,19 @@ func TestARepeatedFoundingNamesTheSameDisks(t *testing.T) {
 		}
 	}
 }
+
+// The original of the copy may finish the same founding elsewhere.
+func TestThereIsNoFoundingOnACopy(t *testing.T) {
+	t.Parallel()
+	(&script{t: t}).playAll(`cluster 3 blank
+		hold entries Entries 0 -> 1,2
+		init 0 async
+		await held entries
+		settle
+		power-cut all
+		lift entries
+		as-copy 0
+		start all
+		init 0
+		never leader all`)
+}
