@@ -14,7 +14,7 @@ const maxScanned = 16 << 10
 type Expiry struct{ oldest, firstRecord, firstID ledger.Position }
 
 // MayChange reports whether what a look-up has found may change without more expiry. That is so of anything but a retained record:
-// an account may be opened with an expired id, and a hold that has outlived its record may end.
+// an id in doubt may run, and a hold that has outlived its record may end.
 func (e Expiry) MayChange(found *ledger.Record) bool {
 	return found != nil && found.Position < e.oldest
 }
