@@ -1,0 +1,86 @@
+# Version 7 adds forms to the log and to history, and changes none
+
+**Status: current.** Only the rows marked *built* exist. The others reserve their numbers, so that the new executor and the new operations can be written side by side.
+Every size below is arithmetic, unless it names a measurement.
+
+## The problem
+
+Version 7 must make room for a faster executor, for fronts, for parties, and for three new operations. Sealed segments are immutable and stay for years, so every form of record that was ever written needs a decoder for ever.
+Version 6 grew by a flag for each fix, and ended with 24. We want the bytes settled once, before anybody writes to them.
+
+## Transfers keep their bytes
+
+| Option | Result |
+|---|---|
+| A transfer of fixed width, which execution could use in place | 67 bytes with a memo of 32, against 59. Bytes set link load, retention and the time until a rebuilt replica votes, so all three would be 14% worse. |
+| Columns for each entry: ids, then ordinals, then amounts | A record would no longer be a copy of its operation's bytes, and old segments would need a second reader. |
+| **Today's forms, decoded once into a plan in memory** | Chosen. A prototype on 862f73da gained 24% from the plans, and 77% with all its changes, without changing an entry or a record. |
+
+So one decoder reads the segments of every version, and `legacy` needs only the old rules, the old hashes and the old manifests. A plan is never stored or sent, and is no format.
+
+## The first byte of an element of an entry
+
+| Byte | Meaning | |
+|---|---|---|
+| 1 to 10 | Today's kinds, and their short forms | built |
+| 11 | `Adjust` | |
+| 12, 13 | `Guarded`, and its short form | |
+| 14 | `Assign` | |
+| 15 | A resolve of a hold whose id is in another party's space | |
+| 16 to 63 | Free | |
+| 64 added to any of those | The latest writer's tag holds for this operation | built |
+| 0x80 | The runs of `after` that begin an entry | built |
+| 0x81 to 0xBF | Free for other notes that are no part of an operation's body, such as what a gateway has already searched | |
+| 0xC0 and up | A writer's tag | built |
+
+New behaviour is a new kind, and never a new field of an old kind. Then a body has one encoding, which the comparison of retries and the digests of kept receipts rely on.
+
+## Records
+
+Every new kind takes the envelope, which has a length, so code that only skims history passes over it. What execution computed goes in the record's details, and a reader never computes it again.
+
+| Record | Details |
+|---|---|
+| A resolve or an expiry | The hold's legs, as today, and then its reference if it has one. Old records end after the legs, so they stay valid. |
+| `Adjust` | The legs that moved, the change in each reservation, and the hold's reference. A `HoldEnd` follows if the hold has ended. |
+| `Guarded` | The swept amount, or the account whose condition failed. |
+
+The reference is stored again, at up to 65 bytes, because the hold's own record may have expired. Looking it up for each line of a statement would also cost a read.
+A hold without a reference pays nothing.
+
+Outcome 24 is "id in doubt" (*built*). 25 is `EXCEEDS_HOLD`, 26 `HOLD_NOT_ADJUSTABLE`, 27 `CONDITION_FAILED` and 28 `NOT_OWNER`. The batch stream has room for 63.
+
+## Parties and fronts belong to the writer
+
+A writer's row gains a party and a front. The tag that spells out a new writer has five low bits, of which one is used, for an admin. Bit 2 says that a party's number follows, and bit 4 that a front's name does.
+After its first record a writer is an ordinal, so a party's transfer is no longer than anybody's, through a front or not.
+
+| For a party's own ids | Result |
+|---|---|
+| An id ends with the party's number | Banks bring their own UUIDs, so they could not use them. |
+| Hash the party into the id | Two ids could collide, and a UUIDv7 would lose its date. |
+| Keys of 18 bytes | Every ledger would pay for them, in the index and in kept receipts. |
+| **The index's hash is seeded with the party, and a candidate matches only if its record's writer has that party** | Chosen. The index already names only candidates. Party zero is every other role, and keeps today's keys. |
+
+That choice has these consequences.
+
+- A kept receipt of a party sets the top bit of its outcome, and ends with the party's number. Old files have no such bit.
+- An open hold is found by its party and id, and a record that ends a hold names the hold's party if that is not zero.
+- Accounts and cuts stay in one space, since no party opens or cuts.
+- Closed seconds and forgotten dates are shared. A second closes only once it has left retention, so that harms no other party. But one party's ids from the future would put another's new ids in doubt under `retain-ids`, so a party's id that is dated over five seconds ahead must count as undated.
+
+## Checkpoints and the state hash
+
+| Change | |
+|---|---|
+| [The hash of every segment](the-log-holds-every-segments-hash.md), and the dates of forgotten ids | built |
+| A table `owners`, and the remainders of adjusted holds. A table with no rows is not stored. | |
+| A cut's row says whether an admin made it. | |
+| The running hash takes in each block's CRC, so that a record is encoded once and not twice. The prototype gained 9% from that. | |
+| The hash tree and SHA-256 stay. Dropping the tree gained nothing measurable, and a faster hash of blobs would let clients craft collisions. | |
+
+How an account is laid out in memory is no format, as long as the tables and the tree's sums come out the same.
+
+## Left open
+
+Segments that point into the log's files would save 58 of 137 bytes on disk for each transfer. Nobody has built that, and it must keep the rule that every replica serves the same bytes for a segment.
