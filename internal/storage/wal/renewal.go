@@ -22,6 +22,7 @@ func (l *Log) renewIfDue(next *vsr.Entry) error {
 	if !due || l.offset == 0 || !l.control.isInPlace() {
 		return nil
 	}
+	l.noteEnd()
 	return l.control.renew()
 }
 
@@ -31,11 +32,18 @@ func (l *Log) Seal() error {
 	if !l.control.isInPlace() {
 		return nil
 	}
+	l.noteEnd()
+	return l.Renew()
+}
+
+// noteEnd has the next control file record the log's end, which is durable. Older files of entries then count as damage.
+func (l *Log) noteEnd() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	if last := len(l.locations) - 1; last >= 0 {
 		end := l.locations[last]
 		l.control.state.recovered = filePosition{end.file.number, end.end()}
 	}
-	return l.Renew()
 }
 
 // isInPlace reports whether the control file's name still leads to the file that is open. A renewal

@@ -64,15 +64,21 @@ func TestNoCrashDuringARenewalTakesTheHistory(t *testing.T) {
 }
 
 func TestOlderEntriesUnderASealedControlFileCostTheHistory(t *testing.T) {
-	disk, last := memfs.New(), vsr.Point{}
-	l, _ := open(t, disk, vsr.Base{}, 0)
-	check(t, writeAged(l, &last, 0))
-	restoreEntries := backUp(t, disk, l.current.name)
-	check(t, writeAged(l, &last, 0))
-	check(t, l.Seal())
-	restoreEntries()
-	if _, found := open(t, disk.Clone(), vsr.Base{}, 0); found.EverSeated {
-		t.Errorf("the disk claims history, with a log that ends at %v", found.Head())
+	for _, running := range []bool{false, true} {
+		disk, last := memfs.New(), vsr.Point{}
+		l, _ := open(t, disk, vsr.Base{}, 0)
+		check(t, writeAged(l, &last, 0))
+		restoreEntries := backUp(t, disk, l.current.name)
+		check(t, writeAged(l, &last, 0))
+		if running {
+			check(t, writeAged(l, &last, renewalPeriod))
+		} else {
+			check(t, l.Seal())
+		}
+		restoreEntries()
+		if _, found := open(t, disk.Clone(), vsr.Base{}, 0); found.EverSeated {
+			t.Errorf("the disk claims history, with a log that ends at %v", found.Head())
+		}
 	}
 }
 
