@@ -26,7 +26,7 @@ The last option had once been judged too dangerous, since its syncs are not real
 It acts on no message of its own log, and asks for no write. The simulator runs that code at every restart.
 
 **Who confirms.** A poll names its sender's log, so replicas that restart together confirm each other. A voter of the log is enough, and so is a quorum that holds this log or none.
-Any other holder is enough after an election timeout, because a disk's members may be out of date. So two wrong directories of one log still confirm each other if no quorum of the right log answers within that time.
+Any other holder is enough after an election timeout, because a disk's members may be out of date. So two wrong directories of one log still confirm each other if no quorum of the right log is heard within that time.
 They then write only what their own cluster's restart would, and exit when the quorum answers.
 
 **The watermark only refutes.** The plan was to let it confirm too. But the default watermark lies beside the directory, so a wrong `--dir` brings a matching one. And a replica that hears nobody gains nothing by writing.
@@ -38,6 +38,7 @@ To refute, the disk must know that a watermark has named its log, since after a 
 - It also neither scrubbed nor repaired its memory while it waited, and two tests of a lone replica failed. Those jobs now run on the overlay, and the flush waits for them.
 - A replica whose execution hung then never joined. So those jobs begin only after an election timeout of silence.
 - Syncs were all deferred at first. In one seed of 1,800 a start then called a checkpoint durable whose marker a killed process had left unsynced. Nobody had been told, but a sync changes nothing, so what the disk already holds is now synced at once.
+- Only voters of another log kept two wrong directories from confirming each other. An independent check started them beside a quorum that was restarting, so non-voters now count too.
 - Some repairs at a start carry on if the disk is full, and a flush cannot. So the overlay refuses a write that would not fit.
 - The id could not reuse the bytes of `VouchedLog`. 862f73da keeps those when it rebuilds a disk into another log, so a rollback could leave them stale. It zeroes the new bytes.
 
@@ -51,9 +52,11 @@ Blank replicas hold no evidence, but the operator's machine can. `certs` leaves 
 
 - The permit is spent before the call, and put back only after a refusal. After an unknown outcome the error gives the command with `--new-ledger`.
 - An interrupted founding needs that flag too. A log that is damaged from its second entry looks the same, and would be founded again, empty, under its old id.
-- The permit expires after a day. Otherwise a copy of the certificates, or a new authority for a running cluster, would hold one for ever. Within that day such a copy is as good as the flag.
+- The permit expires after a day. Otherwise a new authority for a running cluster would hold one for ever.
+- An independent check founded an empty ledger with a backup of the certificates. So the permit now holds its file's birth time.
+- It founded another with new certificates after a restore, whose directory no replica had been started on. So `salvage` and `restore` now print `init --log-id`, which founds nothing else. Plain `init` with a fresh permit still would.
 
 ## Drills
 
 The manual asked for a separate authority and a copy of the bucket, and nothing checked either. A cluster's name is already in every certificate and label, so a drill needs only another name, and no archive.
-Neither `--replaces` nor `--drill` is the default, because either mistake is costly. The plan prints both.
+Neither `--replaces` nor `--drill` is the default, because either mistake is costly. The plan prints both. A drill refuses a directory that is known to be a replica's original.

@@ -32,7 +32,7 @@ func (certsCreateVerb) Run(parent *certsVerb) error {
 	if err := pki.Generate(cluster.Certs, cluster.Name, cluster.Hosts()); err != nil {
 		return err
 	}
-	if err := (permit{cluster.Name, time.Now().Add(permitLifetime).Truncate(time.Second)}).save(cluster.Certs); err != nil {
+	if err := (permit{Cluster: cluster.Name, Expires: time.Now().Add(permitLifetime).Truncate(time.Second)}).issue(cluster.Certs); err != nil {
 		return err
 	}
 	fmt.Printf(`Wrote the certificates of cluster %q to %s. Hand them out like this:

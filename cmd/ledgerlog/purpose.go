@@ -62,8 +62,13 @@ func choiceOfPurpose(otherFlags, cluster string, log vsr.LogID) string {
 func drillName(cluster string) string { return fmt.Sprintf("%.57s-drill", cluster) }
 
 // printDrillSteps says how to run the drill whose first directory is a slot's.
-func printDrillSteps(name string, slot vsr.Slot) {
+func printDrillSteps(name string, slot vsr.Slot, log vsr.LogID) {
 	fmt.Printf("This is a drill: cluster %q has no archive, and takes no certificate of the real cluster.\n", name)
 	fmt.Printf("Write a cluster file with cluster = %q, the same slots, and other addresses and certs, and run `ledgerlog certs` on it.\n", name)
-	fmt.Printf("Start replica %d on this directory and every other replica on a new one, and then run `ledgerlog init`.\n", slot)
+	printFoundingStep(slot, log)
+}
+
+// printFoundingStep names the log, so that `init` founds no empty ledger if the replica is started on the wrong directory.
+func printFoundingStep(slot vsr.Slot, log vsr.LogID) {
+	fmt.Printf("Start replica %d on this directory and every other replica on a new one, and then run `ledgerlog init --log-id %v`.\n", slot, log)
 }

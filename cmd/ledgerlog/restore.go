@@ -146,10 +146,10 @@ func (v *restoreVerb) restore(ctx context.Context, plan *restore.Plan, slot vsr.
 	}
 	fmt.Printf("\nRestored %s in %v. The new log is %v, and ends at position %d.\n", showBytes(total), time.Since(began).Round(time.Millisecond), options.Log, plan.Target)
 	if v.Drill != "" {
-		printDrillSteps(v.Drill, slot)
+		printDrillSteps(v.Drill, slot, options.Log)
 		return nil
 	}
 	fmt.Println("Stop every replica of the old log. Move their directories aside, and keep them: they may hold writes that the archive lacks.")
-	fmt.Printf("Start replica %d on this directory and every other replica on a new one, and then run `ledgerlog init`.\n", slot)
+	printFoundingStep(slot, options.Log)
 	return nil
 }

@@ -74,6 +74,18 @@ func TestTwoWrongDirectoriesDoNotConfirmEachOther(t *testing.T) {
 	c.expectRefusal(before)
 }
 
+func TestTwoWrongDirectoriesAreUnchangedBesideAQuorumThatCannotVoteYet(t *testing.T) {
+	t.Parallel()
+	wrong := newRestartable(t).images()
+	c := newRestartableAt(t, time.Minute)
+	before := allFiles(wrong[4], ".")
+	c.restart(append(c.images()[:3], wrong[3:]...), 0)
+	c.runFor(10 * time.Second)
+	if !maps.Equal(before, allFiles(wrong[4], ".")) {
+		t.Error("the directory was changed")
+	}
+}
+
 func TestALoneReplicaReplaysItsLogAndWritesNothing(t *testing.T) {
 	t.Parallel()
 	c := newRestartable(t)

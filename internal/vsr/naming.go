@@ -12,12 +12,13 @@ import (
 // A poll names its sender's log. So replicas that restart together confirm each other, and no cold start awaits itself.
 // Until some peer is heard, a replica could do nothing anyway.
 type admission struct {
-	pending bool
-	heardAt time.Duration    // when the first of the holders was heard
-	voters  bool             // a voter of this log has been heard
-	holders SlotSet          // the peers that have named this log
-	blank   SlotSet          // the peers that have named no log
-	delayed []delayedMessage // the latest from those peers, oldest first
+	pending      bool
+	heardAt      time.Duration           // when the first of the holders was heard
+	voters       bool                    // a voter of this log has been heard
+	holders      SlotSet                 // the peers that have named this log
+	blank        SlotSet                 // the peers that have named no log
+	opposedUntil [MaxSlots]time.Duration // until then, a slot counts as holding another log
+	delayed      []delayedMessage        // the latest from those peers, oldest first
 }
 
 type delayedMessage struct {
@@ -51,14 +52,20 @@ func (a *admission) delay(from Sender, message Message, now time.Duration) {
 	a.voters = a.voters || from.Voter
 }
 
+// noteOpponent takes in a sender of another log. It need not be a voter, since its cluster may be restarting.
+func (r *Replica) noteOpponent(from Sender) {
+	r.admission.opposedUntil[from.Slot] = r.now + evidenceTimeouts*r.tuning.Election
+}
+
 // LogConfirmed reports whether the host may make its deferred writes. It then calls [Replica.Admit].
 //
 // A voter of the log confirms it. So does a quorum that holds this log or none, since no quorum is left to run another.
-// The disk's members may be out of date, so one holder is enough too, but only after the voters of any other log have
-// had time to answer: two replicas may have been given wrong directories together.
+// The disk's members may be out of date, so one holder is enough too, but only once a quorum of another log has
+// had time to answer, and has not: two replicas may have been given wrong directories together.
 func (r *Replica) LogConfirmed() bool {
 	a := &r.admission
-	unopposed := a.holders != 0 && r.now-a.heardAt > r.tuning.Election
+	opponents := FirstSlots(MaxSlots).Where(func(slot Slot) bool { return r.now < a.opposedUntil[slot] })
+	unopposed := a.holders != 0 && r.now-a.heardAt > r.tuning.Election && !r.Membership().HasQuorum(opponents)
 	return r.err == nil && (a.voters || unopposed || r.Membership().HasQuorum(a.holders|a.blank|SetOf(r.slot)))
 }
 

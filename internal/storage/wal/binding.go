@@ -174,6 +174,16 @@ func IsCopy(disk vfs.FS) (bool, error) {
 	return c.binding.isCopy(present), errors.Join(err, c.close())
 }
 
+// IsOriginal reports whether a directory is known to be the very one in which a replica has stored its history.
+func IsOriginal(disk vfs.FS) (bool, error) {
+	c, err := readControl(disk)
+	if err != nil {
+		return false, err
+	}
+	err = c.exposeCopy()
+	return c.binding.controlBorn != 0 && c.state.hardState.EverSeated, errors.Join(err, c.close())
+}
+
 // rewriteControl calls rewrite on the control file, if that holds a state.
 func rewriteControl(disk vfs.FS, rewrite func(*controlFile) error) error {
 	c, err := readControl(disk)

@@ -12,6 +12,10 @@ func init() {
 			patches: []patch{{"vsr/naming.go", ` && r.now-a.heardAt > r.tuning.Election`, ``}},
 		},
 		{
+			name: "restarting-quorum-opposes-nothing", tests: []string{"./internal/replica", "-run=BesideAQuorumThatCannotVoteYet"},
+			patches: []patch{{"vsr/replica.go", `r.noteOpponent(from)`, ``}},
+		},
+		{
 			name: "only-a-quorum-confirms", tests: []string{"./internal/replica", "-run=TestOnePeerConfirmsALogThatNobodyOpposes"},
 			patches: []patch{{"vsr/naming.go", `a.holders != 0 && `, `false && `}},
 		},
