@@ -103,6 +103,7 @@ linters:
             - $gostd
             - github.com/ledgerlog/ledgerlog/internal/flow
             - github.com/ledgerlog/ledgerlog/internal/ledger
+            - github.com/ledgerlog/ledgerlog/internal/stagetrace
             - github.com/ledgerlog/ledgerlog/internal/statemachine
             - github.com/ledgerlog/ledgerlog/internal/status
             - github.com/ledgerlog/ledgerlog/internal/vsr
@@ -181,7 +182,7 @@ linters:
             - github.com/ledgerlog/ledgerlog/internal/wire
             - github.com/ledgerlog/ledgerlog/internal/work
         foundations: # anything may import them, so they import nothing of ours
-          files: ["**/internal/{cacheline,lineage,opcount,order,wire,work,storage/vfs}/*.go", "!$test"]
+          files: ["**/internal/{cacheline,lineage,opcount,order,stagetrace,wire,work,storage/vfs}/*.go", "!$test"]
           list-mode: strict
           allow: [$gostd, golang.org/x/sys/unix]
         clock:
@@ -246,6 +247,7 @@ linters:
             - github.com/ledgerlog/ledgerlog/internal/clientflow
             - github.com/ledgerlog/ledgerlog/internal/ledger
             - github.com/ledgerlog/ledgerlog/internal/pki
+            - github.com/ledgerlog/ledgerlog/internal/stagetrace
             - github.com/ledgerlog/ledgerlog/internal/status
             - github.com/ledgerlog/ledgerlog/internal/streamcodec
             - github.com/ledgerlog/ledgerlog/internal/wire

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/recording"
+	"github.com/ledgerlog/ledgerlog/internal/stagetrace"
 )
 
 // A request goes from a run to a child process. The first request holds the plan.
@@ -49,6 +50,9 @@ func Child(in io.Reader, out io.Writer) error {
 		return errors.New("this command is started by a run, which sends it a plan")
 	}
 	first.Clock.Adopt()
+	if stagetrace.On {
+		stagetrace.Open(stagetrace.Generator)
+	}
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), processorsFor(first.Plan.pacers(first.Parts))))
 	g, err := newGenerator(context.Background(), *first.Plan, first.Part, first.Parts)
 	if err != nil {

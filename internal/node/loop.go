@@ -1,6 +1,10 @@
 package node
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/ledgerlog/ledgerlog/internal/stagetrace"
+)
 
 // A loop is an event loop without a goroutine of its own, in the style of flat combining. It runs
 // events one at a time, in the order in which they were added. A goroutine that adds an event to
@@ -113,6 +117,9 @@ func (l *loop) turnAndUnlock() {
 	l.events, l.running = l.spare, true
 	l.mu.Unlock()
 
+	if stagetrace.On {
+		defer stagetrace.EndTurn(stagetrace.Now())
+	}
 	for _, event := range events {
 		event()
 	}

@@ -47,7 +47,7 @@ func TestRuns(t *testing.T) {
 	names := []string{
 		"moving-target", "amnesia", "site-fire", "rebuild-20g", "chaos", "zombie",
 		"second-failure", "payments", "rolling-wipe", "power-cut", "rebuild", "failover", "steady", "hostile/strangers",
-		"wrong-clocks", "rebuild-2tb",
+		"wrong-clocks", "rebuild-2tb", "statements", "targets/capacity-payments",
 	}
 	if testing.Short() {
 		names = []string{"chaos", "zombie", "rebuild"}
@@ -55,6 +55,7 @@ func TestRuns(t *testing.T) {
 	for _, name := range names {
 		run(name, func(t *testing.T, options Options) { testPasses(t, name, options) })
 	}
+	run("comparison", testAComparisonRunsEachServerInTurn)
 	run("a step that never fires", testAStepThatNeverFires)
 	run("every disk forgets", testBeyondThePromises)
 	run("a machine that fills", testAFullMachineCutsTheLoad)
@@ -80,6 +81,10 @@ var smallOverrides = map[string][]string{
 	"moving-target": {"step.2.after=320s"},
 	// Every kind of record must be applied, and a small run would have only about two amendments.
 	"payments": {"load.payments.amendments=0.05"},
+	// Resolves and expiries must come while the rate changes.
+	"targets/capacity-payments": {"load.payments.hold_seconds=2", "load.payments.resolve_seconds=1", "step.1.for=120s"},
+	// The temporary directory may be in memory.
+	"statements": {"page_cache=0"},
 }
 
 func testPasses(t *testing.T, name string, options Options) {

@@ -34,7 +34,7 @@ func BuildServer(ctx context.Context, source, dir string) (*Server, error) {
 			return nil, fmt.Errorf("%s is neither a directory nor a commit: %w", source, err)
 		}
 	}
-	if _, err := output(ctx, tree, "go", "build", "-trimpath", "-buildvcs=false", "-o", dir+"/", "./cmd/ledgerlog", "./cmd/ledgerlab"); err != nil {
+	if _, err := output(ctx, tree, "go", "build", buildTags(), "-trimpath", "-buildvcs=false", "-o", dir+"/", "./cmd/ledgerlog", "./cmd/ledgerlab"); err != nil {
 		return nil, fmt.Errorf("building %s: %w", source, err)
 	}
 	return &Server{Name: source, Binary: filepath.Join(dir, "ledgerlog"), Lab: filepath.Join(dir, "ledgerlab")}, nil

@@ -67,7 +67,7 @@ func formatBytes(bytes int64) string {
 // tables returns the parts of the report that have any rows.
 func (r *Report) tables() []*table {
 	tables := []*table{
-		r.phaseTable(), r.refusalTable(), r.costTable(), r.diskWorkTable(), r.climbTable(),
+		r.phaseTable(), r.statementTable(), r.refusalTable(), r.costTable(), r.stageTable(), r.diskWorkTable(), r.climbTable(),
 		r.rebuildTable(), r.milestoneTable(), r.replicaTable(), r.promiseTable(), r.targetTable(),
 	}
 	return slices.DeleteFunc(tables, func(t *table) bool { return len(t.Rows) == 0 })
@@ -87,6 +87,16 @@ func (r *Report) phaseTable() *table {
 			if len(p.Sites) > 1 {
 				t.add(slices.Concat([]any{"  " + site}, latencies(p.Sites[site]), []any{"", "", "", ""})...)
 			}
+		}
+	}
+	return t
+}
+
+func (r *Report) statementTable() *table {
+	t := newTable("statements' first pages", "p50 ms", "p99 ms", "failed")
+	for _, p := range r.order {
+		if p.StatementP50Ms > 0 {
+			t.add(p.name, p.StatementP50Ms, p.StatementP99Ms, p.FailedStatements)
 		}
 	}
 	return t
@@ -169,6 +179,9 @@ func (r *Report) caveats() []string {
 		r.Machine.Cores, formatNumber(r.Machine.SyncMs))}
 	if r.Machine.InMemory {
 		caveats = append(caveats, "The work directory is in memory, so syncs cost nothing. Choose one on a disk with --work-dir.")
+	}
+	if r.EvictedBytes > 0 {
+		caveats = append(caveats, fmt.Sprintf("The lab evicted %s of the replicas' files from the page cache.", formatBytes(r.EvictedBytes)))
 	}
 	if r.PeakMissed {
 		caveats = append(caveats, peakMissedCaveat)

@@ -20,6 +20,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/ledgerlog/ledgerlog/internal/stagetrace"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/testing/image"
 )
@@ -107,12 +108,15 @@ func (w *workspace) freeAddress() (string, error) {
 // anywhere inside the source tree.
 func Build(ctx context.Context, command, dir string) (string, error) {
 	binary := filepath.Join(dir, command)
-	build := exec.CommandContext(ctx, "go", "build", "-o", binary, "github.com/ledgerlog/ledgerlog/cmd/"+command)
+	build := exec.CommandContext(ctx, "go", "build", buildTags(), "-o", binary, "github.com/ledgerlog/ledgerlog/cmd/"+command)
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building %s (run inside the source tree, or give --binary): %w\n%s", command, err, output)
 	}
 	return binary, nil
 }
+
+// buildTags returns the flag that makes a program trace if the lab does.
+func buildTags() string { return "-tags=" + wordIf(stagetrace.On, "trace") }
 
 // cloneDir makes an image of a replica's directory, which passes for the original.
 func cloneDir(from, to string) error {
