@@ -18,7 +18,7 @@ linters:
       - linters: [errcheck]
         text: Set(Read|Write)?Deadline # if it fails, so does the read or write
       - linters: [forbidigo]
-        path-except: ^internal/(vsr|clock|replica|gateway|flow|health|rebuild|statemachine|history|ledger|storage|clientflow)/
+        path-except: ^internal/(vsr|clock|replica|gateway|flow|health|rebuild|statemachine|history|ledger|legacy|storage|clientflow)/
       - linters: [forbidigo]
         path: ^internal/storage/vfs/[^/]+$ # the real disk, which the simulator replaces
       - linters: [forbidigo, funlen]
@@ -78,11 +78,21 @@ linters:
             - github.com/zeebo/xxh3
             - github.com/ledgerlog/ledgerlog/internal/cacheline
             - github.com/ledgerlog/ledgerlog/internal/ledger
+            - github.com/ledgerlog/ledgerlog/internal/legacy
             - github.com/ledgerlog/ledgerlog/internal/storage
             - github.com/ledgerlog/ledgerlog/internal/opcount
             - github.com/ledgerlog/ledgerlog/internal/vsr
             - github.com/ledgerlog/ledgerlog/internal/wire
             - github.com/ledgerlog/ledgerlog/internal/work
+        legacy: # the frozen cluster versions, which the state machine calls
+          files: ["**/internal/legacy/*.go", "!$test"]
+          list-mode: strict
+          allow: [$gostd, github.com/ledgerlog/ledgerlog/internal/storage, github.com/ledgerlog/ledgerlog/internal/vsr, github.com/ledgerlog/ledgerlog/internal/wire]
+        legacy-users:
+          files: [$all, "!**/internal/{legacy,statemachine}/*.go"]
+          list-mode: lax
+          deny:
+            - { pkg: github.com/ledgerlog/ledgerlog/internal/legacy, desc: only the state machine knows the frozen versions }
         flow: # pure controllers: samples and a time in, a limit out
           files: ["**/internal/flow/*.go", "!$test"]
           list-mode: strict
@@ -200,7 +210,7 @@ linters:
             - github.com/ledgerlog/ledgerlog/internal/storage/vfs
         simulated:
           files:
-            - "**/internal/{vsr,clock,replica,gateway,flow,health,rebuild,statemachine,history,ledger,storage}/**"
+            - "**/internal/{vsr,clock,replica,gateway,flow,health,rebuild,statemachine,history,ledger,legacy,storage}/**"
             - "!**/internal/storage/vfs/*.go"
             - "!$test"
           list-mode: lax

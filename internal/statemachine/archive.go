@@ -20,7 +20,7 @@ type Archive struct {
 	// Restarts counts the requests to archive all that is retained again. A new URL implies such a request.
 	Restarts uint64
 	// SkipThrough is the last position that an operator has allowed to expire unarchived.
-	// Under [Rules.RemembersArchives], the next progress that reaches this position clears it.
+	// Under [legacy.Rules.RemembersArchives], the next progress that reaches this position clears it.
 	SkipThrough ledger.Position
 	// Progress and Memory are changed by entries of [vsr.KindArchive], whatever a change of settings proposes.
 	Progress ArchiveProgress
@@ -117,7 +117,7 @@ func ReadArchiveProgress(r *wire.Reader) ArchiveProgress {
 	}
 }
 
-// An ArchiveEntry is the body of an entry of [vsr.KindArchive]. It has no note before [Rules.RemembersArchives].
+// An ArchiveEntry is the body of an entry of [vsr.KindArchive]. It has no note before [legacy.Rules.RemembersArchives].
 type ArchiveEntry struct {
 	Progress ArchiveProgress
 	Note     ArchiveNote
@@ -137,7 +137,7 @@ func DecodeArchiveEntry(body []byte) (ArchiveEntry, error) {
 	return e, r.Finish()
 }
 
-// RemembersArchives reports whether [Rules.RemembersArchives] is in force.
+// RemembersArchives reports whether [legacy.Rules.RemembersArchives] is in force.
 func (m *Machine) RemembersArchives() bool { return m.snapshot.Load().rules.RemembersArchives }
 
 // DueForRelease returns the last retained position that would expire at an age of the log

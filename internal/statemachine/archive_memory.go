@@ -14,7 +14,7 @@ import (
 
 // ArchiveMemory is what the log knows of its archives besides the present progress. Branches of a log share its part of
 // a bucket, and once history has expired, nothing else tells this branch's segments from another's. Only execution
-// changes it, and it is zero before [Rules.RemembersArchives].
+// changes it, and it is zero before [legacy.Rules.RemembersArchives].
 type ArchiveMemory struct {
 	archives   [16]rememberedArchive // the latest first
 	skipped    pairs                 // the first and last positions of ranges that expired in no archive, the latest first

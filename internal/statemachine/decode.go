@@ -44,7 +44,7 @@ type groupEntry struct {
 	*vsr.Entry
 	from, to   int           // its operations are the group's ops[from:to]
 	shortOps   int           // how many transfers and legs have the short form
-	payments   bool          // it has a writer or a kind of operation that needs [Rules.Payments]
+	payments   bool          // it has a writer or a kind of operation that needs [legacy.Rules.Payments]
 	newCut     bool          // it has a cut whose id is new; see [lookups.markNewCuts]
 	settings   *Settings     // the settings that it proposes, or nil
 	archived   *ArchiveEntry // nil unless it is of that kind

@@ -38,7 +38,7 @@ type Growth struct {
 	// OpeningShare is the part of KeptShare that is due to openings of accounts.
 	OpeningShare float64
 
-	KeepsIDs         bool // see [Rules.KeepsIDs]
+	KeepsIDs         bool // see [legacy.Rules.KeepsIDs]
 	RetainIDs        time.Duration
 	RetainBytes      int64
 	RetainAge        time.Duration

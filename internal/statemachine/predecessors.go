@@ -24,7 +24,7 @@ func readPredecessor(r *wire.Reader) (p Predecessor) {
 	return p
 }
 
-// Predecessors returns the log's predecessor, then that log's, and so on, as far as [Rules.KeepsPredecessors] has kept them.
+// Predecessors returns the log's predecessor, then that log's, and so on, as far as [legacy.Rules.KeepsPredecessors] has kept them.
 func (s Settings) Predecessors() (chain []Predecessor) {
 	if s.Predecessor != (Predecessor{}) {
 		chain = append(chain, s.Predecessor)

@@ -98,7 +98,9 @@ func (s *replicatedState) hashSchedule() {
 			s.hash.add(uint64(word))
 		}
 	} else {
-		s.hashHold()
+		for _, word := range s.settings.hold.HashWords() {
+			s.hash.add(word)
+		}
 	}
 	if limits := s.paymentLimits(); limits != 0 {
 		s.hash.add(limits)
@@ -136,7 +138,7 @@ func (s *replicatedState) scheduleCheckWord() (check uint64) {
 		check ^= uint64(word)
 	}
 	check ^= uint64(s.spent.lastThinned.position) ^ uint64(s.spent.lastThinned.time) ^ s.spent.dates.checkWord()
-	return check ^ uint64(s.spent.closed.last) ^ s.settings.hold.checkWord() ^ s.paymentLimits() ^ s.settings.Archive.checkWord()
+	return check ^ uint64(s.spent.closed.last) ^ s.settings.hold.CheckWord() ^ s.paymentLimits() ^ s.settings.Archive.checkWord()
 }
 
 // checkpointDue reports whether a checkpoint falls on the next entry.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/legacy"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
@@ -34,7 +35,7 @@ type Settings struct {
 	// History expires when it is past either limit. Zero sets no limit.
 	RetainAge time.Duration
 	// RetainIDs is the age of the log after which a kept receipt is dropped. See forgotten.go.
-	// Zero keeps receipts for ever. It must be zero before [Rules.KeepsIDs], since older builds can't decode it.
+	// Zero keeps receipts for ever. It must be zero before [legacy.Rules.KeepsIDs], since older builds can't decode it.
 	RetainIDs time.Duration
 	// MaxAccounts limits the number of accounts, all of which are in memory. Zero means
 	// [ledger.DefaultMaxAccounts].
@@ -51,12 +52,12 @@ type Settings struct {
 	// earlier encodes the rest of [Settings.Predecessors].
 	earlier string
 	// ForkedAt is the time, in Unix nanoseconds, of the predecessor's state on which this log began.
-	// It is zero before [Rules.KeepsPredecessors], and if that state had records that the predecessor may lack.
+	// It is zero before [legacy.Rules.KeepsPredecessors], and if that state had records that the predecessor may lack.
 	ForkedAt int64
 	// Archive must be zero before cluster version 5.
 	Archive Archive
 	// hold is set by execution, whatever a change proposes.
-	hold expiryHold
+	hold legacy.ExpiryHold
 
 	// Version is 1 when the cluster is founded, and each change adds 1.
 	Version uint64
@@ -135,12 +136,12 @@ func (s Settings) Encode() []byte {
 	hasArchive := hasEarlier || s.Archive != Archive{}
 	hasMaxHolds := hasArchive || s.MaxHolds != 0
 	hasRetainIDs := hasMaxHolds || s.RetainIDs != 0
-	hasHold := hasRetainIDs || s.hold != expiryHold{}
+	hasHold := hasRetainIDs || s.hold != legacy.ExpiryHold{}
 	if hasHold || s.Predecessor != (Predecessor{}) {
 		b = s.Predecessor.append(b)
 	}
 	if hasHold {
-		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(s.hold.until)), uint64(s.hold.idleHorizon))
+		b = s.hold.Append(b)
 	}
 	if hasRetainIDs {
 		b = binary.AppendVarint(b, int64(s.RetainIDs))
@@ -181,7 +182,7 @@ func DecodeSettings(b []byte) (Settings, error) {
 		s.Predecessor = readPredecessor(r)
 	}
 	if r.Len() > 0 {
-		s.hold = expiryHold{until: ledger.Position(r.Uvarint()), idleHorizon: ledger.Position(r.Uvarint())}
+		s.hold = legacy.ReadExpiryHold(r)
 	}
 	if r.Len() > 0 {
 		s.RetainIDs = time.Duration(r.Varint())

@@ -27,10 +27,10 @@ type Terms struct {
 // A Timeline is a change log of the terms, oldest first. With the records, it lets a restore reach any point between two snapshots.
 //
 // The state's timeline has the terms in force, and every change since the last thinned record. So each replica that
-// holds a segment describes that segment alike. It is empty without [Rules.KeepsTimeline], and its elements never change.
+// holds a segment describes that segment alike. It is empty without [legacy.Rules.KeepsTimeline], and its elements never change.
 type Timeline []Terms
 
-// BeforeTimelines is the last cluster version without [Rules.KeepsTimeline].
+// BeforeTimelines is the last cluster version without [legacy.Rules.KeepsTimeline].
 const BeforeTimelines vsr.Version = 5
 
 // maxTermsAtPosition keeps the changes between two segments within one descriptor of the archive. Any further change replaces the last.

@@ -36,7 +36,7 @@ type job struct {
 	settings   statemachine.Settings
 	checkpoint storage.Checkpoint       // this replica's newest that is confirmed; it is pinned
 	oldest     storage.Position         // the first that this replica retains
-	remembers  bool                     // see [statemachine.Rules.RemembersArchives]
+	remembers  bool                     // see [statemachine.Machine.RemembersArchives]
 	note       statemachine.ArchiveNote // what an uploader has found so far
 	unreadable error                    // why the audit could not read back old history
 	mend       []checkpoint.Segment     // archived segments that the audit has found lost, and that this batch uploads again

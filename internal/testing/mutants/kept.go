@@ -20,7 +20,7 @@ func init() {
 		machine("closed-second-gives-a-conflict", model,
 			patch{"statemachine/spent.go", `!receipt.Duplicate {`, `receipt.Outcome == 0 {`}),
 		machine("upgrade-closes-nothing", model,
-			patch{"statemachine/upgrade_v4.go", `if history.Oldest() > 1 {`, `if false {`}),
+			patch{"statemachine/legacy_v4.go", `if history.Oldest() > 1 {`, `if false {`}),
 		machine("prefetch-outlives-a-thinning", model,
 			patch{"statemachine/deduplicate.go", `case l.prefetched[i].firstRecord <= p && p < h.FirstRecord():`, `case false:`}),
 		machine("new-receipts-are-collected", model,
