@@ -12,7 +12,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
-// Decoding is the first stage of execution: see apply.go.
+// Decoding is the first stage of execution: see stages.go.
 
 // groupBytes bounds the entries that are executed together, unless one entry alone is larger. Their
 // operations and accounts then stay in a core's own cache from one pass to the next. A reader of

@@ -11,7 +11,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// Deduplication is the second stage of execution: see apply.go. It is the only stage that can wait for the disk.
+// Deduplication is the second stage of execution: see stages.go. It is the only stage that can wait for the disk.
 
 // lookups are all that can be known of a group's operations before any is executed.
 type lookups struct {

@@ -124,9 +124,10 @@ func TestVerifyFindsAnIDThatHasRunTwice(t *testing.T) {
 		if report := must(Verify(l.disk)); len(report.Repeats) != 0 || report.Kept.Count != 3 {
 			t.Fatalf("a sound log gives %+v", report)
 		}
-		check(t, l.prepare([]*vsr.Entry{l.operations(kept, retained)}))
-		clear(l.work.lookups.receipts)
-		l.work.lookups.findRepeats(&l.work.group)
+		must(l.prepare([]*vsr.Entry{l.operations(kept, retained)}))
+		work := l.executor.(*stagedExecutor)
+		clear(work.lookups.receipts)
+		work.lookups.findRepeats(&work.group)
 		must(l.executeGroup())
 		l.checkpointAfter(0)
 		if report := must(Verify(l.disk)); len(report.Repeats) != want {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/legacy"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/testing/randomlog"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -16,12 +17,12 @@ import (
 func TestFrozenLogsDependOnEveryRule(t *testing.T) {
 	t.Parallel()
 	for version := vsr.FirstVersion + 1; version <= lastFrozenVersion; version++ {
-		for _, field := range reflect.VisibleFields(reflect.TypeFor[statemachine.Rules]()) {
+		for _, field := range reflect.VisibleFields(reflect.TypeFor[legacy.Rules]()) {
 			release := statemachine.ThisRelease()
-			rule := reflect.ValueOf(release.At(version)).Elem().FieldByIndex(field.Index)
-			before := reflect.ValueOf(release.At(version - 1)).Elem().FieldByIndex(field.Index)
+			rule := reflect.ValueOf(&release.At(version).Rules).Elem().FieldByIndex(field.Index)
+			before := reflect.ValueOf(release.At(version - 1).Rules).FieldByIndex(field.Index)
 			// KeepsPredecessors governs what a restore puts in a founding entry, and not execution.
-			if field.Anonymous || reflect.DeepEqual(rule.Interface(), before.Interface()) || field.Name == "KeepsPredecessors" {
+			if rule.Equal(before) || field.Name == "KeepsPredecessors" {
 				continue
 			}
 			rule.Set(before)

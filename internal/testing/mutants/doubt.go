@@ -6,7 +6,7 @@ func init() {
 		mutants = append(mutants, mutant{name: name, tests: []string{"./internal/" + pkg, "-run=" + test}, patches: []patch{change}})
 	}
 	const machine, trial, fast = "statemachine", "NoIDRunsTwiceUnderRetainIDs", "FromAFastClockNeither"
-	add("forgotten-id-runs-again", "testing/sim", "PaymentSeeds", patch{"statemachine/apply.go", `l.refuseInDoubt(g, snap)`, ``})
+	add("forgotten-id-runs-again", "testing/sim", "PaymentSeeds", patch{"statemachine/stages.go", `l.refuseInDoubt(g, snap)`, ``})
 	add("version-6-refuses-ids-in-doubt", machine, "Version6RefusesNo", patch{"statemachine/forgotten.go", `!snap.rules.RefusesIDsInDoubt || `, ``})
 	add("old-after-proves-an-id-new", machine, "AForgottenIDDoesNotRunAgain", patch{"statemachine/forgotten.go", `f.through < max(since, 1)`, `f.through == 0 || since != 0`})
 	add("copy-in-doubt-answers-a-proven-copy", machine, trial, patch{"statemachine/forgotten.go", ` && l.receipts[runner].Outcome != ledger.IDInDoubt`, ``})
