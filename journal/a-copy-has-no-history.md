@@ -22,7 +22,7 @@ In the model, eight runs with any number of copies hold, across short calls, rep
 |---|---|---|
 | The control file's birth time | `cp`, `rsync`, `tar`, reflinks, `mv` to another file system, a lower layer of overlayfs | The first prototype. Kept, but it missed the next three rows. |
 | A new control file at each start, each clean stop, and each minute in which the log stays in one file | `cp -a backup/. data` and `rsync --inplace`, which overwrite a file and keep its birth time | Kept. Each renewal costs two syncs, and a full disk keeps its file. Without the minute's renewal, an independent check lost 2,560 of 3,761 payments by such a restore after a power cut. A busy log is spared it, since it soon recycles its newest file of entries. |
-| The birth time of `wal/` | `cp -al`, whose files are the originals | Kept. |
+| The birth time of `wal/` | `cp -al`, whose files are the originals | Kept. Such a copy is refused while it shares a file of the log. Before that, starting five of them took the history from five running originals. |
 | The birth time of the newest file of entries | `rsync` from a backup of a running replica, which skips a control file that has not changed | Kept. It is read once for each new file. |
 | The log's end, stored at a clean stop | An overwrite in place that was interrupted before the control file | Kept. It also exposes damage to the last write. |
 | The disk's serial number in sysfs | A volume that was made from a snapshot | Kept for virtio and NVMe. It was tried on one virtio disk and on a made-up sysfs, and on no cloud volume. |

@@ -10,9 +10,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const statxFields = unix.STATX_BTIME | unix.STATX_NLINK | unix.STATX_TYPE
+
 func (fs osFS) Identify(name string) (id Identity, err error) {
 	var info unix.Statx_t
-	err = uninterrupted(func() error { return unix.Statx(unix.AT_FDCWD, fs.path(name), 0, unix.STATX_BTIME, &info) })
+	err = uninterrupted(func() error { return unix.Statx(unix.AT_FDCWD, fs.path(name), 0, statxFields, &info) })
 	if errors.Is(err, unix.ENOSYS) || errors.Is(err, unix.EPERM) { // an old kernel, or a container's filter
 		return id, nil
 	} else if err != nil {
@@ -21,6 +23,7 @@ func (fs osFS) Identify(name string) (id Identity, err error) {
 	if info.Mask&unix.STATX_BTIME != 0 {
 		id.Born = info.Btime.Sec*1e9 + int64(info.Btime.Nsec)
 	}
+	id.Linked = info.Nlink > 1 && info.Mode&unix.S_IFMT == unix.S_IFREG
 	id.Volume = volumeSerial(fmt.Sprintf("/sys/dev/block/%d:%d", info.Dev_major, info.Dev_minor))
 	return id, nil
 }

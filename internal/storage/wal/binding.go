@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -60,6 +61,29 @@ func (c *controlFile) exposeCopy() error {
 	present, err := bindingOf(c.disk, controlName, c.state.newestFile)
 	if err == nil && c.binding.isCopy(present) {
 		c.state.hardState = asCopy(c.state.hardState)
+	}
+	return err
+}
+
+// ErrLinked reports a copy that was made with hard links.
+var ErrLinked = errors.New("the data directory is a copy that shares its files with another directory, by hard links, " +
+	"so a write would damage that one: copy it again with `cp -a`, or use an empty directory")
+
+// CheckUnlinked fails if a disk is a copy, and shares a file of its log with another directory. The log's files are
+// written in place, and the original may be running on them. An original may have any number of links.
+func CheckUnlinked(disk vfs.FS, state vsr.HardState) error {
+	if !state.Copied {
+		return nil
+	}
+	names, err := disk.List(dir)
+	for _, name := range names {
+		id, err := disk.Identify(path.Join(dir, name))
+		if err != nil {
+			return err
+		}
+		if id.Linked {
+			return ErrLinked
+		}
 	}
 	return err
 }

@@ -5,6 +5,7 @@ func init() {
 	mutants = append(mutants, []mutant{
 		{name: "copy-keeps-its-history", tests: []string{"./internal/testing/sim", "-run=NothingExposes"}, patches: []patch{{"storage/wal/binding.go", `err == nil && c.binding.isCopy(present) {`, `err == nil && c.binding.isCopy(present) && false {`}}},
 		copyMutant("copy-by-hard-links-passes", "ACopyOfAnyBoundFile", patch{"storage/wal/binding.go", `otherControl || otherDir ||`, `otherControl || otherDir && false ||`}),
+		copyMutant("copy-writes-through-hard-links", "ACopyByHardLinks", patch{"storage/wal/binding.go", `if id.Linked {`, `if id.Linked && false {`}),
 		copyMutant("copy-of-the-newest-file-passes", "ACopyOfAnyBoundFile", patch{"storage/wal/binding.go", ` || differ(b.newestBorn, present.newestBorn)`, ``}),
 		copyMutant("copy-on-another-volume-passes", "AnImageOnAnotherVolume", patch{"storage/wal/binding.go", ` || differ(b.volume, present.volume)`, ``}),
 		copyMutant("copy-in-place-passes", "WrittenOverTheOriginal", patch{"storage/wal/binding.go", `err = c.replaceFile()`, `err = c.rebind()`}),
