@@ -26,9 +26,8 @@ func (v *archiveRepairVerb) Run(ctx context.Context) error {
 	}
 	source := &clusterArchive{target: v.target}
 	found, err := source.openWith(ctx, c)
-	if err != nil && found.Bucket == nil { // only the replicas need access to the bucket
-		fmt.Printf("Whether older history is lost is unchecked, because this command cannot read the archive (%v): run `ledgerlog archive verify` where it can.\n", err)
-		return nil
+	if err != nil && found.Bucket == nil {
+		return exitError{fmt.Errorf("the backup is complete, but older objects are unchecked: run `ledgerlog archive verify` where the bucket can be read. Here: %w", err), exitDeclined}
 	}
 	var report archive.Report
 	err = errors.Join(err, source.unvouched)
