@@ -135,9 +135,11 @@ func (a Archive) VerifiedBy(ctx context.Context, log statemachine.Archive) (orde
 	return log.VerifiedIn(origin.Mark), err
 }
 
-// Disputes lists the segments beyond a position that some branch of the log has found to be foreign.
+// Disputes lists the segments that begin after a position, and that some branch of the log has found to be foreign.
+// A branch that has verified a position within a disputed segment has its own segment there, so an operator has moved the foreign one away.
 func (a Archive) Disputes(ctx context.Context, after order.Position) ([]Range, error) {
-	return a.listRanges(ctx, disputesDir, after+1, math.MaxInt)
+	disputed, err := a.listRanges(ctx, disputesDir, after+1, math.MaxInt)
+	return slices.DeleteFunc(disputed, func(r Range) bool { return r.First <= after }), err
 }
 
 // CheckUndisputed returns [ErrForked] if a disputed segment lies beyond a verified position, and begins before another position.

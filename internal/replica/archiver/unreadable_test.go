@@ -3,6 +3,7 @@ package archiver
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"strings"
 	"testing"
@@ -53,6 +54,15 @@ func TestAnUnreadableOldObjectStopsNoNewHistoryAndOnlyABackupThatNeedsIt(t *test
 			p := state.Settings.Archive.Progress
 			if backedUp := p.Snapshot.Position == state.Position; err == nil || p.Through != state.Position || backedUp == c.blob || state.Oldest != 1 {
 				t.Errorf("%+v: history is %d to %d, the progress is %+v, and archiving says %v", c, state.Oldest, state.Position, p, err)
+			}
+			if c.blob && !strings.Contains(fmt.Sprint(err), b.name) {
+				t.Errorf("%+v: archiving does not name the object: %v", c, err)
+			}
+			f.must(f.bucket.Delete(t.Context(), b.name)) // as the manual advises
+			f.must(f.catchUp())
+			p = f.machine.State().Settings.Archive.Progress
+			if restored, problems := f.tryRestore(f.bucket), f.problems(); p.Snapshot.Position != state.Position || restored != nil || len(problems) > 0 {
+				t.Errorf("%+v: once the object is deleted, the progress is %+v, a restore says %v, and the archive has %v", c, p, restored, problems)
 			}
 		})
 	}
