@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -44,6 +45,11 @@ func (a Archive) judge(s checkpoint.Sealed) (checkpoint.Verdict, error) {
 	return a.hashes.Judge(s)
 }
 
+// judgeName compares only a segment's positions.
+func (a Archive) judgeName(r Range) (checkpoint.Verdict, error) {
+	return a.judge(checkpoint.Sealed{First: r.First, Fingerprint: checkpoint.BlankThrough(r.Last)})
+}
+
 // checkListed returns [ErrForked] if a descriptor is another branch's.
 func (a Archive) checkListed(s Segment) error {
 	verdict, err := a.judge(s.Sealed())
@@ -59,7 +65,7 @@ func (a Archive) OwnRanges(ctx context.Context, from order.Position, limit int) 
 		listed, err := a.Ranges(ctx, from, asked)
 		for i := 0; i < len(listed) && len(own) < limit && err == nil; i++ {
 			var verdict checkpoint.Verdict
-			verdict, err = a.judge(checkpoint.Sealed{First: listed[i].First, Fingerprint: checkpoint.BlankThrough(listed[i].Last)})
+			verdict, err = a.judgeName(listed[i])
 			if verdict != checkpoint.Foreign {
 				own = append(own, listed[i])
 			}
@@ -70,6 +76,37 @@ func (a Archive) OwnRanges(ctx context.Context, from order.Position, limit int) 
 			return own, nil
 		}
 	}
+}
+
+// ErrInGap refuses a segment that no hash vouches for, at positions that the archive has given up.
+var ErrInGap = errors.New("the archive has a gap there, so a pruning is unfinished, or the segment is a copy's; " +
+	"if you have put the log's own segment back, delete that gap's object")
+
+// OutsideGaps returns some of this log's segments, up to the first that has no hash and lies in a gap. It fails if that leaves none.
+// History that was given up before cluster version 7 never gets hashes, so only its gap shows that a segment there is not the log's.
+func (a Archive) OutsideGaps(ctx context.Context, segments []Range) ([]Range, error) {
+	if len(segments) == 0 || a.hashes == nil || !a.hashes.HasTable() || a.hashes.IsComplete() {
+		return segments, nil
+	}
+	var gaps []Range
+	listed := false
+	for i, r := range segments {
+		verdict, err := a.judgeName(r)
+		if err == nil && verdict == checkpoint.Unlisted && !listed {
+			gaps, err = a.ownGaps(ctx, r.First)
+			listed = true
+		}
+		switch {
+		case err != nil:
+			return nil, err
+		case verdict != checkpoint.Unlisted || slices.Equal(Holes(r, gaps), []Range{r}):
+		case i == 0:
+			return nil, naming(a.SegmentName(r), ErrInGap)
+		default:
+			return segments[:i], nil
+		}
+	}
+	return segments, nil
 }
 
 // ownGaps lists the gaps that end at a position or later, without those of other branches. A damaged gap counts, as its name says.

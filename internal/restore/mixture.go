@@ -67,6 +67,12 @@ func (p *Plan) checkOneBranch(ctx context.Context, snapshots []archive.Moment, m
 	if err := p.checkChain(start); err != nil {
 		return err
 	}
+	if n := len(p.redone); n > 0 { // the chain ties the earlier segments to the last
+		last := p.redone[n-1]
+		if _, err := p.own.Earlier(archive.Relative{Log: last.Log, Shared: last.Last}).OutsideGaps(ctx, []archive.Range{last.Range}); err != nil && !archive.IsLost(err) {
+			return err
+		}
+	}
 	return ctx.Err()
 }
 

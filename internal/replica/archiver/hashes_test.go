@@ -423,3 +423,61 @@ func TestAPruningKeepsNoCopysSnapshotInPlaceOfTheLogs(t *testing.T) {
 	}
 	live.pruneBefore(archive.Target{})
 }
+
+// No backfill can give hashes to history that is gone, and a restored log knows no signature of its predecessor.
+func TestNoCopysSegmentIsServedForHistoryThatWasPrunedBeforeTheUpgrade(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		live, other, ids := withThinnedHistory(t, beforeHashes)
+		live.pay(1)
+		live.backUp()
+		own := live.mirror()
+		live.pruneBefore(archive.Target{})
+		live.forgetSignatures()
+		live.pay(1)
+		live.backUp()
+		if restored {
+			live = live.restoresTo(live.machine.Last())
+			live.backUp()
+		}
+		live.must(live.finalise())
+		live.snapshotNow()
+		live.overwriteSegments(other)
+		if id, err := live.idAt(3, oldreads.NewCache()); !errors.Is(err, archive.ErrInGap) {
+			t.Errorf("restored %v: position 3 has %v, with %v, and the log's was %v", restored, id, err, ids[2])
+		}
+		if !restored {
+			if _, _, err := live.restore(archive.Target{Position: 30}); !errors.Is(err, archive.ErrInGap) {
+				t.Errorf("a restore to a pruned position says %v", err)
+			}
+		}
+
+		// An operator undoes the pruning, from the bucket's versions.
+		live.mixIn(own)
+		live.lose(vsr.LogID{7}.String() + "/gaps/")
+		live.expectIDs(1, ids)
+	}
+}
+
+// This is the limit on earlier releases' archives: a gap of version 6 has no hash. TestACopysGapExplainsNoLoss is the other side.
+func TestACopysGapOfVersion6ExplainsALossAndHidesNoSegment(t *testing.T) {
+	live, other, ids := withThinnedHistory(t, beforeHashes)
+	live.must(live.finalise())
+	other.pay(20)
+	other.backUp()
+	other.thinAll()
+	other.pruneBefore(archive.Target{})
+	for _, name := range other.bucket.Names() {
+		if strings.Contains(name, "/gaps/") {
+			live.overwrite(name, other.bucket.Object(name))
+		}
+	}
+	live.expectIDs(1, ids)
+	found := live.inventory()
+	lost, err := found.SegmentAt(t.Context(), 100)
+	live.must(err)
+	live.lose(found.SegmentName(lost.Range))
+	_, err = live.idAt(100, oldreads.NewCache())
+	if _, expired := errors.AsType[*storage.ExpiredError](err); !expired {
+		t.Errorf("a read of the lost segment says %v", err)
+	}
+}

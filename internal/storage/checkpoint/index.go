@@ -37,6 +37,9 @@ func (m *Manifest) Index(read func(blob.Ref) ([]byte, error)) *Index {
 // End returns the position after the last that the checkpoint has.
 func (x *Index) End() order.Position { return x.manifest.End() }
 
+// HasTable reports whether the checkpoint's cluster version keeps the hashes of thinned segments.
+func (x *Index) HasTable() bool { return x.manifest.Base.Roster.Version >= HashesVersion }
+
 // IsComplete reports whether every position before End is listed.
 func (x *Index) IsComplete() bool {
 	return x.manifest.FirstHashed() == 1 && !x.manifest.Hashes.HasBlanks
