@@ -44,6 +44,7 @@ For the same reason, nothing is recorded before the archive's first segment.
 |---|---|
 | Old reads | A name that the table contradicts is passed over, and a descriptor with another hash is refused. A posting list is tied by its stamp to a record that was read in that way. |
 | Gaps | A gap has the fingerprint of its last segment, and a copy's gap explains no absence. |
+| Positions without a hash | A segment in a gap of its own archive is [refused](bugs/archive-copy-fills-history-pruned-before-the-upgrade.md). |
 | `archive skip` | Segments that expired unverified are adopted only if they are listed. |
 | A restore | Its snapshot, the next and the newest must agree with every segment that it redoes, and the chain must be unbroken. Times, changes of settings and undone payments go by the newest snapshot's table, and beyond that by the chain. |
 | `archive verify`, `archive repair` | Every segment and snapshot must agree with the newest snapshot. |

@@ -11,3 +11,5 @@
 **Test.** `TestAGatewaysAnswerIsNeitherAnAbsenceNorAnObject` and `TestAnOutageIsNeverAMissingObject` in `internal/archive/bucket`. `TestAnObjectThatWasJustSeenChangesNoPlanByItsAbsence` in `internal/replica/archiver` hides each object from each answer in turn.
 
 **Cost.** One more request for each object that is missing, and so for each upload. Those commands may have to be repeated if a pruning runs beside them.
+
+**The check's own script** stops at its first restore, which now needs `--replaces`. With that flag added, it passes.

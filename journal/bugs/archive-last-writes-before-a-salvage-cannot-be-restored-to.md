@@ -11,3 +11,5 @@
 **Test.** `TestEveryPointAcrossSalvagesCanBeRestoredFromSomeLog` and `TestTheLastWritesBeforeASalvageCanBeRestoredTo`, in `internal/replica/archiver`.
 
 **Cost.** None.
+
+**The check's own script** stops at its salvage, which now needs `--replaces`. With that flag added, it passes.
