@@ -222,6 +222,7 @@ func plants() []plant {
 		}},
 		{"expired", func(r *Record) { late(r, "z", toldExpired) }},
 		{"expired", func(r *Record) { late(r, randomID(), toldExpired) }},
+		{"expired", func(r *Record) { late(r, "z", Call{Kind: write, Answer: unknown, Error: idInDoubt}) }},
 		{"expired", func(r *Record) { late(r, datedID(time.Unix(3590, 0)), toldExpired) }},
 		{"expired", func(r *Record) { late(r, dated, toldExpired); r.Retention = 0 }},
 		{"expired", func(r *Record) { late(r, "z", Call{Kind: lookup, Answer: unknown, Error: idExpired}) }},

@@ -235,6 +235,8 @@ func (r *request) classify(c *Call, err error) (answer, text string) {
 		return answered, ""
 	case failure == nil:
 		return unknown, status.Code(err).String()
+	case failure.GetIdInDoubt():
+		return unknown, idInDoubt
 	case saysExpired(c, failure) && len(r.calls) > 1:
 		return unknown, batchExpired
 	case saysExpired(c, failure):

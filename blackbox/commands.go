@@ -81,6 +81,8 @@ func (c *cluster) transferByCommand(op Op, timeout time.Duration, flags ...strin
 	case code == 3 && strings.Contains(text, `"id-expired"`):
 		call.Error = idExpired
 	case code == 3:
+	case code == 5:
+		call.Error = idInDoubt
 	case firstJSON(text, &printed):
 		outcome := pb.Outcome(pb.Outcome_value["OUTCOME_"+strings.ToUpper(strings.ReplaceAll(printed.Outcome, "-", "_"))])
 		call.Answer, call.Position, call.Duplicate = answered, uint64(printed.Position), printed.Duplicate

@@ -43,6 +43,9 @@ const (
 	batchExpired = "an id in the batch expired"
 )
 
+// idInDoubt is a call's Error if the cluster says that it may have forgotten the id. No cluster of this checker forgets ids.
+const idInDoubt = "id in doubt"
+
 func (c *Call) expired() bool { return c.Error == idExpired || c.Error == batchExpired }
 
 // dateAllowance is how far an expired id's date may be after the last record that has expired: 5 s, to the end of a second.
@@ -79,6 +82,9 @@ func (k *checker) checkExpiredIDs() {
 	}
 	for i := range k.Calls {
 		c := &k.Calls[i]
+		if c.Error == idInDoubt {
+			k.failAt(c.End, "expired", "%+v was told that its id is in doubt, in a log that keeps its ids", *c)
+		}
 		if !c.expired() {
 			continue
 		}
