@@ -52,6 +52,17 @@ The command gets exit code 5, although [we once rejected a new code](answers-for
 three months ago. An option that says "my ids are new" would be a setting under which an id pays twice. The ids that the client and the command make are UUIDv7, and need no `after`.
 So the client only offers `Client.After`, and the command prints a position for its user to add. A fixed position is safe in a script that is repeated, and `--after now` would not be.
 
+## An earlier client's `after` covers only one operation
+
+The Go clients of e27a0155 and 862f73da send one `after` for a whole call, even if some of its operations have none. We first left that to a line in the changelog.
+An independent check then [made a forgotten id pay twice](bugs/client-earlier-after-covers-a-forgotten-retry.md) in that way.
+
+| Option | Result |
+|---|---|
+| Believe the request | A program that follows the manual of 862f73da can pay twice. |
+| Count the request's `after` as zero | The whole batch is stale, with its UUIDv7 ids and the retries that are still remembered. |
+| **Let it refuse the write, but prove no id new** | Chosen, for a stream's write of several operations from a caller below version 7. Correct batches of such a caller are in doubt too, since the replica receives the same bytes. |
+
 ## Before finalising
 
 Version 6 is frozen, so it still runs a forgotten id. A gateway could refuse such writes, but a rolling upgrade would then stop payments before anyone had been asked.

@@ -27,7 +27,7 @@ func (b *batch) addAfters(m *Forward) {
 	}
 	for i := range b.requests {
 		run := ledger.AfterRun{Count: b.requests[i].count}
-		if b.requests[i].whole == nil { // otherwise the pre-check has set since, which proves nothing about the other ids
+		if b.requests[i].whole == nil && !b.requests[i].unproven { // a since that the pre-check has set proves nothing about the other ids
 			run.Since = b.requests[i].since
 		}
 		m.Afters = m.Afters.With(run)

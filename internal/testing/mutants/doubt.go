@@ -16,6 +16,8 @@ func init() {
 	add("far-future-id-runs-again", machine, fast, patch{"statemachine/forgotten.go", ` || f.far.covers(secondOf(id))`, ``})
 	add("neighbours-after-proves-an-id-new", "replica", "JudgedByItsOwnAfter", patch{"gateway/since.go", `run.Since = b.requests[i].since`, `run.Since = b.since`})
 	add("precheck-proves-an-id-new", "gateway", "PrechecksBoundIsNoAfter", patch{"gateway/since.go", `b.requests[i].whole == nil`, `true`})
+	add("earlier-clients-after-covers-its-batch", "api", "AnEarlierClientsAfterProves", patch{"api/session_writes.go", `count > 1 &&`, `false &&`})
+	add("unproven-since-proves-an-id-new", "replica", "JudgedByItsOwnAfter", patch{"gateway/since.go", ` && !b.requests[i].unproven`, ``})
 	add("one-after-covers-a-batch", "api", "OneOperationsAfter", patch{"api/unary.go", `!allHaveOne && least <= most`, `!allHaveOne && false`})
 	add("archive-adds-a-later-record", "history", "NoRecordFromAfterALookUps", patch{"history/lookup.go", ` && r.Position <= l.at`, ``})
 	add("earlier-client-gets-an-id-in-doubt", "api", "AnEarlierClientCannotMisread", patch{"api/expired.go", ` && understands >= streamcodec.DoubtVersion}`, `}`})
