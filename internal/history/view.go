@@ -62,8 +62,12 @@ func (v *View) Read(step func(*View) error) error {
 	if err != nil {
 		return v.fromArchive(err)
 	}
-	refusal := v.Archive.Confirm(hashes, func(a archived.Reader) { err = step(&View{Retained: v.Retained, Lists: v.Lists, Archive: a}) })
-	return cmp.Or(v.fromArchive(refusal), err)
+	checked := View{Retained: v.Retained.RetainingFrom(hashes.End()), Lists: v.Lists}
+	refusal := v.Archive.Confirm(hashes, func(a archived.Reader) {
+		checked.Archive = a
+		err = step(&checked)
+	})
+	return cmp.Or(checked.fromArchive(refusal), err)
 }
 
 // archived reports whether a position must be read from the archive.

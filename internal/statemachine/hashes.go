@@ -3,6 +3,7 @@ package statemachine
 import (
 	"errors"
 
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
@@ -21,20 +22,31 @@ func (e *groupEntry) backfill() checkpoint.Backfill {
 	return e.archived.Backfill
 }
 
-// ErrHashesPending refuses an old read on a replica whose disk is so far behind that expired history has no hashes yet.
-var ErrHashesPending = errors.New("this replica has yet to write a checkpoint of that history: try again")
+// errHashesPending refuses an old read on a replica that has thinned history which none of its checkpoints lists.
+var errHashesPending = errors.New("this replica has yet to write a checkpoint of that history: try again")
 
-// Hashes returns an index of the log's sealed segments that reaches at least to the first retained position.
+// Hashes returns an index of the log's sealed segments that has every position whose record this replica lacks.
+// The index may end before the first retained position, if the disk is behind: see [Past.RetainingFrom].
 func (p Past) Hashes() (*checkpoint.Index, error) {
 	manifest := &checkpoint.Manifest{Oldest: 1}
 	if newest := p.m.store.Newest(); newest != nil {
 		manifest = newest.Contents
 	}
-	if manifest.End() < p.Oldest() {
-		return nil, ErrHashesPending
+	if unconfirmed := p.m.store.LastWritten(); unconfirmed != nil && manifest.End() < p.Oldest() {
+		manifest = unconfirmed.Contents
+	}
+	if manifest.End() < p.snap.history.FirstRecord() {
+		return nil, errHashesPending
 	}
 	return manifest.Index(func(ref blob.Ref) ([]byte, error) {
 		part, err := p.m.store.Blobs().ReadAll(ref)
 		return part, storage.AsDamage(err)
 	}), nil
+}
+
+// RetainingFrom returns the snapshot with its expired records from a position on, as far as they have not been thinned.
+// An old read takes those from this replica if their segments have no hashes yet.
+func (p Past) RetainingFrom(first ledger.Position) Past {
+	p.oldest = min(p.oldest, max(first, p.snap.history.FirstRecord()))
+	return p
 }

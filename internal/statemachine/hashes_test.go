@@ -153,3 +153,26 @@ func TestABackfillIsUnreadableIfItOverlapsOrPrecedesItsVersion(t *testing.T) {
 		t.Errorf("execution says %v", err)
 	}
 }
+
+func TestAnOldReadDoesNotWaitForACheckpoint(t *testing.T) {
+	l := newHashedLog(t, checkpoint.HashesVersion)
+	l.sealAndThin(2)
+	unlisted := l.manifest().End()
+	l.pay(50, false)
+	l.log.wait(2 * time.Minute)
+	done, _, err := l.Apply([]*vsr.Entry{l.log.next(vsr.KindCheckpoint, nil)}, false) // and nothing is flushed
+	if done != 1 || err != nil || l.Past().Oldest() <= unlisted {
+		t.Fatalf("%d entries were executed, with %v, and history begins at %d", done, err, l.Past().Oldest())
+	}
+
+	expectListed(t, l.Machine, l.sealed)
+	past := l.Past().RetainingFrom(must(l.Past().Hashes()).End())
+	var records recordList
+	check(t, past.Scan(unlisted, 1, false, records.decode))
+	if past.Oldest() != unlisted || records[0].Position != unlisted {
+		t.Errorf("history begins at %d, and the record at %d is %+v", past.Oldest(), unlisted, records[0])
+	}
+	if oldest := past.RetainingFrom(1).Oldest(); oldest != unlisted {
+		t.Errorf("thinned history is retained from %d", oldest)
+	}
+}

@@ -11,15 +11,19 @@ import (
 // A Past is a snapshot of retained history, for a reader that decodes blocks itself.
 // A read of a position that has expired, even since the snapshot, fails with [*storage.ExpiredError].
 type Past struct {
-	m    *Machine
-	snap *snapshot
+	m      *Machine
+	snap   *snapshot
+	oldest ledger.Position
 }
 
 // Past returns history as it is now.
-func (m *Machine) Past() Past { return Past{m, m.snapshot.Load()} }
+func (m *Machine) Past() Past {
+	snap := m.snapshot.Load()
+	return Past{m, snap, snap.history.Oldest()}
+}
 
 // Oldest returns the first retained position.
-func (p Past) Oldest() ledger.Position { return p.snap.history.Oldest() }
+func (p Past) Oldest() ledger.Position { return p.oldest }
 
 // Last returns the last position that was assigned.
 func (p Past) Last() ledger.Position { return p.snap.history.Last() }
@@ -119,8 +123,15 @@ func (p Past) read(first, last ledger.Position, read func() error) error {
 		return storage.ErrDamaged // a repair has taken the state back
 	}
 	err := read()
-	if oldest := p.m.Past().Oldest(); err != nil && first < oldest {
-		return &storage.ExpiredError{Oldest: oldest}
+	if err == nil {
+		return nil
+	}
+	now := p.m.Past()
+	if first < p.snap.history.Oldest() {
+		now = now.RetainingFrom(first) // the record had already expired, and only a thinning takes it away
+	}
+	if first < now.Oldest() {
+		return &storage.ExpiredError{Oldest: now.Oldest()}
 	}
 	return err
 }

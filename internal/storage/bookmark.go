@@ -33,7 +33,7 @@ func (a *Appender) StageBookmark(b checkpoint.Bookmark, chunkBytes int) {
 func (s *Store) writeBookmark(pending *pendingBookmark) error {
 	f, b := &s.flusher, new(pending.Bookmark)
 	b.Manifest.Oldest = 1
-	if newest := s.lastWritten(); newest != nil {
+	if newest := s.LastWritten(); newest != nil {
 		b.From = newest.Manifest
 		b.Manifest.Oldest = newest.Contents.End()
 	}

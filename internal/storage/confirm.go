@@ -38,7 +38,8 @@ func (set *checkpointSet) lastWritten() *OpenCheckpoint {
 	return set.newest
 }
 
-func (s *Store) lastWritten() *OpenCheckpoint {
+// LastWritten returns the newest checkpoint that is durable, whether it is confirmed or not. It may be nil.
+func (s *Store) LastWritten() *OpenCheckpoint {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.checkpoints.lastWritten()

@@ -46,7 +46,7 @@ func (s *Store) WriteState() error {
 
 // lastManifest returns the manifest of the checkpoint before the one that is being written, or nil.
 func (s *Store) lastManifest() *checkpoint.Manifest {
-	if newest := s.lastWritten(); newest != nil {
+	if newest := s.LastWritten(); newest != nil {
 		return newest.Contents
 	}
 	return nil
