@@ -35,6 +35,7 @@ type Hints struct {
 	// RoundTrips says how long each slot has lately taken to answer, at worst. A voter sends a slot no
 	// poll while the last may still be on its way. Otherwise polls and reports could fill a thin link.
 	// Every report would then arrive after its poll had been replaced, and the polling would never end.
+	// The requests of waiting reads are spaced in the same way.
 	RoundTrips [MaxSlots]time.Duration
 }
 
