@@ -39,3 +39,21 @@ func TestThereIsNoFoundingOnACopy(t *testing.T) {
 		init 0
 		never leader all`)
 }
+
+// The log then rests on an original, so a copy adds nothing that a blank disk would not.
+func TestAnInterruptedFoundingIsRepeatedBesideACopy(t *testing.T) {
+	t.Parallel()
+	for _, copied := range []string{"0", "1", "1,2"} {
+		(&script{t: t}).playAll(`cluster 3 blank
+			hold acks PrepareOK 1,2 -> 0
+			init 0 async
+			await held acks
+			settle
+			power-cut all
+			lift acks
+			as-copy ` + copied + `
+			start all
+			init 0
+			await votes all`)
+	}
+}
