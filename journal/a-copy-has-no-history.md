@@ -35,7 +35,7 @@ The rejected rows were argued, and not built.
 A field that the stored state lacks binds nothing. So a directory of 862f73da keeps its history, and is bound by its first start. That release stores zeros in those bytes, so a rollback unbinds the directory and a second upgrade binds it again.
 
 The result of a salvage, a restore or a migration has no history to lose, so at first its copies were as good as itself. That was wrong. An independent check founded two clusters on two such copies, and both paid under one log id.
-Now a copy takes part in no founding. An operator who has carried the result to another machine salvages it again there, which keeps its predecessor and gives it an id of its own.
+Now a copy takes part in no founding, [unless an original has history in the same log](bugs/stall-one-copy-blocks-a-repeated-init.md). An operator who has carried the result to another machine salvages it again there, which keeps its predecessor and gives it an id of its own.
 
 ## Moving a stopped cluster
 
