@@ -32,8 +32,8 @@ type Plan struct {
 	Settings, Latest statemachine.Settings
 	// LimitsUnknown says that neither a timeline nor an earlier snapshot of this log has the limits. Settings then has the nearest that are known.
 	LimitsUnknown bool
-	// Version is the cluster version at the target, and LatestVersion is the one that the cluster had last.
-	Version, LatestVersion vsr.Version
+	// TargetVersion is the cluster version at the target. The new log has that of the present.
+	TargetVersion vsr.Version
 	// Present is what the new log takes from the end of the archive.
 	salvage.Present
 	// PassedOver names the lost objects that may have held a later Present, or a change of settings just after Target.
@@ -73,7 +73,7 @@ func NewPlan(ctx context.Context, v archive.Inventory, to archive.Target, maxFro
 		return nil, s.lost[0]
 	}
 	p.Cluster, p.Present, p.Latest, p.PassedOver, p.view = origin.Cluster, s.present, s.limits, s.lost, s.own.base.View
-	p.LatestVersion, p.SourceMark = s.version, origin.Mark
+	p.SourceMark = origin.Mark
 	snapshots := s.own.intactSnapshots()
 	p.own = v
 	if newest := s.own.newest(); newest.End()-1 <= maxFrom {

@@ -89,7 +89,6 @@ type survey struct {
 	later   []*tip // the branches that ran after the surveyed log, in order of time
 	present salvage.Present
 	limits  statemachine.Settings // of the log that ran last
-	version vsr.Version           // likewise
 	lost    []error               // objects that may hold later news
 }
 
@@ -110,7 +109,7 @@ func takeSurvey(ctx context.Context, v archive.Inventory, ranUntil int64) (*surv
 		}
 	}
 	slices.SortStableFunc(tips, func(a, b *tip) int { return cmp.Compare(a.time(), b.time()) })
-	s := &survey{own: own, present: own.present, limits: own.limits, version: own.base.Roster.Version, lost: slices.Concat(own.lost, lost)}
+	s := &survey{own: own, present: own.present, limits: own.limits, lost: slices.Concat(own.lost, lost)}
 	var successors []*tip // whose revocations count even though their clocks say that they ran earlier
 	for _, t := range tips {
 		if t.time() <= max(own.time(), ranUntil) {
@@ -121,7 +120,8 @@ func takeSurvey(ctx context.Context, v archive.Inventory, ranUntil int64) (*surv
 		}
 		s.later, s.lost = append(s.later, t), append(s.lost, t.lost...)
 		if t.base.Index != 0 {
-			s.present, s.limits, s.version = t.present, t.limits, t.base.Roster.Version
+			t.present.Version = max(t.present.Version, s.present.Version)
+			s.present, s.limits = t.present, t.limits
 		}
 	}
 	s.present.Revoked, err = s.mergeRevocations(ctx, slices.Concat(successors, []*tip{own}, s.later), append(tips, own))

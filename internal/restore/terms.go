@@ -47,10 +47,10 @@ func (p *Plan) findTerms(ctx context.Context, snapshots []archive.Moment) error 
 		return inSnapshot || !p.point.Includes(t.Position, t.Time)
 	})
 	encoded := p.base.Settings
-	p.Version = p.base.Base.Roster.Version
+	p.TargetVersion = p.base.Base.Roster.Version
 	if n := len(p.changes); n > 0 {
 		encoded, p.Time = p.changes[n-1].Limits, max(p.Time, p.changes[n-1].Time)
-		p.Version = p.changes[n-1].Version
+		p.TargetVersion = p.changes[n-1].Version
 	}
 	settings, err := statemachine.DecodeSettings(encoded)
 	p.Settings = settings.Limits()

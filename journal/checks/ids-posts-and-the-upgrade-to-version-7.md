@@ -50,6 +50,8 @@ A ninth run stopped early on a mistake in its script, and had reported nothing.
 Two cases remain, both by the manual's word. A restore to a point before the finalising gives a log at version 6, where a retry without `after` pays again until the operator finalises.
 And an `after` from beyond a restore's point is untrue of the new log, if its id first runs there in a batch with a lower value. We reasoned out the second, and did not run it.
 
+Afterwards the first was [fixed](../bugs/archive-restore-undoes-the-refusal-of-forgotten-ids.md). By reading, the second cannot happen: both the Go client and a single call send a batch's greatest `after` as seen, so a log that is shorter refuses the batch.
+
 ## The changed tests
 
 | Change | Finding |

@@ -481,3 +481,20 @@ func TestACopysGapOfVersion6ExplainsALossAndHidesNoSegment(t *testing.T) {
 		t.Errorf("a read of the lost segment says %v", err)
 	}
 }
+
+// Version 6 would run the ids that the log has forgotten.
+func TestARestoreToBeforeAnUpgradeKeepsTheVersion(t *testing.T) {
+	live, _, ids := withThinnedHistory(t, beforeHashes)
+	live.must(live.finalise())
+	live.pay(1)
+	live.backUp()
+	restored, plan := live.restoredAs(8, archive.Target{Position: 200}, live.clock())
+	if version := restored.machine.State().Applied.Roster.Version; plan.TargetVersion != beforeHashes || version != checkpoint.HashesVersion {
+		t.Fatalf("history of version %d is restored at version %d", plan.TargetVersion, version)
+	}
+	restored.pay(1)
+	restored.backUp()
+	restored.thinAll()
+	restored.must(restored.finalise())
+	restored.expectIDs(1, ids[:200])
+}
