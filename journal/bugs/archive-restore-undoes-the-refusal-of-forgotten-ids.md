@@ -8,6 +8,6 @@
 
 **Fix.** The cluster version belongs to the present, like the revocations. A restore raises the new log to the latest version that the archive shows.
 
-**Test.** `TestARestoreToBeforeAnUpgradeKeepsTheVersion`. `TestARestoreGivesExactlyTheStateAtItsPointInAnyHistory` now expects that version.
+**Test.** `TestARestoreToBeforeAnUpgradeKeepsTheVersion`. `TestARestoreGivesTheStateAtItsPointInAnyHistory` now expects that version.
 
 **Cost.** A restore is no longer a way to go back to an older build.
