@@ -55,3 +55,7 @@ The cost is that such a follower refuses a flood's writes sooner.
 **A harder limit was tried** on five replicas. A spare that is too far behind held the log to 40% of its pace, and not 75%, and a follower with a backlog took no writes at all.
 Status still allowed no failure in 50 answers of 50. With disks at 10%, commits fell from about 7% of the capacity to 4%. With processors at 10%, they fell from 99% to about 3%.
 So neither the load nor the spare's own clients are all that keeps it from counting, and the change was not kept.
+
+**Five replicas with links at 10% pass only at some starting moments:** 3 of 8 at 862f73da, and 3 of 16 now. Those links deliver about 180 kB/s of entries, and a spare needs 164 kB/s.
+For up to two seconds at the start of the overload the measured pace is lower, so the spare counts as thin, and it must then stay fit for as long again. Writes are not slowed meanwhile, and leave a backlog of up to 7 MB.
+At a quarter of the spare's pace that takes about 160 s to work off, and the test waits 90 s. Until then status rightly allows no failure. To slow writes sooner would also slow them for links that really are thin, and was not tried.
