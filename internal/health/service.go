@@ -50,7 +50,8 @@ func (c *serviceCheck) update(now, elapsed time.Duration, tuning Tuning, late ti
 		// A longer round trip is no queue here if the follower sees it to other replicas too.
 		// A reply may also wait for the next heartbeat.
 		limit := min(peer.RTT()+peer.Progress.RTTRise, peers.config.Election) + peers.config.Heartbeat + late
-		if peers.Reachable(now, slot) || stream.Silence < peers.config.Election {
+		// A follower that answers only keepalives keeps this primary in office, so that follower is live too.
+		if peers.Reachable(now, slot) || stream.Unheard < peers.config.Election {
 			live |= vsr.SetOf(slot) & peers.membership.Members // no quorum needs a standby
 		}
 		switch {

@@ -39,7 +39,7 @@ func TestAPrimaryThatStarvesOneFollowerAndWaitsForASlowOneHandsOver(t *testing.T
 				b.sample.HeldFor = c.heldFor
 				starved.Sent++
 				starved.ReceivedBytes += c.trickle
-				starved.Silence = c.silence
+				starved.Silence, starved.Unheard = c.silence, c.silence
 			})
 			if asked := len(b.requests) > 0; asked != c.wantTrial || b.reason != c.want || c.want != "" && b.successor != 1 {
 				t.Errorf("the reason is %q, and the successor %d, after %+v", b.reason, b.successor, b.requests)

@@ -8,6 +8,7 @@ type Delivery struct {
 	Sent, Received Index         // the last entry sent, and the last that has arrived; zero while the follower pulls
 	ReceivedBytes  int64         // of entries, in this view
 	Silence        time.Duration // since the primary sent the latest message in the stream that has been answered
+	Unheard        time.Duration // the same, but a keepalive counts too
 }
 
 // Delivery describes the stream to a slot. It is zero unless this replica is the primary.
@@ -16,7 +17,7 @@ func (r *Replica) Delivery(slot Slot) (d Delivery) {
 		return d
 	}
 	f := &r.lead.followers[slot]
-	d.Silence, d.ReceivedBytes = r.now-f.streamed, f.receivedBytes
+	d.Silence, d.Unheard, d.ReceivedBytes = r.now-f.streamed, r.now-f.heard, f.receivedBytes
 	if !f.paused {
 		// Entries that were lost, and are about to be sent again, are still outstanding. Otherwise
 		// a link that loses every entry would seem to have delivered them all at each rewind.
