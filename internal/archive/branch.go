@@ -176,6 +176,9 @@ func (a Archive) OwnedThrough(ctx context.Context, oldest order.Position, read f
 		return 0, err
 	} else if len(later) == 0 {
 		compared, err := a.compareReceipts(ctx, Range{lastDisputed, oldest - 1}, lookUp)
+		if compared.own < lastDisputed {
+			return 0, err // the branches may share the beginning of the disputed segment
+		}
 		return compared.own, err
 	}
 	s, err := a.Segment(ctx, later[0])
