@@ -111,4 +111,16 @@ These runs alternated with db791850, at cluster version 7, and were unchecked. `
 | `capacity`, thousands a second | 1,215, 1,492, 1,313 | 1,293, 1,283, 1,429 | 0.98 |
 | The primary's µs an operation | 2.53, 2.10, 2.39 | 2.38, 2.40, 2.52 | 1.00 |
 
-Steady p99 was higher in each of the three pairs, and the rebuild's was lower in two. The host's noise was larger than either difference, so a quiet machine should repeat `floor`.
+Steady p99 was higher in each of the three pairs, and the rebuild's was lower in two. The host's noise was larger than either difference.
+
+So `floor` ran again, alternating with 946a0558, unchecked, with a steady phase of 15 s. The host disturbed the first pair. No call failed.
+
+| | 862f73da | 946a0558 |
+|---|---|---|
+| Steady p50 | 7.39, 6.53, 6.46 | 6.78, 6.72, 6.50 |
+| Steady p99 | 13.1, 10.7, 10.2 | 11.3, 10.9, 10.6 |
+| p99 during the rebuild | 17.8, 13.2, 13.6 | 14.3, 13.8, **29.2** |
+| Seconds to vote | 24.2, 24.1, 24.3 | 24.2, 23.9, **33.1** |
+| Cores of the busiest replica, steady | 2.84, 2.91, 2.92 | 2.88, 2.92, 2.92 |
+
+The medians are within 6% of each other. The last run's rebuild was far worse, on a host that showed no disturbance, and we did not trace it.
