@@ -58,10 +58,8 @@ func (v *View) Read(step func(*View) error) error {
 	if v.Archive == nil {
 		return step(v)
 	}
-	hashes, err := v.Retained.Hashes()
-	if err != nil {
-		return v.fromArchive(err)
-	}
+	var err error
+	hashes := v.Retained.Hashes()
 	checked := View{Retained: v.Retained.RetainingFrom(hashes.End()), Lists: v.Lists}
 	refusal := v.Archive.Confirm(hashes, func(a archived.Reader) {
 		checked.Archive = a

@@ -1,8 +1,6 @@
 package statemachine
 
 import (
-	"errors"
-
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
@@ -22,12 +20,9 @@ func (e *groupEntry) backfill() checkpoint.Backfill {
 	return e.archived.Backfill
 }
 
-// errHashesPending refuses an old read on a replica that has thinned history which none of its checkpoints lists.
-var errHashesPending = errors.New("this replica has yet to write a checkpoint of that history: try again")
-
-// Hashes returns an index of the log's sealed segments that has every position whose record this replica lacks.
+// Hashes returns an index of the log's sealed segments.
 // The index may end before the first retained position, if the disk is behind: see [Past.RetainingFrom].
-func (p Past) Hashes() (*checkpoint.Index, error) {
+func (p Past) Hashes() *checkpoint.Index {
 	manifest := &checkpoint.Manifest{Oldest: 1}
 	if newest := p.m.store.Newest(); newest != nil {
 		manifest = newest.Contents
@@ -35,13 +30,12 @@ func (p Past) Hashes() (*checkpoint.Index, error) {
 	if unconfirmed := p.m.store.LastWritten(); unconfirmed != nil && manifest.End() < p.Oldest() {
 		manifest = unconfirmed.Contents
 	}
-	if manifest.End() < p.snap.history.FirstRecord() {
-		return nil, errHashesPending
-	}
-	return manifest.Index(func(ref blob.Ref) ([]byte, error) {
+	index := manifest.Index(func(ref blob.Ref) ([]byte, error) {
 		part, err := p.m.store.Blobs().ReadAll(ref)
 		return part, storage.AsDamage(err)
-	}), nil
+	})
+	index.PendingEnd = p.snap.history.FirstRecord()
+	return index
 }
 
 // RetainingFrom returns the snapshot with its expired records from a position on, as far as they have not been thinned.

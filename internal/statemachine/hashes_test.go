@@ -59,7 +59,7 @@ func (l *hashedLog) backfill(segments []checkpoint.Sealed) {
 
 func expectListed(t *testing.T, m *Machine, want []checkpoint.Sealed) {
 	t.Helper()
-	index := must(m.Past().Hashes())
+	index := m.Past().Hashes()
 	var got []checkpoint.Sealed
 	for p := ledger.Position(1); p < index.End(); p++ {
 		if s := must(index.At(p)); !s.IsBlank() {
@@ -115,7 +115,7 @@ func TestADamagedPartOfTheHashesStopsNoCheckpoint(t *testing.T) {
 	check(t, l.Close())
 	l.Machine = open(t, l.fs, tiny)
 	l.sealAndThin(5)
-	if _, err := must(l.Past().Hashes()).At(1); !errors.Is(err, storage.ErrDamaged) || !slices.Contains(l.Damaged(), part) {
+	if _, err := l.Past().Hashes().At(1); !errors.Is(err, storage.ErrDamaged) || !slices.Contains(l.Damaged(), part) {
 		t.Errorf("a read says %v, and %v await repair", err, l.Damaged())
 	}
 	l.expectReplayAgrees(t)
@@ -166,7 +166,7 @@ func TestAnOldReadDoesNotWaitForACheckpoint(t *testing.T) {
 	}
 
 	expectListed(t, l.Machine, l.sealed)
-	past := l.Past().RetainingFrom(must(l.Past().Hashes()).End())
+	past := l.Past().RetainingFrom(l.Past().Hashes().End())
 	var records recordList
 	check(t, past.Scan(unlisted, 1, false, records.decode))
 	if past.Oldest() != unlisted || records[0].Position != unlisted {
@@ -174,5 +174,25 @@ func TestAnOldReadDoesNotWaitForACheckpoint(t *testing.T) {
 	}
 	if oldest := past.RetainingFrom(1).Oldest(); oldest != unlisted {
 		t.Errorf("thinned history is retained from %d", oldest)
+	}
+}
+
+func TestOnlyHistoryThatWasThinnedBeforeAnyCheckpointListedItIsPending(t *testing.T) {
+	l := newHashedLog(t, checkpoint.HashesVersion)
+	l.sealAndThin(2)
+	unlisted := l.manifest().End()
+	l.pay(50, false)
+	for range 2 { // the first checkpoint begins the thinning, and the second ends it; neither is flushed
+		for l.Thinning() {
+			check(t, l.Thin())
+		}
+		l.log.wait(2 * time.Minute)
+		if done, _, err := l.Apply([]*vsr.Entry{l.log.next(vsr.KindCheckpoint, nil)}, false); done != 1 || err != nil {
+			t.Fatalf("%d entries were executed, with %v", done, err)
+		}
+	}
+	expectListed(t, l.Machine, l.sealed)
+	if _, err := l.Past().Hashes().At(unlisted); !errors.Is(err, checkpoint.ErrHashPending) {
+		t.Errorf("a thinned segment that no checkpoint lists gives %v", err)
 	}
 }

@@ -11,8 +11,12 @@ So a segment could expire before any committed checkpoint listed it, and the rep
 
 **Fix.** An old read takes the hashes from the last checkpoint that was written, if the last confirmed one is too old. Expired segments that no checkpoint lists have not been thinned, so the read takes those from the replica itself.
 
-We did not teach the simulator to accept the refusal, although it was a safe answer. It remains for history that was thinned before any checkpoint listed it, and the simulator still fails on that.
+We did not teach the simulator to accept the refusal, although it was a safe answer.
 
-**Test.** `TestAnOldReadDoesNotWaitForACheckpoint`.
+**The first fix was too narrow.** Seed 3958 then failed, with a disk that was two checkpoints behind, so that some history had been thinned before any checkpoint listed it. The replica again refused every old read.
+Now it refuses only a read that meets those very positions, since it has neither their records nor their hashes. The simulator would still fail on such a read, and no seed of CI makes one.
+Making execution wait for that checkpoint would end the case, but commits would then wait for the sake of old reads.
+
+**Tests.** `TestAnOldReadDoesNotWaitForACheckpoint` and `TestOnlyHistoryThatWasThinnedBeforeAnyCheckpointListedItIsPending`.
 
 **Cost.** None.

@@ -106,8 +106,8 @@ func TestFinalisingTakesInTheHashesOfExpiredHistory(t *testing.T) {
 		live.expectIDs(1, ids)
 		live.must(live.finalise())
 		live.expectIDs(1, ids)
-		if hashes, err := live.machine.Past().Hashes(); err != nil || !hashes.IsComplete() {
-			t.Errorf("the hashes begin at position %d, with %v", live.manifest().FirstHashed(), err)
+		if !live.machine.Past().Hashes().IsComplete() {
+			t.Errorf("the hashes begin at position %d", live.manifest().FirstHashed())
 		}
 		live.overwriteSegments(other)
 		if id, err := live.idAt(3, oldreads.NewCache()); !errors.Is(err, archive.ErrForked) {
@@ -187,8 +187,7 @@ func TestTheHashesOutlastARestoreAndASalvage(t *testing.T) {
 		live.backUp()
 		live.thinAll()
 		live.expectIDs(1, ids[:live.machine.Last()])
-		hashes, err := live.machine.Past().Hashes()
-		live.must(err)
+		hashes := live.machine.Past().Hashes()
 		for _, r := range sealed.Segments {
 			s, err := sealed.Segment(t.Context(), r)
 			live.must(err)

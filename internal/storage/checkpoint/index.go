@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"errors"
 	"fmt"
 	"sort"
 	"sync/atomic"
@@ -16,12 +17,18 @@ type Index struct {
 	manifest *Manifest
 	read     func(blob.Ref) ([]byte, error)
 	cached   atomic.Pointer[loadedPart] // the part that was read last
+
+	// PendingEnd is the end of the segments that the log has sealed since the checkpoint, and that must not pass for unlisted.
+	PendingEnd order.Position
 }
 
 type loadedPart struct {
 	number int
 	rows   []Fingerprint
 }
+
+// ErrHashPending refuses to judge a segment that a replica has thinned before any of its checkpoints listed that segment.
+var ErrHashPending = errors.New("this replica has yet to write a checkpoint of that history: try again")
 
 // A Sealed is a segment as an [Index] lists it.
 type Sealed struct {
@@ -48,6 +55,9 @@ func (x *Index) IsComplete() bool {
 // At returns the segment that holds a position. Its fingerprint is blank if the checkpoint does not know that segment.
 func (x *Index) At(p order.Position) (Sealed, error) {
 	m, t := x.manifest, &x.manifest.Hashes
+	if m.End() <= p && p < x.PendingEnd {
+		return Sealed{}, ErrHashPending
+	}
 	if p < m.FirstHashed() || p >= m.End() {
 		return Sealed{}, nil
 	}

@@ -28,8 +28,7 @@ func (w *world) requireHashes() {
 		}
 	})
 	w.require("the log lists every archived segment", func() bool {
-		hashes, err := w.oracle.reference.machine.Past().Hashes()
-		must(err)
+		hashes := w.oracle.reference.machine.Past().Hashes()
 		for ; len(segments) > 0; segments = segments[:len(segments)-1] {
 			s := segments[len(segments)-1]
 			verdict, err := hashes.Judge(s.Sealed())
