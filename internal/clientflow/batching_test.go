@@ -9,27 +9,31 @@ func TestSmallBatchesWaitOnlyWhileAQueueStands(t *testing.T) {
 	for name, test := range map[string]struct {
 		base  time.Duration
 		cycle []time.Duration
+		lasts time.Duration
 		waits bool
 	}{
-		"a queue of 10 ms":           {ms, []time.Duration{11 * ms}, true},
-		"one response in four quick": {ms, []time.Duration{11 * ms, 11 * ms, 11 * ms, ms}, true},
-		"one response in three slow": {ms, []time.Duration{2 * ms, 2 * ms, 40 * ms}, false},
-		"a queue of 4 ms":            {ms, []time.Duration{5 * ms}, false},
-		"jitter on a long link":      {60 * ms, []time.Duration{90 * ms}, false},
+		"a queue of 10 ms":           {ms, []time.Duration{11 * ms}, 240 * ms, true},
+		"one response in four quick": {ms, []time.Duration{11 * ms, 11 * ms, 11 * ms, ms}, 240 * ms, true},
+		"one response in three slow": {ms, []time.Duration{2 * ms, 2 * ms, 40 * ms}, 240 * ms, false},
+		"a queue of 4 ms":            {ms, []time.Duration{5 * ms}, 240 * ms, false},
+		"a stall that is soon over":  {ms, []time.Duration{11 * ms}, 48 * ms, false},
+		"jitter on a long link":      {60 * ms, []time.Duration{90 * ms}, 240 * ms, false},
 	} {
 		var latency Latency
+		now := start
 		waits := func() bool {
-			return !ShouldSend(Batch{Items: 3}, InFlight{1, 1, start}, &latency, &ConcurrencyLimit{}, start)
+			return !ShouldSend(Batch{Items: 3}, InFlight{1, 1, now}, &latency, &ConcurrencyLimit{}, now)
 		}
 		latency.Observe(test.base, start)
 		for i := range 24 {
-			latency.Observe(test.cycle[i%len(test.cycle)], start)
+			now += test.lasts / 24
+			latency.Observe(test.cycle[i%len(test.cycle)], now)
 		}
 		if waits() != test.waits {
 			t.Errorf("%s: waiting is %v", name, waits())
 		}
 		for range 4 {
-			latency.Observe(test.base, start)
+			latency.Observe(test.base, now)
 		}
 		if waits() {
 			t.Errorf("%s: the batch still waits once the queue has gone", name)

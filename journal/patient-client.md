@@ -1,0 +1,27 @@
+# A client waits only for a queue that has stood, and few connections share one thread
+
+**Status: current.**
+
+## The problem
+
+A trace of `floor` split each write into stages. In the slowest 1% of a rebuild's writes, 33 to 40% of the excess was the client holding its own batch back.
+[The rule](small-requests-fill-the-cluster.md) was made for a cluster that is full of small requests. But five late responses set it off, and one stall of 5 ms makes that many.
+The client then waited for everything in flight, which added 4 to 5 ms to a stall that was already over.
+
+The same trace showed that p99 follows the time for which the server's threads wait for a processor. The client port dealt eight connections to eight threads, each of which slept and woke for every request.
+
+## The design
+
+- A queue counts as standing only once most responses have queued for 100 ms, as in CoDel. A response that is 50 ms late still holds small batches back at once.
+- A port's thread takes 32 connections before another is started. Once all threads are full, connections are spread evenly, as before.
+
+## What each gains
+
+These are a prototype's figures, on 18 cores of a busy machine, in milliseconds.
+
+| Change | Without | With |
+|---|---|---|
+| The interval: p99 in the rebuild, alternating within each run | 10.6, 13.0, 9.5, 10.9, 11.4 | 10.3, 13.4, 8.8, 10.0, 11.0 |
+| One thread: steady p99, with data in memory | 8.0, 8.3 | 7.3, 7.8 |
+
+One thread also took 0.2 fewer cores, and cut the wait in the run queue by 40%.
