@@ -54,7 +54,7 @@ var protocols = []struct {
 	{"grpc-messages", func(d *harness, config *tls.Config, batch int) func() error {
 		stock, request := d.grpc(config), new(pb.SubmitRequest)
 		for range batch {
-			transfer := &pb.TransferRequest{Id: uuid, Debit: uuid, Credit: uuid, Amount: 1, Note: &pb.TransferRequest_MemoBytes{MemoBytes: make([]byte, 32)}}
+			transfer := &pb.TransferRequest{Id: uuid, Debit: uuid, Credit: uuid, Amount: 1, Note: &pb.TransferRequest_MemoData{MemoData: make([]byte, 32)}}
 			request.Operations = append(request.Operations, &pb.Operation{Kind: &pb.Operation_Transfer{Transfer: transfer}})
 		}
 		return func() error {

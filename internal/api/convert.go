@@ -136,14 +136,14 @@ func parseAmend(amend *pb.Amend) (ledger.Op, error) {
 // A noted is a message that has its memo as either text or bytes.
 type noted interface {
 	GetMemo() string
-	GetMemoBytes() []byte
+	GetMemoData() []byte
 }
 
 func memoOf(message noted) []byte {
 	if text := message.GetMemo(); text != "" {
 		return []byte(text)
 	}
-	return message.GetMemoBytes()
+	return message.GetMemoData()
 }
 
 func parseID(id *ledger.ID, field, text string) (err error) {

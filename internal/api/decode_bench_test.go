@@ -35,7 +35,7 @@ func BenchmarkDecodeBatch(b *testing.B) {
 // BenchmarkDecodeTransfer times one call, from its bytes to its operation and checksum.
 func BenchmarkDecodeTransfer(b *testing.B) {
 	const id = "0192f3a4-5b6c-7d8e-9f01-23456789abcd"
-	transfer := &pb.TransferRequest{Id: id, Debit: id, Credit: id, Amount: 1, Note: &pb.TransferRequest_MemoBytes{MemoBytes: make([]byte, 32)}}
+	transfer := &pb.TransferRequest{Id: id, Debit: id, Credit: id, Amount: 1, Note: &pb.TransferRequest_MemoData{MemoData: make([]byte, 32)}}
 	for _, c := range []*codec{{"proto", proto.Marshal, unmarshalProto, nil}, {"json", marshalJSON, unmarshalJSON, nil}} {
 		body, _ := c.marshal(transfer)
 		run := func(name string, decode func(*pb.TransferRequest) error) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"regexp"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -20,8 +21,15 @@ func unmarshalJSON(text []byte, message proto.Message) error {
 	if err := checkIntegers(text); err != nil {
 		return err
 	}
+	if bytes.Contains(text, []byte(`"memo_bytes"`)) {
+		text = formerMemoKey.ReplaceAll(text, []byte(`"memoBytes":`))
+	}
 	return protojson.Unmarshal(text, message)
 }
+
+// formerMemoKey matches the name that the field memo_data had at 862f73da, which JSON requests may still use.
+// It cannot match within a value, where every quotation mark is escaped.
+var formerMemoKey = regexp.MustCompile(`"memo_bytes"\s*:`)
 
 // integerFields has both spellings of the name of every integer field in the API. A test checks that no
 // field of another type has such a name, so a key alone says whether its value is an integer.

@@ -38,6 +38,8 @@ func TestJSON(t *testing.T) {
 		{"Lookup", `{"id":"` + uuid + `"}`, 200, `"operation":{"transfer":` + rent + `},"writer":"","holdLegs":[]},"position":"2"`},
 		{"Submit", `{"operations":[{"transfer":{"id":"t","debit":"a","credit":"b","amount":1,"memoBytes":"/w=="}},{"openAccount":{"id":"t","currency":"EUR"}}]}`, 200, "OUTCOME_ID_CONFLICT"},
 		{"ReadLog", `{"from":3}`, 200, `"memoBytes":"/w=="`},
+		{"Transfer", `{"id":"t","debit":"a","credit":"b","amount":1,"memo_bytes" :"/w=="}`, 200, `"duplicate":true`},
+		{"Transfer", `{"id":"t","debit":"a","credit":"b","amount":1,"memo_data":"/w=="}`, 200, `"duplicate":true`},
 		{"ReadLog", `{"limit":1}`, 200, `"overdraft":"-1"}},"writer":"","holdLegs":[]}],"logId":"01000000000000000000000000000000",`},
 
 		{"OpenAccount", `{"id":"carol","currency":"EUR","overdraught":5}`, 400, `unknown field \"overdraught\"`},

@@ -99,7 +99,7 @@ func showTransfer(op *ledger.Op) *pb.Operation {
 	}
 	switch {
 	case !utf8.Valid(op.Memo):
-		transfer.Note = &pb.TransferRequest_MemoBytes{MemoBytes: op.Memo}
+		transfer.Note = &pb.TransferRequest_MemoData{MemoData: op.Memo}
 	case len(op.Memo) > 0:
 		transfer.Note = &pb.TransferRequest_Memo{Memo: string(op.Memo)}
 	}
@@ -120,7 +120,7 @@ func showTransaction(op *ledger.Op) *pb.Operation {
 	}
 	switch {
 	case !utf8.Valid(op.Memo):
-		transaction.Note = &pb.Transaction_MemoBytes{MemoBytes: op.Memo}
+		transaction.Note = &pb.Transaction_MemoData{MemoData: op.Memo}
 	case len(op.Memo) > 0:
 		transaction.Note = &pb.Transaction_Memo{Memo: string(op.Memo)}
 	}
@@ -132,7 +132,7 @@ func showResolve(op *ledger.Op) *pb.Operation {
 	resolve := &pb.Resolve{Id: streamcodec.FormatID(op.ID), Hold: showRef(terms.Hold), Action: pb.Resolve_Action(terms.Action)}
 	switch {
 	case !utf8.Valid(op.Memo):
-		resolve.Note = &pb.Resolve_MemoBytes{MemoBytes: op.Memo}
+		resolve.Note = &pb.Resolve_MemoData{MemoData: op.Memo}
 	case len(op.Memo) > 0:
 		resolve.Note = &pb.Resolve_Memo{Memo: string(op.Memo)}
 	}
@@ -147,7 +147,7 @@ func showAmend(op *ledger.Op) *pb.Operation {
 	}
 	switch {
 	case !utf8.Valid(op.Memo):
-		amend.Note = &pb.Amend_MemoBytes{MemoBytes: op.Memo}
+		amend.Note = &pb.Amend_MemoData{MemoData: op.Memo}
 	case len(op.Memo) > 0:
 		amend.Note = &pb.Amend_Memo{Memo: string(op.Memo)}
 	}

@@ -71,18 +71,18 @@ func (a auditor) record(tag string, r *pb.Record) {
 		a.put(idOf(x.Id), []byte("o"), []byte(x.Currency), x.Overdraft)
 	case o.GetTransfer() != nil:
 		x := o.GetTransfer()
-		a.put(idOf(x.Id), []byte("t"), idOf(x.Debit), idOf(x.Credit), x.Amount, x.GetMemo()+string(x.GetMemoBytes()))
+		a.put(idOf(x.Id), []byte("t"), idOf(x.Debit), idOf(x.Credit), x.Amount, x.GetMemo()+string(x.GetMemoData()))
 	case o.GetTransaction() != nil:
 		x := o.GetTransaction()
 		a.put(idOf(x.Id), []byte("x"), x.Legs, x.GetHold().GetExpires(), x.Reference, idOf(x.GetRefersTo().GetId()),
-			x.GetMemo()+string(x.GetMemoBytes()), idOf(r.GetDeclinedAccount()))
+			x.GetMemo()+string(x.GetMemoData()), idOf(r.GetDeclinedAccount()))
 	case o.GetResolve() != nil:
 		x := o.GetResolve()
-		a.put(idOf(x.Id), []byte("r"), idOf(x.GetHold().GetId()), uint8(x.Action), x.GetMemo()+string(x.GetMemoBytes()), r.HoldLegs)
+		a.put(idOf(x.Id), []byte("r"), idOf(x.GetHold().GetId()), uint8(x.Action), x.GetMemo()+string(x.GetMemoData()), r.HoldLegs)
 	case o.GetAmend() != nil:
 		x := o.GetAmend()
 		a.put(idOf(x.Id), []byte("a"), idOf(x.Account), optional(x.IfVersion), optional(x.Overdraft),
-			optional(x.DebitsBlocked), optional(x.CreditsBlocked), x.Close, x.GetMemo()+string(x.GetMemoBytes()))
+			optional(x.DebitsBlocked), optional(x.CreditsBlocked), x.Close, x.GetMemo()+string(x.GetMemoData()))
 	case o.GetHoldEnd() != nil:
 		a.put(idOf(o.GetHoldEnd().GetId()), []byte("n"))
 	}

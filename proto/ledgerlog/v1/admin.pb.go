@@ -2046,7 +2046,8 @@ const file_ledgerlog_v1_admin_proto_rawDesc = "" +
 	"\x10ChangeMembership\x12%.ledgerlog.v1.ChangeMembershipRequest\x1a&.ledgerlog.v1.ChangeMembershipResponse\x12R\n" +
 	"\vSetLocation\x12 .ledgerlog.v1.SetLocationRequest\x1a!.ledgerlog.v1.SetLocationResponse\x12^\n" +
 	"\x0fFinalizeUpgrade\x12$.ledgerlog.v1.FinalizeUpgradeRequest\x1a%.ledgerlog.v1.FinalizeUpgradeResponse\x12d\n" +
-	"\x11SetRebuildMaxRate\x12&.ledgerlog.v1.SetRebuildMaxRateRequest\x1a'.ledgerlog.v1.SetRebuildMaxRateResponseB?Z=github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1;ledgerlogv1b\x06proto3"
+	"\x11SetRebuildMaxRate\x12&.ledgerlog.v1.SetRebuildMaxRateRequest\x1a'.ledgerlog.v1.SetRebuildMaxRateResponseBY\n" +
+	"\x16io.github.ledgerlog.v1P\x01Z=github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1;ledgerlogv1b\x06proto3"
 
 var (
 	file_ledgerlog_v1_admin_proto_rawDescOnce sync.Once

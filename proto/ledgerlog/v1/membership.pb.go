@@ -518,7 +518,8 @@ const file_ledgerlog_v1_membership_proto_rawDesc = "" +
 	"\x10settings_version\x18\x02 \x01(\x04R\x0fsettingsVersion\x12.\n" +
 	"\x13allow_site_majority\x18\x03 \x01(\bR\x11allowSiteMajority\x12\x17\n" +
 	"\adry_run\x18\x04 \x01(\bR\x06dryRun\"\x15\n" +
-	"\x13SetLocationResponseB?Z=github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1;ledgerlogv1b\x06proto3"
+	"\x13SetLocationResponseBY\n" +
+	"\x16io.github.ledgerlog.v1P\x01Z=github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1;ledgerlogv1b\x06proto3"
 
 var (
 	file_ledgerlog_v1_membership_proto_rawDescOnce sync.Once
