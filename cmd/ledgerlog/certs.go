@@ -14,10 +14,11 @@ import (
 type certsVerb struct {
 	Config string `short:"c" env:"LEDGERLOG_CONFIG" placeholder:"FILE" help:"The cluster's description, which names the directory to write. By default ./cluster.toml."`
 
-	Create   certsCreateVerb   `cmd:"" default:"1" help:"Make a cluster's authority, each replica's certificate, and a client's for each role."`
+	Create   certsCreateVerb   `cmd:"" default:"1" help:"Make a cluster's authority, each replica's and front's certificate, and a client's for each role."`
 	Client   certsClientVerb   `cmd:"" help:"Make or renew one client's certificate."`
 	Replica  certsReplicaVerb  `cmd:"" help:"Renew one replica's certificate. It needs no restart."`
-	Revoke   certsRevokeVerb   `cmd:"" help:"Have the cluster refuse every certificate that has so far been made for a client or a replica."`
+	Front    certsFrontVerb    `cmd:"" help:"Make or renew one front's certificate. It needs no restart."`
+	Revoke   certsRevokeVerb   `cmd:"" help:"Have the cluster refuse every certificate that has so far been made for a client, a front or a replica."`
 	Revoked  certsRevokedVerb  `cmd:"" help:"List the cluster's revocations."`
 	Unrevoke certsUnrevokeVerb `cmd:"" help:"Take a name off that list. Its old certificates are good again."`
 }
@@ -29,7 +30,7 @@ func (certsCreateVerb) Run(parent *certsVerb) error {
 	if err != nil {
 		return err
 	}
-	if err := pki.Generate(cluster.Certs, cluster.Name, cluster.Hosts()); err != nil {
+	if err := cluster.GenerateCertificates(); err != nil {
 		return err
 	}
 	if err := (permit{Cluster: cluster.Name, Expires: time.Now().Add(permitLifetime).Truncate(time.Second)}).issue(cluster.Certs); err != nil {
@@ -38,6 +39,7 @@ func (certsCreateVerb) Run(parent *certsVerb) error {
 	fmt.Printf(`Wrote the certificates of cluster %q to %s. Hand them out like this:
 
   replica N    ca.crt, replica-N.crt and replica-N.key, kept off its data disk
+  a front      ca.crt, and the .crt and .key of its name
   a client     ca.crt, and the .crt and .key of read, write or admin
   nobody       ca.key: lock it away until you need to make or renew another
 
@@ -98,5 +100,29 @@ func (v *certsReplicaVerb) Run(parent *certsVerb) error {
 		return err
 	}
 	fmt.Printf("Wrote %s.crt and %[1]s.key to %s. Copy them over the replica's own.\n", pki.ReplicaName(int(v.Slot)), cluster.Certs)
+	return nil
+}
+
+type certsFrontVerb struct {
+	Name string `arg:"" help:"The name in its [[front]] table."`
+	tokenFlag
+}
+
+func (v *certsFrontVerb) Run(parent *certsVerb) error {
+	cluster, err := findCluster(parent.Config)
+	if err != nil {
+		return err
+	}
+	front, err := cluster.Front(v.Name)
+	if err != nil {
+		return err
+	}
+	if err := v.save(cluster.Certs, v.Name); err != nil {
+		return err
+	}
+	if err := pki.IssueFront(cluster.Certs, v.Name, front.Host()); err != nil {
+		return err
+	}
+	fmt.Printf("Wrote %s.crt and %[1]s.key to %s. Copy them and ca.crt to the front.\n", v.Name, cluster.Certs)
 	return nil
 }

@@ -34,6 +34,7 @@ type Cluster struct {
 	// disk. In a file, a relative path starts from the file's own directory.
 	Certs    string    `toml:"certs"`
 	Replicas []Replica `toml:"replica"` // by slot
+	Fronts   []Front   `toml:"front,omitempty"`
 
 	Clients  Clients  `toml:"clients,omitempty"`
 	Log      Log      `toml:"log,omitempty"`
@@ -73,6 +74,8 @@ type Clients struct {
 	// Journal: journal/plain-text-is-opt-in.md.
 	Plaintext      Plaintext `toml:"plaintext,omitempty"`
 	MaxConnections int       `toml:"max_connections,omitempty"`
+	// Names are further host names or IP addresses for every replica's certificate, such as a load balancer's.
+	Names []string `toml:"names,omitempty"`
 	// QueueDelayTarget is how long writes may queue under overload, before more are refused.
 	QueueDelayTarget Duration `toml:"queue_delay_target,omitempty"`
 }
@@ -276,7 +279,7 @@ func (c *Cluster) ClientAddresses() []string {
 func (c *Cluster) Hosts() []pki.Host {
 	hosts := make([]pki.Host, len(c.Replicas))
 	for slot, r := range c.Replicas {
-		hosts[slot].Names = []string{r.Client, r.Peer}
+		hosts[slot].Names = append([]string{r.Client, r.Peer}, c.Clients.Names...)
 	}
 	return hosts
 }

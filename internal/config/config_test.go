@@ -110,7 +110,7 @@ func TestTheDocumentationHasEveryKeyAndAValidExample(t *testing.T) {
 	}
 	for _, table := range keysBeside(nil) {
 		for _, key := range keysBeside([]string{table}) {
-			if key != "replica" && !strings.Contains(string(page), "`"+key+"`") && !strings.Contains(string(page), "`["+key+"]`") {
+			if !strings.Contains(string(page), "`[["+key+"]]`") && !strings.Contains(string(page), "`"+key+"`") && !strings.Contains(string(page), "`["+key+"]`") {
 				t.Errorf("docs/configuration.md lacks %s", key)
 			}
 		}

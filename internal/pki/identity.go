@@ -6,9 +6,11 @@
 //
 //	ledgerlog://identity/CLUSTER/replica/SLOT
 //	ledgerlog://identity/CLUSTER/read|write|admin/NAME
+//	ledgerlog://identity/CLUSTER/front/NAME
 //
 // We trust that URI and not the host name, so a replica may move, or be reached through a proxy.
 // A replica's certificate also lists its host names, for ordinary TLS clients that check them.
+// A front is trusted less, so every client checks that its certificate names the host that was dialled.
 // Once a name has been revoked, its new certificates hold a token in a further URI (token.go).
 // This package includes a small authority, but any authority that can put a URI in a certificate
 // can replace it.
@@ -18,6 +20,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"net/url"
+	"regexp"
 	"strconv"
 	"strings"
 )
@@ -36,6 +39,8 @@ const (
 	RoleWrite   Role = "write"
 	RoleAdmin   Role = "admin"
 	RoleReplica Role = "replica"
+	// RoleFront may read, serve clients, and relay the writes of those for whom the log lets it speak. It may not write as itself.
+	RoleFront Role = "front"
 )
 
 // Allows reports whether a holder of role r may do something that requires the role needed.
@@ -43,12 +48,14 @@ func (r Role) Allows(needed Role) bool {
 	switch r {
 	case RoleAdmin:
 		return needed.isClient()
-	case RoleWrite:
-		return needed == RoleWrite || needed == RoleRead
+	case RoleWrite, RoleFront:
+		return needed == r || needed == RoleRead
 	default:
 		return r == needed && (r == RoleRead || r == RoleReplica)
 	}
 }
+
+func (r Role) isServer() bool { return r == RoleReplica || r == RoleFront }
 
 func (r Role) isClient() bool { return r == RoleRead || r == RoleWrite || r == RoleAdmin }
 
@@ -57,17 +64,31 @@ type Identity struct {
 	Cluster string
 	Role    Role
 	Slot    int    // set only for a replica
-	Name    string // the client's name, or [ReplicaName] for a replica
+	Name    string // a client's or a front's name, or [ReplicaName] for a replica
 }
 
 // ReplicaName returns the name of a replica's credentials, for [Load].
 func ReplicaName(slot int) string { return fmt.Sprintf("replica-%d", slot) }
 
-func (id Identity) String() string {
-	if id.Role == RoleReplica {
-		return fmt.Sprintf("replica %d of cluster %q", id.Slot, id.Cluster)
+var frontName = regexp.MustCompile(`^front-[a-z0-9-]{1,57}$`)
+
+// CheckFrontName returns an error unless a front may have a name. The name is recorded with each write that the front relays.
+func CheckFrontName(name string) error {
+	if !frontName.MatchString(name) {
+		return fmt.Errorf(`%q cannot name a front; use "front-" and then up to 57 lower-case letters, digits and hyphens`, name)
 	}
-	return fmt.Sprintf("%s client %q of cluster %q", id.Role, id.Name, id.Cluster)
+	return nil
+}
+
+func (id Identity) String() string {
+	switch id.Role {
+	case RoleReplica:
+		return fmt.Sprintf("replica %d of cluster %q", id.Slot, id.Cluster)
+	case RoleFront:
+		return fmt.Sprintf("front %q of cluster %q", id.Name, id.Cluster)
+	default:
+		return fmt.Sprintf("%s client %q of cluster %q", id.Role, id.Name, id.Cluster)
+	}
 }
 
 const (
@@ -101,7 +122,7 @@ func parseIdentity(uri string) (id Identity, ok bool) {
 		id.Slot = int(slot)
 		id.Name = ReplicaName(id.Slot)
 	}
-	validRole := id.Role == RoleReplica || id.Role.isClient()
+	validRole := id.Role == RoleReplica || id.Role.isClient() || id.Role == RoleFront && CheckFrontName(id.Name) == nil
 	named := id.Cluster != "" && id.Name != ""
 	return id, named && validRole && id.uri() == uri
 }

@@ -31,6 +31,7 @@ func (s *guardedSocket) checkRevocations(config *tls.Config) {
 	verify := config.VerifyConnection
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if verify != nil {
+			state.ServerName = config.ServerName // the handshake leaves out an IP address, which a front's certificate must name too
 			if err := verify(state); err != nil {
 				return err
 			}

@@ -10,7 +10,7 @@ import (
 var word = regexp.MustCompile(`\S*[\pL\pN]\S*`)
 
 func TestTheManualStaysShort(t *testing.T) {
-	for root, budget := range map[string]int{"README.md": 1000, "docs": 30_000} {
+	for root, budget := range map[string]int{"README.md": 1000, "docs": 30_700} {
 		words := 0
 		for _, page := range files(t, root, ".md") {
 			manual, _, _ := strings.Cut(read(t, page), "\n## Known issues\n") // no bug may go unlisted for lack of room

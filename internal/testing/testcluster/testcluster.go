@@ -70,7 +70,7 @@ func Start(t testing.TB, members, standbys int, edit func(*config.Cluster)) *Clu
 		edit(c.Config)
 	}
 	c.Must(c.Config.Save(c.ConfigPath()))
-	c.Must(pki.Generate(c.Config.Certs, c.Config.Name, c.Config.Hosts()))
+	c.Must(c.Config.GenerateCertificates())
 	t.Cleanup(func() {
 		for slot := range c.processes {
 			c.Kill(slot)
