@@ -18,6 +18,7 @@ type lateResponses struct {
 
 // A lateResponse is a future for one such response.
 type lateResponse struct {
+	verb     pb.Verb         // of the request
 	count    int             // operations in the write
 	payload  []byte          // of the write
 	ctx      context.Context // done when the response has come, or the link is closed
@@ -31,7 +32,7 @@ func (l *lateResponses) expect(ctx context.Context, tag uint64, b *batch) *lateR
 		l.byTag = map[uint64]*lateResponse{}
 	}
 	if l.byTag[tag] == nil {
-		late := &lateResponse{count: b.count, payload: slices.Clone(b.payload)}
+		late := &lateResponse{verb: b.requestVerb(), count: b.count, payload: slices.Clone(b.payload)}
 		late.ctx, late.cancel = context.WithCancel(ctx)
 		l.byTag[tag] = late
 	}
@@ -57,7 +58,7 @@ func (l *lateResponses) receive(response *pb.StreamResponse) {
 		return
 	}
 	var a answer
-	if response.GetFailure() == nil && answersPayload(response, late.payload) && a.decode(pb.Verb_VERB_SUBMIT, late.count, response) == nil {
+	if response.GetFailure() == nil && answersPayload(response, late.payload) && a.decode(late.verb, late.count, response) == nil {
 		late.receipts.Store(&a.receipts)
 	}
 	late.cancel()

@@ -57,6 +57,7 @@ func (a *answer) evidence() evidence {
 	for i := range a.receipts {
 		shown.addRecord(a.receipts[i].Position, a.receipts[i].Time)
 	}
+	shown.addRecord(a.relayed.recordPosition, a.relayed.recordTime)
 	shown.addRecords(a.records...)
 	shown.addRecords(a.page.found...)
 	for _, hold := range a.holds {

@@ -1,0 +1,113 @@
+package client
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+)
+
+// A Relay is the part of a client that only `ledgerlog front` uses. Applications cannot, since its types are internal.
+type Relay struct {
+	// Client carries the calls.
+	Client *Client
+	// Main, unless it is nil, is another client of the same front. Each then knows all that the other has seen of the log.
+	Main *Client
+}
+
+// Call passes one caller's call on, in a batch with those of others. The batch fails over and is hedged like any other.
+// done follows the rules of [Client.SubmitAsync].
+func (r Relay) Call(deadline time.Time, call *streamcodec.RelayedCall, done func(*streamcodec.RelayedAnswer, error)) {
+	pacedAs := pb.Verb_VERB_READ_LOG
+	switch call.Verb {
+	case pb.Verb_VERB_SUBMIT, pb.Verb_VERB_BALANCES, pb.Verb_VERB_LOOKUPS:
+		pacedAs = call.Verb
+	case pb.Verb_VERB_PING:
+		pacedAs = pb.Verb_VERB_BALANCES
+	case pb.Verb_VERB_HOLDS:
+		pacedAs = pb.Verb_VERB_LOOKUPS
+	default:
+	}
+	w := relayedFunc(done)
+	if r.Main != nil {
+		r.Client.shareSeen(r.Main)
+		w = func(a *streamcodec.RelayedAnswer, err error) {
+			r.Client.shareSeen(r.Main)
+			done(a, err)
+		}
+	}
+	traits, size := callTraits{variant: variant{verb: pb.Verb_VERB_RELAY}}, len(call.Payload)+streamcodec.MaxRelayOverhead
+	r.Client.batcher.enqueue(pacedAs, r.Client.deadlineOrDefault(deadline), traits, call.Items(), size, w, call.Append)
+}
+
+// A relayedAnswer is the decoded response to a batch of relayed calls.
+type relayedAnswer struct {
+	results []streamcodec.RelayedAnswer
+	firsts  []int // the index of each result's first item
+	inDoubt bool  // of the batch
+
+	recordPosition uint64 // of the latest record that any result shows
+	recordTime     int64
+}
+
+// decodeRelayed splits a response into its results. It also fills a.receipts, by which a hedged write learns which copy ran.
+func (a *answer) decodeRelayed(count int, payload []byte) (err error) {
+	const headerBytes = 16
+	if len(payload) < headerBytes {
+		return errors.New("the header is missing")
+	}
+	out, items := &a.relayed, 0
+	out.recordPosition, out.recordTime = binary.LittleEndian.Uint64(payload), int64(binary.LittleEndian.Uint64(payload[8:]))
+	payload = slices.Clone(payload[headerBytes:]) // the results' records alias it
+	out.results, out.firsts = make([]streamcodec.RelayedAnswer, 0, min(count, 64)), make([]int, 0, min(count, 64))
+	for len(payload) > 0 {
+		var r streamcodec.RelayedAnswer
+		if payload, err = r.Decode(payload); err != nil || items+r.Items > count {
+			return errors.Join(errors.New("a result is malformed"), err)
+		}
+		if r.Kind == streamcodec.ResultReceipts {
+			a.noteDuplicates(count, items, &r.RelayedResult)
+		}
+		out.results, out.firsts = append(out.results, r), append(out.firsts, items)
+		items += r.Items
+	}
+	if items != count {
+		return errors.New("a result is missing")
+	}
+	return nil
+}
+
+// noteDuplicates puts a write's receipts, as far as hedging needs them, in their places among the batch's.
+func (a *answer) noteDuplicates(count, first int, r *streamcodec.RelayedResult) {
+	if a.receipts == nil {
+		a.receipts = make([]Receipt, count)
+	}
+	list := streamcodec.Unpack(r.Body)
+	for i := first; i < first+r.Items && list.More(); i++ {
+		receipt := list.Receipt()
+		a.receipts[i] = Receipt{Position: uint64(receipt.Position), Time: receipt.Time, Duplicate: receipt.Duplicate}
+	}
+}
+
+type relayedFunc func(*streamcodec.RelayedAnswer, error)
+
+func (f relayedFunc) fail(err error) { f(nil, err) }
+
+func (f relayedFunc) deliver(a *answer, from, to int) {
+	i, found := slices.BinarySearch(a.relayed.firsts, from)
+	if !found || a.relayed.results[i].Items != to-from {
+		f(nil, callError(true, errors.New("the replica's answer does not fit the request")))
+		return
+	}
+	r := &a.relayed.results[i]
+	r.InDoubt, r.Reached, r.WrittenBy = a.relayed.inDoubt, ledger.Position(a.position), a.logTime
+	if r.InDoubt && r.Kind == streamcodec.ResultReceipts {
+		receipts := a.receipts[from:to]
+		r.Ran = func(i int) bool { return !receipts[i].Duplicate }
+	}
+	f(r, nil)
+}
