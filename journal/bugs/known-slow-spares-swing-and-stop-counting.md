@@ -56,6 +56,11 @@ The cost is that such a follower refuses a flood's writes sooner.
 Status still allowed no failure in 50 answers of 50. With disks at 10%, commits fell from about 7% of the capacity to 4%. With processors at 10%, they fell from 99% to about 3%.
 So neither the load nor the spare's own clients are all that keeps it from counting, and the change was not kept.
 
-**Five replicas with links at 10% pass only at some starting moments:** 3 of 8 at 862f73da, and 3 of 16 now. Those links deliver about 180 kB/s of entries, and a spare needs 164 kB/s.
-For up to two seconds at the start of the overload the measured pace is lower, so the spare counts as thin, and it must then stay fit for as long again. Writes are not slowed meanwhile, and leave a backlog of up to 7 MB.
-At a quarter of the spare's pace that takes about 160 s to work off, and the test waits 90 s. Until then status rightly allows no failure. To slow writes sooner would also slow them for links that really are thin, and was not tried.
+**Five replicas with links at 10% passed only at some starting moments:** 3 of 8 at 862f73da, and 3 of 16 at 0b742ac9. Those links deliver about 180 kB/s of entries, and a spare needs 164 kB/s.
+At the start of a backlog the measured pace is too low, by about two steps' bytes: 124 kB/s after 0.6 s, and 160 after 1.5 s. So the spare counted as thin, and then had to stay fit for as long again.
+Writes ran at the full rate for 1.7 to 3.7 s, and left a backlog that took up to 160 s to work off.
+
+Now a pace counts as too slow in a backlog's first three seconds only below two thirds of the least pace (`provedSlowerThan`). At 16 moments of 16, writes are slowed within one second.
+Status keeps the strict measure. The cost is that spares on links of 110 to 164 kB/s slow writes for up to three seconds, in vain.
+A better estimate, between the backlog's first and latest steps, was tried first. It helped at only half of the moments, probably because the canaries that a backlog calls for do take part of the link.
+The test is `TestSparesOnBarelySufficientLinksSetThePaceWithinASecond`.

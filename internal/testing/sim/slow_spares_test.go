@@ -323,3 +323,17 @@ func TestASparesBlameEndsWhileAnOverloadLasts(t *testing.T) {
 		})
 	}
 }
+
+// Each second at the full rate leaves these spares 45 s more to work off.
+func TestSparesOnBarelySufficientLinksSetThePaceWithinASecond(t *testing.T) {
+	t.Parallel()
+	for moment := range time.Duration(4) {
+		c := newCreditCluster(t, 5, flow.DefaultMaxFollowerLag)
+		c.offer(1, moment*214*time.Millisecond)
+		c.slowDown(c.follower(3), "link", 10)
+		c.slowDown(c.follower(4), "link", 10)
+		if commits := c.commitsBySecond(2*linkCapacity, 4); slices.Max(commits[1:]) > 10 {
+			t.Errorf("from moment %d, commits by second: %v", moment, commits)
+		}
+	}
+}
