@@ -13,8 +13,9 @@ func TestTheManualStaysShort(t *testing.T) {
 	for root, budget := range map[string]int{"README.md": 1000, "docs": 30_700} {
 		words := 0
 		for _, page := range files(t, root, ".md") {
-			manual, _, _ := strings.Cut(read(t, page), "\n## Known issues\n") // no bug may go unlisted for lack of room
-			words += len(word.FindAllString(manual, -1))
+			if !strings.HasSuffix(page, "known-issues.md") { // no bug may go unlisted for lack of room
+				words += len(word.FindAllString(read(t, page), -1))
+			}
 		}
 		t.Logf("%s has %d words", root, words)
 		if words >= budget {
