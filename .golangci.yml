@@ -77,6 +77,7 @@ linters:
             - $gostd
             - github.com/zeebo/xxh3
             - github.com/ledgerlog/ledgerlog/internal/cacheline
+            - github.com/ledgerlog/ledgerlog/internal/delegation
             - github.com/ledgerlog/ledgerlog/internal/ledger
             - github.com/ledgerlog/ledgerlog/internal/legacy
             - github.com/ledgerlog/ledgerlog/internal/storage
@@ -222,10 +223,11 @@ linters:
             - { pkg: github.com/ledgerlog/ledgerlog/internal/api, desc: the API calls the replica }
             - { pkg: github.com/ledgerlog/ledgerlog/client, desc: the client calls the replica }
         standalone: # the client links pki and status, and must not get the protocol through them
-          files: ["**/internal/{pki,preauth,status}/*.go", "!$test"]
+          files: ["**/internal/{pki,preauth,status,delegation}/*.go", "!$test"]
           list-mode: lax
+          allow: [github.com/ledgerlog/ledgerlog/internal/delegation, github.com/ledgerlog/ledgerlog/internal/wire]
           deny:
-            - { pkg: github.com/ledgerlog/ledgerlog/, desc: these packages import nothing of ours }
+            - { pkg: github.com/ledgerlog/ledgerlog/, desc: these packages import nothing else of ours }
         connections: # they serve connections, whatever those carry
           files: ["**/internal/{h2,reactor}/*.go"]
           list-mode: lax

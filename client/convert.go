@@ -111,7 +111,8 @@ func RecordOf(stored *ledger.Record) *Record {
 // set fills in a record that is zero.
 func (r *Record) set(from *ledger.Record) {
 	r.Position, r.Time, r.Outcome = uint64(from.Position), from.Time, Outcome(from.Outcome)
-	r.Writer, r.HoldLegs, r.DeclinedAccount = from.Writer.Name, publicLegs(from.HoldLegs), ID(from.DeclinedAccount)
+	r.Writer, r.Front = from.Writer.Name, from.Writer.Front
+	r.HoldLegs, r.DeclinedAccount = publicLegs(from.HoldLegs), ID(from.DeclinedAccount)
 	op := &r.Op
 	op.Kind, op.ID, op.Memo = Kind(from.Op.Kind), ID(from.Op.ID), from.Op.Memo
 	switch op.Kind {

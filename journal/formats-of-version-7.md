@@ -52,7 +52,7 @@ Outcome 24 is "id in doubt" (*built*). 25 is `EXCEEDS_HOLD`, 26 `HOLD_NOT_ADJUST
 
 ## Parties and fronts belong to the writer
 
-A writer's row gains a party and a front. The tag that spells out a new writer has five low bits, of which one is used, for an admin. Bit 2 says that a party's number follows, and bit 4 that a front's name does.
+A writer's row gains a party and a front. The tag that spells out a new writer has five low bits, of which one is used, for an admin. Bit 2 says that a party's number follows, and bit 4 that a front's name does (*built*).
 After its first record a writer is an ordinal, so a party's transfer is no longer than anybody's, through a front or not.
 
 | For a party's own ids | Result |

@@ -47,6 +47,7 @@ type entry struct {
 	Currency  string `json:"currency,omitempty"`
 	Overdraft *int64 `json:"overdraft,omitempty"`
 	Writer    string `json:"writer,omitempty"`
+	Front     string `json:"front,omitempty"`
 }
 
 type leg struct {
@@ -69,7 +70,7 @@ func entryOf(r *client.Record) entry {
 	op := &r.Op
 	e := entry{
 		kind: op.Kind, Position: r.Position, Time: time.Unix(0, r.Time).UTC(), Outcome: r.Outcome.String(), DeclinedAccount: r.DeclinedAccount,
-		Kind: op.Kind.String(), ID: op.ID, Debit: op.Debit, Credit: op.Credit, Amount: op.Amount, Writer: r.Writer,
+		Kind: op.Kind.String(), ID: op.ID, Debit: op.Debit, Credit: op.Credit, Amount: op.Amount, Writer: r.Writer, Front: r.Front,
 		Legs: legsOf(op.Legs), Reference: op.Reference, RefersTo: op.RefersTo, Hold: op.HoldID, HoldLegs: legsOf(r.HoldLegs),
 	}
 	if utf8.Valid(op.Memo) {
@@ -106,6 +107,9 @@ func (e entry) String() string {
 	}
 	if e.Writer != "" {
 		text += fmt.Sprintf(", writer %q", e.Writer)
+	}
+	if e.Front != "" {
+		text += " through " + e.Front
 	}
 	if e.Duplicate {
 		text += " (already committed)"

@@ -198,7 +198,7 @@ func (s *Server) scan(account ledger.ID, from ledger.Position, maxBytes int) (re
 func messagesIn(records []ledger.Record) int {
 	legBytes := 0
 	for i := range records {
-		legBytes += records[i].VariableBytes() - len(records[i].Op.Memo) - len(records[i].Writer.Name)
+		legBytes += records[i].VariableBytes() - len(records[i].Op.Memo) - len(records[i].Writer.Name) - len(records[i].Writer.Front)
 	}
 	return len(records) + legBytes/(2*ledger.MaxLegBytes)
 }

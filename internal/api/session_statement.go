@@ -30,7 +30,7 @@ func (s *session) readStatement(r reply) *pb.Failure {
 		if r.err != nil {
 			return 0
 		}
-		list := streamcodec.Packer{Understands: streamcodec.PaymentsVersion}
+		list := streamcodec.Packer{Understands: max(r.understands, streamcodec.PaymentsVersion)}
 		r.err = list.Message(page.StatementResponse)
 		for i := range page.source.Lines {
 			line := &page.source.Lines[i]
@@ -89,7 +89,7 @@ func (s *session) lookUpInArchive(r reply, timeout time.Duration) *pb.Failure {
 		ctx, cancel := context.WithTimeout(s.server.closed, cmp.Or(timeout, archiveLookupTime))
 		defer cancel()
 		records, err := find(ctx, r, ids)
-		list := streamcodec.Packer{Understands: streamcodec.PaymentsVersion}
+		list := streamcodec.Packer{Understands: max(r.understands, streamcodec.PaymentsVersion)}
 		for _, record := range records {
 			list.Record(record)
 		}

@@ -63,7 +63,8 @@ func showRecord(r *ledger.Record) *pb.Record {
 	}
 	return &pb.Record{
 		Position: uint64(r.Position), Time: timestamp(r.Time), Outcome: pb.Outcome(r.Outcome), Operation: showOp(&r.Op),
-		Writer: r.Writer.Name, HoldLegs: showEach(r.HoldLegs, showLeg), DeclinedAccount: showOptionalID(r.DeclinedAccount),
+		Writer: r.Writer.Name, Front: showOptionalText(r.Writer.Front),
+		HoldLegs: showEach(r.HoldLegs, showLeg), DeclinedAccount: showOptionalID(r.DeclinedAccount),
 	}
 }
 
@@ -160,4 +161,11 @@ func openAccountOperation(open *pb.OpenAccountRequest) *pb.Operation {
 
 func transferOperation(transfer *pb.TransferRequest) *pb.Operation {
 	return &pb.Operation{Kind: &pb.Operation_Transfer{Transfer: transfer}}
+}
+
+func showOptionalText(text string) *string {
+	if text == "" {
+		return nil
+	}
+	return new(text)
 }

@@ -32,7 +32,7 @@ import (
 //	?n:       the byte 0 if the field is not set, or else the byte 1 and n bytes
 //
 // Sizes are in bytes. Numbers are big-endian, in two's complement, and times are Unix nanoseconds.
-// An unlimited overdraft is -1. An id or a deadline that is absent is all zeros.
+// An unlimited overdraft is -1. An id or a deadline that is absent is all zeros. The front that relayed a record is left out.
 type Digest struct {
 	hash    hash.Hash
 	pending digestBytes // not yet hashed, since SHA-256 is faster on long inputs

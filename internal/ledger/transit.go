@@ -118,7 +118,8 @@ func (r *Record) Digest() uint64 {
 	body := r.Op.ID[:]
 	if !r.Expired() {
 		body = r.Op.Append(make([]byte, 0, 128))
-		body = AppendLegs(append(append(body, r.Writer.Name...), r.DeclinedAccount[:]...), r.HoldLegs)
+		body = append(append(body, r.Writer.Name...), r.Writer.Front...)
+		body = AppendLegs(append(body, r.DeclinedAccount[:]...), r.HoldLegs)
 	}
 	return maphash.Comparable(digestSeed, [...]uint64{uint64(r.Position), uint64(r.Time), uint64(r.Outcome), maphash.Bytes(digestSeed, body)})
 }

@@ -16,6 +16,7 @@ import (
 //	110xxxxx                             ordinal x; zero is no writer
 //	111xxxxx, uvarint(y)                 ordinal 32y+x, where y is not zero
 //	1110000a, 0, len(name), name         a writer that has no ordinal yet; a is 1 for an admin
+//	11100100, 0, len(name), name, len(front), front     the same through a front, from cluster version 7
 //
 // In history a tag precedes a record whose writer differs from that of the block's previous record. In the log a tag begins a
 // request, and holds only for operations whose first byte has the bit [signed]. So a request from a gateway
@@ -24,20 +25,27 @@ import (
 const (
 	// MaxWriterBytes bounds a writer's name.
 	MaxWriterBytes = 127
+	// MaxFrontBytes bounds a front's name.
+	MaxFrontBytes = 63
 	// MaxWriterTagBytes bounds what naming its writer adds to a request or a record.
-	MaxWriterTagBytes = 3 + MaxWriterBytes
+	MaxWriterTagBytes = 4 + MaxWriterBytes + MaxFrontBytes
 
 	writerTag     = 0b1100_0000
 	longWriterTag = 0b1110_0000
 	writerTagBits = 5
 	writerTagMask = 1<<writerTagBits - 1
 	signed        = 1 << 6
+
+	// The low bits of a tag that has a name. They exclude each other, since no admin's right passes through a front.
+	adminBit = 1
+	frontBit = 4
 )
 
 // A Writer is the certificate that sent an operation. It is no part of the operation's body, so another writer may retry.
 type Writer struct {
 	Name  string
-	Admin bool // may debit an account whose debits are blocked
+	Front string // the front that vouched for the name, or empty if the writer spoke to a replica itself
+	Admin bool   // may debit an account whose debits are blocked; never with a front
 }
 
 // A WriterRef is a writer as a tag names it. The zero value is no writer.
@@ -59,9 +67,16 @@ func (w WriterRef) append(b []byte) []byte {
 func (w *Writer) append(b []byte) []byte {
 	tag := byte(longWriterTag)
 	if w.Admin {
-		tag++
+		tag |= adminBit
 	}
-	return append(append(b, tag, 0, byte(len(w.Name))), w.Name...)
+	if w.Front != "" {
+		tag |= frontBit
+	}
+	b = append(append(b, tag, 0, byte(len(w.Name))), w.Name...)
+	if w.Front != "" {
+		b = append(append(b, byte(len(w.Front))), w.Front...)
+	}
+	return b
 }
 
 // decode reads the tag at the front of b.
@@ -77,8 +92,13 @@ func (w *WriterRef) decode(b []byte) (rest []byte, ok bool) {
 		return rest, high <= math.MaxUint32>>writerTagBits
 	}
 	name, rest, ok := shortBytes(rest, MaxWriterBytes)
-	*w = WriterRef{named: &Writer{Name: string(name), Admin: low == 1}}
-	return rest, ok && low <= 1
+	*w = WriterRef{named: &Writer{Name: string(name), Admin: low == adminBit}}
+	if !ok || low != frontBit {
+		return rest, ok && low <= adminBit
+	}
+	front, rest, ok := shortBytes(rest, MaxFrontBytes)
+	w.named.Front = string(front)
+	return rest, ok && len(front) > 0
 }
 
 // A writerList is a snapshot of the table of writers, which is only appended to.
@@ -103,7 +123,11 @@ func (r *writerRow) checkWord() uint32 {
 	if r.Admin {
 		seed = ^seed
 	}
-	return crc32.Update(seed, castagnoli, unsafe.Slice(unsafe.StringData(r.Name), len(r.Name)))
+	sum := crc32.Update(seed, castagnoli, unsafe.Slice(unsafe.StringData(r.Name), len(r.Name)))
+	if r.Front == "" {
+		return sum
+	}
+	return crc32.Update(sum^uint32(len(r.Front)), castagnoli, unsafe.Slice(unsafe.StringData(r.Front), len(r.Front)))
 }
 
 // Writers returns the number of writers that have made a record.
@@ -135,6 +159,7 @@ func (d Directory) Sign(w Writer, through Position) WriterRef {
 		return WriterRef{}
 	}
 	w.Name = strings.ToValidUTF8(w.Name[:min(len(w.Name), MaxWriterBytes)], "")
+	w.Front, w.Admin = w.Front[:min(len(w.Front), MaxFrontBytes)], w.Admin && w.Front == ""
 	if found, ok := d.writers.ordinals.Load(w); ok {
 		if ref := (WriterRef{ordinal: found.(uint32)}); d.writer(ref) == w && d.writers.rows[ref.ordinal-1].first <= through {
 			return ref

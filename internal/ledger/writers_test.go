@@ -43,3 +43,29 @@ func TestAWriterTakesAByteOrTwoOnceItsOrdinalIsConfirmed(t *testing.T) {
 		}
 	}
 }
+
+func TestAWriterThroughAFrontIsAnotherWriterAndNoAdmin(t *testing.T) {
+	a, request := populated(2), transfer(1, 2, 1).Append(nil)
+	writers := []Writer{{Name: "ab"}, {Name: "ab", Front: "c"}, {Name: "a", Front: "bc"}, {Name: "ab", Front: "d"}}
+	hashes := map[uint32]bool{}
+	for i, w := range writers {
+		at, claim := Position(i+1), w
+		claim.Admin = w.Front != ""
+		a.Enroll(a.Directory().Sign(claim, at), at)
+		hashes[(&writerRow{Writer: w}).checkWord()] = true
+		for _, confirmed := range []Position{0, at} {
+			d := a.Directory()
+			if got := writersOf(t, d, d.Shorten(request, d.Sign(claim, confirmed)))[0]; got != w {
+				t.Errorf("%+v is logged as %+v", claim, got)
+			}
+		}
+	}
+	if a.Directory().Writers() != len(writers) || len(hashes) != len(writers) {
+		t.Errorf("%d rows have %d hashes", a.Directory().Writers(), len(hashes))
+	}
+	for _, tag := range []string{"\xe5\x00\x01a\x01f", "\xe4\x00\x01a\x00", "\xe4\x00\x01a", "\xe2\x00\x01a"} {
+		if _, ok := new(WriterRef).decode([]byte(tag)); ok {
+			t.Errorf("the tag %q was accepted", tag)
+		}
+	}
+}

@@ -23,7 +23,7 @@ type revoker struct {
 	caughtUp    bool      // the replica has served clients, so it needs no list but its own
 }
 
-// follow enforces the state machine's revocation list, if the list has changed. It runs at the
+// follow enforces the state machine's revocation list and its table of fronts, if they have changed. It runs at the
 // end of each turn of the loop, before the node publishes that it is ready. It never returns to
 // an older list, even if the state machine goes back to an older state during a repair.
 func (r *revoker) follow(store *statemachine.Machine) {
@@ -32,6 +32,7 @@ func (r *revoker) follow(store *statemachine.Machine) {
 		return
 	}
 	r.index = known.Index
+	r.credentials.Delegate(known.Fronts)
 	if known.List == r.enforced && known.SettingsVersion == r.version {
 		return
 	}

@@ -170,7 +170,8 @@ func (r *paymentsRun) commit() {
 	var want []ledger.Receipt
 	for range oneOf(t, 1, 2, 0) {
 		var request []byte
-		writer := oneOf(t, ledger.Writer{Name: "ann"}, ledger.Writer{}, ledger.Writer{Name: "ann", Admin: true}, ledger.Writer{Name: fmt.Sprint("bank-", len(r.sent))})
+		writer := oneOf(t, ledger.Writer{Name: "ann"}, ledger.Writer{}, ledger.Writer{Name: "ann", Admin: true},
+			ledger.Writer{Name: "ann", Front: "front-1"}, ledger.Writer{Name: fmt.Sprint("bank-", len(r.sent))})
 		for range oneOf(t, 3, 1, 6) {
 			op := r.operation(now)
 			r.sent, request, want = append(r.sent, op), op.Append(request), append(want, m.submit(op, writer, now, open))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/ledgerlog/ledgerlog/internal/delegation"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
@@ -117,9 +118,10 @@ func readRevocations(r *wire.Reader) Revocations {
 	return Revocations{string(encoded)}
 }
 
-// KnownRevocations are the list that was in force after one entry.
+// KnownRevocations are the list, and the table of fronts, that were in force after one entry.
 type KnownRevocations struct {
 	List            Revocations
+	Fronts          delegation.Table
 	SettingsVersion uint64 // 0 on a blank disk
 	// Index is the entry, which says which of two lists is newer. The version must not decide
 	// that: a corrupt version may be higher than any that will ever exist.
@@ -136,5 +138,5 @@ func (m *Machine) Revocations() KnownRevocations {
 	if copied := m.copiedRevocations.Load(); copied != nil && copied.Index > snap.applied.Index {
 		return *copied
 	}
-	return KnownRevocations{snap.settings.Revoked, snap.settings.Version, snap.applied.Index}
+	return KnownRevocations{snap.settings.Revoked, snap.settings.Fronts, snap.settings.Version, snap.applied.Index}
 }

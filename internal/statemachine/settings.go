@@ -7,9 +7,11 @@ import (
 	"math"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/delegation"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/legacy"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
@@ -56,6 +58,8 @@ type Settings struct {
 	ForkedAt int64
 	// Archive must be zero before cluster version 5.
 	Archive Archive
+	// Fronts says for which writers each front may speak. It must be empty before [FrontsVersion].
+	Fronts delegation.Table
 	// hold is set by execution, whatever a change proposes.
 	hold legacy.ExpiryHold
 
@@ -67,6 +71,9 @@ type Settings struct {
 
 // MinRetainIDs is the least [Settings.RetainIDs] that an operator may set. The simulator, whose runs last seconds, sets less.
 const MinRetainIDs = 24 * time.Hour
+
+// FrontsVersion is the first cluster version whose settings can have fronts, and whose records can name one.
+const FrontsVersion vsr.Version = 7
 
 // settingsFormat is the first byte of encoded settings.
 const settingsFormat = 3
@@ -130,7 +137,8 @@ func (s Settings) Encode() []byte {
 		b = binary.AppendUvarint(b, uint64(id))
 	}
 	// The remaining fields were added later. Each is left out if it and all that follow it are zero.
-	hasMemory := s.Archive.Memory != ArchiveMemory{}
+	hasFronts := s.Fronts != delegation.Table{}
+	hasMemory := hasFronts || s.Archive.Memory != ArchiveMemory{}
 	hasForkedAt := hasMemory || s.ForkedAt != 0
 	hasEarlier := hasForkedAt || s.earlier != ""
 	hasArchive := hasEarlier || s.Archive != Archive{}
@@ -160,6 +168,9 @@ func (s Settings) Encode() []byte {
 	}
 	if hasMemory {
 		b = s.Archive.Memory.append(b)
+	}
+	if hasFronts {
+		b = wire.AppendBytes(b, []byte(s.Fronts.Encoded()))
 	}
 	return b
 }
@@ -201,6 +212,11 @@ func DecodeSettings(b []byte) (Settings, error) {
 	}
 	if r.Len() > 0 {
 		s.Archive.Memory = readArchiveMemory(r)
+	}
+	if r.Len() > 0 {
+		fronts, err := delegation.Decode(string(r.Bytes()))
+		r.Require(err == nil)
+		s.Fronts = fronts
 	}
 	if err := r.Finish(); err != nil {
 		return Settings{}, fmt.Errorf("settings: %w", err)

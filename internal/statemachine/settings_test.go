@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/delegation"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -46,6 +47,7 @@ func TestARevocationOutlivesRetentionAndArrivesWithTheManifest(t *testing.T) {
 	settings := small
 	settings.RetainBytes = 1024
 	settings.Revoked = must(NewRevocations(map[string]time.Time{"shop": time.Unix(5, 0)}))
+	settings.Fronts = must(settings.Fronts.With(delegation.Grant{Front: "front-1", Writers: []string{"shop"}}))
 	donor, s := open(t, memfs.New(), tiny), open(t, memfs.New(), tiny)
 	applyAll(t, donor, payments(&chain{}, settings, 60)...)
 	if donor.State().Oldest == 1 {
@@ -54,7 +56,7 @@ func TestARevocationOutlivesRetentionAndArrivesWithTheManifest(t *testing.T) {
 	c := donor.State().Checkpoint
 	must(s.Blobs().Put(must(donor.Blobs().ReadAll(c.Manifest)), int(c.Manifest.ChunkBytes)))
 	must(s.BeginInstall(c))
-	if known := s.Revocations(); known.SettingsVersion != 1 || known.List.Cutoffs()["shop"].Unix() != 5 {
+	if known := s.Revocations(); known.SettingsVersion != 1 || known.List.Cutoffs()["shop"].Unix() != 5 || known.Fronts != settings.Fronts {
 		t.Errorf("a store that has begun to copy knows %v, of version %d", known.List.Cutoffs(), known.SettingsVersion)
 	}
 }

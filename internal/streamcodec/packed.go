@@ -18,10 +18,14 @@ const (
 	duplicateBit = 0x80 // is added to a receipt's outcome
 	writerBit    = 0x80 // is added to a record's outcome if the writer changes
 	declinedBit  = 0x40 // is added to either outcome if an account is named
+	frontBit     = 0x80 // is added to the length of a writer's name if a front's name follows
 )
 
 // PaymentsVersion is the value of "understands" from which a client can read transactions, holds, amendments and cuts.
 const PaymentsVersion = 5
+
+// frontsVersion is the value of "understands" from which a client can read which front relayed a record.
+const frontsVersion = 7
 
 // A Packer writes one packed list of receipts, records or accounts. Positions and times are
 // delta-encoded: each is written as its difference from the one before.
@@ -31,7 +35,7 @@ type Packer struct {
 	Understands uint32
 
 	last   ledger.Receipt // the base for the next differences
-	writer string         // of the last record
+	writer ledger.Writer  // of the last record
 }
 
 // Receipt appends a receipt. The zero receipt stands for a refused operation. Most receipts have
@@ -64,10 +68,13 @@ func (p *Packer) Record(r *ledger.Record) {
 	}
 	head := len(p.Bytes)
 	p.Receipt(ledger.Receipt{Position: r.Position, Time: r.Time, Outcome: r.Outcome, DeclinedAccount: r.DeclinedAccount})
-	if r.Writer.Name != p.writer && p.Understands >= PaymentsVersion {
-		p.writer = r.Writer.Name
+	writer := ledger.Writer{Name: r.Writer.Name}
+	if p.Understands >= frontsVersion {
+		writer.Front = r.Writer.Front
+	}
+	if writer != p.writer && p.Understands >= PaymentsVersion {
 		p.Bytes[head] |= writerBit
-		p.Bytes = append(append(p.Bytes, byte(len(p.writer))), p.writer...)
+		p.changeWriter(writer)
 	}
 	if r.Expired() {
 		p.Bytes = append(append(p.Bytes, expired), r.Op.ID[:]...)
@@ -76,6 +83,15 @@ func (p *Packer) Record(r *ledger.Record) {
 	}
 	if hasHoldLegs(r.Op.Kind) {
 		p.Bytes = ledger.AppendLegs(p.Bytes, r.HoldLegs)
+	}
+}
+
+func (p *Packer) changeWriter(w ledger.Writer) {
+	length := len(p.Bytes)
+	p.Bytes, p.writer = append(append(p.Bytes, byte(len(w.Name))), w.Name...), w
+	if w.Front != "" {
+		p.Bytes[length] |= frontBit
+		p.Bytes = append(append(p.Bytes, byte(len(w.Front))), w.Front...)
 	}
 }
 
@@ -127,7 +143,7 @@ func (p *Packer) Message(m proto.Message) error {
 type Unpacker struct {
 	in     wire.Reader
 	last   ledger.Receipt
-	writer string
+	writer ledger.Writer
 }
 
 // Unpack returns an Unpacker at the start of a list.
@@ -169,9 +185,13 @@ func (u *Unpacker) Record(r *ledger.Record) (found bool) {
 	receipt := u.receipt(head)
 	r.Position, r.Time, r.Outcome = receipt.Position, receipt.Time, receipt.Outcome
 	if head&writerBit != 0 {
-		u.writer = string(u.in.Take(int(u.in.Byte())))
+		length := u.in.Byte()
+		u.writer = ledger.Writer{Name: string(u.in.Take(int(length &^ frontBit)))}
+		if length&frontBit != 0 {
+			u.writer.Front = string(u.in.Take(int(u.in.Byte())))
+		}
 	}
-	r.Writer, r.DeclinedAccount, r.HoldLegs = ledger.Writer{Name: u.writer}, receipt.DeclinedAccount, nil
+	r.Writer, r.DeclinedAccount, r.HoldLegs = u.writer, receipt.DeclinedAccount, nil
 	if peek := u.in; peek.Byte() == expired {
 		u.in, r.Op = peek, ledger.Op{}
 		u.in.Fill(r.Op.ID[:])

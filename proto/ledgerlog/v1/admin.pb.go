@@ -458,7 +458,9 @@ type GetSettingsResponse struct {
 	// The limit on the number of open holds.
 	MaxHolds int64 `protobuf:"varint,7,opt,name=max_holds,json=maxHolds,proto3" json:"max_holds,omitempty"`
 	// Absent if history is not archived.
-	Archive       *Archive `protobuf:"bytes,8,opt,name=archive,proto3" json:"archive,omitempty"`
+	Archive *Archive `protobuf:"bytes,8,opt,name=archive,proto3" json:"archive,omitempty"`
+	// The fronts that may relay writes, sorted by name.
+	Fronts        []*Front `protobuf:"bytes,9,rep,name=fronts,proto3" json:"fronts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -549,6 +551,255 @@ func (x *GetSettingsResponse) GetArchive() *Archive {
 	return nil
 }
 
+func (x *GetSettingsResponse) GetFronts() []*Front {
+	if x != nil {
+		return x.Fronts
+	}
+	return nil
+}
+
+// A Front is a process that holds clients' connections, and relays their calls.
+type Front struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name in its certificate.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Optional: the host:port that is announced to its writers.
+	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// The names of the certificates for which it may speak. A name that ends with * stands for all that begin with the rest.
+	Writers       []string `protobuf:"bytes,3,rep,name=writers,proto3" json:"writers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Front) Reset() {
+	*x = Front{}
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Front) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Front) ProtoMessage() {}
+
+func (x *Front) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Front.ProtoReflect.Descriptor instead.
+func (*Front) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Front) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Front) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Front) GetWriters() []string {
+	if x != nil {
+		return x.Writers
+	}
+	return nil
+}
+
+type AllowFrontRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Front *Front                 `protobuf:"bytes,1,opt,name=front,proto3" json:"front,omitempty"`
+	// The version that GetSettings returned.
+	SettingsVersion uint64 `protobuf:"varint,2,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *AllowFrontRequest) Reset() {
+	*x = AllowFrontRequest{}
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AllowFrontRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AllowFrontRequest) ProtoMessage() {}
+
+func (x *AllowFrontRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AllowFrontRequest.ProtoReflect.Descriptor instead.
+func (*AllowFrontRequest) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *AllowFrontRequest) GetFront() *Front {
+	if x != nil {
+		return x.Front
+	}
+	return nil
+}
+
+func (x *AllowFrontRequest) GetSettingsVersion() uint64 {
+	if x != nil {
+		return x.SettingsVersion
+	}
+	return 0
+}
+
+type AllowFrontResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AllowFrontResponse) Reset() {
+	*x = AllowFrontResponse{}
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AllowFrontResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AllowFrontResponse) ProtoMessage() {}
+
+func (x *AllowFrontResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AllowFrontResponse.ProtoReflect.Descriptor instead.
+func (*AllowFrontResponse) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{11}
+}
+
+type RemoveFrontRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The version that GetSettings returned.
+	SettingsVersion uint64 `protobuf:"varint,2,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RemoveFrontRequest) Reset() {
+	*x = RemoveFrontRequest{}
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveFrontRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveFrontRequest) ProtoMessage() {}
+
+func (x *RemoveFrontRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveFrontRequest.ProtoReflect.Descriptor instead.
+func (*RemoveFrontRequest) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RemoveFrontRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RemoveFrontRequest) GetSettingsVersion() uint64 {
+	if x != nil {
+		return x.SettingsVersion
+	}
+	return 0
+}
+
+type RemoveFrontResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveFrontResponse) Reset() {
+	*x = RemoveFrontResponse{}
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveFrontResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveFrontResponse) ProtoMessage() {}
+
+func (x *RemoveFrontResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveFrontResponse.ProtoReflect.Descriptor instead.
+func (*RemoveFrontResponse) Descriptor() ([]byte, []int) {
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{13}
+}
+
 // An Archive says where history is archived, and how far.
 type Archive struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -566,7 +817,7 @@ type Archive struct {
 
 func (x *Archive) Reset() {
 	*x = Archive{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[9]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +829,7 @@ func (x *Archive) String() string {
 func (*Archive) ProtoMessage() {}
 
 func (x *Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[9]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +842,7 @@ func (x *Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archive.ProtoReflect.Descriptor instead.
 func (*Archive) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Archive) GetUrl() string {
@@ -647,7 +898,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[10]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +910,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[10]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +923,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Revocation) GetName() string {
@@ -716,7 +967,7 @@ type SetRetentionRequest struct {
 
 func (x *SetRetentionRequest) Reset() {
 	*x = SetRetentionRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[11]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +979,7 @@ func (x *SetRetentionRequest) String() string {
 func (*SetRetentionRequest) ProtoMessage() {}
 
 func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[11]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +992,7 @@ func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetentionRequest.ProtoReflect.Descriptor instead.
 func (*SetRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetRetentionRequest) GetRetainBytes() int64 {
@@ -780,7 +1031,7 @@ type SetRetentionResponse struct {
 
 func (x *SetRetentionResponse) Reset() {
 	*x = SetRetentionResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[12]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +1043,7 @@ func (x *SetRetentionResponse) String() string {
 func (*SetRetentionResponse) ProtoMessage() {}
 
 func (x *SetRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[12]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +1056,7 @@ func (x *SetRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetentionResponse.ProtoReflect.Descriptor instead.
 func (*SetRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 type SetRetainIdsRequest struct {
@@ -824,7 +1075,7 @@ type SetRetainIdsRequest struct {
 
 func (x *SetRetainIdsRequest) Reset() {
 	*x = SetRetainIdsRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[13]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +1087,7 @@ func (x *SetRetainIdsRequest) String() string {
 func (*SetRetainIdsRequest) ProtoMessage() {}
 
 func (x *SetRetainIdsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[13]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +1100,7 @@ func (x *SetRetainIdsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetainIdsRequest.ProtoReflect.Descriptor instead.
 func (*SetRetainIdsRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetRetainIdsRequest) GetRetainIds() *durationpb.Duration {
@@ -881,7 +1132,7 @@ type SetRetainIdsResponse struct {
 
 func (x *SetRetainIdsResponse) Reset() {
 	*x = SetRetainIdsResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[14]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +1144,7 @@ func (x *SetRetainIdsResponse) String() string {
 func (*SetRetainIdsResponse) ProtoMessage() {}
 
 func (x *SetRetainIdsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[14]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +1157,7 @@ func (x *SetRetainIdsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetainIdsResponse.ProtoReflect.Descriptor instead.
 func (*SetRetainIdsResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 type SetMaxAccountsRequest struct {
@@ -921,7 +1172,7 @@ type SetMaxAccountsRequest struct {
 
 func (x *SetMaxAccountsRequest) Reset() {
 	*x = SetMaxAccountsRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[15]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1184,7 @@ func (x *SetMaxAccountsRequest) String() string {
 func (*SetMaxAccountsRequest) ProtoMessage() {}
 
 func (x *SetMaxAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[15]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1197,7 @@ func (x *SetMaxAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaxAccountsRequest.ProtoReflect.Descriptor instead.
 func (*SetMaxAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetMaxAccountsRequest) GetMaxAccounts() int64 {
@@ -971,7 +1222,7 @@ type SetMaxAccountsResponse struct {
 
 func (x *SetMaxAccountsResponse) Reset() {
 	*x = SetMaxAccountsResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[16]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1234,7 @@ func (x *SetMaxAccountsResponse) String() string {
 func (*SetMaxAccountsResponse) ProtoMessage() {}
 
 func (x *SetMaxAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[16]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1247,7 @@ func (x *SetMaxAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaxAccountsResponse.ProtoReflect.Descriptor instead.
 func (*SetMaxAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 type SetMaxHoldsRequest struct {
@@ -1011,7 +1262,7 @@ type SetMaxHoldsRequest struct {
 
 func (x *SetMaxHoldsRequest) Reset() {
 	*x = SetMaxHoldsRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[17]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1274,7 @@ func (x *SetMaxHoldsRequest) String() string {
 func (*SetMaxHoldsRequest) ProtoMessage() {}
 
 func (x *SetMaxHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[17]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1287,7 @@ func (x *SetMaxHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaxHoldsRequest.ProtoReflect.Descriptor instead.
 func (*SetMaxHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetMaxHoldsRequest) GetMaxHolds() int64 {
@@ -1061,7 +1312,7 @@ type SetMaxHoldsResponse struct {
 
 func (x *SetMaxHoldsResponse) Reset() {
 	*x = SetMaxHoldsResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[18]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1324,7 @@ func (x *SetMaxHoldsResponse) String() string {
 func (*SetMaxHoldsResponse) ProtoMessage() {}
 
 func (x *SetMaxHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[18]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1337,7 @@ func (x *SetMaxHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaxHoldsResponse.ProtoReflect.Descriptor instead.
 func (*SetMaxHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 type SetArchiveRequest struct {
@@ -1104,7 +1355,7 @@ type SetArchiveRequest struct {
 
 func (x *SetArchiveRequest) Reset() {
 	*x = SetArchiveRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[19]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1367,7 @@ func (x *SetArchiveRequest) String() string {
 func (*SetArchiveRequest) ProtoMessage() {}
 
 func (x *SetArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[19]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1380,7 @@ func (x *SetArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetArchiveRequest.ProtoReflect.Descriptor instead.
 func (*SetArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetArchiveRequest) GetSettingsVersion() uint64 {
@@ -1161,7 +1412,7 @@ type SetArchiveResponse struct {
 
 func (x *SetArchiveResponse) Reset() {
 	*x = SetArchiveResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[20]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1424,7 @@ func (x *SetArchiveResponse) String() string {
 func (*SetArchiveResponse) ProtoMessage() {}
 
 func (x *SetArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[20]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1437,7 @@ func (x *SetArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetArchiveResponse.ProtoReflect.Descriptor instead.
 func (*SetArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 type BackupRequest struct {
@@ -1199,7 +1450,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[21]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1462,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[21]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1475,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BackupRequest) GetSettingsVersion() uint64 {
@@ -1242,7 +1493,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[22]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1505,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[22]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1518,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 type SkipArchiveRequest struct {
@@ -1282,7 +1533,7 @@ type SkipArchiveRequest struct {
 
 func (x *SkipArchiveRequest) Reset() {
 	*x = SkipArchiveRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[23]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1545,7 @@ func (x *SkipArchiveRequest) String() string {
 func (*SkipArchiveRequest) ProtoMessage() {}
 
 func (x *SkipArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[23]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1558,7 @@ func (x *SkipArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkipArchiveRequest.ProtoReflect.Descriptor instead.
 func (*SkipArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SkipArchiveRequest) GetSettingsVersion() uint64 {
@@ -1332,7 +1583,7 @@ type SkipArchiveResponse struct {
 
 func (x *SkipArchiveResponse) Reset() {
 	*x = SkipArchiveResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[24]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1344,7 +1595,7 @@ func (x *SkipArchiveResponse) String() string {
 func (*SkipArchiveResponse) ProtoMessage() {}
 
 func (x *SkipArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[24]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,7 +1608,7 @@ func (x *SkipArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkipArchiveResponse.ProtoReflect.Descriptor instead.
 func (*SkipArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 type RepairArchiveRequest struct {
@@ -1370,7 +1621,7 @@ type RepairArchiveRequest struct {
 
 func (x *RepairArchiveRequest) Reset() {
 	*x = RepairArchiveRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[25]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1633,7 @@ func (x *RepairArchiveRequest) String() string {
 func (*RepairArchiveRequest) ProtoMessage() {}
 
 func (x *RepairArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[25]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1646,7 @@ func (x *RepairArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairArchiveRequest.ProtoReflect.Descriptor instead.
 func (*RepairArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RepairArchiveRequest) GetSettingsVersion() uint64 {
@@ -1413,7 +1664,7 @@ type RepairArchiveResponse struct {
 
 func (x *RepairArchiveResponse) Reset() {
 	*x = RepairArchiveResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[26]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1676,7 @@ func (x *RepairArchiveResponse) String() string {
 func (*RepairArchiveResponse) ProtoMessage() {}
 
 func (x *RepairArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[26]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1689,7 @@ func (x *RepairArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairArchiveResponse.ProtoReflect.Descriptor instead.
 func (*RepairArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 type RevokeAllRequest struct {
@@ -1455,7 +1706,7 @@ type RevokeAllRequest struct {
 
 func (x *RevokeAllRequest) Reset() {
 	*x = RevokeAllRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[27]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1718,7 @@ func (x *RevokeAllRequest) String() string {
 func (*RevokeAllRequest) ProtoMessage() {}
 
 func (x *RevokeAllRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[27]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1731,7 @@ func (x *RevokeAllRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeAllRequest.ProtoReflect.Descriptor instead.
 func (*RevokeAllRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RevokeAllRequest) GetName() string {
@@ -1512,7 +1763,7 @@ type RevokeAllResponse struct {
 
 func (x *RevokeAllResponse) Reset() {
 	*x = RevokeAllResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[28]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1775,7 @@ func (x *RevokeAllResponse) String() string {
 func (*RevokeAllResponse) ProtoMessage() {}
 
 func (x *RevokeAllResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[28]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1788,7 @@ func (x *RevokeAllResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeAllResponse.ProtoReflect.Descriptor instead.
 func (*RevokeAllResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 type RevokeRequest struct {
@@ -1552,7 +1803,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[29]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1815,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[29]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1828,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RevokeRequest) GetRevocation() *Revocation {
@@ -1602,7 +1853,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[30]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1865,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[30]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1878,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 type UnrevokeRequest struct {
@@ -1642,7 +1893,7 @@ type UnrevokeRequest struct {
 
 func (x *UnrevokeRequest) Reset() {
 	*x = UnrevokeRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[31]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1905,7 @@ func (x *UnrevokeRequest) String() string {
 func (*UnrevokeRequest) ProtoMessage() {}
 
 func (x *UnrevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[31]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1918,7 @@ func (x *UnrevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnrevokeRequest.ProtoReflect.Descriptor instead.
 func (*UnrevokeRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *UnrevokeRequest) GetName() string {
@@ -1692,7 +1943,7 @@ type UnrevokeResponse struct {
 
 func (x *UnrevokeResponse) Reset() {
 	*x = UnrevokeResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[32]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1955,7 @@ func (x *UnrevokeResponse) String() string {
 func (*UnrevokeResponse) ProtoMessage() {}
 
 func (x *UnrevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[32]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1968,7 @@ func (x *UnrevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnrevokeResponse.ProtoReflect.Descriptor instead.
 func (*UnrevokeResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 type FinalizeUpgradeRequest struct {
@@ -1739,7 +1990,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[33]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +2002,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[33]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +2015,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *FinalizeUpgradeRequest) GetClusterVersion() uint32 {
@@ -1803,7 +2054,7 @@ type FinalizeUpgradeResponse struct {
 
 func (x *FinalizeUpgradeResponse) Reset() {
 	*x = FinalizeUpgradeResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[34]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +2066,7 @@ func (x *FinalizeUpgradeResponse) String() string {
 func (*FinalizeUpgradeResponse) ProtoMessage() {}
 
 func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[34]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +2079,7 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 type SetRebuildMaxRateRequest struct {
@@ -1842,7 +2093,7 @@ type SetRebuildMaxRateRequest struct {
 
 func (x *SetRebuildMaxRateRequest) Reset() {
 	*x = SetRebuildMaxRateRequest{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[35]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1854,7 +2105,7 @@ func (x *SetRebuildMaxRateRequest) String() string {
 func (*SetRebuildMaxRateRequest) ProtoMessage() {}
 
 func (x *SetRebuildMaxRateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[35]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1867,7 +2118,7 @@ func (x *SetRebuildMaxRateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRebuildMaxRateRequest.ProtoReflect.Descriptor instead.
 func (*SetRebuildMaxRateRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SetRebuildMaxRateRequest) GetBytesPerSecond() int64 {
@@ -1885,7 +2136,7 @@ type SetRebuildMaxRateResponse struct {
 
 func (x *SetRebuildMaxRateResponse) Reset() {
 	*x = SetRebuildMaxRateResponse{}
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[36]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1897,7 +2148,7 @@ func (x *SetRebuildMaxRateResponse) String() string {
 func (*SetRebuildMaxRateResponse) ProtoMessage() {}
 
 func (x *SetRebuildMaxRateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerlog_v1_admin_proto_msgTypes[36]
+	mi := &file_ledgerlog_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,7 +2161,7 @@ func (x *SetRebuildMaxRateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRebuildMaxRateResponse.ProtoReflect.Descriptor instead.
 func (*SetRebuildMaxRateResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_ledgerlog_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 var File_ledgerlog_v1_admin_proto protoreflect.FileDescriptor
@@ -1942,7 +2193,7 @@ const file_ledgerlog_v1_admin_proto_rawDesc = "" +
 	"head_index\x18\x03 \x01(\x04R\theadIndex\x12\x1b\n" +
 	"\thead_view\x18\x04 \x01(\x04R\bheadView\x127\n" +
 	"\thead_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\bheadTime\"\x14\n" +
-	"\x12GetSettingsRequest\"\x84\x03\n" +
+	"\x12GetSettingsRequest\"\xb1\x03\n" +
 	"\x13GetSettingsResponse\x12)\n" +
 	"\x10settings_version\x18\x01 \x01(\x04R\x0fsettingsVersion\x12!\n" +
 	"\fretain_bytes\x18\x02 \x01(\x03R\vretainBytes\x128\n" +
@@ -1953,7 +2204,20 @@ const file_ledgerlog_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"retain_ids\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\tretainIds\x12\x1b\n" +
 	"\tmax_holds\x18\a \x01(\x03R\bmaxHolds\x12/\n" +
-	"\aarchive\x18\b \x01(\v2\x15.ledgerlog.v1.ArchiveR\aarchive\"\xc1\x01\n" +
+	"\aarchive\x18\b \x01(\v2\x15.ledgerlog.v1.ArchiveR\aarchive\x12+\n" +
+	"\x06fronts\x18\t \x03(\v2\x13.ledgerlog.v1.FrontR\x06fronts\"O\n" +
+	"\x05Front\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x18\n" +
+	"\awriters\x18\x03 \x03(\tR\awriters\"i\n" +
+	"\x11AllowFrontRequest\x12)\n" +
+	"\x05front\x18\x01 \x01(\v2\x13.ledgerlog.v1.FrontR\x05front\x12)\n" +
+	"\x10settings_version\x18\x02 \x01(\x04R\x0fsettingsVersion\"\x14\n" +
+	"\x12AllowFrontResponse\"S\n" +
+	"\x12RemoveFrontRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
+	"\x10settings_version\x18\x02 \x01(\x04R\x0fsettingsVersion\"\x15\n" +
+	"\x13RemoveFrontResponse\"\xc1\x01\n" +
 	"\aArchive\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12!\n" +
@@ -2024,7 +2288,7 @@ const file_ledgerlog_v1_admin_proto_rawDesc = "" +
 	"\x17FinalizeUpgradeResponse\"D\n" +
 	"\x18SetRebuildMaxRateRequest\x12(\n" +
 	"\x10bytes_per_second\x18\x01 \x01(\x03R\x0ebytesPerSecond\"\x1b\n" +
-	"\x19SetRebuildMaxRateResponse2\x8c\r\n" +
+	"\x19SetRebuildMaxRateResponse2\xb1\x0e\n" +
 	"\fAdminService\x12L\n" +
 	"\tGetStatus\x12\x1e.ledgerlog.v1.GetStatusRequest\x1a\x1f.ledgerlog.v1.GetStatusResponse\x12=\n" +
 	"\x04Init\x12\x19.ledgerlog.v1.InitRequest\x1a\x1a.ledgerlog.v1.InitResponse\x12C\n" +
@@ -2041,7 +2305,10 @@ const file_ledgerlog_v1_admin_proto_rawDesc = "" +
 	"\rRepairArchive\x12\".ledgerlog.v1.RepairArchiveRequest\x1a#.ledgerlog.v1.RepairArchiveResponse\x12L\n" +
 	"\tRevokeAll\x12\x1e.ledgerlog.v1.RevokeAllRequest\x1a\x1f.ledgerlog.v1.RevokeAllResponse\x12C\n" +
 	"\x06Revoke\x12\x1b.ledgerlog.v1.RevokeRequest\x1a\x1c.ledgerlog.v1.RevokeResponse\x12I\n" +
-	"\bUnrevoke\x12\x1d.ledgerlog.v1.UnrevokeRequest\x1a\x1e.ledgerlog.v1.UnrevokeResponse\x12X\n" +
+	"\bUnrevoke\x12\x1d.ledgerlog.v1.UnrevokeRequest\x1a\x1e.ledgerlog.v1.UnrevokeResponse\x12O\n" +
+	"\n" +
+	"AllowFront\x12\x1f.ledgerlog.v1.AllowFrontRequest\x1a .ledgerlog.v1.AllowFrontResponse\x12R\n" +
+	"\vRemoveFront\x12 .ledgerlog.v1.RemoveFrontRequest\x1a!.ledgerlog.v1.RemoveFrontResponse\x12X\n" +
 	"\rGetMembership\x12\".ledgerlog.v1.GetMembershipRequest\x1a#.ledgerlog.v1.GetMembershipResponse\x12a\n" +
 	"\x10ChangeMembership\x12%.ledgerlog.v1.ChangeMembershipRequest\x1a&.ledgerlog.v1.ChangeMembershipResponse\x12R\n" +
 	"\vSetLocation\x12 .ledgerlog.v1.SetLocationRequest\x1a!.ledgerlog.v1.SetLocationResponse\x12^\n" +
@@ -2061,7 +2328,7 @@ func file_ledgerlog_v1_admin_proto_rawDescGZIP() []byte {
 	return file_ledgerlog_v1_admin_proto_rawDescData
 }
 
-var file_ledgerlog_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_ledgerlog_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_ledgerlog_v1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),          // 0: ledgerlog.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),         // 1: ledgerlog.v1.GetStatusResponse
@@ -2072,101 +2339,112 @@ var file_ledgerlog_v1_admin_proto_goTypes = []any{
 	(*Disk)(nil),                      // 6: ledgerlog.v1.Disk
 	(*GetSettingsRequest)(nil),        // 7: ledgerlog.v1.GetSettingsRequest
 	(*GetSettingsResponse)(nil),       // 8: ledgerlog.v1.GetSettingsResponse
-	(*Archive)(nil),                   // 9: ledgerlog.v1.Archive
-	(*Revocation)(nil),                // 10: ledgerlog.v1.Revocation
-	(*SetRetentionRequest)(nil),       // 11: ledgerlog.v1.SetRetentionRequest
-	(*SetRetentionResponse)(nil),      // 12: ledgerlog.v1.SetRetentionResponse
-	(*SetRetainIdsRequest)(nil),       // 13: ledgerlog.v1.SetRetainIdsRequest
-	(*SetRetainIdsResponse)(nil),      // 14: ledgerlog.v1.SetRetainIdsResponse
-	(*SetMaxAccountsRequest)(nil),     // 15: ledgerlog.v1.SetMaxAccountsRequest
-	(*SetMaxAccountsResponse)(nil),    // 16: ledgerlog.v1.SetMaxAccountsResponse
-	(*SetMaxHoldsRequest)(nil),        // 17: ledgerlog.v1.SetMaxHoldsRequest
-	(*SetMaxHoldsResponse)(nil),       // 18: ledgerlog.v1.SetMaxHoldsResponse
-	(*SetArchiveRequest)(nil),         // 19: ledgerlog.v1.SetArchiveRequest
-	(*SetArchiveResponse)(nil),        // 20: ledgerlog.v1.SetArchiveResponse
-	(*BackupRequest)(nil),             // 21: ledgerlog.v1.BackupRequest
-	(*BackupResponse)(nil),            // 22: ledgerlog.v1.BackupResponse
-	(*SkipArchiveRequest)(nil),        // 23: ledgerlog.v1.SkipArchiveRequest
-	(*SkipArchiveResponse)(nil),       // 24: ledgerlog.v1.SkipArchiveResponse
-	(*RepairArchiveRequest)(nil),      // 25: ledgerlog.v1.RepairArchiveRequest
-	(*RepairArchiveResponse)(nil),     // 26: ledgerlog.v1.RepairArchiveResponse
-	(*RevokeAllRequest)(nil),          // 27: ledgerlog.v1.RevokeAllRequest
-	(*RevokeAllResponse)(nil),         // 28: ledgerlog.v1.RevokeAllResponse
-	(*RevokeRequest)(nil),             // 29: ledgerlog.v1.RevokeRequest
-	(*RevokeResponse)(nil),            // 30: ledgerlog.v1.RevokeResponse
-	(*UnrevokeRequest)(nil),           // 31: ledgerlog.v1.UnrevokeRequest
-	(*UnrevokeResponse)(nil),          // 32: ledgerlog.v1.UnrevokeResponse
-	(*FinalizeUpgradeRequest)(nil),    // 33: ledgerlog.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil),   // 34: ledgerlog.v1.FinalizeUpgradeResponse
-	(*SetRebuildMaxRateRequest)(nil),  // 35: ledgerlog.v1.SetRebuildMaxRateRequest
-	(*SetRebuildMaxRateResponse)(nil), // 36: ledgerlog.v1.SetRebuildMaxRateResponse
-	(*structpb.Struct)(nil),           // 37: google.protobuf.Struct
-	(*timestamppb.Timestamp)(nil),     // 38: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),       // 39: google.protobuf.Duration
-	(*GetMembershipRequest)(nil),      // 40: ledgerlog.v1.GetMembershipRequest
-	(*ChangeMembershipRequest)(nil),   // 41: ledgerlog.v1.ChangeMembershipRequest
-	(*SetLocationRequest)(nil),        // 42: ledgerlog.v1.SetLocationRequest
-	(*GetMembershipResponse)(nil),     // 43: ledgerlog.v1.GetMembershipResponse
-	(*ChangeMembershipResponse)(nil),  // 44: ledgerlog.v1.ChangeMembershipResponse
-	(*SetLocationResponse)(nil),       // 45: ledgerlog.v1.SetLocationResponse
+	(*Front)(nil),                     // 9: ledgerlog.v1.Front
+	(*AllowFrontRequest)(nil),         // 10: ledgerlog.v1.AllowFrontRequest
+	(*AllowFrontResponse)(nil),        // 11: ledgerlog.v1.AllowFrontResponse
+	(*RemoveFrontRequest)(nil),        // 12: ledgerlog.v1.RemoveFrontRequest
+	(*RemoveFrontResponse)(nil),       // 13: ledgerlog.v1.RemoveFrontResponse
+	(*Archive)(nil),                   // 14: ledgerlog.v1.Archive
+	(*Revocation)(nil),                // 15: ledgerlog.v1.Revocation
+	(*SetRetentionRequest)(nil),       // 16: ledgerlog.v1.SetRetentionRequest
+	(*SetRetentionResponse)(nil),      // 17: ledgerlog.v1.SetRetentionResponse
+	(*SetRetainIdsRequest)(nil),       // 18: ledgerlog.v1.SetRetainIdsRequest
+	(*SetRetainIdsResponse)(nil),      // 19: ledgerlog.v1.SetRetainIdsResponse
+	(*SetMaxAccountsRequest)(nil),     // 20: ledgerlog.v1.SetMaxAccountsRequest
+	(*SetMaxAccountsResponse)(nil),    // 21: ledgerlog.v1.SetMaxAccountsResponse
+	(*SetMaxHoldsRequest)(nil),        // 22: ledgerlog.v1.SetMaxHoldsRequest
+	(*SetMaxHoldsResponse)(nil),       // 23: ledgerlog.v1.SetMaxHoldsResponse
+	(*SetArchiveRequest)(nil),         // 24: ledgerlog.v1.SetArchiveRequest
+	(*SetArchiveResponse)(nil),        // 25: ledgerlog.v1.SetArchiveResponse
+	(*BackupRequest)(nil),             // 26: ledgerlog.v1.BackupRequest
+	(*BackupResponse)(nil),            // 27: ledgerlog.v1.BackupResponse
+	(*SkipArchiveRequest)(nil),        // 28: ledgerlog.v1.SkipArchiveRequest
+	(*SkipArchiveResponse)(nil),       // 29: ledgerlog.v1.SkipArchiveResponse
+	(*RepairArchiveRequest)(nil),      // 30: ledgerlog.v1.RepairArchiveRequest
+	(*RepairArchiveResponse)(nil),     // 31: ledgerlog.v1.RepairArchiveResponse
+	(*RevokeAllRequest)(nil),          // 32: ledgerlog.v1.RevokeAllRequest
+	(*RevokeAllResponse)(nil),         // 33: ledgerlog.v1.RevokeAllResponse
+	(*RevokeRequest)(nil),             // 34: ledgerlog.v1.RevokeRequest
+	(*RevokeResponse)(nil),            // 35: ledgerlog.v1.RevokeResponse
+	(*UnrevokeRequest)(nil),           // 36: ledgerlog.v1.UnrevokeRequest
+	(*UnrevokeResponse)(nil),          // 37: ledgerlog.v1.UnrevokeResponse
+	(*FinalizeUpgradeRequest)(nil),    // 38: ledgerlog.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil),   // 39: ledgerlog.v1.FinalizeUpgradeResponse
+	(*SetRebuildMaxRateRequest)(nil),  // 40: ledgerlog.v1.SetRebuildMaxRateRequest
+	(*SetRebuildMaxRateResponse)(nil), // 41: ledgerlog.v1.SetRebuildMaxRateResponse
+	(*structpb.Struct)(nil),           // 42: google.protobuf.Struct
+	(*timestamppb.Timestamp)(nil),     // 43: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),       // 44: google.protobuf.Duration
+	(*GetMembershipRequest)(nil),      // 45: ledgerlog.v1.GetMembershipRequest
+	(*ChangeMembershipRequest)(nil),   // 46: ledgerlog.v1.ChangeMembershipRequest
+	(*SetLocationRequest)(nil),        // 47: ledgerlog.v1.SetLocationRequest
+	(*GetMembershipResponse)(nil),     // 48: ledgerlog.v1.GetMembershipResponse
+	(*ChangeMembershipResponse)(nil),  // 49: ledgerlog.v1.ChangeMembershipResponse
+	(*SetLocationResponse)(nil),       // 50: ledgerlog.v1.SetLocationResponse
 }
 var file_ledgerlog_v1_admin_proto_depIdxs = []int32{
-	37, // 0: ledgerlog.v1.GetStatusResponse.status:type_name -> google.protobuf.Struct
+	42, // 0: ledgerlog.v1.GetStatusResponse.status:type_name -> google.protobuf.Struct
 	6,  // 1: ledgerlog.v1.ResumeResponse.disks:type_name -> ledgerlog.v1.Disk
-	38, // 2: ledgerlog.v1.Disk.head_time:type_name -> google.protobuf.Timestamp
-	39, // 3: ledgerlog.v1.GetSettingsResponse.retain_age:type_name -> google.protobuf.Duration
-	10, // 4: ledgerlog.v1.GetSettingsResponse.revocations:type_name -> ledgerlog.v1.Revocation
-	39, // 5: ledgerlog.v1.GetSettingsResponse.retain_ids:type_name -> google.protobuf.Duration
-	9,  // 6: ledgerlog.v1.GetSettingsResponse.archive:type_name -> ledgerlog.v1.Archive
-	38, // 7: ledgerlog.v1.Revocation.cutoff:type_name -> google.protobuf.Timestamp
-	39, // 8: ledgerlog.v1.SetRetentionRequest.retain_age:type_name -> google.protobuf.Duration
-	39, // 9: ledgerlog.v1.SetRetainIdsRequest.retain_ids:type_name -> google.protobuf.Duration
-	10, // 10: ledgerlog.v1.RevokeRequest.revocation:type_name -> ledgerlog.v1.Revocation
-	0,  // 11: ledgerlog.v1.AdminService.GetStatus:input_type -> ledgerlog.v1.GetStatusRequest
-	2,  // 12: ledgerlog.v1.AdminService.Init:input_type -> ledgerlog.v1.InitRequest
-	4,  // 13: ledgerlog.v1.AdminService.Resume:input_type -> ledgerlog.v1.ResumeRequest
-	7,  // 14: ledgerlog.v1.AdminService.GetSettings:input_type -> ledgerlog.v1.GetSettingsRequest
-	11, // 15: ledgerlog.v1.AdminService.SetRetention:input_type -> ledgerlog.v1.SetRetentionRequest
-	13, // 16: ledgerlog.v1.AdminService.SetRetainIds:input_type -> ledgerlog.v1.SetRetainIdsRequest
-	15, // 17: ledgerlog.v1.AdminService.SetMaxAccounts:input_type -> ledgerlog.v1.SetMaxAccountsRequest
-	17, // 18: ledgerlog.v1.AdminService.SetMaxHolds:input_type -> ledgerlog.v1.SetMaxHoldsRequest
-	19, // 19: ledgerlog.v1.AdminService.SetArchive:input_type -> ledgerlog.v1.SetArchiveRequest
-	21, // 20: ledgerlog.v1.AdminService.Backup:input_type -> ledgerlog.v1.BackupRequest
-	23, // 21: ledgerlog.v1.AdminService.SkipArchive:input_type -> ledgerlog.v1.SkipArchiveRequest
-	25, // 22: ledgerlog.v1.AdminService.RepairArchive:input_type -> ledgerlog.v1.RepairArchiveRequest
-	27, // 23: ledgerlog.v1.AdminService.RevokeAll:input_type -> ledgerlog.v1.RevokeAllRequest
-	29, // 24: ledgerlog.v1.AdminService.Revoke:input_type -> ledgerlog.v1.RevokeRequest
-	31, // 25: ledgerlog.v1.AdminService.Unrevoke:input_type -> ledgerlog.v1.UnrevokeRequest
-	40, // 26: ledgerlog.v1.AdminService.GetMembership:input_type -> ledgerlog.v1.GetMembershipRequest
-	41, // 27: ledgerlog.v1.AdminService.ChangeMembership:input_type -> ledgerlog.v1.ChangeMembershipRequest
-	42, // 28: ledgerlog.v1.AdminService.SetLocation:input_type -> ledgerlog.v1.SetLocationRequest
-	33, // 29: ledgerlog.v1.AdminService.FinalizeUpgrade:input_type -> ledgerlog.v1.FinalizeUpgradeRequest
-	35, // 30: ledgerlog.v1.AdminService.SetRebuildMaxRate:input_type -> ledgerlog.v1.SetRebuildMaxRateRequest
-	1,  // 31: ledgerlog.v1.AdminService.GetStatus:output_type -> ledgerlog.v1.GetStatusResponse
-	3,  // 32: ledgerlog.v1.AdminService.Init:output_type -> ledgerlog.v1.InitResponse
-	5,  // 33: ledgerlog.v1.AdminService.Resume:output_type -> ledgerlog.v1.ResumeResponse
-	8,  // 34: ledgerlog.v1.AdminService.GetSettings:output_type -> ledgerlog.v1.GetSettingsResponse
-	12, // 35: ledgerlog.v1.AdminService.SetRetention:output_type -> ledgerlog.v1.SetRetentionResponse
-	14, // 36: ledgerlog.v1.AdminService.SetRetainIds:output_type -> ledgerlog.v1.SetRetainIdsResponse
-	16, // 37: ledgerlog.v1.AdminService.SetMaxAccounts:output_type -> ledgerlog.v1.SetMaxAccountsResponse
-	18, // 38: ledgerlog.v1.AdminService.SetMaxHolds:output_type -> ledgerlog.v1.SetMaxHoldsResponse
-	20, // 39: ledgerlog.v1.AdminService.SetArchive:output_type -> ledgerlog.v1.SetArchiveResponse
-	22, // 40: ledgerlog.v1.AdminService.Backup:output_type -> ledgerlog.v1.BackupResponse
-	24, // 41: ledgerlog.v1.AdminService.SkipArchive:output_type -> ledgerlog.v1.SkipArchiveResponse
-	26, // 42: ledgerlog.v1.AdminService.RepairArchive:output_type -> ledgerlog.v1.RepairArchiveResponse
-	28, // 43: ledgerlog.v1.AdminService.RevokeAll:output_type -> ledgerlog.v1.RevokeAllResponse
-	30, // 44: ledgerlog.v1.AdminService.Revoke:output_type -> ledgerlog.v1.RevokeResponse
-	32, // 45: ledgerlog.v1.AdminService.Unrevoke:output_type -> ledgerlog.v1.UnrevokeResponse
-	43, // 46: ledgerlog.v1.AdminService.GetMembership:output_type -> ledgerlog.v1.GetMembershipResponse
-	44, // 47: ledgerlog.v1.AdminService.ChangeMembership:output_type -> ledgerlog.v1.ChangeMembershipResponse
-	45, // 48: ledgerlog.v1.AdminService.SetLocation:output_type -> ledgerlog.v1.SetLocationResponse
-	34, // 49: ledgerlog.v1.AdminService.FinalizeUpgrade:output_type -> ledgerlog.v1.FinalizeUpgradeResponse
-	36, // 50: ledgerlog.v1.AdminService.SetRebuildMaxRate:output_type -> ledgerlog.v1.SetRebuildMaxRateResponse
-	31, // [31:51] is the sub-list for method output_type
-	11, // [11:31] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	43, // 2: ledgerlog.v1.Disk.head_time:type_name -> google.protobuf.Timestamp
+	44, // 3: ledgerlog.v1.GetSettingsResponse.retain_age:type_name -> google.protobuf.Duration
+	15, // 4: ledgerlog.v1.GetSettingsResponse.revocations:type_name -> ledgerlog.v1.Revocation
+	44, // 5: ledgerlog.v1.GetSettingsResponse.retain_ids:type_name -> google.protobuf.Duration
+	14, // 6: ledgerlog.v1.GetSettingsResponse.archive:type_name -> ledgerlog.v1.Archive
+	9,  // 7: ledgerlog.v1.GetSettingsResponse.fronts:type_name -> ledgerlog.v1.Front
+	9,  // 8: ledgerlog.v1.AllowFrontRequest.front:type_name -> ledgerlog.v1.Front
+	43, // 9: ledgerlog.v1.Revocation.cutoff:type_name -> google.protobuf.Timestamp
+	44, // 10: ledgerlog.v1.SetRetentionRequest.retain_age:type_name -> google.protobuf.Duration
+	44, // 11: ledgerlog.v1.SetRetainIdsRequest.retain_ids:type_name -> google.protobuf.Duration
+	15, // 12: ledgerlog.v1.RevokeRequest.revocation:type_name -> ledgerlog.v1.Revocation
+	0,  // 13: ledgerlog.v1.AdminService.GetStatus:input_type -> ledgerlog.v1.GetStatusRequest
+	2,  // 14: ledgerlog.v1.AdminService.Init:input_type -> ledgerlog.v1.InitRequest
+	4,  // 15: ledgerlog.v1.AdminService.Resume:input_type -> ledgerlog.v1.ResumeRequest
+	7,  // 16: ledgerlog.v1.AdminService.GetSettings:input_type -> ledgerlog.v1.GetSettingsRequest
+	16, // 17: ledgerlog.v1.AdminService.SetRetention:input_type -> ledgerlog.v1.SetRetentionRequest
+	18, // 18: ledgerlog.v1.AdminService.SetRetainIds:input_type -> ledgerlog.v1.SetRetainIdsRequest
+	20, // 19: ledgerlog.v1.AdminService.SetMaxAccounts:input_type -> ledgerlog.v1.SetMaxAccountsRequest
+	22, // 20: ledgerlog.v1.AdminService.SetMaxHolds:input_type -> ledgerlog.v1.SetMaxHoldsRequest
+	24, // 21: ledgerlog.v1.AdminService.SetArchive:input_type -> ledgerlog.v1.SetArchiveRequest
+	26, // 22: ledgerlog.v1.AdminService.Backup:input_type -> ledgerlog.v1.BackupRequest
+	28, // 23: ledgerlog.v1.AdminService.SkipArchive:input_type -> ledgerlog.v1.SkipArchiveRequest
+	30, // 24: ledgerlog.v1.AdminService.RepairArchive:input_type -> ledgerlog.v1.RepairArchiveRequest
+	32, // 25: ledgerlog.v1.AdminService.RevokeAll:input_type -> ledgerlog.v1.RevokeAllRequest
+	34, // 26: ledgerlog.v1.AdminService.Revoke:input_type -> ledgerlog.v1.RevokeRequest
+	36, // 27: ledgerlog.v1.AdminService.Unrevoke:input_type -> ledgerlog.v1.UnrevokeRequest
+	10, // 28: ledgerlog.v1.AdminService.AllowFront:input_type -> ledgerlog.v1.AllowFrontRequest
+	12, // 29: ledgerlog.v1.AdminService.RemoveFront:input_type -> ledgerlog.v1.RemoveFrontRequest
+	45, // 30: ledgerlog.v1.AdminService.GetMembership:input_type -> ledgerlog.v1.GetMembershipRequest
+	46, // 31: ledgerlog.v1.AdminService.ChangeMembership:input_type -> ledgerlog.v1.ChangeMembershipRequest
+	47, // 32: ledgerlog.v1.AdminService.SetLocation:input_type -> ledgerlog.v1.SetLocationRequest
+	38, // 33: ledgerlog.v1.AdminService.FinalizeUpgrade:input_type -> ledgerlog.v1.FinalizeUpgradeRequest
+	40, // 34: ledgerlog.v1.AdminService.SetRebuildMaxRate:input_type -> ledgerlog.v1.SetRebuildMaxRateRequest
+	1,  // 35: ledgerlog.v1.AdminService.GetStatus:output_type -> ledgerlog.v1.GetStatusResponse
+	3,  // 36: ledgerlog.v1.AdminService.Init:output_type -> ledgerlog.v1.InitResponse
+	5,  // 37: ledgerlog.v1.AdminService.Resume:output_type -> ledgerlog.v1.ResumeResponse
+	8,  // 38: ledgerlog.v1.AdminService.GetSettings:output_type -> ledgerlog.v1.GetSettingsResponse
+	17, // 39: ledgerlog.v1.AdminService.SetRetention:output_type -> ledgerlog.v1.SetRetentionResponse
+	19, // 40: ledgerlog.v1.AdminService.SetRetainIds:output_type -> ledgerlog.v1.SetRetainIdsResponse
+	21, // 41: ledgerlog.v1.AdminService.SetMaxAccounts:output_type -> ledgerlog.v1.SetMaxAccountsResponse
+	23, // 42: ledgerlog.v1.AdminService.SetMaxHolds:output_type -> ledgerlog.v1.SetMaxHoldsResponse
+	25, // 43: ledgerlog.v1.AdminService.SetArchive:output_type -> ledgerlog.v1.SetArchiveResponse
+	27, // 44: ledgerlog.v1.AdminService.Backup:output_type -> ledgerlog.v1.BackupResponse
+	29, // 45: ledgerlog.v1.AdminService.SkipArchive:output_type -> ledgerlog.v1.SkipArchiveResponse
+	31, // 46: ledgerlog.v1.AdminService.RepairArchive:output_type -> ledgerlog.v1.RepairArchiveResponse
+	33, // 47: ledgerlog.v1.AdminService.RevokeAll:output_type -> ledgerlog.v1.RevokeAllResponse
+	35, // 48: ledgerlog.v1.AdminService.Revoke:output_type -> ledgerlog.v1.RevokeResponse
+	37, // 49: ledgerlog.v1.AdminService.Unrevoke:output_type -> ledgerlog.v1.UnrevokeResponse
+	11, // 50: ledgerlog.v1.AdminService.AllowFront:output_type -> ledgerlog.v1.AllowFrontResponse
+	13, // 51: ledgerlog.v1.AdminService.RemoveFront:output_type -> ledgerlog.v1.RemoveFrontResponse
+	48, // 52: ledgerlog.v1.AdminService.GetMembership:output_type -> ledgerlog.v1.GetMembershipResponse
+	49, // 53: ledgerlog.v1.AdminService.ChangeMembership:output_type -> ledgerlog.v1.ChangeMembershipResponse
+	50, // 54: ledgerlog.v1.AdminService.SetLocation:output_type -> ledgerlog.v1.SetLocationResponse
+	39, // 55: ledgerlog.v1.AdminService.FinalizeUpgrade:output_type -> ledgerlog.v1.FinalizeUpgradeResponse
+	41, // 56: ledgerlog.v1.AdminService.SetRebuildMaxRate:output_type -> ledgerlog.v1.SetRebuildMaxRateResponse
+	35, // [35:57] is the sub-list for method output_type
+	13, // [13:35] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_ledgerlog_v1_admin_proto_init() }
@@ -2181,7 +2459,7 @@ func file_ledgerlog_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerlog_v1_admin_proto_rawDesc), len(file_ledgerlog_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   37,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -73,6 +73,11 @@ const (
 	AdminServiceRevokeProcedure = "/ledgerlog.v1.AdminService/Revoke"
 	// AdminServiceUnrevokeProcedure is the fully-qualified name of the AdminService's Unrevoke RPC.
 	AdminServiceUnrevokeProcedure = "/ledgerlog.v1.AdminService/Unrevoke"
+	// AdminServiceAllowFrontProcedure is the fully-qualified name of the AdminService's AllowFront RPC.
+	AdminServiceAllowFrontProcedure = "/ledgerlog.v1.AdminService/AllowFront"
+	// AdminServiceRemoveFrontProcedure is the fully-qualified name of the AdminService's RemoveFront
+	// RPC.
+	AdminServiceRemoveFrontProcedure = "/ledgerlog.v1.AdminService/RemoveFront"
 	// AdminServiceGetMembershipProcedure is the fully-qualified name of the AdminService's
 	// GetMembership RPC.
 	AdminServiceGetMembershipProcedure = "/ledgerlog.v1.AdminService/GetMembership"
@@ -135,6 +140,11 @@ type AdminServiceClient interface {
 	Revoke(context.Context, *connect.Request[v1.RevokeRequest]) (*connect.Response[v1.RevokeResponse], error)
 	// Removes a name from the revocation list, so that its old certificates are valid again.
 	Unrevoke(context.Context, *connect.Request[v1.UnrevokeRequest]) (*connect.Response[v1.UnrevokeResponse], error)
+	// Says for which writers a front may speak, in place of what was said before. Replicas refuse any other
+	// write that the front relays. It fails with REASON_NOT_FINALIZED before cluster version 7.
+	AllowFront(context.Context, *connect.Request[v1.AllowFrontRequest]) (*connect.Response[v1.AllowFrontResponse], error)
+	// Lets a front speak for nobody. Its certificate can still read until it is revoked.
+	RemoveFront(context.Context, *connect.Request[v1.RemoveFrontRequest]) (*connect.Response[v1.RemoveFrontResponse], error)
 	// Returns the members and the standbys, with every change that was committed before the call. It
 	// needs only the read role.
 	GetMembership(context.Context, *connect.Request[v1.GetMembershipRequest]) (*connect.Response[v1.GetMembershipResponse], error)
@@ -255,6 +265,18 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("Unrevoke")),
 			connect.WithClientOptions(opts...),
 		),
+		allowFront: connect.NewClient[v1.AllowFrontRequest, v1.AllowFrontResponse](
+			httpClient,
+			baseURL+AdminServiceAllowFrontProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("AllowFront")),
+			connect.WithClientOptions(opts...),
+		),
+		removeFront: connect.NewClient[v1.RemoveFrontRequest, v1.RemoveFrontResponse](
+			httpClient,
+			baseURL+AdminServiceRemoveFrontProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("RemoveFront")),
+			connect.WithClientOptions(opts...),
+		),
 		getMembership: connect.NewClient[v1.GetMembershipRequest, v1.GetMembershipResponse](
 			httpClient,
 			baseURL+AdminServiceGetMembershipProcedure,
@@ -305,6 +327,8 @@ type adminServiceClient struct {
 	revokeAll         *connect.Client[v1.RevokeAllRequest, v1.RevokeAllResponse]
 	revoke            *connect.Client[v1.RevokeRequest, v1.RevokeResponse]
 	unrevoke          *connect.Client[v1.UnrevokeRequest, v1.UnrevokeResponse]
+	allowFront        *connect.Client[v1.AllowFrontRequest, v1.AllowFrontResponse]
+	removeFront       *connect.Client[v1.RemoveFrontRequest, v1.RemoveFrontResponse]
 	getMembership     *connect.Client[v1.GetMembershipRequest, v1.GetMembershipResponse]
 	changeMembership  *connect.Client[v1.ChangeMembershipRequest, v1.ChangeMembershipResponse]
 	setLocation       *connect.Client[v1.SetLocationRequest, v1.SetLocationResponse]
@@ -387,6 +411,16 @@ func (c *adminServiceClient) Unrevoke(ctx context.Context, req *connect.Request[
 	return c.unrevoke.CallUnary(ctx, req)
 }
 
+// AllowFront calls ledgerlog.v1.AdminService.AllowFront.
+func (c *adminServiceClient) AllowFront(ctx context.Context, req *connect.Request[v1.AllowFrontRequest]) (*connect.Response[v1.AllowFrontResponse], error) {
+	return c.allowFront.CallUnary(ctx, req)
+}
+
+// RemoveFront calls ledgerlog.v1.AdminService.RemoveFront.
+func (c *adminServiceClient) RemoveFront(ctx context.Context, req *connect.Request[v1.RemoveFrontRequest]) (*connect.Response[v1.RemoveFrontResponse], error) {
+	return c.removeFront.CallUnary(ctx, req)
+}
+
 // GetMembership calls ledgerlog.v1.AdminService.GetMembership.
 func (c *adminServiceClient) GetMembership(ctx context.Context, req *connect.Request[v1.GetMembershipRequest]) (*connect.Response[v1.GetMembershipResponse], error) {
 	return c.getMembership.CallUnary(ctx, req)
@@ -457,6 +491,11 @@ type AdminServiceHandler interface {
 	Revoke(context.Context, *connect.Request[v1.RevokeRequest]) (*connect.Response[v1.RevokeResponse], error)
 	// Removes a name from the revocation list, so that its old certificates are valid again.
 	Unrevoke(context.Context, *connect.Request[v1.UnrevokeRequest]) (*connect.Response[v1.UnrevokeResponse], error)
+	// Says for which writers a front may speak, in place of what was said before. Replicas refuse any other
+	// write that the front relays. It fails with REASON_NOT_FINALIZED before cluster version 7.
+	AllowFront(context.Context, *connect.Request[v1.AllowFrontRequest]) (*connect.Response[v1.AllowFrontResponse], error)
+	// Lets a front speak for nobody. Its certificate can still read until it is revoked.
+	RemoveFront(context.Context, *connect.Request[v1.RemoveFrontRequest]) (*connect.Response[v1.RemoveFrontResponse], error)
 	// Returns the members and the standbys, with every change that was committed before the call. It
 	// needs only the read role.
 	GetMembership(context.Context, *connect.Request[v1.GetMembershipRequest]) (*connect.Response[v1.GetMembershipResponse], error)
@@ -573,6 +612,18 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("Unrevoke")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceAllowFrontHandler := connect.NewUnaryHandler(
+		AdminServiceAllowFrontProcedure,
+		svc.AllowFront,
+		connect.WithSchema(adminServiceMethods.ByName("AllowFront")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceRemoveFrontHandler := connect.NewUnaryHandler(
+		AdminServiceRemoveFrontProcedure,
+		svc.RemoveFront,
+		connect.WithSchema(adminServiceMethods.ByName("RemoveFront")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceGetMembershipHandler := connect.NewUnaryHandler(
 		AdminServiceGetMembershipProcedure,
 		svc.GetMembership,
@@ -635,6 +686,10 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceRevokeHandler.ServeHTTP(w, r)
 		case AdminServiceUnrevokeProcedure:
 			adminServiceUnrevokeHandler.ServeHTTP(w, r)
+		case AdminServiceAllowFrontProcedure:
+			adminServiceAllowFrontHandler.ServeHTTP(w, r)
+		case AdminServiceRemoveFrontProcedure:
+			adminServiceRemoveFrontHandler.ServeHTTP(w, r)
 		case AdminServiceGetMembershipProcedure:
 			adminServiceGetMembershipHandler.ServeHTTP(w, r)
 		case AdminServiceChangeMembershipProcedure:
@@ -712,6 +767,14 @@ func (UnimplementedAdminServiceHandler) Revoke(context.Context, *connect.Request
 
 func (UnimplementedAdminServiceHandler) Unrevoke(context.Context, *connect.Request[v1.UnrevokeRequest]) (*connect.Response[v1.UnrevokeResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.AdminService.Unrevoke is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) AllowFront(context.Context, *connect.Request[v1.AllowFrontRequest]) (*connect.Response[v1.AllowFrontResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.AdminService.AllowFront is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) RemoveFront(context.Context, *connect.Request[v1.RemoveFrontRequest]) (*connect.Response[v1.RemoveFrontResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.AdminService.RemoveFront is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) GetMembership(context.Context, *connect.Request[v1.GetMembershipRequest]) (*connect.Response[v1.GetMembershipResponse], error) {
