@@ -18,7 +18,7 @@ linters:
       - linters: [errcheck]
         text: Set(Read|Write)?Deadline # if it fails, so does the read or write
       - linters: [forbidigo]
-        path-except: ^internal/(vsr|clock|replica|gateway|flow|health|rebuild|statemachine|history|ledger|legacy|storage|clientflow)/
+        path-except: ^internal/(vsr|background|clock|replica|gateway|flow|health|rebuild|statemachine|history|ledger|legacy|storage|clientflow)/
       - linters: [forbidigo]
         path: ^internal/storage/vfs/[^/]+$ # the real disk, which the simulator replaces
       - linters: [forbidigo, funlen]
@@ -211,7 +211,7 @@ linters:
             - github.com/ledgerlog/ledgerlog/internal/storage/vfs
         simulated:
           files:
-            - "**/internal/{vsr,clock,replica,gateway,flow,health,rebuild,statemachine,history,ledger,legacy,storage}/**"
+            - "**/internal/{vsr,background,clock,replica,gateway,flow,health,rebuild,statemachine,history,ledger,legacy,storage}/**"
             - "!**/internal/storage/vfs/*.go"
             - "!$test"
           list-mode: lax

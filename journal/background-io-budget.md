@@ -1,6 +1,6 @@
 # All background I/O is charged to one budget of disk time, which delays only look-ups and scrubbing
 
-**Status: current.** Built in e2c12f2.
+**Status: partly superseded.** Built in e2c12f2. The budget is now part of [the background scheduler](one-background-scheduler.md).
 
 ## The problem
 

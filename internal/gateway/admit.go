@@ -113,7 +113,7 @@ func (g *Gateway) refuse(now time.Duration, req request, refusal error) {
 func (g *Gateway) CountRefused(now time.Duration, count int, refusal error) {
 	// A deadline may be too near on any cluster, so it shows no overload.
 	if errors.Is(refusal, ErrOverloaded) && !errors.Is(refusal, ErrDeadline) {
-		g.overload.Raise(now)
+		g.shedUntil = now + g.tuning.OverloadHold
 	}
 	g.countRefused(count, refusal)
 }

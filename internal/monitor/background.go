@@ -13,6 +13,6 @@ func (s scrape) background() {
 	s.gauge("scrub_period_seconds", "The longest that a round of the scrubber should take.", s.Scrub.Period.Seconds())
 	for _, io := range s.BackgroundIO {
 		seconds("background_io_seconds_total", "How long jobs of the class have run.", io.Class, io.Busy.Seconds())
-		seconds("background_io_throttled_seconds_total", "How long the background I/O budget has allowed the class no job.", io.Class, io.Throttled.Seconds())
+		seconds("background_io_throttled_seconds_total", "How long the background scheduler has allowed the class no job.", io.Class, io.Throttled.Seconds())
 	}
 }

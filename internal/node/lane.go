@@ -2,6 +2,7 @@ package node
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/work"
@@ -24,6 +25,7 @@ type lane struct {
 	workers  *sync.WaitGroup // counts the running jobs of all lanes
 	onThread func(func())    // runs short jobs; nil if the lane's jobs usually wait for the disk
 	onWorker func(func())    // runs all other jobs
+	idle     atomic.Bool     // the lane's priority is [work.Idle]
 
 	mu      sync.Mutex
 	waiting []work.Job
@@ -69,7 +71,13 @@ func (l *lane) start(job work.Job) {
 // run runs a job, and returns the job that takes its place, if any. It runs the loop itself only if no job is waiting.
 func (l *lane) run(job work.Job) (next work.Job) {
 	began := time.Now()
-	then := job()
+	idle := l.idle.Load()
+	var then func()
+	if idle {
+		then = runIdle(job)
+	} else {
+		then = job()
+	}
 	took := time.Since(began)
 	l.slowJobs.observe(began, took)
 

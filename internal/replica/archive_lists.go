@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/flow"
+	"github.com/ledgerlog/ledgerlog/internal/background"
 	"github.com/ledgerlog/ledgerlog/internal/history/archived"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -46,12 +46,12 @@ func (r *Replica) tickArchiveLists() {
 		l.builder, l.id, l.idleAt = &archived.Builder{Geometry: r.lists.Geometry()}, id, 0
 	}
 	builder, through := l.builder, settings.Progress.Through
-	if l.cancel != nil || through == l.idleAt || r.now < l.retryAt || !r.ioAllows(flow.ListIO) {
+	if l.cancel != nil || through == l.idleAt || r.now < l.retryAt || !r.background.Allows(background.Lists) {
 		return
 	}
 	ctx, cancel := context.WithCancel(context.Background()) // a quiet log's list may take hours, and a request that stalls ends by itself
 	l.cancel = cancel
-	r.env.Go(work.ArchiveLists, func() func() {
+	r.background.Go(background.Archive, work.ArchiveLists, func() func() {
 		defer cancel()
 		worked := false
 		opened, err := r.Archive()

@@ -1,33 +1,30 @@
 package replica
 
 import (
-	"github.com/ledgerlog/ledgerlog/internal/flow"
+	"github.com/ledgerlog/ledgerlog/internal/background"
 	"github.com/ledgerlog/ledgerlog/internal/status"
-	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
-// ioAllows reports whether the background I/O budget lets a class start a job now.
-func (s *shared) ioAllows(class flow.IOClass) bool {
-	return s.ioBudget.Allows(class, s.now, s.env.Wall())
+// A backgroundHost adapts a replica to [background.Host].
+type backgroundHost struct {
+	Env
+	r *Replica
 }
 
-// goBackground starts a job, and charges its time to a class of the background I/O budget.
-func (s *shared) goBackground(class flow.IOClass, lane work.Lane, job work.Job) {
-	queuedAt := s.env.Now()
-	s.env.Go(lane, func() func() {
-		then := job()
-		return func() {
-			s.ioBudget.Charge(class, queuedAt, s.env.Now())
-			if then != nil {
-				then()
-			}
-		}
-	})
+func (h backgroundHost) Awaits(class background.Class) bool {
+	switch class {
+	case background.Flush, background.Checkpoint, background.Compaction, background.Thinning:
+		return !h.r.state.Voter || h.r.executor.Waiting()
+	case background.Donor: // its lane also writes what this replica copies
+		return !h.r.state.Voter || h.r.agent.Copying()
+	default:
+		return false
+	}
 }
 
 func (s *shared) describeBackgroundIO() (classes []status.BackgroundIO) {
-	for class := range flow.IOClasses {
-		usage := s.ioBudget.Usage(class)
+	for class := range background.Classes {
+		usage := s.background.Usage(class)
 		classes = append(classes, status.BackgroundIO{Class: class.String(), Busy: usage.Busy, Throttled: usage.Throttled})
 	}
 	return classes

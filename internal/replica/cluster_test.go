@@ -204,6 +204,7 @@ func (m *machine) Send(to vsr.Slot, parts ...[]byte) {
 }
 
 func (m *machine) SendUrgent(to vsr.Slot, parts ...[]byte) { m.Send(to, parts...) }
+func (m *machine) Prioritize(work.Lane, work.Priority)     {}
 func (m *machine) Pace(vsr.Slot, int64)                    {}
 
 func (m *machine) SendBulk(to vsr.Slot, parts ...[]byte) {

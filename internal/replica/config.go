@@ -19,6 +19,7 @@ import (
 // An Env is the world around a replica. No method may block.
 type Env interface {
 	work.Runner
+	work.Prioritizer
 	// Now reads a monotonic clock, and Wall reads the time of day.
 	Now() time.Duration
 	Wall() time.Time

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/flow"
+	"github.com/ledgerlog/ledgerlog/internal/background"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
@@ -41,14 +41,14 @@ func (s *reader) beginSearch(q *read) {
 	s.queue.push(q)
 }
 
-// startSearches begins the jobs that the queue and the I/O budget allow.
+// startSearches begins the jobs that the queue and the scheduler allow.
 func (s *reader) startSearches() {
-	for len(s.queue.ids) > 0 && s.ioAllows(flow.LookupIO) {
+	for len(s.queue.ids) > 0 && s.background.Allows(background.Lookup) {
 		job := s.queue.next(s.now)
 		if job == nil {
 			return
 		}
-		s.goBackground(flow.LookupIO, work.Lookup, s.searchJob(job))
+		s.background.Go(background.Lookup, work.Lookup, s.searchJob(job))
 	}
 }
 

@@ -199,7 +199,7 @@ func (r *Replica) tickUnconfirmed() {
 	// The flush must await any job. So jobs begin only once the peers have had time to answer.
 	if r.primaryLost() {
 		r.executor.Tick(false)
-		r.ioBudget.Tick(r.now, r.state.AppendedBytes, false)
+		r.background.Tick(r.state.AppendedBytes, 0)
 		r.scrubber.Tick(r.maintenance.Checkpoint())
 		r.divergence.Tick(r.executor.Idle())
 	}

@@ -66,3 +66,19 @@ type Runner interface {
 	// many jobs it has waiting.
 	Go(lane Lane, job Job)
 }
+
+// A Priority says how a lane's jobs compete for the processors.
+type Priority uint8
+
+const (
+	// Normal jobs compete with the commit path on equal terms.
+	Normal Priority = iota
+	// Idle jobs give way at once to any other thread that wakes. They still get a share of a full machine.
+	Idle
+)
+
+// A Prioritizer sets the priority of lanes, each of which begins at [Normal].
+type Prioritizer interface {
+	// Prioritize applies to a lane's jobs that have not begun.
+	Prioritize(lane Lane, priority Priority)
+}

@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
+	"github.com/ledgerlog/ledgerlog/internal/background"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica/loop"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
@@ -35,6 +36,7 @@ import (
 // A Host is the replica as an [Archiver] sees it.
 type Host interface {
 	loop.Loop
+	Background() *background.Scheduler
 	Send(to vsr.Slot, m Message)
 	// FitPeers returns the other replicas that are reachable, seated and sound.
 	FitPeers() vsr.SlotSet

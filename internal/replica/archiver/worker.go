@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
+	"github.com/ledgerlog/ledgerlog/internal/background"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
@@ -71,7 +72,7 @@ func (w *worker) start(m Message) {
 	}
 	j.archive = archive.Archive{Bucket: j.meter, Log: stored.Applied.Roster.Log}
 	w.running = j
-	w.host.Go(work.Archive, func() func() {
+	w.host.Background().Go(background.Archive, work.Archive, func() func() {
 		result := Message{Reply: true, Task: m.Task, Done: true}
 		if err := j.run(ctx, w.buckets, &result); err != nil {
 			w.buckets.forget()

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/flow"
+	"github.com/ledgerlog/ledgerlog/internal/background"
 	"github.com/ledgerlog/ledgerlog/internal/order"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage/postings"
@@ -21,15 +21,20 @@ type listingVoter struct {
 	stored statemachine.State
 }
 
-func (*listingVoter) Now() time.Duration            { return 0 }
-func (v *listingVoter) State() *vsr.State           { return &v.state }
-func (v *listingVoter) Stored() *statemachine.State { return &v.stored }
-func (*listingVoter) StateIsUseless() bool          { return false }
-func (*listingVoter) IOIdle(flow.IOClass)           {}
-func (*listingVoter) IOAllows(flow.IOClass) bool    { return true }
+func (*listingVoter) Now() time.Duration                  { return 0 }
+func (v *listingVoter) State() *vsr.State                 { return &v.state }
+func (v *listingVoter) Stored() *statemachine.State       { return &v.stored }
+func (*listingVoter) StateIsUseless() bool                { return false }
+func (*listingVoter) Wall() time.Time                     { return time.Time{} }
+func (*listingVoter) Awaits(background.Class) bool        { return false }
+func (*listingVoter) Prioritize(work.Lane, work.Priority) {}
+func (*listingVoter) Go(_ work.Lane, job work.Job)        { job()() }
 
-func (*listingVoter) GoBackground(_ flow.IOClass, _ work.Lane, job work.Job) { job()() }
-func (*listingVoter) Then(_ string, _ error, next func()) func()             { return next }
+func (v *listingVoter) Background() *background.Scheduler {
+	return background.NewScheduler(v, background.Config{Tick: time.Millisecond}, 0, 1)
+}
+
+func (*listingVoter) Then(_ string, _ error, next func()) func() { return next }
 
 func (v *listingVoter) ConfirmedPosition() order.Position    { return v.stored.Position }
 func (*listingVoter) Stamp(p order.Position) (uint64, error) { return uint64(p), nil }

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/flow"
+	"github.com/ledgerlog/ledgerlog/internal/background"
 	"github.com/ledgerlog/ledgerlog/internal/replica/loop"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
@@ -95,7 +95,7 @@ func (s *Scrubber) rate() float64 {
 // Tick starts a step if one is due. It is given the entry of the newest checkpoint.
 func (s *Scrubber) Tick(checkpoint vsr.Index) {
 	// A replica that is copying verifies all that it stores.
-	if s.running || s.copier.Copying() || !s.host.IOAllows(flow.ScrubIO) {
+	if s.running || s.copier.Copying() || !s.host.Background().Allows(background.Scrub) {
 		return
 	}
 	if s.host.Now()-s.savedAt >= scrubSaveInterval && !s.space.report.Short() {
@@ -123,7 +123,7 @@ func (s *Scrubber) Tick(checkpoint vsr.Index) {
 func (s *Scrubber) savePlace() {
 	s.running, s.savedAt = true, s.host.Now()
 	roundEndedAt := s.roundEndedAt
-	s.host.GoBackground(flow.ScrubIO, work.Scrub, func() func() {
+	s.host.Background().Go(background.Scrub, work.Scrub, func() func() {
 		err := s.store.SaveScrub(roundEndedAt)
 		if vfs.IsNoSpace(err) {
 			err = nil // an older place will do
@@ -134,7 +134,7 @@ func (s *Scrubber) savePlace() {
 
 func (s *Scrubber) scrubStore(stepBytes int64) {
 	s.running = true
-	s.host.GoBackground(flow.ScrubIO, work.Scrub, func() func() {
+	s.host.Background().Go(background.Scrub, work.Scrub, func() func() {
 		finished, err := s.store.Scrub(stepBytes)
 		suspect := finished && !s.log.HardStateLooksIntact()
 		return s.host.Then("scrub the store", err, func() {
@@ -186,7 +186,7 @@ func (s *Scrubber) scrubLog(checkpoint vsr.Index) {
 		return
 	}
 	s.running = true
-	s.host.GoBackground(flow.ScrubIO, work.Scrub, func() func() {
+	s.host.Background().Go(background.Scrub, work.Scrub, func() func() {
 		entries, err := s.log.Read(from, scrubStepBytes)
 		corrupt := errors.Is(err, wal.ErrDamaged)
 		if corrupt || errors.Is(err, wal.ErrTrimmed) {
@@ -216,7 +216,7 @@ func (s *Scrubber) endLog() {
 
 func (s *Scrubber) scrubLists(stepBytes int64) {
 	s.running = true
-	s.host.GoBackground(flow.ScrubIO, work.Scrub, func() func() {
+	s.host.Background().Go(background.Scrub, work.Scrub, func() func() {
 		finished, err := s.lists.Scrub(stepBytes)
 		return s.host.Then("scrub the posting lists", err, func() {
 			s.running = false

@@ -15,10 +15,9 @@ package upkeep
 import (
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/flow"
+	"github.com/ledgerlog/ledgerlog/internal/background"
 	"github.com/ledgerlog/ledgerlog/internal/replica/loop"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
-	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
 // A Host is the replica around this package.
@@ -27,11 +26,8 @@ type Host interface {
 	// Wall reads the time of day.
 	Wall() time.Time
 
-	// IOAllows reports whether the background I/O budget lets a class start a job now, and IOIdle says
-	// that the class has no work. GoBackground starts a job, and charges its time to the class.
-	IOAllows(flow.IOClass) bool
-	IOIdle(flow.IOClass)
-	GoBackground(flow.IOClass, work.Lane, work.Job)
+	// Background returns the scheduler of all the jobs that are off the commit path.
+	Background() *background.Scheduler
 
 	// AskForCheckpoint asks the cluster for a checkpoint, and does not wait for the outcome.
 	AskForCheckpoint()

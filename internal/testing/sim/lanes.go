@@ -38,6 +38,9 @@ func (p *process) Go(which work.Lane, job work.Job) {
 	}
 }
 
+// Prioritize implements [work.Prioritizer]. A priority changes no lane's share of a processor, and a job's delay is drawn at random anyway.
+func (p *process) Prioritize(work.Lane, work.Priority) {}
+
 func (p *process) schedule(which work.Lane) {
 	p.later(p.delay(which), func() { p.work(which) })
 }
