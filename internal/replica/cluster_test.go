@@ -182,7 +182,12 @@ func (m *machine) Send(to vsr.Slot, parts ...[]byte) {
 	if missesHubs || !bridged && m.c.cutOff.Has(m.slot) != m.c.cutOff.Has(to) {
 		return
 	}
-	frame, peer := bytes.Join(parts, nil), m.c.machines[to]
+	for _, frame := range Unbundle(bytes.Join(parts, nil)) {
+		m.sendMessage(m.c.machines[to], frame)
+	}
+}
+
+func (m *machine) sendMessage(peer *machine, frame []byte) {
 	_, message, _ := DecodeFrame(m.slot, frame)
 	if _, ok := message.(gateway.Forward); ok {
 		m.forwards++

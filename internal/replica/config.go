@@ -26,6 +26,7 @@ type Env interface {
 	// Each of these three sends its parts as one frame, or drops the frame. Frames sent by one
 	// method never wait behind frames sent by another. A frame whose last part is empty is delivered
 	// as soon as its own bytes have arrived; any other may also wait for some of the bytes behind it.
+	// The parts' bytes are never changed afterwards, but the list of parts may be reused.
 	Send(to vsr.Slot, parts ...[]byte)
 	SendUrgent(to vsr.Slot, parts ...[]byte)
 	SendBulk(to vsr.Slot, parts ...[]byte)

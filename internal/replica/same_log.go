@@ -164,6 +164,7 @@ func (r *Replica) stepUnconfirmed() {
 	for _, send := range sends {
 		r.dispatch(send)
 	}
+	r.outbox.endStep(r.now, false)
 	r.pollReplies = r.pollReplies[:0]
 	r.observe()
 	if r.primaryLost() { // see tickUnconfirmed

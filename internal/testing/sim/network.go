@@ -52,7 +52,16 @@ type packet struct {
 	sender        vsr.Sender
 	message       any
 	sentAt        time.Duration
-	queued        bool // the frame has waited at a bottleneck
+	queued        bool      // the frame has waited at a bottleneck
+	bundled       []*packet // if the frame is a bundle, a packet for each of its messages
+}
+
+// messages yields a packet for each of a frame's messages.
+func (p *packet) messages(yield func(*packet) bool) {
+	if p.bundled == nil {
+		yield(p)
+	}
+	slices.Values(p.bundled)(yield)
 }
 
 // A rule takes matching frames off the network. The frames are lost unless [world.release] delivers
@@ -95,11 +104,19 @@ func (w *world) send(p *packet) {
 		return
 	}
 	w.decodeSent(p)
+	if len(p.bundled) > 0 && len(w.net.rules) > 0 { // a rule picks messages by their kind
+		for _, single := range p.bundled {
+			w.send(single)
+		}
+		return
+	}
 	w.digest.Write(p.frame)
-	w.checkFrame(p)
 	p.sentAt = w.now
 	p.from.chargeFrame(p.frame)
-	w.fireTriggers(p.from, p.message)
+	for single := range p.messages {
+		w.checkFrame(single)
+		w.fireTriggers(p.from, single.message)
+	}
 
 	net, link := &w.net, &w.net.links[p.from.slot][p.to]
 	cannotDial := link.refusals > 0 || !p.from.hasAddress(p.to)
@@ -124,13 +141,20 @@ func (w *world) send(p *packet) {
 func (w *world) decodeSent(p *packet) {
 	last := w.net.lastSent
 	w.net.lastSent = p
-	if last != nil && last.from == p.from && bytes.Equal(last.frame, p.frame) {
+	if last != nil && last.bundled == nil && last.from == p.from && bytes.Equal(last.frame, p.frame) {
 		p.sender, p.message = last.sender, last.message
 		return
 	}
 	var err error
 	if p.sender, p.message, err = replica.DecodeFrame(p.from.slot, p.frame); err != nil {
 		violate(soundness, "%v sent a frame that does not decode: %v", p.from, err)
+	}
+	if _, isBundle := p.message.(replica.Bundle); isBundle {
+		for _, frame := range replica.Unbundle(p.frame) {
+			single := &packet{from: p.from, to: p.to, frame: frame}
+			w.decodeSent(single)
+			p.bundled = append(p.bundled, single)
+		}
 	}
 }
 
