@@ -10,12 +10,10 @@ import (
 // The other seeds begin at a version that has a table of hashes. These thin archived history at the version before, and upgrade amid faults.
 func TestRandomRunsThatUpgradeToATableOfHashes(t *testing.T) {
 	t.Parallel()
-	runs := 40
-	if testing.Short() {
-		runs = 6
-	}
-	backfills := 0
-	for seed := uint64(1); runs > 0; seed++ {
+	runs, backfills := 40, 0
+	// Few runs fill in any hashes, so a short test goes on past its six runs until one has.
+	enough := func() bool { return testing.Short() && runs <= 40-6 && backfills > 0 }
+	for seed := uint64(1); runs > 0 && !enough(); seed++ {
 		if drawWholePlan(seed, rand.New(rand.NewPCG(seed, 0))).bucket == nil {
 			continue
 		}
