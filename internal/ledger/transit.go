@@ -37,25 +37,6 @@ func (c Checksum) Syndrome(b []byte) Checksum {
 	return c ^ ChecksumOf(b)
 }
 
-// ChecksumOfLongForm returns the checksum that a result of [Directory.Shorten] had before it was shortened.
-func (d Directory) ChecksumOfLongForm(short []byte) (sum Checksum) {
-	const chunkBytes = 1024 // enough for the processor's CRC instruction to run at full speed
-	long := make([]byte, 0, min(3*len(short), 2*chunkBytes))
-	var op Op
-	for len(short) > 0 {
-		named, rest, err := DecodeLogged(short, &op)
-		if err != nil {
-			break
-		}
-		d.Expand(&op, named)
-		long, short = op.Append(long), rest
-		if len(long) >= chunkBytes {
-			sum, long = sum.Extend(long), long[:0]
-		}
-	}
-	return sum.Extend(long)
-}
-
 // A PositionCheck is the check word of a position in transit, such as a call's "after". Zero means that none was computed.
 type PositionCheck uint32
 

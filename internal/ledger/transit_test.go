@@ -1,9 +1,6 @@
 package ledger
 
-import (
-	"encoding/binary"
-	"testing"
-)
+import "testing"
 
 func TestEveryFlippedBitOfASealedReceiptIsFound(t *testing.T) {
 	sealed := Receipt{Position: 1234, Time: 1 << 60, Outcome: Applied}
@@ -22,18 +19,5 @@ func TestEveryFlippedBitOfASealedReceiptIsFound(t *testing.T) {
 				t.Errorf("%+v passes for %+v", r, sealed)
 			}
 		}
-	}
-}
-
-// BenchmarkChecksumOfLongForm has batches of 100 transfers.
-func BenchmarkChecksumOfLongForm(b *testing.B) {
-	var batch []byte
-	for i := range uint64(100) {
-		op := Op{Kind: Transfer, Debit: ID{1}, Credit: ID{2}, Amount: 500}
-		binary.BigEndian.PutUint64(op.ID[:], i+1)
-		batch = op.Append(batch)
-	}
-	for b.Loop() {
-		Directory{}.ChecksumOfLongForm(batch)
 	}
 }

@@ -39,7 +39,7 @@ func (n *bench) measure(b *testing.B, total, unitsPerStep int, next func([]byte)
 				body = next(body)
 			}
 			start := time.Now()
-			body, _ = n.ShortenChecked(body, 0, n.Sign(ledger.Writer{Name: "payments"}, n.Last()))
+			body = n.ShortenRequest(ledger.RequestOf(body, 0), n.Sign(ledger.Writer{Name: "payments"}, n.Last())).Ops
 			gateway += time.Since(start)
 			entries[i] = n.log.next(vsr.KindOperations, body)
 		}

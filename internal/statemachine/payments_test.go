@@ -178,7 +178,8 @@ func (r *paymentsRun) commit() {
 		}
 		gateway := oneOf(t, r.steady, r.shaken) // the shaken machine is behind, and knows fewer ordinals
 		directory := gateway.snapshot.Load().accounts
-		short, sum := gateway.ShortenChecked(request, 0, directory.Sign(writer, oneOf(t, gateway.Last(), 0)))
+		shortened := gateway.ShortenRequest(ledger.RequestOf(request, 0), directory.Sign(writer, oneOf(t, gateway.Last(), 0)))
+		short, sum := shortened.Ops, shortened.Checksum
 		if sum != ledger.ChecksumOf(short) {
 			t.Fatal("the short form is not the request")
 		}

@@ -5,7 +5,7 @@ func init() {
 	add := func(name, pkg, test string, change patch) {
 		mutants = append(mutants, mutant{name: name, tests: []string{pkg, "-run=" + test}, patches: []patch{change}})
 	}
-	add("any-writer-amends", "./internal/api", "AWritersAmendment", patch{"api/writer.go", `&& !w.Writer.Admin`, `&& false`})
+	add("any-writer-amends", "./internal/api", "AWritersAmendment", patch{"ledger/request.go", `&& !client.Admin`, `&& false`})
 	add("old-reader-gets-a-new-kind", "./internal/api", "AnOldReader", patch{"api/understands.go", `understands < versionOf(r.Op.Kind)`, `false`})
 	add("one-decoding-is-trusted", "./internal/api", "ItsIDFlipsAsItIsDecoded", patch{"api/decodetwice.go", "\t\treturn corruptRequest()", "\t\treturn nil"})
 	add("waiting-body-is-trusted", "./internal/api", "ItsIDFlipsAsItIsDecoded", patch{"api/request.go", `received.Syndrome(body) != 0`, `false`})

@@ -15,7 +15,7 @@ func init() {
 		stream("waiting-query-is-trusted", patch{"api/session_reads.go", `DeepEqual(query, again)`, `DeepEqual(again, again)`}),
 		stream("waiting-page-is-trusted", patch{"api/session_reads.go", `r.pageSum = r.sumOfPage()`, ``}),
 		stream("id-of-a-page-is-trusted", patch{"api/seen.go", `sumOfIDs() != asked`, `sumOfIDs() != asked && false`}),
-		request("corrupt-write-is-shortened", patch{"statemachine/gateway.go", `shortSum ^ syndrome`, `shortSum ^ syndrome&0`}),
+		request("corrupt-write-is-shortened", patch{"ledger/shorten.go", `shortSum ^ syndrome`, `shortSum ^ syndrome&0`}),
 		request("corrupt-write-leaves-the-precheck", patch{"gateway/precheck.go", `rest.checksum ^= q.checksum.Syndrome(q.ops)`, ``}),
 		request("corrupt-write-joins-a-batch", patch{"gateway/forward.go", ` ^ req.checksum.Syndrome(req.ops)`, ``}),
 		mutant{
