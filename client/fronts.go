@@ -10,6 +10,7 @@ import (
 // A Front is a process that holds clients' connections, and relays their calls to the replicas.
 type Front struct {
 	Name    string // in its certificate
+	Site    string // as the replicas' are named, or empty
 	Address string // the host:port that is announced to its writers, or empty
 	// Writers are the names of the certificates for which it may speak. A name that ends with * stands for all that begin with the rest.
 	Writers []string
@@ -22,7 +23,7 @@ func (c *Client) AllowFront(ctx context.Context, f Front) (version uint64, err e
 	if err != nil {
 		return 0, callError(false, err)
 	}
-	request := &pb.AllowFrontRequest{Front: &pb.Front{Name: f.Name, Address: f.Address, Writers: f.Writers}, SettingsVersion: settings.Version}
+	request := &pb.AllowFrontRequest{Front: &pb.Front{Name: f.Name, Site: f.Site, Address: f.Address, Writers: f.Writers}, SettingsVersion: settings.Version}
 	return settings.Version + 1, changeOutcome(sendChange(ctx, c, rpc.AdminServiceClient.AllowFront, request))
 }
 

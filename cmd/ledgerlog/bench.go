@@ -23,6 +23,7 @@ type benchVerb struct {
 	Site        string        `placeholder:"NAME" help:"Prefer this site's replicas, as its clients would. By default connections spread over all."`
 	Seed        uint64        `placeholder:"N" help:"Fixes every draw. By default a new one is picked."`
 	Workload    string        `type:"existingfile" placeholder:"FILE" help:"Further settings in TOML, with the keys of a scenario's [load] table."`
+	Fronts      bool          `help:"Send the load through the fronts in the cluster's description. Each connection picks its own at random."`
 	// History makes a recording of the run.
 	// Gain: `ledgerlab check` can then hold the run against the promises. The gain was not measured.
 	// Off because it needs a directory for the recording, which a run for figures alone does not use.
@@ -57,8 +58,12 @@ func (v *benchVerb) Run(ctx context.Context) error {
 	if err = errors.Join(err, c.Close()); err != nil {
 		return err
 	}
+	fronts, err := v.fronts()
+	if err != nil {
+		return err
+	}
 	result, err := load.Bench{
-		Plan:      load.Plan{Workload: workload, LogID: v.LogID, Certificates: v.Certs, CertificateName: v.As, RecordingDir: v.History},
+		Plan:      load.Plan{Workload: workload, Fronts: fronts, LogID: v.LogID, Certificates: v.Certs, CertificateName: v.As, RecordingDir: v.History},
 		Addresses: v.Address,
 		Shared:    v.Shared,
 		Timeout:   v.Timeout,
@@ -69,6 +74,24 @@ func (v *benchVerb) Run(ctx context.Context) error {
 		err = errors.Join(err, v.print(os.Stdout, result))
 	}
 	return err
+}
+
+// fronts lists the fronts to use, which are none without --fronts.
+func (v *benchVerb) fronts() (fronts []load.Front, _ error) {
+	if !v.Fronts {
+		return nil, nil
+	}
+	cluster, err := findCluster(v.Config)
+	if err != nil {
+		return nil, err
+	}
+	if len(cluster.Fronts) == 0 {
+		return nil, errors.New("--fronts needs [[front]] tables in the cluster's description")
+	}
+	for _, f := range cluster.Fronts {
+		fronts = append(fronts, load.Front{Site: f.Site, Address: f.Client})
+	}
+	return fronts, nil
 }
 
 // workload starts from the reference load, scaled down. The file overrides that,

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -34,9 +35,9 @@ func (v *frontsListVerb) Run(ctx context.Context) error {
 		return nil
 	}
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "FRONT\tANNOUNCED AT\tSPEAKS FOR")
+	fmt.Fprintln(table, "FRONT\tSITE\tANNOUNCED AT\tSPEAKS FOR")
 	for _, f := range settings.Fronts {
-		fmt.Fprintf(table, "%s\t%s\t%s\n", f.Name, f.Address, strings.Join(f.Writers, ", "))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", f.Name, f.Site, f.Address, strings.Join(f.Writers, ", "))
 	}
 	return table.Flush()
 }
@@ -45,6 +46,7 @@ type frontsAllowVerb struct {
 	Name     string   `arg:"" help:"The name in the front's certificate."`
 	Writers  []string `required:"" placeholder:"NAME" help:"The names of clients' certificates. 'bank-*' is every name that begins so, and '*' is all."`
 	Announce string   `placeholder:"HOST:PORT" help:"Where those writers' Go clients are to find the front, or 'none'. By default, the address in its [[front]] table."`
+	Site     string   `placeholder:"NAME" help:"The front's site, if --announce is given."`
 	target
 }
 
@@ -61,10 +63,10 @@ func (v *frontsAllowVerb) Run(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("%w, or give the address with --announce", err)
 		}
-		v.Announce = front.Client
+		v.Announce, v.Site = front.Client, cmp.Or(v.Site, front.Site)
 	}
 	return changeFronts(ctx, &v.target, fmt.Sprintf("%s may speak for %s.", v.Name, strings.Join(v.Writers, ", ")), func(c *client.Client) (uint64, error) {
-		return c.AllowFront(ctx, client.Front{Name: v.Name, Address: v.Announce, Writers: v.Writers})
+		return c.AllowFront(ctx, client.Front{Name: v.Name, Site: v.Site, Address: v.Announce, Writers: v.Writers})
 	})
 }
 

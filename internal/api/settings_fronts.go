@@ -15,7 +15,7 @@ import (
 
 func (s adminService) AllowFront(ctx context.Context, r *connect.Request[pb.AllowFrontRequest]) (*connect.Response[pb.AllowFrontResponse], error) {
 	front := r.Msg.GetFront()
-	grant := delegation.Grant{Front: front.GetName(), Address: front.GetAddress(), Writers: front.GetWriters()}
+	grant := delegation.Grant{Front: front.GetName(), Site: front.GetSite(), Address: front.GetAddress(), Writers: front.GetWriters()}
 	if err := pki.CheckFrontName(grant.Front); err != nil {
 		return nil, invalid(err)
 	}
@@ -31,7 +31,7 @@ func (s adminService) AllowFront(ctx context.Context, r *connect.Request[pb.Allo
 		return nil, rpcError(failf(pb.Reason_REASON_NOT_FINALIZED, "fronts need cluster version %d, and this cluster has %d: "+
 			"upgrade every replica, and run `ledgerlog upgrade finalize`", statemachine.FrontsVersion, version))
 	}
-	change := fmt.Sprintf("let %s at %q speak for %q", grant.Front, grant.Address, grant.Writers)
+	change := fmt.Sprintf("let %s in %q at %q speak for %q", grant.Front, grant.Site, grant.Address, grant.Writers)
 	err = s.changeSettings(ctx, r.Msg.GetSettingsVersion(), change, func(next *statemachine.Settings) (err error) {
 		if next.Fronts, err = next.Fronts.With(grant); err != nil {
 			return invalid(err)

@@ -14,13 +14,14 @@ import (
 const (
 	// MaxTableBytes bounds the encoded table, which every checkpoint and every change of settings repeats.
 	MaxTableBytes = 64 << 10
-	// maxTextBytes bounds a front's name, its address and each pattern.
+	// maxTextBytes bounds a front's name, site and address, and each pattern.
 	maxTextBytes = 255
 )
 
 // A Grant is one front's row of the table.
 type Grant struct {
 	Front string // the name in the front's certificate
+	Site  string // tells clients which fronts are near each other
 	// Address is the host:port that is announced to the front's writers. If it is empty, the front is not announced.
 	Address string
 	// Writers are names of clients' certificates. One that ends with * stands for every name that begins with the rest.
@@ -28,8 +29,8 @@ type Grant struct {
 }
 
 func (g Grant) validate() error {
-	if g.Front == "" || max(len(g.Front), len(g.Address)) > maxTextBytes {
-		return fmt.Errorf("a front needs a name, and its name and address may have at most %d bytes each", maxTextBytes)
+	if g.Front == "" || max(len(g.Front), len(g.Site), len(g.Address)) > maxTextBytes {
+		return fmt.Errorf("a front needs a name, and its name, site and address may have at most %d bytes each", maxTextBytes)
 	}
 	if len(g.Writers) == 0 {
 		return fmt.Errorf(`name the writers for whom %s may speak, or give "*" for all`, g.Front)
@@ -65,7 +66,7 @@ func (t Table) Grants() []Grant { return readGrants(wire.NewReader([]byte(t.enco
 
 func readGrants(r *wire.Reader) (grants []Grant) {
 	for previous := ""; r.Len() > 0 && r.Err() == nil; {
-		g := Grant{Front: string(r.Bytes()), Address: string(r.Bytes())}
+		g := Grant{Front: string(r.Bytes()), Site: string(r.Bytes()), Address: string(r.Bytes())}
 		for count := r.Uvarint(); count > 0 && r.Err() == nil; count-- {
 			g.Writers = append(g.Writers, string(r.Bytes()))
 		}
@@ -78,7 +79,9 @@ func readGrants(r *wire.Reader) (grants []Grant) {
 func encode(grants []Grant) Table {
 	var b []byte
 	for _, g := range grants {
-		b = wire.AppendBytes(wire.AppendBytes(b, []byte(g.Front)), []byte(g.Address))
+		for _, text := range [...]string{g.Front, g.Site, g.Address} {
+			b = wire.AppendBytes(b, []byte(text))
+		}
 		b = wire.AppendUvarints(b, uint64(len(g.Writers)))
 		for _, pattern := range g.Writers {
 			b = wire.AppendBytes(b, []byte(pattern))
@@ -146,12 +149,12 @@ func (x *Index) Allows(front, writer string) bool {
 	return m.names[writer] || writer != "" && slices.ContainsFunc(m.prefixes, func(prefix string) bool { return strings.HasPrefix(writer, prefix) })
 }
 
-// Addresses lists the announced fronts that may speak for a writer.
-func (x *Index) Addresses(writer string) (addresses []string) {
+// Announced lists the fronts that have an address, and may speak for a writer. The caller must not modify their lists of writers.
+func (x *Index) Announced(writer string) (grants []Grant) {
 	for _, g := range x.grants {
 		if g.Address != "" && x.Allows(g.Front, writer) {
-			addresses = append(addresses, g.Address)
+			grants = append(grants, g)
 		}
 	}
-	return addresses
+	return grants
 }

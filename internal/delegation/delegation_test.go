@@ -18,8 +18,8 @@ func tableOf(t testing.TB, grants ...Grant) (table Table) {
 
 func TestAFrontSpeaksOnlyForItsOwnWriters(t *testing.T) {
 	table := tableOf(t,
-		Grant{"front-b", "b:1", []string{"replaced"}}, Grant{"front-all", "all:1", []string{"*"}}, Grant{"front-gone", "gone:1", []string{"*"}},
-		Grant{"front-b", "b:1", []string{"cards", "bank-*"}}, Grant{"front-hidden", "", []string{"cards"}},
+		Grant{"front-b", "e", "b:1", []string{"replaced"}}, Grant{"front-all", "e", "all:1", []string{"*"}}, Grant{"front-gone", "e", "gone:1", []string{"*"}},
+		Grant{"front-b", "e", "b:1", []string{"cards", "bank-*"}}, Grant{"front-hidden", "e", "", []string{"cards"}},
 	)
 	x := table.Without("front-gone").Index()
 	for pair, want := range map[[2]string]bool{
@@ -31,7 +31,13 @@ func TestAFrontSpeaksOnlyForItsOwnWriters(t *testing.T) {
 			t.Errorf("%q for %q: want %v", pair[0], pair[1], want)
 		}
 	}
-	if cards, other := x.Addresses("cards"), x.Addresses("other"); !slices.Equal(cards, []string{"all:1", "b:1"}) || !slices.Equal(other, []string{"all:1"}) {
+	addresses := func(writer string) (list []string) {
+		for _, g := range x.Announced(writer) {
+			list = append(list, g.Address)
+		}
+		return list
+	}
+	if cards, other := addresses("cards"), addresses("other"); !slices.Equal(cards, []string{"all:1", "b:1"}) || !slices.Equal(other, []string{"all:1"}) {
 		t.Errorf("announced %v and %v", cards, other)
 	}
 }
@@ -49,14 +55,14 @@ func TestBadGrantsAreRefused(t *testing.T) {
 }
 
 func TestTheEncodingNeverChanges(t *testing.T) {
-	if got := tableOf(t, Grant{"f", "h:1", []string{"b", "a*", "b"}}).Encoded(); got != "\x01f\x03h:1\x02\x02a*\x01b" {
+	if got := tableOf(t, Grant{"f", "e", "h:1", []string{"b", "a*", "b"}}).Encoded(); got != "\x01f\x01e\x03h:1\x02\x02a*\x01b" {
 		t.Errorf("got %q", got)
 	}
 }
 
 func FuzzDecode(f *testing.F) {
-	f.Add(tableOf(f, Grant{"front-a", "a:1", []string{"*"}}, Grant{"front-b", "", []string{"x", "y"}}).Encoded())
-	f.Add("\x01f\x00\xff\xff\xff\xff\x0f")
+	f.Add(tableOf(f, Grant{"front-a", "e", "a:1", []string{"*"}}, Grant{"front-b", "e", "", []string{"x", "y"}}).Encoded())
+	f.Add("\x01f\x00\x00\xff\xff\xff\xff\x0f")
 	f.Fuzz(func(t *testing.T, encoded string) {
 		if table, err := Decode(encoded); err == nil && encode(table.Grants()) != table {
 			t.Errorf("%q does not encode as itself", encoded)

@@ -138,6 +138,15 @@ func TestStockClientsMakeRecordingsThatPass(t *testing.T) {
 	runChecked(t.Context(), t, b)
 }
 
+func TestThinClientsMakeRecordingsThatPass(t *testing.T) {
+	b := found(t)
+	w := &b.Plan.Workload
+	w.StockGRPC, w.Thin, w.KeepSpare, w.Impatient = true, true, true, 0.1
+	if result, _ := runChecked(t.Context(), t, b); result.FailedReads > 0 {
+		t.Errorf("the result is:\n%v", result)
+	}
+}
+
 func TestSessionsThatResendMakeRecordingsThatPass(t *testing.T) {
 	b := found(t)
 	b.Plan.Workload.Resend.Timeout.Duration = 500 * time.Millisecond

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/recording"
@@ -27,6 +29,8 @@ type Plan struct {
 	// reached from there, by slot.
 	Routes       map[string][]string
 	ReplicaSites []string // by slot
+	// Fronts, if there are any, take the calls of the workload's connections. All else still goes to the replicas.
+	Fronts []Front
 	// LogID is off by default: see [client.Options.LogID].
 	LogID string // if set, replicas of any other log are refused
 
@@ -36,12 +40,21 @@ type Plan struct {
 	RecordingDir string // where to record; empty records nothing
 }
 
+// A Front is a process that relays clients' calls.
+type Front struct{ Site, Address string }
+
+// IdentityName names the i-th certificate of [Workload.Identities].
+func IdentityName(i int) string { return fmt.Sprintf("bank-%d", i) }
+
 func (p Plan) validate() error {
 	if err := p.Workload.Validate(); err != nil {
 		return err
 	}
 	if p.Preloaded > 0 && p.Preloaded < p.Workload.Accounts {
 		return errors.New("a preload must open all the accounts")
+	}
+	if p.Certificates == "" && (len(p.Fronts) > 0 || p.Workload.Thin || p.Workload.Identities > 0) {
+		return errors.New("fronts, thin clients and identities need TLS")
 	}
 	if len(p.ReplicaSites) == 0 {
 		return errors.New("there are no replicas to send to")
@@ -106,11 +119,32 @@ func (p Plan) addresses(site string, i int) []string {
 	return append(rotate(near), rotate(far)...)
 }
 
+// entrances is [Plan.addresses] for a connection of the workload. If there are fronts, each connection has its own random
+// order of them, with its site's first. So the clients of a front that fails spread over all the others.
+func (p Plan) entrances(site string, i int) []string {
+	if len(p.Fronts) == 0 {
+		return p.addresses(site, i)
+	}
+	var near, far []string
+	for _, j := range rand.New(rand.NewPCG(p.Workload.Seed, uint64(i))).Perm(len(p.Fronts)) { //nolint:gosec // no secret
+		if f := p.Fronts[j]; f.Site == site {
+			near = append(near, f.Address)
+		} else {
+			far = append(far, f.Address)
+		}
+	}
+	return append(near, far...)[:min(len(p.Fronts), frontsPerConnection)]
+}
+
+// frontsPerConnection is how many fronts a connection knows. It uses the first two, unless they fail.
+const frontsPerConnection = 4
+
 // A dialer makes a plan's clients.
 type dialer struct {
 	plan       Plan
 	tls        *tls.Config
 	handshakes *handshakeLimiter
+	identities *sync.Map // by certificate's name, the *tls.Config that has been loaded
 }
 
 func newDialer(plan Plan) (dialer, error) {
@@ -123,17 +157,17 @@ func newDialer(plan Plan) (dialer, error) {
 // dialerOf is like newDialer, but accepts a plan whose routes are not known yet.
 func dialerOf(plan Plan) (dialer, error) {
 	if plan.Certificates == "" {
-		return dialer{plan, nil, new(handshakeLimiter)}, nil
+		return dialer{plan, nil, new(handshakeLimiter), nil}, nil
 	}
 	credentials, err := client.LoadTLS(plan.Certificates, cmp.Or(plan.CertificateName, "write"))
-	return dialer{plan, credentials, new(handshakeLimiter)}, err
+	return dialer{plan, credentials, new(handshakeLimiter), new(sync.Map)}, err
 }
 
 func (d dialer) dial(addresses ...string) (*client.Client, error) {
 	return client.New(client.Options{
 		Addresses: addresses, InOrder: true, LogID: d.plan.LogID, TLS: d.tls, AllowPlaintext: d.tls == nil, Dial: d.handshakes.dial,
 		KeepSpare:      d.plan.Workload.KeepSpare,
-		FixedAddresses: len(addresses) == 1, // such a client is there to observe one replica
+		FixedAddresses: len(addresses) == 1 || len(d.plan.Fronts) > 0, // the client is there to observe one replica, or has its fronts
 	})
 }
 
@@ -152,24 +186,47 @@ func (d dialer) dialCaller(i, n int) (c caller, label string, err error) {
 		return d.dialNeighbour(w.Neighbours[i-n], i-n)
 	}
 	site := d.plan.siteOf(i, n)
-	if c, err = d.dialKind(d.plan.addresses(site, i)); err != nil || w.Resend.Timeout.Duration == 0 {
+	if w.Identities > 0 {
+		if d, err = d.as(IdentityName(i % w.Identities)); err != nil {
+			return nil, site, err
+		}
+	}
+	if c, err = d.dialKind(d.plan.entrances(site, i)); err != nil || w.Resend.Timeout.Duration == 0 {
 		return c, site, err
 	}
 	return &resender{caller: c, Resend: w.Resend, idleSessions: int(w.Sessions) / n}, site, nil
 }
 
 func (d dialer) dialNeighbour(n Neighbour, i int) (c caller, label string, err error) {
-	if d.tls, err = client.LoadTLS(d.plan.Certificates, n.Certificate); err == nil {
-		c, err = d.dialKind(d.plan.addresses(n.Site, i))
+	if d, err = d.as(n.Certificate); err == nil {
+		c, err = d.dialKind(d.plan.entrances(n.Site, i))
 	}
 	return c, n.Certificate, err
 }
 
-func (d dialer) dialKind(addresses []string) (caller, error) {
-	if d.plan.Workload.StockGRPC {
-		return newStockClient(addresses, d.tls)
+// as returns a dialer that has another certificate.
+func (d dialer) as(name string) (_ dialer, err error) {
+	if known, ok := d.identities.Load(name); ok {
+		d.tls = known.(*tls.Config)
+	} else if d.tls, err = client.LoadTLS(d.plan.Certificates, name); err == nil {
+		d.identities.Store(name, d.tls)
 	}
-	return d.dial(addresses...)
+	return d, err
+}
+
+func (d dialer) dialKind(addresses []string) (caller, error) {
+	w := &d.plan.Workload
+	if !w.StockGRPC {
+		return d.dial(addresses...)
+	}
+	if w.KeepSpare {
+		addresses = addresses[:min(len(addresses), 2)]
+	}
+	if w.Thin {
+		return unaryClient{newThinChannel(addresses, w.KeepSpare, d.tls)}, nil
+	}
+	stock, err := newStockChannel(addresses, w.KeepSpare, d.tls)
+	return unaryClient{stock}, err
 }
 
 // An optionalRecorder is a recorder that does nothing if the plan records nothing.

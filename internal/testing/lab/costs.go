@@ -36,6 +36,7 @@ type InstrumentCost struct {
 type Costs struct {
 	Replicas  []Cost         `json:"replica_costs"` // by slot
 	Primary   Cost           `json:"primary"`       // of the slot that was primary at the phase's end
+	Fronts    FrontCost      `json:"fronts"`
 	Generator InstrumentCost `json:"generator"`
 	Emulator  InstrumentCost `json:"emulator"`
 	// EmulatorLateShare is the share of the emulator's writes that were a millisecond late.
@@ -100,6 +101,9 @@ type costSample struct {
 	at                  time.Time
 	replicas            map[*instance]replicaTotals
 	generator, emulator schedulerTime
+	fronts              schedulerTime
+	frontMemory         int64
+	calls               int64 // that the load has had answered
 	links               link.Stats
 	machine             machineTicks
 }
@@ -117,6 +121,9 @@ func (l *lab) sampleCosts() costSample {
 			now.replicas[instance] = replicaTotals{instance.schedulerTime(), instance.status.Counters}
 		}
 	})
+	now.fronts, now.frontMemory = l.frontCost()
+	totals := l.load.Progress()
+	now.calls = totals.Acknowledged + totals.Refused + totals.Reads
 	for _, pid := range l.load.Processes() {
 		now.generator.add(readSchedulerTime(pid))
 	}
@@ -165,6 +172,7 @@ func (p *Phase) summarizeCosts(slots int, minSleep time.Duration) {
 	if p.primary >= 0 {
 		p.Primary = p.Replicas[p.primary]
 	}
+	p.summarizeFronts(cost(from.fronts, to.fronts))
 
 	tolerableMs := milliseconds(minSleep) + max(milliseconds(link.LateBound), saturatedShare*p.P99Ms)
 	p.Generator = InstrumentCost{cost(from.generator, to.generator), p.LatenessP99Ms > tolerableMs}
@@ -203,6 +211,7 @@ func (r *Report) costTable() *table {
 		for slot, c := range p.Replicas {
 			add(slotWord(slot), c, wordIf(slot == p.primary, "primary"))
 		}
+		add("fronts", p.Fronts.Cost, fmt.Sprintf("%.1f µs a call, and up to %s each", p.Fronts.MicrosPerCall, formatBytes(p.Fronts.MemoryBytes)))
 		add("generator", p.Generator.Cost, fmt.Sprintf("%s%.2f ms late at p99", wordIf(p.Generator.Saturated, "SATURATED: "), p.LatenessP99Ms))
 		add("emulator", p.Emulator.Cost, fmt.Sprintf("%s%.2f%% of writes over 1 ms late", wordIf(p.Emulator.Saturated, "SATURATED: "), 100*p.EmulatorLateShare))
 	}

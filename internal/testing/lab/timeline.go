@@ -152,41 +152,44 @@ func (l *lab) beginPhase(ctx context.Context, name string) {
 	l.phases = append(l.phases, &Phase{name: name, from: now, firstCosts: costs})
 	if slices.Contains(l.options.Profile, name) {
 		for _, m := range l.members {
-			l.profiles.Go(func() { l.profile(ctx, m, name) })
+			l.profiles.Go(func() { l.profile(ctx, slotWord(m.slot), m.pprof, name) })
+		}
+		for _, f := range l.fronts {
+			l.profiles.Go(func() { l.profile(ctx, f.Name, f.pprof, name) })
 		}
 	}
 }
 
-// profile saves a replica's CPU profile, and then its heap's.
-func (l *lab) profile(ctx context.Context, m *member, phase string) {
+// profile saves a replica's or a front's CPU profile, and then its heap's.
+func (l *lab) profile(ctx context.Context, name, address, phase string) {
 	// Let the step that begins the phase act first: it may restart this replica.
 	if sleep(ctx, time.Second) != nil {
 		return
 	}
 	for _, kind := range [][2]string{{"cpu", fmt.Sprintf("profile?seconds=%.0f", profileDuration.Seconds())}, {"heap", "heap"}} {
-		path := filepath.Join(l.options.OutDir, fmt.Sprintf("%s-%s-%s.pprof", phase, slotWord(m.slot), kind[0]))
-		if err := download(ctx, "http://"+m.pprof+"/debug/pprof/"+kind[1], path); err != nil {
-			l.progress("no profile of %s: %v", slotWord(m.slot), err)
+		path := filepath.Join(l.options.OutDir, fmt.Sprintf("%s-%s-%s.pprof", phase, name, kind[0]))
+		profile, err := fetch(ctx, "http://"+address+"/debug/pprof/"+kind[1])
+		if err == nil {
+			err = os.WriteFile(path, profile, 0o644)
+		}
+		if err != nil {
+			l.progress("no profile of %s: %v", name, err)
 			return
 		}
 	}
 }
 
-func download(ctx context.Context, url, path string) error {
+func fetch(ctx context.Context, url string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*profileDuration)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(path, body, 0o644)
+	return io.ReadAll(response.Body)
 }

@@ -566,7 +566,9 @@ type Front struct {
 	// Optional: the host:port that is announced to its writers.
 	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// The names of the certificates for which it may speak. A name that ends with * stands for all that begin with the rest.
-	Writers       []string `protobuf:"bytes,3,rep,name=writers,proto3" json:"writers,omitempty"`
+	Writers []string `protobuf:"bytes,3,rep,name=writers,proto3" json:"writers,omitempty"`
+	// Optional: its site, named as the replicas' are.
+	Site          string `protobuf:"bytes,4,opt,name=site,proto3" json:"site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -620,6 +622,13 @@ func (x *Front) GetWriters() []string {
 		return x.Writers
 	}
 	return nil
+}
+
+func (x *Front) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
 }
 
 type AllowFrontRequest struct {
@@ -2205,11 +2214,12 @@ const file_ledgerlog_v1_admin_proto_rawDesc = "" +
 	"retain_ids\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\tretainIds\x12\x1b\n" +
 	"\tmax_holds\x18\a \x01(\x03R\bmaxHolds\x12/\n" +
 	"\aarchive\x18\b \x01(\v2\x15.ledgerlog.v1.ArchiveR\aarchive\x12+\n" +
-	"\x06fronts\x18\t \x03(\v2\x13.ledgerlog.v1.FrontR\x06fronts\"O\n" +
+	"\x06fronts\x18\t \x03(\v2\x13.ledgerlog.v1.FrontR\x06fronts\"c\n" +
 	"\x05Front\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x18\n" +
-	"\awriters\x18\x03 \x03(\tR\awriters\"i\n" +
+	"\awriters\x18\x03 \x03(\tR\awriters\x12\x12\n" +
+	"\x04site\x18\x04 \x01(\tR\x04site\"i\n" +
 	"\x11AllowFrontRequest\x12)\n" +
 	"\x05front\x18\x01 \x01(\v2\x13.ledgerlog.v1.FrontR\x05front\x12)\n" +
 	"\x10settings_version\x18\x02 \x01(\x04R\x0fsettingsVersion\"\x14\n" +

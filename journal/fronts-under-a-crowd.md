@@ -1,0 +1,3 @@
+# Fronts under a crowd of 40,000 sessions
+
+**Status: current.**
