@@ -25,6 +25,8 @@ type Condition struct {
 	Slowdown float64 // each read, write and sync takes this many times as long
 	Stalled  bool    // no read, write or sync returns
 	Full     bool    // no file can be made, and a write can only overwrite
+	// ReadDelay is added to each read, as if none were cached. It runs from the read's announcement, so reads can overlap.
+	ReadDelay time.Duration
 }
 
 // An FS wraps the file system of a real directory.
@@ -35,6 +37,7 @@ type FS struct {
 	mutex     sync.Mutex
 	changed   sync.Cond
 	condition Condition
+	announced announcements
 }
 
 // Wrap returns a sound disk that cannot lose power.
@@ -67,12 +70,16 @@ func (fs *FS) timed(call func() error) error {
 	slowdown, started := fs.await().Slowdown, time.Now()
 	err := call()
 	if slowdown > 1 {
-		// Not time.Sleep, which would round a few microseconds up to a millisecond.
-		rest := unix.NsecToTimespec(int64(float64(time.Since(started)) * (slowdown - 1)))
-		for unix.Nanosleep(&rest, &rest) == unix.EINTR {
-		}
+		sleep(time.Duration(float64(time.Since(started)) * (slowdown - 1)))
 	}
 	return err
+}
+
+// sleep is not time.Sleep, which would round a few microseconds up to a millisecond.
+func sleep(d time.Duration) {
+	rest := unix.NsecToTimespec(int64(d))
+	for d > 0 && unix.Nanosleep(&rest, &rest) == unix.EINTR {
+	}
 }
 
 func full(name string) error { return fmt.Errorf("write %s: %w", name, unix.ENOSPC) }
@@ -134,11 +141,19 @@ func (f *file) opened(err error) (vfs.File, error) {
 }
 
 func (f *file) ReadAt(p []byte, offset int64) (n int, err error) {
+	if delay := f.fs.await().ReadDelay; delay > 0 {
+		sleep(delay - f.fs.announced.age(f.name, offset, len(p)))
+	}
 	err = f.fs.timed(func() error { n, err = f.File.ReadAt(p, offset); return err })
 	if holdsBadSector(p[:n], offset) {
 		return 0, fmt.Errorf("read %s: %w", f.name, unix.EIO)
 	}
 	return n, err
+}
+
+func (f *file) WillRead(offset int64, length int) {
+	f.fs.announced.add(f.name, offset, length)
+	f.File.WillRead(offset, length)
 }
 
 func (f *file) WriteAt(p []byte, offset int64) (n int, err error) {
