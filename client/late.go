@@ -59,6 +59,9 @@ func (l *lateResponses) receive(response *pb.StreamResponse) {
 	}
 	var a answer
 	if response.GetFailure() == nil && answersPayload(response, late.payload) && a.decode(late.verb, late.count, response) == nil {
+		if a.partial {
+			return
+		}
 		late.receipts.Store(&a.receipts)
 	}
 	late.cancel()

@@ -26,6 +26,9 @@ func RequestChecksum(r *pb.StreamRequest) uint32 {
 	f.numbers(uint64(r.GetUnderstands()))
 	f.bytes(r.GetAccount())
 	f.numbers(uint64(r.GetChecksum()))
+	if len(r.GetCalls()) > 0 {
+		f.bytes(r.GetCalls())
+	}
 	return f.finish()
 }
 

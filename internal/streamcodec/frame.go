@@ -36,6 +36,8 @@ const (
 const (
 	UpgradePath     = "/stream"
 	UpgradeProtocol = "ledgerlog/1"
+	// CallsHeader is in the response of a server that knows StreamRequest.calls.
+	CallsHeader = "Ledgerlog-Calls"
 
 	headerBytes = 5
 )

@@ -186,6 +186,10 @@ func (d *stepRun) setDisk(m *member, condition faultfs.Condition) error {
 	return m.instance.control.Call("Disk.Set", condition, nil)
 }
 
+func (d *stepRun) slowDisk(m *member) error {
+	return d.setDisk(m, faultfs.Condition{Slowdown: d.Factor, ReadDelay: d.ReadDelay.Duration})
+}
+
 // powerOff cuts the links of machines that are about to lose power, so that their peers don't even
 // see the connections close.
 func (d *stepRun) powerOff() error {

@@ -16,7 +16,7 @@ func init() {
 		stream("waiting-page-is-trusted", patch{"api/session_reads.go", `r.pageSum = r.sumOfPage()`, ``}),
 		stream("id-of-a-page-is-trusted", patch{"api/seen.go", `sumOfIDs() != asked`, `sumOfIDs() != asked && false`}),
 		request("corrupt-write-is-shortened", patch{"ledger/shorten.go", `shortSum ^ syndrome`, `shortSum ^ syndrome&0`}),
-		request("corrupt-write-leaves-the-precheck", patch{"gateway/precheck.go", `rest.checksum ^= q.checksum.Syndrome(q.ops)`, ``}),
+		request("corrupt-write-leaves-the-precheck", patch{"gateway/divide.go", `r.checksum ^= syndrome`, `_ = syndrome`}),
 		request("corrupt-write-joins-a-batch", patch{"gateway/forward.go", ` ^ req.checksum.Syndrome(req.ops)`, ``}),
 		mutant{
 			name: "corrupt-result-is-sent", tests: []string{"./internal/api", "-run=FlippedBitInPassing"},

@@ -1,0 +1,103 @@
+package gateway
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+)
+
+// submitCalls submits calls of 1, 2 and 1 transfers, of which the third transfer may be an old retry.
+// It returns the outcome, and the positions in each partial answer.
+func (f *fixture) submitCalls() (*outcome, *[][]ledger.Position) {
+	w, partials := prepare(4, 2), new([][]ledger.Position)
+	w.Calls = ledger.Calls{}.With(1, 1).With(1, 2).With(1, 1)
+	w.Partial = func(_ Ticket, receipts []ledger.Receipt) {
+		var positions []ledger.Position
+		for _, r := range receipts {
+			positions = append(positions, r.Position)
+		}
+		*partials = append(*partials, positions)
+	}
+	o := f.submit(w)
+	f.StartPrecheck(f.now)
+	return o, partials
+}
+
+func (f *fixture) expectPartials(got *[][]ledger.Position, want ...[]ledger.Position) {
+	f.t.Helper()
+	if !slices.EqualFunc(*got, want, slices.Equal) {
+		f.t.Errorf("the partial answers were %v, want %v", *got, want)
+	}
+}
+
+func TestOtherCallsDoNotWaitForALookup(t *testing.T) {
+	f := newFixture(t)
+	o, partials := f.submitCalls()
+	f.answer(f.forward(), Committed, 101, 102)
+	f.expectPartials(partials, []ledger.Position{101, 0, 0, 102})
+
+	f.lookups[0](receiptsAt(50))
+	f.answer(f.forward(), Committed, 103)
+	f.expect(o, nil, 101, 103, 50, 102)
+	f.expectPartials(partials, []ledger.Position{101, 0, 0, 102})
+}
+
+func TestAFailureOfOnePartHidesNoReceiptOfTheOther(t *testing.T) {
+	for _, failure := range []Verdict{Overloaded, NoSpace} {
+		f := newFixture(t)
+		o, partials := f.submitCalls()
+		fast := f.forward()
+		f.lookups[0](receiptsAt(0))
+		f.answer(f.forward(), Committed, 101, 102)
+		f.answer(fast, failure)
+		f.expectPartials(partials, []ledger.Position{0, 101, 102, 0})
+		f.expect(o, refusals[failure])
+	}
+}
+
+func TestAWriteIsUnknownIfEitherPartIs(t *testing.T) {
+	f := newFixture(t)
+	o, partials := f.submitCalls()
+	f.answer(f.forward(), Overloaded)
+	f.lookups[0](receiptsAt(0))
+	f.forward()
+	f.FailAll()
+	f.expect(o, ErrUnknown)
+	f.expectPartials(partials)
+}
+
+func TestTheFastPartProvesThatAnOldRetryIsRemembered(t *testing.T) {
+	submit := func(recordedAt ledger.Position) (*fixture, *outcome, Forward) {
+		f, w := newFixture(t), prepare(2, 1)
+		w.Calls, w.Partial = ledger.Calls{}.With(2, 1), func(Ticket, []ledger.Receipt) {}
+		o := f.submit(w)
+		f.StartPrecheck(f.now)
+		fast := f.forward()
+		f.lookups[0](receiptsAt(recordedAt))
+		return f, o, fast
+	}
+	f, o, fast := submit(50)
+	f.answer(fast, Committed, 101)
+	if fast.Since != 10 {
+		t.Errorf("the fast part's bound is %d", fast.Since)
+	}
+	f.expect(o, nil, 101, 50)
+
+	f, o, fast = submit(5) // before that bound
+	f.answer(fast, Committed, 101)
+	if proof := f.forward(); o.calls > 0 || proof.Since != 5 {
+		t.Errorf("with a receipt from before the bound, the client was told %+v, and the primary %+v", *o, proof)
+	}
+
+	f, o, fast = submit(50)
+	f.answer(fast, Stale)
+	f.answer(f.forward(), Committed, 101)
+	if proof := f.forward(); o.calls > 0 || proof.Since != 50 {
+		t.Errorf("after a stale bound, the client was told %+v, and the primary %+v", *o, proof)
+	}
+
+	f, o, _ = submit(50)
+	f.FailAll()
+	f.expect(o, ErrUnknown)
+}
