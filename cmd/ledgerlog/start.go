@@ -58,13 +58,8 @@ type startVerb struct {
 }
 
 func (v *startVerb) Run(ctx context.Context) error {
-	// Both signals are handled before anything is read, because reading can take long.
-	hangups := make(chan os.Signal, 1)
-	signal.Notify(hangups, syscall.SIGHUP)
-	ctx, stop := context.WithCancel(ctx)
+	ctx, hangups, stop := asDaemon(ctx, v.StopWithStdin)
 	defer stop()
-	go exitIfStopHangs(ctx, logqueue.Stderr(), os.Exit)
-
 	cluster, err := config.Load(v.Config)
 	if err != nil {
 		return err
@@ -72,16 +67,26 @@ func (v *startVerb) Run(ctx context.Context) error {
 	if v.AllowPlaintext {
 		cluster.Clients.Plaintext = config.PlaintextAnywhere
 	}
-	if v.StopWithStdin {
+	return server.Run(ctx, server.Options{
+		Config: cluster, ConfigPath: v.Config, Slot: v.Slot, Dir: v.Dir, ListenPeer: v.ListenPeer, ListenClient: v.ListenClient, Reload: hangups,
+		Watermark: v.Watermark, WatermarkOnDataDevice: v.OneDevice, AllowOldDisks: v.AllowOldDisks,
+	})
+}
+
+// asDaemon sets up how a replica or a front is stopped and told to reload. It must be called before anything is
+// read, because reading can take long.
+func asDaemon(ctx context.Context, stopWithStdin bool) (_ context.Context, hangups chan os.Signal, stop context.CancelFunc) {
+	hangups = make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	ctx, stop = context.WithCancel(ctx)
+	go exitIfStopHangs(ctx, logqueue.Stderr(), os.Exit)
+	if stopWithStdin {
 		go func() {
 			defer stop()
 			io.Copy(io.Discard, os.Stdin) //nolint:errcheck // an error also means that the input has ended
 		}()
 	}
-	return server.Run(ctx, server.Options{
-		Config: cluster, ConfigPath: v.Config, Slot: v.Slot, Dir: v.Dir, ListenPeer: v.ListenPeer, ListenClient: v.ListenClient, Reload: hangups,
-		Watermark: v.Watermark, WatermarkOnDataDevice: v.OneDevice, AllowOldDisks: v.AllowOldDisks,
-	})
+	return ctx, hangups, stop
 }
 
 // stopLimit is longer than all the steps of an orderly stop with the default settings,

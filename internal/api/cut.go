@@ -58,7 +58,7 @@ func (s *Server) readCut(ctx context.Context, memory *reservation, q *cutQuery) 
 			return page, err
 		}
 	}
-	answer, err := s.awaitRead(ctx, replica.Query{Operations: []ledger.ID{q.id}, Tenant: memory.tenant.id})
+	answer, err := s.awaitRead(ctx, memory.tenant, replica.Query{Operations: []ledger.ID{q.id}})
 	if err != nil {
 		return nil, err
 	}
@@ -79,7 +79,7 @@ func (s *Server) readCut(ctx context.Context, memory *reservation, q *cutQuery) 
 // to exist, so an account that a linearizable read does not find is not in the cut.
 func (s *Server) narrowToAccount(ctx context.Context, t *tenant, q *cutQuery, page *ledger.CutPage) error {
 	page.OpenHolds, page.Accounts, page.Next = nil, nil, 0
-	answer, err := s.awaitRead(ctx, replica.Query{Accounts: []ledger.ID{q.account}, Tenant: t.id})
+	answer, err := s.awaitRead(ctx, t, replica.Query{Accounts: []ledger.ID{q.account}})
 	if err != nil || answer.Accounts[0] == nil {
 		return err
 	}

@@ -103,7 +103,7 @@ func (s *Server) scanWithArchive(ctx context.Context, account ledger.ID, from le
 
 // archiveMayKnowMore reports whether the result of a look-up lacks what an archive may have, and there is an archive.
 func (s *Server) archiveMayKnowMore(records []*ledger.Record) bool {
-	return slices.ContainsFunc(records, history.MayComplete) && s.backend.HasArchive()
+	return slices.ContainsFunc(records, history.MayComplete) && s.state.HasArchive()
 }
 
 // completeLookup returns the result of a look-up with what the archive adds. See [history.Lookup].
@@ -113,8 +113,20 @@ func (s *Server) completeLookup(ctx context.Context, t *tenant, understands uint
 	if !s.archiveMayKnowMore(records) {
 		return records, nil
 	}
-	lookup := history.NewLookup(records, answer.OperationsAt)
-	var err error
+	completed, err := s.source.searchArchive(ctx, t, answer)
+	if err != nil {
+		return nil, err
+	}
+	for i, r := range completed {
+		if checkUnderstood(understands, r) != nil && records[i].Expired() { // such a reader still gets the receipt
+			completed[i] = &ledger.Record{Position: r.Position, Time: r.Time, Outcome: r.Outcome, Op: ledger.Op{ID: r.Op.ID}}
+		}
+	}
+	return completed, nil
+}
+
+func (s *Server) searchArchive(ctx context.Context, t *tenant, answer *replica.Answer) (_ []*ledger.Record, err error) {
+	lookup := history.NewLookup(answer.Operations, answer.OperationsAt)
 	for done := false; !done && err == nil; {
 		done, err = s.takeStep(ctx, t, true, func(v *history.View) (bool, int, error) {
 			done, err := lookup.Step(v)
@@ -123,11 +135,6 @@ func (s *Server) completeLookup(ctx context.Context, t *tenant, understands uint
 	}
 	if err != nil {
 		return nil, err
-	}
-	for i, r := range lookup.Records {
-		if checkUnderstood(understands, r) != nil && records[i].Expired() { // such a reader still gets the receipt
-			lookup.Records[i] = &ledger.Record{Position: r.Position, Time: r.Time, Outcome: r.Outcome, Op: ledger.Op{ID: r.Op.ID}}
-		}
 	}
 	return lookup.Records, nil
 }

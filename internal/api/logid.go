@@ -42,7 +42,7 @@ func (logGuard) WrapStreamingClient(next connect.StreamingClientFunc) connect.St
 // checkLogHeader is checkLog for a header, which may be absent. A blank replica still reports its status,
 // which changes nothing and shows that it holds no log.
 func (s *Server) checkLogHeader(procedure, named string) error {
-	if named == "" || procedure == rpc.AdminServiceGetStatusProcedure && s.backend.LogID() == (vsr.LogID{}) {
+	if named == "" || procedure == rpc.AdminServiceGetStatusProcedure && s.state.LogID() == (vsr.LogID{}) {
 		return nil
 	}
 	_, err := s.checkLog(strings.ToLower(named))
@@ -52,14 +52,14 @@ func (s *Server) checkLogHeader(procedure, named string) error {
 // checkLog refuses a caller that names another log than this replica's. It returns the id of this
 // replica's log.
 func (s *Server) checkLog(named string) (string, error) {
-	own := s.backend.LogID()
+	own := s.state.LogID()
 	switch {
 	case own == vsr.LogID{}:
 		return "", rpcError(failf(pb.Reason_REASON_NOT_READY, "this replica does not know its log yet"))
 	case named == "" || named == own.String():
 		return own.String(), nil
 	}
-	if old := s.backend.Status().Predecessor; old != nil && old.LogID == named {
+	if old := s.state.Status().Predecessor; old != nil && old.LogID == named {
 		return "", rpcError(failf(pb.Reason_REASON_WRONG_LOG, "log %s was salvaged as log %v: the two are the same only through position %d", named, own, old.Position))
 	}
 	return "", rpcError(failf(pb.Reason_REASON_WRONG_LOG, "this replica holds log %v, not %.32s", own, named))

@@ -93,7 +93,7 @@ func (s *Server) beginPage(ctx context.Context, memory *reservation, seen *pb.Se
 		cancel(nil)
 		memory.release(pageRead)
 	}
-	if err := s.checkSeen(ctx, seen, memory.tenant); err != nil {
+	if err := s.source.checkSeen(ctx, seen, memory.tenant); err != nil {
 		end()
 		return nil, nil, err
 	}
@@ -111,7 +111,7 @@ func (s *Server) readPage(ctx context.Context, memory *reservation, q *pageQuery
 	defer done()
 	var end ledger.Position // the page must not stop short of this for lack of records
 	if !q.follow {
-		if end, err = s.endOfLog(ctx, memory.tenant.id); err != nil {
+		if end, err = s.endOfLog(ctx, memory.tenant); err != nil {
 			return logPage{}, err
 		}
 	}

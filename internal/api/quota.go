@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/ledgerlog/ledgerlog/internal/flow"
+	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
 )
 
 // A quota shares a fixed amount of memory among tenants, and enforces the limit by evicting from
@@ -44,6 +45,7 @@ type quota struct {
 // A tenant is the usage of one certificate identity, or of one address without a certificate.
 type tenant struct {
 	name              string
+	caller            Caller                    // as a front names the tenant to replicas
 	id                flow.Tenant               // the same name, for the replica
 	nextReader        *semaphore.Weighted       // held by the one reader that is queued in the [pageScheduler]
 	nextArchiveReader *semaphore.Weighted       // the same, for reads of the archive
@@ -82,13 +84,18 @@ const (
 // open returns an empty reservation for the named tenant. Closing socket must free all the memory
 // that is charged to the reservation.
 func (q *quota) open(name string, socket io.Closer) *reservation {
+	return q.openAs(name, streamcodec.Caller{}, socket)
+}
+
+// openAs is open for a tenant whose calls may have to be relayed.
+func (q *quota) openAs(name string, caller streamcodec.Caller, socket io.Closer) *reservation {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	id := flow.TenantOf(name)
 	t := q.tenants[id]
 	if t == nil {
 		t = &tenant{
-			name: name, id: id, since: time.Now(),
+			name: name, id: id, caller: Caller{caller, id}, since: time.Now(),
 			nextReader: semaphore.NewWeighted(1), nextArchiveReader: semaphore.NewWeighted(1), nextSeenCheck: semaphore.NewWeighted(1),
 			reservations: map[*reservation]struct{}{},
 		}

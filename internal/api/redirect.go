@@ -46,7 +46,7 @@ func (s *Server) followRedirect() {
 	if r.refusals.Load() == 0 && !r.active.Load() {
 		return
 	}
-	if s.backend.Status().Role != status.Recovering {
+	if s.state.Status().Role != status.Recovering {
 		r.refusals.Store(0)
 		r.sentAway.Clear()
 		r.until = time.Time{}

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"slices"
+
 	"connectrpc.com/connect"
 	"connectrpc.com/grpchealth"
 	"connectrpc.com/grpcreflect"
@@ -18,7 +20,11 @@ const (
 
 // serveReflection lets tools such as grpcurl fetch the schema. Many still use the alpha version of that protocol.
 func (s *Server) serveReflection(handling connect.HandlerOption) {
-	reflector := grpcreflect.NewStaticReflector(rpc.LedgerServiceName, rpc.AdminServiceName, grpchealth.HealthV1ServiceName)
+	services := []string{rpc.LedgerServiceName, rpc.AdminServiceName, grpchealth.HealthV1ServiceName}
+	if s.backend == nil {
+		services = slices.Delete(services, 1, 2)
+	}
+	reflector := grpcreflect.NewStaticReflector(services...)
 	small := connect.WithReadMaxBytes(maxReflectionBytes)
 	s.handleService(grpcreflect.NewHandlerV1(reflector, handling, small))
 	s.handleService(grpcreflect.NewHandlerV1Alpha(reflector, handling, small))

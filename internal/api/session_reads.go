@@ -45,7 +45,7 @@ func (s *session) read(r reply, request *pb.StreamRequest, timeout time.Duration
 				query = replica.Query{Operations: ids, Holds: verb == pb.Verb_VERB_HOLDS}.WithSince(lookupSince(request.After))
 			}
 			query.Tenant, query.Timeout = s.memory.tenant.id, left
-			s.server.backend.Read(query, done)
+			s.server.source.startRead(s.memory.tenant, query, done)
 		})
 	}
 	return nil
@@ -69,17 +69,19 @@ func (s *session) replyToRead(begun reply, timeout time.Duration) func(replica.A
 	return func(answer replica.Answer, err error) {
 		begun.answer, begun.err = &answer, err
 		// The request was charged for transfers, and a transaction may be ten times as large.
-		excess := bytesOfRecords(answer.Operations) + bytesOfRecords(answer.Endings) - begun.cost
-		if excess <= 0 {
-			s.postPaced(begun, arrivedAt, timeout)
+		if excess := bytesOfRecords(answer.Operations) + bytesOfRecords(answer.Endings) - begun.cost; excess > 0 {
+			go s.postLarger(begun, excess) // the backend must not wait for the quota
 			return
 		}
-		go func() { // the backend must not wait for the quota
-			begun.unused = -excess
-			if s.take(excess) {
-				s.post(begun)
-			}
-		}()
+		s.postPaced(begun, arrivedAt, timeout)
+	}
+}
+
+// postLarger posts a reply that holds more bytes than its request was charged for.
+func (s *session) postLarger(r reply, excess int) {
+	r.unused = -excess
+	if s.take(excess) {
+		s.post(r)
 	}
 }
 
@@ -93,28 +95,28 @@ func bytesOfRecords(records []*ledger.Record) (bytes int) {
 }
 
 func (s *session) readLog(r reply) *pb.Failure {
-	return sendPage(s, r, unpackPageQuery, func(r *reply, query *pageQuery) int {
-		r.logPage, r.err = s.server.readPage(s.server.closed, s.memory, query)
+	return sendPage(s, r, s.unpackPageQuery, func(r *reply, query *pageQuery) int {
+		r.logPage, r.err = s.server.source.readPage(s.server.closed, s.memory, query)
 		r.pageDigest = r.digest
 		return costOfPage(r.records)
 	})
 }
 
-func unpackPageQuery(request *pb.StreamRequest) (*pageQuery, *pb.Failure) {
+func (s *session) unpackPageQuery(request *pb.StreamRequest) (*pageQuery, *pb.Failure) {
 	from, n := binary.Uvarint(request.GetPayload())
 	if n <= 0 || n != len(request.GetPayload()) {
 		return nil, failf(pb.Reason_REASON_INVALID, "reading the log takes one position, as a varint")
 	}
 	query := &pageQuery{
-		from: ledger.Position(from), format: packedPages, follow: request.GetFollow(), seen: request.GetSeen(),
+		from: ledger.Position(from), format: s.pages.format, limit: s.pages.limit, follow: request.GetFollow(), seen: request.GetSeen(),
 		understands: request.GetUnderstands(), timeout: timeoutOfRequest(request),
 	}
 	return query, unpackFilter(&query.account, request.GetAccount())
 }
 
 func (s *session) readCut(r reply) *pb.Failure {
-	return sendPage(s, r, unpackCutQuery, func(r *reply, query *cutQuery) int {
-		r.cut, r.err = s.server.readCut(s.server.closed, s.memory, query)
+	return sendPage(s, r, s.unpackCutQuery, func(r *reply, query *cutQuery) int {
+		r.cut, r.err = s.server.source.readCut(s.server.closed, s.memory, query)
 		if r.err == nil {
 			r.records = r.cut.OpenHolds
 			r.pageDigest = digestOfPage(r.records) + digestOfAccounts(r.cut)
@@ -123,12 +125,12 @@ func (s *session) readCut(r reply) *pb.Failure {
 	})
 }
 
-func unpackCutQuery(request *pb.StreamRequest) (*cutQuery, *pb.Failure) {
+func (s *session) unpackCutQuery(request *pb.StreamRequest) (*cutQuery, *pb.Failure) {
 	payload := request.GetPayload()
 	if len(payload) < idBytes {
 		return nil, failf(pb.Reason_REASON_INVALID, "reading a cut takes its id, and then the page")
 	}
-	query := &cutQuery{id: ledger.ID(payload), token: payload[idBytes:], format: packedPages, seen: request.GetSeen()}
+	query := &cutQuery{id: ledger.ID(payload), token: payload[idBytes:], format: s.pages.format, seen: request.GetSeen()}
 	if f := unpackFilter(&query.account, request.GetAccount()); f != nil {
 		return nil, f
 	}

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/ledgerlog/ledgerlog/internal/history"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
@@ -26,20 +27,25 @@ func unpackStatementQuery(request *pb.StreamRequest) (*statementQuery, *pb.Failu
 func (s *session) readStatement(r reply) *pb.Failure {
 	return sendPage(s, r, unpackStatementQuery, func(r *reply, query *statementQuery) int {
 		var page statementPage
-		page, r.err = s.server.readStatement(s.server.closed, s.memory, r.request.GetSeen(), query)
+		page, r.err = s.server.source.readStatement(s.server.closed, s.memory, r.request.GetSeen(), query)
 		if r.err != nil {
 			return 0
 		}
-		list := streamcodec.Packer{Understands: max(r.understands, streamcodec.PaymentsVersion)}
-		r.err = list.Message(page.StatementResponse)
-		for i := range page.source.Lines {
-			line := &page.source.Lines[i]
-			list.Record(&line.Record)
-			list.Amounts(line.Change, line.HeldChange, line.Balance, line.Held)
-		}
-		r.packed, r.err = list.Bytes, cmp.Or(r.err, page.source.Verify())
+		r.packed, r.err = packStatement(page.StatementResponse, page.lines, r.understands)
+		r.err = cmp.Or(r.err, page.verify())
 		return cap(r.packed)
 	})
+}
+
+func packStatement(summary *pb.StatementResponse, lines []history.Line, understands uint32) ([]byte, error) {
+	list := streamcodec.Packer{Understands: max(understands, streamcodec.PaymentsVersion)}
+	err := list.Message(summary)
+	for i := range lines {
+		line := &lines[i]
+		list.Record(&line.Record)
+		list.Amounts(line.Change, line.HeldChange, line.Balance, line.Held)
+	}
+	return list.Bytes, err
 }
 
 func unpackPastBalanceQuery(request *pb.StreamRequest) (*statementQuery, *pb.Failure) {
@@ -53,7 +59,7 @@ func unpackPastBalanceQuery(request *pb.StreamRequest) (*statementQuery, *pb.Fai
 func (s *session) readPastBalance(r reply) *pb.Failure {
 	return sendPage(s, r, unpackPastBalanceQuery, func(r *reply, query *statementQuery) int {
 		var response *pb.GetBalanceResponse
-		response, r.err = s.server.readPastBalance(s.server.closed, s.memory, r.request.GetSeen(), query)
+		response, r.err = s.server.source.readPastBalance(s.server.closed, s.memory, r.request.GetSeen(), query)
 		if r.err == nil {
 			var list streamcodec.Packer
 			r.err = list.Message(response)
@@ -74,7 +80,7 @@ func (s *session) lookUpInArchive(r reply, timeout time.Duration) *pb.Failure {
 			return nil, err
 		}
 		defer end()
-		answer, err := s.server.awaitRead(ctx, replica.Query{Operations: ids, Tenant: t.id})
+		answer, err := s.server.awaitRead(ctx, t, replica.Query{Operations: ids})
 		if err != nil {
 			return nil, err
 		}

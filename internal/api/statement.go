@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerlog/ledgerlog/internal/history"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
@@ -32,12 +33,15 @@ type statementQuery struct {
 	from, through history.Point
 	lines         uint32 // the most in the page
 	token         []byte // empty for the first page
+	packed        []byte // the request as the batch stream takes it, for a front to pass on
 }
 
 func parseStatement(r *pb.StatementRequest) (*statementQuery, *pb.Failure) {
 	from, fromErr := parsePoint("start", r.GetStart(), 0)
 	through, throughErr := parsePoint("end", r.GetEnd(), endOfDay)
 	q := &statementQuery{from: from, through: through, lines: cmp.Or(r.GetLimit(), defaultStatementLines), token: r.GetPage()}
+	r.LogId = ""                   // it has been checked
+	q.packed, _ = proto.Marshal(r) // it was decoded
 	if err := errors.Join(parseID(&q.account, "account", r.GetAccount()), fromErr, throughErr); err != nil {
 		return nil, failf(pb.Reason_REASON_INVALID, "%v", err)
 	}
@@ -53,6 +57,7 @@ func parsePastBalance(r *pb.GetBalanceRequest) (*statementQuery, *pb.Failure) {
 	}
 	at, err := parsePoint("at", r.GetAt(), endOfDay)
 	q := &statementQuery{through: at}
+	q.packed, _ = proto.Marshal(r) // it was decoded
 	if err := errors.Join(parseID(&q.account, "account", r.GetAccount()), err); err != nil {
 		return nil, failf(pb.Reason_REASON_INVALID, "%v", err)
 	}
@@ -62,7 +67,8 @@ func parsePastBalance(r *pb.GetBalanceRequest) (*statementQuery, *pb.Failure) {
 // A statementPage is a response whose lines have not been converted yet.
 type statementPage struct {
 	*pb.StatementResponse
-	source *history.Statement // has the lines; verify it after they are converted
+	lines  []history.Line
+	verify func() error // fails if the page has changed; call it after the lines are converted
 }
 
 func (s ledgerService) Statement(ctx context.Context, r *connect.Request[pb.StatementRequest]) (*connect.Response[pb.StatementResponse], error) {
@@ -74,17 +80,17 @@ func (s ledgerService) Statement(ctx context.Context, r *connect.Request[pb.Stat
 		return nil, rpcError(f)
 	}
 	memory := callerOf(ctx).memory
-	page, err := s.readStatement(ctx, memory, nil, query)
+	page, err := s.source.readStatement(ctx, memory, nil, query)
 	if err != nil {
 		return nil, rpcError(readFailure(err))
 	}
-	if !memory.Take(costOfLines(page.source.Lines)) {
+	if !memory.Take(costOfLines(page.lines)) {
 		return nil, errEvicted
 	}
-	page.Lines = showEach(page.source.Lines, func(l *history.Line) *pb.StatementLine {
+	page.Lines = showEach(page.lines, func(l *history.Line) *pb.StatementLine {
 		return &pb.StatementLine{Record: showRecord(&l.Record), Change: l.Change, HeldChange: l.HeldChange, Balance: l.Balance, Held: l.Held}
 	})
-	if err := page.source.Verify(); err != nil {
+	if err := page.verify(); err != nil {
 		return nil, rpcError(readFailure(err))
 	}
 	return respond(page.StatementResponse, nil)
@@ -138,7 +144,7 @@ func (s *Server) readStatement(ctx context.Context, memory *reservation, seen *p
 	if !statement.Finished() {
 		response.NextPage = statement.Token(log, q.account)
 	}
-	return statementPage{response, statement}, nil
+	return statementPage{response, statement.Lines, statement.Verify}, nil
 }
 
 // readPastBalance answers a GetBalance that asks about the past.
@@ -170,7 +176,7 @@ func (s *Server) readPastBalance(ctx context.Context, memory *reservation, seen 
 func asksAboutPast(r *pb.GetBalanceRequest) bool { return r.GetAt() != nil || r.GetAccount() != "" }
 
 func (s *Server) readAnchor(ctx context.Context, t *tenant, account ledger.ID) (history.Anchor, error) {
-	answer, err := s.awaitRead(ctx, replica.Query{Accounts: []ledger.ID{account}, Tenant: t.id})
+	answer, err := s.awaitRead(ctx, t, replica.Query{Accounts: []ledger.ID{account}})
 	if err != nil {
 		return history.Anchor{}, err
 	}

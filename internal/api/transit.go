@@ -110,6 +110,9 @@ func (r *reply) sumOfPage() uint64 {
 
 // intact reports whether a reply's results, and the ids that were read, are as they were.
 func (r *reply) intact() bool {
+	if r.relayed != nil {
+		return r.relayed.intact()
+	}
 	if r.pageSum != 0 && r.pageSum != r.sumOfPage() {
 		return false
 	}

@@ -1,7 +1,5 @@
 package monitor
 
-import "github.com/ledgerlog/ledgerlog/internal/api"
-
 func (s scrape) admission() {
 	const refused = "Operations from this replica's clients that were refused, by reason."
 	by := s.Counters.RefusedBy
@@ -22,11 +20,4 @@ func (s scrape) admission() {
 	s.gauge("old_retries_limit", "How many operations may wait for that.", float64(a.MaxOldRetries))
 	s.gauge("lookups_waiting", "Ids that clients' look-ups are waiting for.", float64(a.Lookups))
 	s.gauge("lookups_limit", "How many ids may wait.", float64(a.MaxLookups))
-}
-
-func (s scrape) clientPort(usage []api.Usage) {
-	for _, u := range usage {
-		s.gauge("client_quota_used", "What all clients hold of a resource that certificates share.", float64(u.Used), "resource", u.Resource)
-		s.gauge("client_quota_limit", "The limit on that resource.", float64(u.Limit), "resource", u.Resource)
-	}
 }

@@ -16,37 +16,39 @@ import (
 )
 
 func metrics(describe func() status.Replica, usage func() []api.Usage, process Process) http.Handler {
+	return serveMetrics(func(out chan<- prometheus.Metric) {
+		report := describe()
+		s := scrape{meter{out, prometheus.Labels{"cluster": report.Cluster, "slot": strconv.Itoa(report.Slot), "site": report.Site}}, report}
+		s.cluster()
+		s.coldStart()
+		s.replication()
+		s.progress()
+		s.clocks()
+		s.clients()
+		s.admission()
+		s.clientPort(usage())
+		s.storage()
+		s.disk()
+		s.index()
+		s.background()
+		s.rebuild()
+		s.archive()
+		s.links()
+		s.process(process)
+	})
+}
+
+// serveMetrics serves what collect sends, and the metrics of Go's runtime and of the process.
+func serveMetrics(collect prometheus.CollectorFunc) http.Handler {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(
-		collectors.NewGoCollector(),
-		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-		prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
-			s := scrape{out, describe()}
-			s.cluster()
-			s.coldStart()
-			s.replication()
-			s.progress()
-			s.clocks()
-			s.clients()
-			s.admission()
-			s.clientPort(usage())
-			s.storage()
-			s.disk()
-			s.index()
-			s.background()
-			s.rebuild()
-			s.archive()
-			s.links()
-			s.gauge("certificate_expiry_timestamp_seconds", "When this replica's certificate runs out.", float64(process.CertificateExpiry().Unix()))
-			s.counter("dropped_log_lines_total", "Lines for people that standard error did not take.", int64(process.DroppedLogLines()))
-		}))
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collect)
 	return oneAtATime(promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}))
 }
 
 // A scrape turns one status into metrics, each labelled with the replica's cluster, slot and
 // site.
 type scrape struct {
-	out chan<- prometheus.Metric
+	meter
 	status.Replica
 }
 
@@ -103,16 +105,7 @@ func (s scrape) clients() {
 	s.counter("operations_total", writes, s.Counters.Refused, "result", "refused")
 	s.counter("operations_total", writes, s.Counters.Unknown, "result", "unknown")
 	s.counter("reads_total", "Balances and look-ups answered.", s.Counters.Reads)
-
-	latency, count, buckets := s.Counters.CommitLatency, uint64(0), map[float64]uint64{}
-	for i, n := range latency.Counts {
-		count += uint64(n)
-		if i < len(status.LatencyBounds) {
-			buckets[status.LatencyBounds[i].Seconds()] = count
-		}
-	}
-	description := s.describe("commit_latency_seconds", "From an operation's arrival at this replica to its receipt.")
-	s.out <- prometheus.MustNewConstHistogram(description, count, latency.Seconds, buckets)
+	s.histogram("commit_latency_seconds", "From an operation's arrival at this replica to its receipt.", &s.Counters.CommitLatency)
 }
 
 func (s scrape) storage() {
@@ -182,22 +175,6 @@ func (s scrape) rebuild() {
 
 // gauge emits one gauge. Extra labels are given as alternating names and values, as they are for
 // counter.
-func (s scrape) gauge(name, help string, value float64, labels ...string) {
-	s.out <- prometheus.MustNewConstMetric(s.describe(name, help, labels...), prometheus.GaugeValue, value)
-}
-
-func (s scrape) counter(name, help string, value int64, labels ...string) {
-	s.out <- prometheus.MustNewConstMetric(s.describe(name, help, labels...), prometheus.CounterValue, float64(value))
-}
-
-func (s scrape) describe(name, help string, more ...string) *prometheus.Desc {
-	labels := prometheus.Labels{"cluster": s.Cluster, "slot": strconv.Itoa(s.Slot), "site": s.Site}
-	for i := 0; i < len(more); i += 2 {
-		labels[more[i]] = more[i+1]
-	}
-	return prometheus.NewDesc("ledgerlog_"+name, help, nil, labels)
-}
-
 func boolValue(yes bool) float64 {
 	if yes {
 		return 1

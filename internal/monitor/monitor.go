@@ -1,5 +1,5 @@
 // Package monitor serves a replica's health checks, Prometheus metrics and status page, all on
-// the client port. Start with [Mount].
+// the client port. Start with [Mount], or with [MountFront] for a front.
 //
 // Everything is computed on request from the status that the replica publishes anyway. Nothing
 // here runs on the path of a commit, or can delay one.
@@ -25,25 +25,27 @@ type Process struct {
 	DroppedLogLines   func() uint64
 }
 
-// Mount adds the endpoints to a server that is not yet serving. Health checks need no
-// certificate, because few health checkers can present one. So they reveal only yes or no.
+// Mount adds a replica's endpoints to a server that is not yet serving.
 func Mount(apiServer *api.Server, describe func() status.Replica, process Process) {
 	handle := func(pattern string, role pki.Role, handler http.Handler) {
 		apiServer.Handle(pattern, role, withDeadlines(handler))
 	}
-	alive := func() bool { return describe().Role != status.Stuck }
-	handle("GET /livez", api.Anyone, healthCheck(alive))
-	ready := readiness(apiServer.Ready, describe)
-	handle("GET /readyz", api.Anyone, healthCheck(ready))
-	prefix, handler := grpchealth.NewHandler(&health{alive: alive, ready: ready}, connect.WithReadMaxBytes(1<<10),
-		connect.WithCompression("gzip", nil, nil)) // a compressor takes most of a megabyte
-	handle(prefix, api.Anyone, handler)
-	apiServer.HandleStream(prefix+"Watch", api.Anyone, handler)
-
+	mountHealth(apiServer, func() bool { return describe().Role != status.Stuck }, readiness(apiServer.Ready, describe))
 	handle("GET /metrics", pki.RoleRead, metrics(describe, apiServer.Usage, process))
 	page := Page(func(context.Context) status.Overview { return assess(describe()) })
 	handle("GET /{$}", pki.RoleRead, page)
 	handle("GET /page/", pki.RoleRead, page)
+}
+
+// mountHealth adds the health checks. They need no certificate, because few health checkers can present one.
+// So they reveal only yes or no.
+func mountHealth(apiServer *api.Server, alive, ready func() bool) {
+	apiServer.Handle("GET /livez", api.Anyone, withDeadlines(healthCheck(alive)))
+	apiServer.Handle("GET /readyz", api.Anyone, withDeadlines(healthCheck(ready)))
+	prefix, handler := grpchealth.NewHandler(&health{alive: alive, ready: ready}, connect.WithReadMaxBytes(1<<10),
+		connect.WithCompression("gzip", nil, nil)) // a compressor takes most of a megabyte
+	apiServer.Handle(prefix, api.Anyone, withDeadlines(handler))
+	apiServer.HandleStream(prefix+"Watch", api.Anyone, handler)
 }
 
 // readiness says whether a replica should be given requests. A replica that lags or is slow still answers them.

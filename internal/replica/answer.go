@@ -27,6 +27,12 @@ func (a *Answer) Seal() {
 	a.digests = a.appendDigests(make([]uint64, 0, len(a.Operations)+len(a.Accounts)+len(a.Endings)))
 }
 
+// SealAll is Seal for an answer that has come from another process, whose positions have no check words yet.
+func (a *Answer) SealAll() {
+	a.sealPositions()
+	a.Seal()
+}
+
 // Intact reports whether an answer's items are as they were when it was sealed, and its positions as they were when the read ended.
 func (a *Answer) Intact() bool {
 	itemsIntact := a.digests == nil || slices.Equal(a.digests, a.appendDigests(make([]uint64, 0, 64)))

@@ -9,6 +9,6 @@ func init() {
 	add("old-reader-gets-a-new-kind", "./internal/api", "AnOldReader", patch{"api/understands.go", `understands < versionOf(r.Op.Kind)`, `false`})
 	add("one-decoding-is-trusted", "./internal/api", "ItsIDFlipsAsItIsDecoded", patch{"api/decodetwice.go", "\t\treturn corruptRequest()", "\t\treturn nil"})
 	add("waiting-body-is-trusted", "./internal/api", "ItsIDFlipsAsItIsDecoded", patch{"api/request.go", `received.Syndrome(body) != 0`, `false`})
-	add("late-replica-denies-a-cut", "./internal/api", "ACutIsMissing", patch{"api/cut.go", "memory.tenant.id})\n\tif err != nil {", "memory.tenant.id})\n\tif false {"})
+	add("late-replica-denies-a-cut", "./internal/api", "ACutIsMissing", patch{"api/cut.go", "{q.id}})\n\tif err != nil {", "{q.id}})\n\tif false {"})
 	add("hold-at-the-epoch-pays", "./client", "NoMistakeTurnsAHold", patch{"streamcodec/deadline.go", `!expires.After(time.Unix(0, 0))`, `expires.Before(time.Unix(0, 0))`})
 }

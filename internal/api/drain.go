@@ -1,0 +1,51 @@
+package api
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+)
+
+// drainRate is how many connections a second [Server.DrainSlowly] sends away, if it has the time. Their handshakes
+// then take about half a processor elsewhere (journal/fronts.md).
+const drainRate = 1000
+
+// DrainSlowly asks clients to move, one connection after another, and serves the rest meanwhile. It ends within
+// the given time. Close the listener first, so that no client comes back, and call [Server.Drain] afterwards.
+func (s *Server) DrainSlowly(ctx context.Context, within time.Duration) {
+	var leavers []func()
+	for conn := range s.listHTTP2() {
+		leavers = append(leavers, conn.Shutdown)
+	}
+	for _, session := range s.listSessions() {
+		leavers = append(leavers, session.sendAway)
+	}
+	rand.Shuffle(len(leavers), func(i, j int) { leavers[i], leavers[j] = leavers[j], leavers[i] }) //nolint:gosec // no secret
+	began, gap := time.Now(), min(time.Second/drainRate, within/time.Duration(len(leavers)+1))
+	for i, leave := range leavers {
+		if ctx.Err() != nil {
+			return
+		}
+		time.Sleep(time.Until(began.Add(time.Duration(i) * gap)))
+		leave()
+	}
+}
+
+// sendAway tells the session's client to use another server.
+func (s *session) sendAway() {
+	s.leaving.Store(true)
+	s.announce()
+}
+
+// shownHealth returns the server's health as this session's client is to hear it.
+func (s *session) shownHealth(health *pb.Health) *pb.Health {
+	if s.leaving.Load() && health != nil {
+		health = proto.CloneOf(health)
+		health.Readiness = pb.Readiness_READINESS_UNAVAILABLE
+	}
+	return health
+}

@@ -1,0 +1,349 @@
+package api
+
+import (
+	"encoding/binary"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/flow"
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+)
+
+// This file is a replica's end of VERB_RELAY. Each call in a front's batch runs as it would have if its caller had
+// connected here: with that caller's fair share, and with a result of its own. The replica trusts the front for the
+// caller's name, within what the log allows that front, and for nothing else.
+
+const (
+	relayedCallCost = 512 // bytes of memory, for each call
+	// maxRelayedCallers bounds a session's cache of callers.
+	maxRelayedCallers = 1 << 15
+)
+
+// A relayState is what a front's session keeps between batches. Only the session's reader uses it.
+type relayState struct {
+	front   pki.Identity
+	names   map[string]string
+	callers map[streamcodec.Caller]*relayedCaller
+}
+
+// A relayedCaller is a caller that a front has named.
+type relayedCaller struct {
+	Caller
+	role       pki.Role
+	tenantName string
+}
+
+func (r *relayState) intern(name []byte) string {
+	if known, ok := r.names[string(name)]; ok {
+		return known
+	}
+	text := string(name)
+	r.names[text] = text
+	return text
+}
+
+// callerOf derives the tenant that the caller's own connection would have.
+func (r *relayState) callerOf(named streamcodec.Caller) *relayedCaller {
+	c := r.callers[named]
+	if c == nil {
+		id := pki.Identity{Cluster: r.front.Cluster, Role: pki.Role(named.Role), Name: named.Name}
+		c = &relayedCaller{Caller{named, flow.TenantOf(id.String())}, id.Role, id.String()}
+		r.callers[named] = c
+	}
+	return c
+}
+
+// A relayedBatch is a front's request, until its last call has ended.
+type relayedBatch struct {
+	session *session
+	calls   []relayedCall
+	began   time.Time
+	open    atomic.Int32 // calls that have not ended
+	reply   reply
+}
+
+// A relayedCall is one call of a batch, and its result.
+type relayedCall struct {
+	streamcodec.RelayedCall
+	caller *relayedCaller
+	ids    []ledger.ID
+	took   time.Duration
+
+	failure  *pb.Failure
+	receipts []ledger.Receipt
+	answer   *replica.Answer
+	body     []byte // a result that is encoded already
+	// The latest record that the result shows, or that the caller has rightly claimed to have seen.
+	recordPosition ledger.Position
+	recordTime     int64
+}
+
+// relay starts the calls of a front's batch.
+func (s *session) relay(r reply, timeout time.Duration) *pb.Failure {
+	if s.relayed == nil {
+		return failf(pb.Reason_REASON_DENIED, "only a replica takes relayed calls, and only from a certificate with the front role")
+	}
+	request := r.request
+	batch, f := s.unpackBatch(request.GetPayload())
+	if f != nil {
+		return f
+	}
+	r.request, r.relayed, r.cost = nil, batch, requestCost+2*len(request.GetPayload())
+	for i := range batch.calls {
+		r.cost += batch.calls[i].cost()
+	}
+	batch.reply = r
+	if !s.charge(r.cost) {
+		return nil
+	}
+	s.afterSeen(request.GetSeen(), nil, timeout, len(request.GetPayload()), func(left time.Duration, err error) {
+		if err == nil && !fieldsIntact(request) {
+			err = errCorruptRequest
+		}
+		if err != nil {
+			s.post(reply{tag: r.tag, verb: r.verb, cost: r.cost, failure: writeFailure(err)})
+			return
+		}
+		batch.began = time.Now()
+		batch.open.Store(int32(len(batch.calls)))
+		for i := range batch.calls {
+			c := &batch.calls[i]
+			if c.Timeout == 0 || left != 0 && left < c.Timeout {
+				c.Timeout = left
+			}
+			batch.start(c)
+		}
+	})
+	return nil
+}
+
+func (s *session) unpackBatch(list []byte) (*relayedBatch, *pb.Failure) {
+	const usualCallBytes = 64
+	state, batch := s.relayed, &relayedBatch{session: s, calls: make([]relayedCall, 0, min(len(list)/usualCallBytes+1, 256))}
+	if len(state.names) == 0 || len(state.names)+len(state.callers) > maxRelayedCallers {
+		state.names, state.callers = map[string]string{}, map[streamcodec.Caller]*relayedCaller{}
+	}
+	written, read := 0, 0
+	for len(list) > 0 {
+		var c relayedCall
+		rest, intact, err := c.Decode(list, state.intern)
+		if err != nil {
+			return nil, failf(pb.Reason_REASON_INVALID, "a relayed call is malformed: upgrade the replicas before the fronts")
+		}
+		if c.Verb == pb.Verb_VERB_SUBMIT {
+			written += c.Items()
+		} else {
+			read += max(c.Items(), 1)
+		}
+		if written > streamcodec.MaxOps || read > streamcodec.MaxIDs {
+			return nil, failf(pb.Reason_REASON_INVALID, "a relayed batch takes up to %d operations and %d ids", streamcodec.MaxOps, streamcodec.MaxIDs)
+		}
+		if !intact {
+			c.failure = corruptRequest()
+		}
+		c.caller = state.callerOf(c.Caller)
+		batch.calls, list = append(batch.calls, c), rest
+	}
+	if len(batch.calls) == 0 {
+		return nil, failf(pb.Reason_REASON_INVALID, "the relayed batch is empty")
+	}
+	return batch, nil
+}
+
+func (c *relayedCall) cost() int {
+	switch c.Verb {
+	case pb.Verb_VERB_BALANCES:
+		return relayedCallCost + c.Count*accountCost
+	case pb.Verb_VERB_LOOKUPS, pb.Verb_VERB_HOLDS:
+		return relayedCallCost + c.Count*recordCost
+	default:
+		return relayedCallCost
+	}
+}
+
+// start begins a call, and sees to it that end is called once.
+func (b *relayedBatch) start(c *relayedCall) {
+	f := c.failure
+	switch {
+	case f != nil:
+	case !c.caller.role.Allows(pki.RoleRead):
+		f = roleFailure(pki.RoleRead, c.caller.role)
+	case c.Verb == pb.Verb_VERB_SUBMIT:
+		f = b.write(c)
+	case c.Verb == pb.Verb_VERB_BALANCES, c.Verb == pb.Verb_VERB_LOOKUPS, c.Verb == pb.Verb_VERB_HOLDS:
+		f = b.read(c)
+	case c.Verb == pb.Verb_VERB_PING:
+		go func() { b.end(c, b.readPolicy(c)) }()
+	default:
+		go func() { b.end(c, b.readPage(c)) }()
+	}
+	if f != nil {
+		b.end(c, f)
+	}
+}
+
+// speakFor returns the writer of a relayed write, or a failure if this front may not write for that caller.
+func (s *session) speakFor(caller *relayedCaller) (ledger.Writer, *pb.Failure) {
+	front := s.relayed.front.Name
+	switch {
+	case caller.role != pki.RoleWrite:
+		return ledger.Writer{}, NotThroughFront(caller.role)
+	case !s.server.options.Credentials.Delegations().Allows(front, caller.Name):
+		return ledger.Writer{}, NotDelegated(front, caller.Name)
+	}
+	return ledger.Writer{Name: caller.Name, Front: front}, nil
+}
+
+// NotThroughFront is the refusal of a write, through a front, by a certificate that does not have the write role.
+func NotThroughFront(held pki.Role) *pb.Failure {
+	return failf(pb.Reason_REASON_DENIED, "a front takes writes only from certificates with the write role, and yours has the %s role: connect to a replica", held)
+}
+
+// NotDelegated is the refusal of a write through a front that may not speak for its writer.
+func NotDelegated(front, writer string) *pb.Failure {
+	return failf(pb.Reason_REASON_DENIED, "%s may not write for %q: use another front or a replica, or have an operator run `ledgerlog fronts allow`", front, writer)
+}
+
+func (b *relayedBatch) write(c *relayedCall) (f *pb.Failure) {
+	s := b.session
+	w := replica.Write{Ops: c.Payload, Checksum: c.Checksum, Unproven: c.Unproven, Tenant: c.caller.Tenant, Timeout: c.Timeout}
+	w.SetSince(c.Since)
+	w.Writer, f = s.speakFor(c.caller)
+	if f != nil {
+		return f
+	}
+	w.Count, f = s.server.checkOps(&w)
+	if f != nil {
+		return f
+	}
+	if w.Count != c.Count {
+		return failf(pb.Reason_REASON_INVALID, "the relayed write has %d operations, not %d", w.Count, c.Count)
+	}
+	b.afterSeen(c, func(left time.Duration) {
+		w.Timeout = left
+		s.server.backend.Submit(w, func(receipts []ledger.Receipt, err error) {
+			c.receipts = receipts
+			b.end(c, writeFailure(err))
+		})
+	})
+	return nil
+}
+
+func (b *relayedBatch) read(c *relayedCall) (f *pb.Failure) {
+	c.ids, f = unpackIDs(c.Payload, c.Count)
+	if f != nil {
+		return f
+	}
+	query := replica.Query{Accounts: c.ids}
+	if c.Verb != pb.Verb_VERB_BALANCES {
+		query = replica.Query{Operations: c.ids, Holds: c.Verb == pb.Verb_VERB_HOLDS}.WithSince(c.Since)
+	}
+	b.afterSeen(c, func(left time.Duration) {
+		query.Tenant, query.Timeout = c.caller.Tenant, left
+		b.session.server.backend.Read(query, func(answer replica.Answer, err error) {
+			if err == nil {
+				c.answer = &answer
+			}
+			b.end(c, readFailure(err))
+		})
+	})
+	return nil
+}
+
+// afterSeen calls start once the log is known to hold what the call's caller has seen, which includes its "after".
+// Otherwise it ends the call.
+func (b *relayedBatch) afterSeen(c *relayedCall, start func(left time.Duration)) {
+	s, seen := b.session.server, c.Seen
+	if c.Since > 1 && (seen != nil || !s.hasExecuted(uint64(c.Since-1))) {
+		seen = seenThrough(seen, uint64(c.Since-1))
+	}
+	if s.plainlyHolds(seen) {
+		start(c.Timeout)
+		return
+	}
+	go func() {
+		left, err := s.checkSeenWithin(c.Timeout, seen, &tenant{name: c.caller.tenantName}, len(c.Payload))
+		if err != nil {
+			b.end(c, writeFailure(err))
+			return
+		}
+		// The front takes this record for evidence, so the time must not come from the caller, whom nothing checks once a record has expired.
+		if at := ledger.Position(seen.GetRecordPosition()); at != 0 {
+			if written, err := s.backend.TimeAt(at); err == nil {
+				c.recordPosition, c.recordTime = at, written
+			}
+		}
+		start(left)
+	}()
+}
+
+// end records a call's failure, if any. After the last call it posts the batch's reply. It never blocks.
+func (b *relayedBatch) end(c *relayedCall, f *pb.Failure) {
+	c.failure, c.took = f, time.Since(b.began)
+	if b.open.Add(-1) > 0 {
+		return
+	}
+	s, r, bytes := b.session, b.reply, 0
+	r.failure = b.commonFailure()
+	for i := range b.calls {
+		bytes += len(b.calls[i].body)
+		if b.calls[i].answer != nil {
+			bytes += bytesOfRecords(b.calls[i].answer.Operations) + bytesOfRecords(b.calls[i].answer.Endings)
+		}
+	}
+	if bytes > r.cost {
+		go s.postLarger(r, bytes-r.cost)
+		return
+	}
+	s.post(r)
+}
+
+// commonFailure returns a failure for the whole batch if no call has succeeded, and another replica might have served one.
+// The front's client then fails over. Any other failure is one call's result, which does not disturb the others.
+func (b *relayedBatch) commonFailure() (common *pb.Failure) {
+	for i := range b.calls {
+		switch f := b.calls[i].failure; {
+		case f == nil:
+			return nil
+		case common.GetReason() == pb.Reason_REASON_OUTCOME_UNKNOWN:
+		case isReplicasFault(f):
+			common = f
+		}
+	}
+	return common
+}
+
+func isReplicasFault(f *pb.Failure) bool {
+	reason := f.GetReason()
+	return reason == pb.Reason_REASON_OUTCOME_UNKNOWN || reason == pb.Reason_REASON_NOT_READY && !f.GetTimeInDoubt() || f.GetTryAnother()
+}
+
+// readPolicy answers a front's poll. The read is linearizable, so a replica that is cut off cannot hide a revocation.
+func (b *relayedBatch) readPolicy(c *relayedCall) *pb.Failure {
+	s := b.session.server
+	known, n := binary.Uvarint(c.Payload)
+	if n <= 0 {
+		return failf(pb.Reason_REASON_INVALID, "reading the policy takes a version, as a varint")
+	}
+	settings, err := s.backend.Settings(s.closed)
+	if err != nil {
+		return readFailure(err)
+	}
+	report := s.backend.Status()
+	policy := streamcodec.Policy{Version: settings.Version, HasArchive: s.backend.HasArchive(), Oldest: report.Oldest}
+	if old := report.Predecessor; old != nil {
+		policy.Predecessor, policy.PredecessorPosition = old.LogID, old.Position
+	}
+	if known != settings.Version {
+		policy.Delegations = settings.Fronts.Encoded()
+		settings.Revoked.Each(func(name string, cutoff time.Time, exemptions string) {
+			policy.Revoked = append(policy.Revoked, streamcodec.Revocation{Name: name, Cutoff: cutoff, Exemptions: exemptions})
+		})
+	}
+	c.body = policy.Append(nil)
+	return nil
+}

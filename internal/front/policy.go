@@ -1,0 +1,140 @@
+package front
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/delegation"
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
+	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+)
+
+const (
+	pollPeriod = 100 * time.Millisecond
+	// policyLifetime is a lease: the front serves for this long after it asked for the policy that it has.
+	// So it takes no call of a certificate that was revoked longer ago. It is several times the length of an election.
+	policyLifetime = 3 * time.Second
+	// complaintPeriod is the least time between two warnings about failed polls.
+	complaintPeriod = 10 * time.Second
+)
+
+// A policy is what the latest poll has said, besides what the credentials enforce.
+type policy struct {
+	askedAt     time.Duration // when that poll began; zero before the first
+	version     uint64        // of the settings
+	log         vsr.LogID
+	hasArchive  bool
+	oldest      uint64
+	predecessor *status.Predecessor
+}
+
+// unready returns the refusal of every call while the policy is out of date, and otherwise nil.
+func (f *Front) unready(now time.Duration) *pb.Failure {
+	if now-f.policy.Load().askedAt < policyLifetime {
+		return nil
+	}
+	why := errors.New("no replica has answered yet")
+	if last := f.pollFailure.Load(); last != nil {
+		why = *last
+	}
+	if errors.Is(why, client.ErrWrongLog) {
+		return failure(pb.Reason_REASON_WRONG_LOG, "the cluster lacks what this front has seen of its log: tell an operator (%v)", why)
+	}
+	return failure(pb.Reason_REASON_NOT_READY, "this front cannot reach the cluster, and so cannot tell which certificates are revoked: use another (%v)", why)
+}
+
+// follow keeps the policy fresh until ctx ends, and logs what an operator should know.
+func (f *Front) follow(ctx context.Context, options client.Options) {
+	var using string
+	var complainedAt time.Duration
+	for ticker := time.NewTicker(pollPeriod); ctx.Err() == nil; {
+		err, now := f.poll(options), f.now()
+		if err == nil {
+			f.pollFailure.Store(nil)
+		} else {
+			f.pollFailure.Store(&err)
+		}
+		switch address := f.main.Client.Address(); {
+		case err == nil && (address != using || complainedAt != 0):
+			using, complainedAt = address, 0
+			f.logger.Info("relaying to a replica", "replica", address)
+		case err != nil && ctx.Err() == nil && f.unready(now) != nil && now-complainedAt > complaintPeriod:
+			complainedAt = now
+			f.logger.Warn("refusing calls: cannot read the revocations", "error", err, "advice", adviceOn(err))
+		}
+		for _, class := range []*admission{&f.writes, &f.balances, &f.lookups} {
+			class.forgetIdle(now)
+		}
+		f.merger.forgetOld(now)
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func adviceOn(err error) string {
+	if errors.Is(err, client.ErrWrongLog) {
+		return "if the log was restored or salvaged on purpose, restart this front; otherwise the cluster may have been started from old disks"
+	}
+	return "check `ledgerlog status`, the way to the replicas' client ports, and that this front's certificate is valid"
+}
+
+// poll reads the policy, and enforces it.
+func (f *Front) poll(options client.Options) error {
+	old, askedAt := f.policy.Load(), f.now()
+	call := &streamcodec.RelayedCall{Caller: streamcodec.Caller{Role: string(pki.RoleFront), Name: f.name}, Verb: pb.Verb_VERB_PING}
+	call.Payload = binary.AppendUvarint(nil, old.version)
+	call.Checksum = ledger.ChecksumOf(call.Payload)
+	var read *streamcodec.Policy
+	ended := make(chan error, 1)
+	f.main.Call(time.Now().Add(policyLifetime/2), call, func(a *streamcodec.RelayedAnswer, err error) {
+		if err == nil {
+			f.observe(a)
+			read, err = decodePolicy(a, call)
+		}
+		ended <- err
+	})
+	if err := <-ended; err != nil {
+		return err
+	}
+	next := &policy{askedAt: askedAt, version: read.Version, log: old.log, hasArchive: read.HasArchive, oldest: read.Oldest}
+	if read.Predecessor != "" {
+		next.predecessor = &status.Predecessor{LogID: read.Predecessor, Position: read.PredecessorPosition}
+	}
+	if read.Version != old.version {
+		table, err := delegation.Decode(read.Delegations)
+		if err != nil {
+			return fmt.Errorf("upgrade this front: %w", err)
+		}
+		f.credentials.Delegate(table)
+		f.credentials.Enforce(pki.DecodeRevocations(read.Revoked), read.Version)
+		f.logger.Info("enforcing the log's settings", "settings_version", read.Version, "revoked_names", len(read.Revoked))
+	}
+	if old.askedAt == 0 {
+		_, _ = hex.Decode(next.log[:], []byte(f.main.Client.LogID())) // the client wrote it
+		f.openSideLanes(options)
+	}
+	f.policy.Store(next)
+	return nil
+}
+
+func decodePolicy(a *streamcodec.RelayedAnswer, call *streamcodec.RelayedCall) (*streamcodec.Policy, error) {
+	if refusal := failureIn(a, call); refusal != nil {
+		return nil, errors.New(refusal.GetMessage())
+	}
+	read, err := streamcodec.DecodePolicy(a.Body)
+	if err == nil && !a.Answers(call.Checksum) {
+		return nil, errors.New(corruptAnswer.GetMessage())
+	}
+	return read, err
+}

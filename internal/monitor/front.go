@@ -1,0 +1,43 @@
+package monitor
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/ledgerlog/ledgerlog/internal/api"
+	"github.com/ledgerlog/ledgerlog/internal/front"
+	"github.com/ledgerlog/ledgerlog/internal/pki"
+)
+
+// MountFront adds a front's health checks and metrics to a server that is not yet serving.
+// Its metrics have the labels cluster and front.
+func MountFront(apiServer *api.Server, cluster string, describe func() front.Stats, process Process) {
+	mountHealth(apiServer, func() bool { return true }, apiServer.Ready)
+	apiServer.Handle("GET /metrics", pki.RoleRead, withDeadlines(serveMetrics(func(out chan<- prometheus.Metric) {
+		stats := describe()
+		m := meter{out, prometheus.Labels{"cluster": cluster, "front": stats.Name}}
+		m.gauge("front_ready", "Whether this front serves clients.", boolValue(apiServer.Ready()))
+		m.gauge("front_revocations_age_seconds", "How long ago the front asked for the revocations that it enforces. It stops serving at 3.", stats.PolicyAge.Seconds())
+		if stats.Replica != "" {
+			m.gauge("front_replica", "1 for the replica that the front uses.", 1, "address", stats.Replica)
+		}
+		m.counter("front_merged_retries_total", "Retries that an earlier attempt of the same write has answered.", stats.Merged)
+		m.class("writes", &stats.Writes)
+		m.class("balances", &stats.Balances)
+		m.class("lookups", &stats.Lookups)
+		m.clientPort(apiServer.Usage())
+		m.process(process)
+	})))
+}
+
+func (m meter) class(class string, c *front.ClassStats) {
+	const items = "Operations or ids from this front's clients, by how they ended."
+	for result, count := range map[string]int64{
+		"answered": c.Answered, "unknown": c.Unknown, "refused": c.Refused, "over_limit": c.OverLimit, "over_share": c.OverShare,
+	} {
+		m.counter("front_items_total", items, count, "class", class, "result", result)
+	}
+	m.counter("front_resent_items_total", "Operations or ids that a replica failed, and that the front sent again.", c.Resent, "class", class)
+	m.gauge("front_waiting", "Bytes of writes, or ids of reads, that await a replica's answer.", float64(c.Waiting), "class", class)
+	m.gauge("front_slow_certificates", "Certificates whose calls are kept apart, because they were lately refused or slow.", float64(c.SlowTenants), "class", class)
+	m.histogram("front_latency_seconds", "From a call's admission at this front to a replica's answer.", &c.Latency, "class", class)
+}
