@@ -65,7 +65,7 @@ func (a accountReader) scanForAStep(r postings.Range, visit func(*ledger.StoredR
 // sum returns the account's changes in a piece.
 func (a accountReader) sum(p piece) (sums postings.Sums, err error) {
 	if p.list == nil {
-		err = a.scan(p.Range, false, a.matching(func(_ *ledger.StoredRecord, change postings.Sums) { sums = sums.Plus(change) }))
+		err = a.scan(p.Range, a.matching(func(_ *ledger.StoredRecord, change postings.Sums) { sums = sums.Plus(change) }))
 		return sums, err
 	}
 	if sums, err = a.sumThrough(p.list, p.Last); err != nil || p.First == p.list.First {

@@ -34,13 +34,13 @@ type WithIDs struct{ *View }
 // Collect implements [postings.Source].
 func (v WithIDs) Collect(c *postings.Collector, r postings.Range) error {
 	group, posted, latest := r.First, map[postings.Key]bool{}, postings.Key(0)
-	return v.collect(c, r, func(records []ledger.StoredRecord) {
+	return v.collect(c, r, func(first ledger.Position, records []ledger.SkimmedRecord) {
 		for i := range records {
-			if records[i].Position == group+groupRecords {
-				group, latest = records[i].Position, 0
+			if at := first + ledger.Position(i); at == group+groupRecords {
+				group, latest = at, 0
 				clear(posted)
 			}
-			if id := records[i].Op.ID; statemachine.Dated(id) && dateKey(id) != latest {
+			if id := records[i].ID; statemachine.Dated(id) && dateKey(id) != latest {
 				latest = dateKey(id)
 				if !posted[latest] {
 					c.Add(latest, group, postings.Sums{})
@@ -187,7 +187,7 @@ func (l *Lookup) search(v *View) error {
 	}
 	found := make([][]ledger.StoredRecord, len(ranges))
 	err = v.each(len(ranges), func(i int) error {
-		return v.scan(ranges[i], false, func(records []ledger.StoredRecord) {
+		return v.scan(ranges[i], func(records []ledger.StoredRecord) {
 			for j := range records {
 				if r := &records[j]; l.sought[r.Op.ID] != nil && !r.Op.Kind.EndsHold() && r.Position <= l.at {
 					r.Detach()

@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/postings"
+	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
 )
 
 // An account's key is its ordinal, and it has a posting for each [ledger.Effect] on it.
@@ -26,26 +27,39 @@ func sumsOf(e *ledger.Effect) postings.Sums {
 
 // Collect implements [postings.Source].
 func (v *View) Collect(c *postings.Collector, r postings.Range) error {
-	return v.collect(c, r, func([]ledger.StoredRecord) {})
+	return v.collect(c, r, func(ledger.Position, []ledger.SkimmedRecord) {})
 }
 
-// collect adds the postings of accounts, and passes the records on.
-func (v *View) collect(c *postings.Collector, r postings.Range, also visitor) error {
+// collect adds the postings of accounts, and passes the records on, with the position of the first.
+func (v *View) collect(c *postings.Collector, r postings.Range, also func(ledger.Position, []ledger.SkimmedRecord)) (err error) {
 	var finder ledger.EffectFinder
+	var skimmer ledger.Skimmer
 	var unknownAccount error
 	directory := v.Retained.Directory()
-	err := v.scan(r, true, func(records []ledger.StoredRecord) {
+	decode := func(b segment.Block) (rest []byte, ok bool) {
+		records, rest, ok := skimmer.Skim(b.Data, b.Skip, b.Count)
+		first := r.First
 		for i := range records {
-			effects := finder.Effects(&records[i], directory)
-			for j := range effects {
-				if effects[j].Account == 0 {
-					unknownAccount = storage.ErrDamaged // the directory in memory is corrupt
+			record, at := &records[i], first+ledger.Position(i)
+			if whole := skimmer.Whole(record); whole != nil {
+				for _, effect := range finder.Effects(whole, directory) {
+					if effect.Account == 0 {
+						unknownAccount = storage.ErrDamaged // the directory in memory is corrupt
+					}
+					c.Add(accountKey(effect.Account), at, sumsOf(&effect))
 				}
-				c.Add(accountKey(effects[j].Account), records[i].Position, sumsOf(&effects[j]))
+			} else if record.Outcome == ledger.Applied {
+				c.AddFirst(accountKey(record.Parties.Debit), at, -record.Amount)
+				c.AddFirst(accountKey(record.Parties.Credit), at, record.Amount)
 			}
 		}
-		also(records)
-	})
+		also(first, records)
+		r.First += ledger.Position(len(records))
+		return rest, ok
+	}
+	for r.First <= r.Last && err == nil {
+		err = v.read(r.First, int(r.Width()), true, decode)
+	}
 	return cmp.Or(err, unknownAccount, v.Retained.Check())
 }
 

@@ -131,19 +131,19 @@ func (visit visitor) decoder() segment.Decoder {
 	}
 }
 
-// scan visits every record of a range, in order. A scan in the background bypasses the page cache.
-func (v *View) scan(r postings.Range, background bool, visit visitor) (err error) {
+// scan visits every record of a range, in order.
+func (v *View) scan(r postings.Range, visit visitor) (err error) {
 	decode := visitor(func(records []ledger.StoredRecord) {
 		r.First += ledger.Position(len(records))
 		visit(records)
 	}).decoder()
 	for r.First <= r.Last && err == nil {
-		err = v.read(r.First, int(r.Width()), background, decode)
+		err = v.read(r.First, int(r.Width()), false, decode)
 	}
 	return err
 }
 
-// read reads at least one record, and at most a few hundred kilobytes of one segment.
+// read reads at least one record, and at most a few hundred kilobytes of one segment. A read in the background bypasses the page cache.
 func (v *View) read(from ledger.Position, limit int, background bool, decode segment.Decoder) error {
 	if !v.archived(from) {
 		return v.UnlessMoved(v.Retained.Scan(from, limit, background, decode))
@@ -172,7 +172,7 @@ func (v *View) recordsAt(positions ...ledger.Position) ([]ledger.StoredRecord, e
 	}
 	runs = append(runs, old)
 	err = v.each(len(runs)-1, func(i int) error {
-		return v.scan(postings.Range{First: positions[runs[i]], Last: positions[runs[i+1]-1]}, false, keepFrom(runs[i]))
+		return v.scan(postings.Range{First: positions[runs[i]], Last: positions[runs[i+1]-1]}, keepFrom(runs[i]))
 	})
 	if err != nil {
 		return nil, err

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"bytes"
+	"math/rand/v2"
 	"slices"
 	"testing"
 )
@@ -51,6 +53,48 @@ func TestATruncatedEnvelopeIsMalformed(t *testing.T) {
 		for skip := range 2 {
 			if _, _, ok := DecodeRecords(nil, record[:size], 1, skip, 1-skip); ok {
 				t.Errorf("%d of %d bytes were accepted", size, len(record))
+			}
+		}
+	}
+}
+
+func TestSkimmingAgreesWithDecoding(t *testing.T) {
+	rng, directory := rand.New(rand.NewPCG(1, 1)), populated(300).Directory()
+	var skimmer Skimmer
+	for range 3000 {
+		var encoder RecordEncoder
+		var block []byte
+		count, verdict, memo := 1+rng.IntN(32), Verdict{}, []byte(nil)
+		for i := range count {
+			op := &Op{Kind: Transfer, ID: ID{1, byte(i)}, Amount: 1 + rng.Int64()>>(1+rng.IntN(62)), Memo: memo}
+			verdict.Outcome, verdict.Parties = Outcome(1+rng.IntN(8)), Parties{Ordinal(1 + rng.IntN(302)), Ordinal(1 + rng.IntN(300))}
+			switch rng.IntN(12) {
+			case 0:
+				op, verdict.Parties = everyKind()[rng.IntN(len(everyKind()))], Parties{}
+			case 1:
+				verdict.Time += rng.Int64N(1e9)
+			case 2:
+				memo = bytes.Repeat([]byte{byte(i)}, rng.IntN(40))
+			}
+			block = encoder.Append(block, op, &verdict)
+		}
+		if rng.IntN(4) == 0 {
+			block[rng.IntN(len(block))] ^= 1 << rng.IntN(8)
+		}
+		skip := rng.IntN(count)
+		want, wantRest, wantOK := DecodeRecords(nil, block, 1, 0, count)
+		got, rest, ok := skimmer.Skim(block, 0, count)
+		if ok != wantOK || len(rest) != len(wantRest) {
+			t.Fatalf("skimming gave %v and left %d bytes, and decoding %v and %d", ok, len(rest), wantOK, len(wantRest))
+		} else if ok {
+			got, _, _ = skimmer.Skim(block, skip, count-skip)
+		}
+		for i := range got {
+			g, w := &got[i], &want[skip+i]
+			same := g.ID == w.Op.ID && g.Kind == w.Op.Kind && g.Time == w.Time && g.Outcome == w.Outcome && g.Parties == w.Parties && g.Amount == w.Op.Amount
+			// The skimmer checks a writer only in the record that names that writer.
+			if op, known := skimmer.Expand(g, &directory), w.Expand(directory); !same || known && (op == nil || !op.Equal(&w.Op)) || op != nil && !directory.Holds(w.Parties) {
+				t.Fatalf("skimming gave %+v and %+v, and decoding %+v", g, op, w)
 			}
 		}
 	}

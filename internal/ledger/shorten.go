@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/ledgerlog/ledgerlog/internal/cacheline"
+	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
 // This file is how a gateway makes the short form, which short.go describes. It decodes nothing to do so. It copies a
@@ -186,7 +187,7 @@ func (d *Directory) oneCurrency(a, b Ordinal) bool {
 }
 
 func appendOrdinal(b []byte, o Ordinal) []byte {
-	word, size := encodeWord(uint64(o))
+	word, size := wire.EncodeWord(uint64(o))
 	return binary.LittleEndian.AppendUint64(b, word)[:len(b)+size]
 }
 

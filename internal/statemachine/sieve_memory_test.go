@@ -11,9 +11,9 @@ import (
 // BenchmarkSieveOfOpenings sifts a segment of accounts with UUIDv7 ids.
 func BenchmarkSieveOfOpenings(b *testing.B) {
 	const openings = 2_800_000
-	var record ledger.StoredRecord
-	record.Op = opening(1)
-	record.Op.ID = datedID(rand.New(rand.NewPCG(1, 1)), 1<<60)
+	op := opening(1)
+	op.ID = datedID(rand.New(rand.NewPCG(1, 1)), 1<<60)
+	block := new(ledger.RecordEncoder).Append(nil, &op, &ledger.Verdict{Outcome: ledger.Applied})
 	b.ReportAllocs()
 	for b.Loop() {
 		var s sieve
@@ -21,8 +21,9 @@ func BenchmarkSieveOfOpenings(b *testing.B) {
 		count := 0
 		keep := func(*kept.Receipt) { count++ }
 		for range openings {
-			share.block, share.candidates = append(share.block[:0], record), share.candidates[:0]
-			share.takeBlock(ledger.Directory{})
+			share.reset()
+			records, _, _ := share.skimmer.Skim(block, 0, 1)
+			share.takeBlock(1, records, new(ledger.Directory))
 			s.take(&share, keep)
 		}
 		s.finish(keep)

@@ -18,7 +18,7 @@ func (s *Store) ReadRecord(h *History, p Position, decode segment.Decoder) error
 // ScanBytes is about the most that one call of [Store.Scan] reads.
 const ScanBytes = 256 << 10
 
-// Scan is [Store.Read], or [Store.ReadUncached] in the background. A block's data is valid only until decode returns.
+// Scan is [Store.Read]. In the background it bypasses the page cache. A block's data is valid only until decode returns.
 func (s *Store) Scan(h *History, from Position, limit int, background bool, decode segment.Decoder) error {
 	if background {
 		return s.readBriefly(h, vfs.Direct, from, limit, ScanBytes, decode)

@@ -83,7 +83,7 @@ func (s *Store) ReadInto(earlier []byte, ref Ref) (data []byte, err error) {
 }
 
 func (r *reader) loadTable() (Table, error) {
-	b, err := readBlocks(r.file, r.ref.tableOffset(), r.ref.TableBytes())
+	b, err := readBlocks(r.file, r.ref.tableOffset(), r.ref.TableBytes(), vfs.Aligned)
 	if err != nil {
 		return nil, err
 	}
@@ -117,7 +117,7 @@ func (s *Store) read(ref Ref, mode vfs.Mode, use func(*reader) error) error {
 
 func readChunk(file vfs.File, ref Ref, table Table, i int) ([]byte, error) {
 	offset, length := ref.Chunk(i)
-	chunk, err := readBlocks(file, offset, length)
+	chunk, err := readBlocks(file, offset, length, vfs.Aligned)
 	if err == nil && !table.Verifies(i, chunk) {
 		return nil, ErrDamaged
 	}
@@ -126,12 +126,12 @@ func readChunk(file vfs.File, ref Ref, table Table, i int) ([]byte, error) {
 
 // readBlocks reads any range of a file that is open for direct I/O, by reading the whole blocks
 // that contain the range.
-func readBlocks(file vfs.File, offset int64, length int) ([]byte, error) {
+func readBlocks(file vfs.File, offset int64, length int, aligned func(int) []byte) ([]byte, error) {
 	if length == 0 {
 		return nil, nil
 	}
 	skip := int(offset % vfs.BlockSize)
-	b := vfs.Aligned(padded(skip + length))
+	b := aligned(padded(skip + length))
 	if err := readFull(file, b, offset-int64(skip)); err != nil {
 		return nil, err
 	}

@@ -20,10 +20,11 @@ func (s *Store) Stream(ref Ref) io.Reader {
 	})
 }
 
-// ReadUncached is [Store.ReadAt] for a range that will not be read again. It bypasses the page cache.
-func (s *Store) ReadUncached(ref Ref, offset int64, length int) (data []byte, err error) {
+// ReadUncached is [Store.ReadAt] for a range that will not be read again. It bypasses the page cache, and gets its memory from allocate.
+func (s *Store) ReadUncached(ref Ref, offset int64, length int, allocate func(int) []byte) (data []byte, err error) {
+	aligned := func(n int) []byte { return vfs.AlignedIn(allocate(n+vfs.BlockSize), n) }
 	err = s.read(ref, vfs.Direct, func(r *reader) error {
-		data, err = readBlocks(r.file, offset, length)
+		data, err = readBlocks(r.file, offset, length, aligned)
 		return err
 	})
 	return data, err

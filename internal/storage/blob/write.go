@@ -77,7 +77,9 @@ func (s *Store) newWriter(path string, chunkBytes int, open func(string, vfs.Mod
 
 // Put stores data durably, unless the store already holds it.
 func (s *Store) Put(data []byte, chunkBytes int) (Ref, error) {
-	if ref := Sum(data, chunkBytes); s.Has(ref) {
+	sum := newChunkHasher(chunkBytes)
+	sum.write(data)
+	if _, ref := sum.finish(); s.Has(ref) {
 		return ref, nil
 	}
 	w, err := s.Create(chunkBytes)
@@ -85,7 +87,11 @@ func (s *Store) Put(data []byte, chunkBytes int) (Ref, error) {
 		return Ref{}, err
 	}
 	defer w.Abort()
-	if _, err := w.Write(data); err != nil {
+	if err := w.checkRoom(len(data)); err != nil {
+		return Ref{}, err
+	}
+	w.sum = sum
+	if err := w.append(data); err != nil {
 		return Ref{}, err
 	}
 	return w.Commit()
@@ -118,14 +124,21 @@ func (s *Store) repairTable(ref Ref) error {
 
 // Write appends p to the blob.
 func (w *Writer) Write(p []byte) (int, error) {
-	if !withinBounds(uint64(w.sum.size)+uint64(len(p)), uint64(w.sum.chunkBytes)) {
-		return 0, fmt.Errorf("a blob may have at most %d chunks: use chunks larger than %d bytes", MaxChunks, w.sum.chunkBytes)
+	if err := w.checkRoom(len(p)); err != nil {
+		return 0, err
 	}
 	w.sum.write(p)
 	if err := w.append(p); err != nil {
 		return 0, err
 	}
 	return len(p), nil
+}
+
+func (w *Writer) checkRoom(bytes int) error {
+	if !withinBounds(uint64(w.sum.size)+uint64(bytes), uint64(w.sum.chunkBytes)) {
+		return fmt.Errorf("a blob may have at most %d chunks: use chunks larger than %d bytes", MaxChunks, w.sum.chunkBytes)
+	}
+	return nil
 }
 
 func (w *Writer) append(p []byte) error {

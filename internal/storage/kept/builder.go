@@ -17,7 +17,7 @@ type Builder struct {
 	sections [sections]struct {
 		pieces [][]byte // the finished pages
 		page   []byte   // the open page, or empty
-		last   Receipt  // the last receipt of the open page
+		last   Receipt  // the position and time of the open page's last receipt
 	}
 }
 
@@ -28,17 +28,17 @@ func NewBuilder(first order.Position) *Builder { return &Builder{first: first} }
 func (b *Builder) Add(r *Receipt) {
 	number := SectionOf(&r.ID)
 	s := &b.sections[number]
-	var buffer [maxReceiptBytes]byte
-	encoded := r.appendAfter(buffer[:0], &s.last)
-	if len(s.page)+len(encoded)+checksumBytes > pageBytes {
-		s.page = append(s.page, make([]byte, pageBytes-checksumBytes-len(s.page))...)
-		b.endPage(number)
-		encoded = r.appendAfter(buffer[:0], &s.last)
-	}
 	if len(s.page) == 0 {
-		s.page = append(s.page, 0)
+		s.page = append(slices.Grow(s.page, pageBytes+maxReceiptBytes), 0)
 	}
-	s.page, s.last = append(s.page, encoded...), *r
+	before := len(s.page)
+	s.page = r.appendAfter(s.page, &s.last)
+	if len(s.page)+checksumBytes > pageBytes {
+		s.page = append(s.page[:before], make([]byte, pageBytes-checksumBytes-before)...)
+		b.endPage(number)
+		s.page = r.appendAfter(append(s.page, 0), &s.last)
+	}
+	s.last.Position, s.last.Time = r.Position, r.Time
 	s.page[0]++
 	b.layout[number].Count++
 }

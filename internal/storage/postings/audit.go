@@ -25,14 +25,16 @@ func (r Range) digest() Digest {
 	return Digest(scramble(uint64(r.Last)) - scramble(uint64(r.First-1)))
 }
 
-// add takes some postings of a key, and their sums. Every factor is odd, so a change of any one sum changes the digest.
-func (d *Digest) add(key Key, sums *Sums, positions ...order.Position) {
-	weight := scramble(uint64(key)) | 1
-	total := weight * uint64(sums[0]+sums[1]*0x2545f4914f6cdd1d+sums[2]*0x5851f42d4c957f2d)
-	for _, p := range positions {
-		total += scramble(weight + uint64(p))
-	}
-	*d += Digest(total)
+// weightOf returns the factor of a key's terms in a digest. Every factor is odd, so a change of any one sum changes the digest.
+func weightOf(key Key) uint64 { return scramble(uint64(key)) | 1 }
+
+// A posting's digest is that of its sums plus that of its position.
+func digestOfSums(weight uint64, a amounts) Digest {
+	return Digest(weight * uint64(a.first+a.second*0x2545f4914f6cdd1d+a.third*0x5851f42d4c957f2d))
+}
+
+func digestOfPosition(weight uint64, p order.Position) Digest {
+	return Digest(scramble(weight + uint64(p)))
 }
 
 // An audit is an end-to-end check of a new list. It decodes each page of rows once the page has its checksum.
@@ -43,26 +45,37 @@ type audit struct {
 
 	key      Key            // of the last row
 	position order.Position // the last of that key
-	sums     Sums           // of that key so far
+	sums     amounts        // of that key so far
+
+	page decodedPage // working memory
 }
 
 func (a *audit) checkRows(page []byte, first order.Position) {
-	var d rowDecoder
-	for d.reset(page, first); d.next(); {
-		if d.Key > a.key {
-			a.key, a.position, a.sums = d.Key, 0, Sums{}
-		}
-		a.require(d.Key == a.key && d.Before == a.sums)
-		for _, p := range d.Positions() {
-			a.require(p > a.position)
-			a.position = p
-		}
-		for i := range a.sums {
-			a.sums[i] += d.Sums[i]
-		}
-		a.digest.add(d.Key, &d.Sums, d.Positions()...)
+	d := &a.page
+	if !d.decode(page) || len(d.rows) == 0 {
+		a.require(false)
+		return
 	}
-	a.require(!d.malformed())
+	if d.rows[0].key > a.key {
+		a.sums = amounts{}
+	}
+	a.require(d.before == a.sums)
+	digest, key, position, sums, ordered := a.digest, a.key, a.position, a.sums, true
+	for i := range d.rows {
+		r := &d.rows[i]
+		if r.key > key {
+			key, position, sums = r.key, 0, amounts{}
+		}
+		weight := weightOf(r.key)
+		digest, sums = digest+digestOfSums(weight, r.sums), sums.plus(r.sums)
+		for _, offset := range d.offsetsOf(r) {
+			p := first + order.Position(offset)
+			ordered = ordered && r.key == key && p > position
+			digest, position = digest+digestOfPosition(weight, p), p
+		}
+	}
+	a.digest, a.key, a.position, a.sums = digest, key, position, sums
+	a.require(ordered)
 }
 
 func (a *audit) require(holds bool) {

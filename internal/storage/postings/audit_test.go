@@ -14,7 +14,9 @@ type flippingSource struct {
 }
 
 func (s flippingSource) Collect(c *Collector, r Range) error {
-	defer s.flip(c)
+	if c.digested {
+		defer s.flip(c)
+	}
 	return s.drawnSource.Collect(c, r)
 }
 
@@ -24,7 +26,7 @@ func TestABitThatFlipsInACollectorGivesNoList(t *testing.T) {
 		"sum":      func(c *Collector, bit int) { c.postings[bit].sum ^= 1 << bit },
 		"offset":   func(c *Collector, bit int) { c.postings[bit].offset ^= 1 << (bit % 32) },
 		"rare sum": func(c *Collector, bit int) { c.rare[1][bit%2] ^= 1 << bit },
-		"first":    func(c *Collector, bit int) { c.first ^= 1 << bit },
+		"first":    func(c *Collector, bit int) { c.w.First ^= 1 << bit },
 	} {
 		for bit := range 64 {
 			source := flippingSource{drawnSource{6, 50}, func(c *Collector) { flip(c, bit) }}
@@ -39,13 +41,13 @@ func TestAMergeInWhichABitFlipsIsDoneAgain(t *testing.T) {
 	source, limits := drawnSource{7, 50}, ample(1, 4096)
 	for field, flip := range map[string]func(m *Merge, bit int){
 		"unread page":   func(m *Merge, bit int) { m.inputs[1].pages[100] ^= 1 << bit },
-		"unread rows":   func(m *Merge, _ int) { m.inputs[1].left &= m.inputs[1].left - 1 },
-		"decoded sum":   func(m *Merge, bit int) { m.inputs[2].Sums[bit%3] ^= 1 << bit },
+		"unread rows":   func(m *Merge, _ int) { m.inputs[1].rows = m.inputs[1].rows[:len(m.inputs[1].rows)-1] },
+		"decoded sum":   func(m *Merge, bit int) { m.inputs[2].rows[m.inputs[2].row].sums.second ^= 1 << bit },
 		"tournament":    func(m *Merge, bit int) { m.tree[1] ^= 1 << (bit % 2) },
-		"row's key":     func(m *Merge, bit int) { m.w.row.Key ^= 1 << bit },
-		"row's offset":  func(m *Merge, bit int) { m.w.row.positions[0] ^= 1 << bit },
+		"row's key":     func(m *Merge, bit int) { m.w.row.key ^= 1 << bit },
+		"row's offset":  func(m *Merge, bit int) { m.w.row.offsets[0] ^= 1 << bit },
 		"running sum":   func(m *Merge, bit int) { m.w.page[2] ^= 1 << bit },
-		"unsealed page": func(m *Merge, bit int) { m.w.page[len(m.w.page)-1] ^= 1 << bit },
+		"unsealed page": func(m *Merge, bit int) { m.w.page[m.w.filled-1] ^= 1 << bit },
 		"directory":     func(m *Merge, bit int) { m.w.directory.entries[bit] ^= 1 << bit },
 	} {
 		for bit := range 8 {

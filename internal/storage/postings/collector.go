@@ -2,10 +2,10 @@ package postings
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"math"
 	"slices"
-	"sort"
 
 	"github.com/ledgerlog/ledgerlog/internal/order"
 )
@@ -40,25 +40,29 @@ func (r Range) maxBytesInMemory() int { return heldListBytes*int(r.Width()) + Pa
 type Collector struct {
 	// Source is what the list is made from. The caller may replace it between calls, by a source of the same history.
 	Source Source
+	// StepPostings, unless it is zero, is about how many postings one step reads or writes. Otherwise a step is up to a whole pass.
+	StepPostings int
 
 	w        writer
 	digested bool // the first pass has ended
 	finished bool // w has written its last page
 
 	// These describe the present pass.
-	first, next     order.Position // of the range, and the first that has not been read
+	next            order.Position // the first that has not been read
 	fromKey, endKey Key            // the pass holds the keys in [fromKey, endKey)
 	postings        []posting
 	rare            [][2]int64 // the second and third sums of the postings that have any
 	keyBits         Key        // the union of the keys' bits
 	digest          Digest     // of the postings as they came, in the first pass
 
-	spare    []posting // for sorting
-	capacity int       // in postings
-	offered  int       // how many postings the present step has read
+	unwritten []uint64 // the sorted postings that are left, once the pass has read them all
+
+	sorted, spare []uint64 // see [Collector.sort]
+	capacity      int      // in postings
+	offered       int      // how many postings the present step has read or written
 }
 
-// A posting is kept small, because sorting moves it several times.
+// A posting is kept small, so that those of a list stay in the processor's cache.
 type posting struct {
 	key    Key
 	sum    int64  // the first
@@ -66,7 +70,7 @@ type posting struct {
 	rare   uint32 // an index into Collector.rare
 }
 
-// Make does one step of the work on the list of a range, which for most ranges is all the work. It returns the
+// Make does one step of the work on the list of a range. It returns the
 // list, in memory, or else [ErrUnfinished] or [ErrTooLarge]. After any other error, the next call begins again.
 func (c *Collector) Make(source Source, r Range) (*List, error) {
 	c.Source = source
@@ -98,7 +102,7 @@ func (c *Collector) Unfinished() Range { return c.w.Range }
 // Release ends the work on a list, finished or not.
 func (c *Collector) Release() {
 	if usual := 4 * int(c.w.Width()); cap(c.postings) > usual {
-		*c = Collector{} // transactions of many legs must not leave their memory behind
+		*c = Collector{StepPostings: c.StepPostings} // transactions of many legs must not leave their memory behind
 	}
 	c.Source, c.w.Range = nil, Range{}
 }
@@ -126,17 +130,13 @@ func (c *Collector) Next(bytes int) (pages []byte, done bool, _ error) {
 
 // fill reads on until the writer has some bytes of pages or is finished, or one step's work is done.
 func (c *Collector) fill(bytes int) error {
-	for c.offered = 0; len(c.w.out) < bytes && !c.finished && c.offered < c.capacity; {
-		slice := Range{c.next, min(c.next+SlicePositions-1, c.w.Last)}
-		if err := c.Source.Collect(c, slice); err != nil {
-			c.beginPass(c.fromKey)
-			return err
+	stepPostings := cmp.Or(c.StepPostings, c.capacity)
+	for c.offered = 0; len(c.w.out) < bytes && !c.finished && c.offered < stepPostings; {
+		advance := c.readSlice
+		if c.next > c.w.Last {
+			advance = c.writeSlice
 		}
-		c.next = slice.Last + 1
-		if slice.Last < c.w.Last {
-			continue
-		}
-		if err := c.endPass(); err != nil {
+		if err := advance(); err != nil {
 			return err
 		}
 	}
@@ -144,45 +144,82 @@ func (c *Collector) fill(bytes int) error {
 }
 
 func (c *Collector) beginPass(from Key) {
-	c.first, c.next = c.w.First, c.w.First
+	c.next = c.w.First
 	c.fromKey, c.endKey = from, noKey
 	c.postings, c.rare = c.postings[:0], append(c.rare[:0], [2]int64{})
 	c.keyBits, c.digest = 0, 0
 }
 
-func (c *Collector) endPass() error {
-	if !c.digested {
+// readSlice reads the next positions. If those end a pass, it begins the next pass, or else sorts the postings.
+func (c *Collector) readSlice() error {
+	slice := Range{c.next, min(c.next+SlicePositions-1, c.w.Last)}
+	if err := c.Source.Collect(c, slice); err != nil {
+		c.beginPass(c.fromKey)
+		return err
+	}
+	c.next = slice.Last + 1
+	switch {
+	case slice.Last < c.w.Last:
+	case !c.digested:
 		c.w.Digest, c.digested = c.digest+c.w.digest(), true
 		c.beginPass(0)
-		return nil
+	default:
+		c.unwritten = c.sort()
+		c.offered += len(c.postings)
 	}
-	c.sort()
-	for i := range c.postings {
-		p := &c.postings[i]
-		c.w.add(p.key, &Sums{p.sum, c.rare[p.rare][0], c.rare[p.rare][1]}, c.first+order.Position(p.offset))
+	return nil
+}
+
+// writeSlice writes the next of the sorted postings. If those end a pass, it begins the next pass, or else finishes the list.
+func (c *Collector) writeSlice() error {
+	var gathered [128]posting // first, so that their cache misses overlap
+	count := min(len(gathered), len(c.unwritten))
+	for i, word := range c.unwritten[:count] {
+		gathered[i] = c.postings[word&indexMask]
 	}
-	if c.endKey != noKey {
+	for i := range gathered[:count] {
+		p := &gathered[i]
+		r := c.w.rowFor(p.key, 1)
+		r.offsets[r.count%maxRowPostings] = p.offset
+		r.count, r.sums = r.count+1, r.sums.plus(amounts{p.sum, c.rare[p.rare][0], c.rare[p.rare][1]})
+	}
+	c.unwritten, c.offered = c.unwritten[count:], c.offered+count
+	switch {
+	case len(c.unwritten) > 0:
+	case c.endKey != noKey:
 		c.beginPass(c.endKey)
-		return nil
+	default:
+		c.finished = true
+		return c.w.finish()
 	}
-	c.finished = true
-	return c.w.finish()
+	return nil
 }
 
 // Add takes a posting. A key may have only one at each position.
 func (c *Collector) Add(key Key, at order.Position, sums Sums) {
+	c.add(key, at, amounts{sums[0], sums[1], sums[2]})
+}
+
+// AddFirst is a faster [Collector.Add] for a posting that has only its first sum.
+func (c *Collector) AddFirst(key Key, at order.Position, sum int64) {
+	c.add(key, at, amounts{first: sum})
+}
+
+func (c *Collector) add(key Key, at order.Position, sums amounts) {
 	c.offered++
 	if !c.digested {
-		c.digest.add(key, &sums, at)
+		weight := weightOf(key)
+		c.digest += digestOfSums(weight, sums) + digestOfPosition(weight, at)
+		return
 	}
 	if key < c.fromKey || key >= c.endKey {
 		return
 	}
 	rare := 0
-	if sums[1]|sums[2] != 0 {
-		rare, c.rare = len(c.rare), append(c.rare, [2]int64{sums[1], sums[2]})
+	if sums.second|sums.third != 0 {
+		rare, c.rare = len(c.rare), append(c.rare, [2]int64{sums.second, sums.third})
 	}
-	c.postings = append(c.postings, posting{key, sums[0], uint32(at - c.first), uint32(rare)})
+	c.postings = append(c.postings, posting{key, sums.first, uint32(at - c.w.First), uint32(rare)})
 	c.keyBits |= key
 	if len(c.postings) >= c.capacity {
 		c.deferHighestKeys()
@@ -192,9 +229,8 @@ func (c *Collector) Add(key Key, at order.Position, sums Sums) {
 // deferHighestKeys leaves at least a quarter of the postings to a later pass. The lowest key
 // always stays, because no key has more postings than the range has positions.
 func (c *Collector) deferHighestKeys() {
-	c.sort()
-	c.endKey = c.postings[len(c.postings)*3/4].key
-	c.postings = c.postings[:sort.Search(len(c.postings), func(i int) bool { return c.postings[i].key >= c.endKey })]
+	c.endKey = c.postings[c.sort()[len(c.postings)*3/4]&indexMask].key
+	c.postings = slices.DeleteFunc(c.postings, func(p posting) bool { return p.key >= c.endKey })
 	rare := make([][2]int64, 1, len(c.rare))
 	for i := range c.postings {
 		if p := &c.postings[i]; p.rare != 0 {
@@ -205,25 +241,44 @@ func (c *Collector) deferHighestKeys() {
 	c.rare = rare
 }
 
-// sort is a radix sort by key. It is stable, so each key's positions stay in order.
-func (c *Collector) sort() {
-	const digitBits = 12 // two passes sort 16 million keys
-	const mask = 1<<digitBits - 1
-	c.spare = slices.Grow(c.spare[:0], len(c.postings))[:len(c.postings)]
-	for shift := 0; c.keyBits>>shift != 0; shift += digitBits {
-		var starts [mask + 1]uint32
-		for i := range c.postings {
-			starts[c.postings[i].key>>shift&mask]++
-		}
-		total := uint32(0)
-		for digit := range c.keyBits>>shift&mask + 1 {
-			starts[digit], total = total, total+starts[digit]
-		}
-		for i := range c.postings {
-			digit := c.postings[i].key >> shift & mask
-			c.spare[starts[digit]] = c.postings[i]
-			starts[digit]++
-		}
-		c.postings, c.spare = c.spare, c.postings
+// A word that is being sorted has two digits of a posting's key above the posting's index.
+const (
+	digitBits = 12 // two digits sort 16 million keys
+	digitMask = 1<<digitBits - 1
+	indexBits = 32
+	indexMask = 1<<indexBits - 1
+)
+
+// sort returns words with the indices of the postings, in order of their keys. It is a radix sort, which
+// is stable, so each key's positions stay in order.
+func (c *Collector) sort() []uint64 {
+	count := len(c.postings)
+	c.sorted, c.spare = slices.Grow(c.sorted[:0], count)[:count], slices.Grow(c.spare[:0], count)[:count]
+	sorted, spare := c.sorted, c.spare
+	for i := range sorted {
+		sorted[i] = uint64(i)
 	}
+	for shift := 0; c.keyBits>>shift != 0; shift += 2 * digitBits {
+		var starts [2][digitMask + 1]uint32
+		for i, word := range sorted {
+			digits := uint64(c.postings[word&indexMask].key >> shift)
+			sorted[i] = digits<<indexBits | word&indexMask
+			starts[0][digits&digitMask]++
+			starts[1][digits>>digitBits&digitMask]++
+		}
+		for pass := range starts {
+			next, total := &starts[pass], uint32(0)
+			for digit := range c.keyBits>>(shift+pass*digitBits)&digitMask + 1 {
+				next[digit], total = total, total+next[digit]
+			}
+			digitAt := (indexBits + pass*digitBits) & 63
+			for _, word := range sorted {
+				digit := word >> digitAt & digitMask
+				spare[next[digit]] = word
+				next[digit]++
+			}
+			sorted, spare = spare, sorted
+		}
+	}
+	return sorted
 }

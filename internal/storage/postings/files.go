@@ -14,8 +14,11 @@ import (
 // it has been synced. The directory is never synced, since a list that a crash undoes is made or deleted again.
 const directory = "postings"
 
-// mergeStepBytes is what one step of a merge writes, which takes about 2 ms.
-const mergeStepBytes = 256 << 10
+// A step takes about 2 ms, so that it ends soon after the replica's turn does.
+const (
+	mergeStepBytes   = 128 << 10 // what one step of a merge writes
+	leafStepPostings = 32 << 10
+)
 
 func pathOf(name string) string { return directory + "/" + name }
 

@@ -60,7 +60,7 @@ type Index struct {
 
 // NewIndex returns an index that has not looked at the disk yet.
 func NewIndex(fs vfs.FS, geometry Geometry, repairs *repair.Recorder) *Index {
-	x := &Index{fs: fs, geometry: geometry, repairs: repairs}
+	x := &Index{fs: fs, geometry: geometry, repairs: repairs, collector: Collector{StepPostings: leafStepPostings}}
 	x.lists.Store(new([]*List))
 	return x
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"sort"
+	"sync"
 
 	"github.com/ledgerlog/ledgerlog/internal/order"
 )
@@ -86,7 +87,7 @@ func (l *List) Check(pagesAtOnce int) error {
 
 // seek returns the last page of rows that begins at or before a posting, or else the first page.
 func (l *List) seek(key Key, p order.Position) (index int, _ error) {
-	starts, wanted := l.levelStarts(), appendEntry(nil, key, p-l.First)
+	starts, wanted := l.levelStarts(), appendEntry(nil, key, uint32(p-l.First))
 	for level := len(starts) - 2; level > 0; level-- {
 		page, err := l.readPages(starts[level]+index, 1)
 		if err != nil {
@@ -123,27 +124,37 @@ func (l *List) Rows(key Key, from order.Position, count int) (rows []Row, _ erro
 	if err != nil {
 		return nil, err
 	}
-	var d rowDecoder
+	d := decodedPages.Get().(*decodedPage)
+	defer decodedPages.Put(d)
 	for ; number < l.RowPages && (count > 0 || len(rows) == 0); number++ {
 		page, err := l.readPages(number, 1)
 		if err != nil {
 			return nil, err
 		}
-		for d.reset(page, l.First); d.next(); {
+		if !d.decode(page) {
+			return nil, ErrDamaged
+		}
+		var before amounts
+		if len(d.rows) > 0 && d.rows[0].key == key {
+			before = d.before
+		}
+		for i := sort.Search(len(d.rows), func(i int) bool { return d.rows[i].key >= key }); i < len(d.rows); i++ {
+			r := &d.rows[i]
+			row := Row{Key: r.key, Before: before.sums(), Sums: r.sums.sums(), count: int(r.to - r.from)}
+			for j, offset := range d.offsetsOf(r) {
+				row.positions[j] = l.First + order.Position(offset)
+			}
 			switch {
-			case d.Key < key:
-				continue
-			case d.Key == key && d.positions[0] <= from:
+			case row.Key == key && row.positions[0] <= from:
 				rows = rows[:0]
-			case d.Key > key || count <= 0 && len(rows) > 0:
+			case row.Key > key || count <= 0 && len(rows) > 0:
 				return rows, nil
 			}
-			rows = append(rows, d.Row)
-			count -= d.count - sort.Search(d.count, func(i int) bool { return d.positions[i] >= from })
-		}
-		if d.malformed() {
-			return nil, ErrDamaged
+			rows, before = append(rows, row), before.plus(r.sums)
+			count -= row.count - sort.Search(row.count, func(i int) bool { return row.positions[i] >= from })
 		}
 	}
 	return rows, nil
 }
+
+var decodedPages = sync.Pool{New: func() any { return new(decodedPage) }}

@@ -19,7 +19,8 @@ type Merge struct {
 }
 
 type mergeInput struct {
-	rowDecoder
+	decodedPage
+	row      int // the index of the next row to write
 	list     *List
 	pages    []byte // verified, and not decoded yet
 	nextPage int
@@ -83,33 +84,35 @@ func (m *Merge) Next(bytes int) (pages []byte, done bool, _ error) {
 // advance writes an input's current row, and decodes its next. A failed read changes nothing.
 func (m *Merge) advance(i int) (err error) {
 	in := &m.inputs[i]
-	if len(in.pages) == 0 && in.nextPage < in.list.RowPages {
+	endsPage := in.row+1 >= len(in.rows)
+	if endsPage && len(in.pages) == 0 && in.nextPage < in.list.RowPages {
 		count := min(mergeReadPages, in.list.RowPages-in.nextPage)
 		if in.pages, err = in.list.readPages(in.nextPage, count); err != nil {
 			return err
 		}
 		in.nextPage += count
 	}
-	if i < m.started {
-		m.w.add(in.Key, &in.Sums, in.Positions()...)
-	} else {
+	switch {
+	case i >= m.started:
 		m.started++
+	case in.row < len(in.rows):
+		r := &in.rows[in.row]
+		m.w.add(r.key, r.sums, uint32(in.list.First-m.w.First), in.offsetsOf(r))
+		in.row++
 	}
-	more := in.next()
-	if !more && in.malformed() {
-		return ErrDamaged
-	}
-	if !more && len(in.pages) > 0 {
-		in.reset(in.pages, in.list.First)
-		in.pages, more = in.pages[PageBytes:], in.next()
+	if endsPage && len(in.pages) > 0 {
+		if !in.decode(in.pages) {
+			return ErrDamaged
+		}
+		in.pages, in.row = in.pages[PageBytes:], 0
 	}
 	least := uint64(exhausted)
-	if more {
-		least = uint64(in.Key)<<inputBits | uint64(i)
+	if in.row < len(in.rows) {
+		least = uint64(in.rows[in.row].key)<<inputBits | uint64(i)
 	}
-	for at := len(m.inputs) + i; at > 0; at /= 2 {
-		m.tree[at] = least
-		least = min(least, m.tree[at^1])
+	for tree, at := m.tree, uint(len(m.inputs)+i); at > 0; at /= 2 {
+		tree[at] = least
+		least = min(least, tree[at^1])
 	}
 	return nil
 }

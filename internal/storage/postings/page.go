@@ -3,8 +3,11 @@ package postings
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"math/bits"
+	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/order"
+	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
 // A list is a static B-tree of pages. Each page ends with a CRC-32C that is seeded with the list's identity and the page's number.
@@ -52,73 +55,143 @@ func (d *Descriptor) checksum(number int, page []byte) uint32 {
 	return crc32.Update(uint32(seed>>32), castagnoli, page[:bodyBytes])
 }
 
-func appendEntry(b []byte, key Key, offset order.Position) []byte {
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, uint64(key)), uint32(offset))
+func appendEntry(b []byte, key Key, offset uint32) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, uint64(key)), offset)
 }
 
-// A rowDecoder reads the rows of one verified page.
-type rowDecoder struct {
-	Row                  // the latest
-	first order.Position // the list's
-	body  []byte
-	at    int // the next byte of body; past its end if the page is malformed
-	left  int // rows
+// amounts are [Sums] in a form that the compiler keeps in registers.
+type amounts struct{ first, second, third int64 }
+
+func (a amounts) plus(b amounts) amounts {
+	return amounts{a.first + b.first, a.second + b.second, a.third + b.third}
 }
 
-func (d *rowDecoder) reset(page []byte, first order.Position) {
-	d.first, d.body, d.at, d.left = first, page[:bodyBytes], 2, int(binary.LittleEndian.Uint16(page))
-	d.Key, d.count, d.Sums = 0, 0, Sums{}
-	d.Before = Sums{d.varint(), d.varint(), d.varint()}
+func (a amounts) sums() Sums { return Sums{a.first, a.second, a.third} }
+
+// A pageBuffer holds a page's body. A varint is read or written as a whole word, so the buffer has room beyond the longest row.
+type pageBuffer [PageBytes + maxRowBytes + 8]byte
+
+func (b *pageBuffer) uvarint(at int) (value uint64, next int) {
+	word := binary.LittleEndian.Uint64(b[at:])
+	if ends := wire.ContinuationBits &^ word; ends != 0 {
+		return wire.DecodeWord(word), at + bits.TrailingZeros64(ends)>>3 + 1
+	}
+	value, size := binary.Uvarint(b[at:])
+	if size <= 0 || at > bodyBytes {
+		return 0, bodyBytes + 1
+	}
+	return value, at + size
 }
 
-// next decodes a row, and reports false at the end of the page.
-func (d *rowDecoder) next() bool {
-	if d.left == 0 || d.at >= len(d.body) {
-		return false
+func (b *pageBuffer) varint(at int) (value int64, next int) {
+	zigzag, next := b.uvarint(at)
+	return unzigzag(zigzag), next
+}
+
+func unzigzag(zigzag uint64) int64 { return int64(zigzag>>1) ^ -int64(zigzag&1) }
+
+func (b *pageBuffer) putUvarint(at int, value uint64) (next int) {
+	if value>>56 != 0 {
+		return at + binary.PutUvarint(b[at:], value)
 	}
-	head := d.body[d.at]
-	d.at++
-	d.left--
-	position, keyStep := d.first, Key(d.uvarint())
-	switch {
-	case d.count == 0: // the page's first row
-	case keyStep == 0:
-		position, d.Before = d.positions[d.count-1], d.Before.Plus(d.Sums)
-	default:
-		d.Before = Sums{}
-	}
-	d.Key += keyStep
-	d.count = int(head%maxRowPostings) + 1
-	for i := range d.count {
-		position += order.Position(d.uvarint())
-		d.positions[i] = position
-	}
-	for i := range d.Sums {
-		d.Sums[i] = 0
-		if head>>(countBits+i)&1 != 0 {
-			d.Sums[i] = d.varint()
+	word, size := wire.EncodeWord(value)
+	binary.LittleEndian.PutUint64(b[at:], word)
+	return at + size
+}
+
+func (b *pageBuffer) putVarint(at int, value int64) (next int) {
+	return b.putUvarint(at, uint64(value<<1^value>>63))
+}
+
+// A decodedRow is a [Row] without its running sums.
+type decodedRow struct {
+	key      Key
+	sums     amounts
+	from, to uint32 // its part of [decodedPage.offsets]
+}
+
+// A decodedPage is the rows of one verified page. Its memory is reused for the next page.
+type decodedPage struct {
+	before  amounts // of the first row
+	rows    []decodedRow
+	offsets []uint32
+	body    pageBuffer
+}
+
+func (d *decodedPage) offsetsOf(r *decodedRow) []uint32 { return d.offsets[r.from:r.to] }
+
+// decode reports false if the page is malformed.
+func (d *decodedPage) decode(page []byte) (ok bool) {
+	b, at := &d.body, 2
+	copy(b[:], page[:bodyBytes])
+	d.before.first, at = b.varint(at)
+	d.before.second, at = b.varint(at)
+	d.before.third, at = b.varint(at)
+	count := int(binary.LittleEndian.Uint16(page))
+	rows, offsets := slices.Grow(d.rows[:0], count)[:count], d.offsets[:0]
+	var key Key
+	var offset, offsetBits uint64
+	for i := 0; i < count && at <= bodyBytes; i++ {
+		r, head, word := &rows[i], b[at], binary.LittleEndian.Uint64(b[at+1:])
+		r.from, r.sums = uint32(len(offsets)), amounts{}
+		ends := wire.ContinuationBits &^ word
+		laterEnds := ends & (ends - 1)
+		var keyStep, offsetStep uint64
+		// Most rows are one posting with one sum, whose three varints fit in a word.
+		if lastEnds := laterEnds & (laterEnds - 1); head == 1<<countBits && lastEnds != 0 {
+			keyBytes, twoBytes, size := bits.TrailingZeros64(ends)>>3+1, bits.TrailingZeros64(laterEnds)>>3+1, bits.TrailingZeros64(lastEnds)>>3+1
+			joined := wire.JoinGroups(word & (lastEnds ^ (lastEnds - 1)))
+			keyStep, offsetStep = joined&(1<<(7*keyBytes&63)-1), joined&(1<<(7*twoBytes&63)-1)>>(7*keyBytes&63)
+			r.sums.first = unzigzag(joined >> (7 * twoBytes & 63))
+			at, head = at+1+size, 0
+		} else {
+			keyStep, at = b.uvarint(at + 1)
+			offsetStep, at = b.uvarint(at)
 		}
-	}
-	return true
-}
-
-// malformed reports whether a page that has ended held other rows than its count says.
-func (d *rowDecoder) malformed() bool { return d.left > 0 || d.at > len(d.body) }
-
-func (d *rowDecoder) uvarint() (value uint64) {
-	for at, shift := d.at, 0; at < len(d.body); at, shift = at+1, shift+7 {
-		b := d.body[at]
-		value |= uint64(b&0x7f) << (shift & 63)
-		if b < 0x80 {
-			d.at = at + 1
-			return value
+		if keyStep != 0 {
+			offset = 0
 		}
+		key, offset = key+Key(keyStep), offset+offsetStep
+		offsets, offsetBits = append(offsets, uint32(offset)), offsetBits|offset
+		for left := head % maxRowPostings; left > 0 && at <= bodyBytes; left-- {
+			offsetStep, at = b.uvarint(at)
+			offset += offsetStep
+			offsets, offsetBits = append(offsets, uint32(offset)), offsetBits|offset
+		}
+		if head>>countBits != 0 {
+			r.sums, at = b.amounts(at, head>>countBits)
+		}
+		r.key, r.to = key, uint32(len(offsets))
+		ok = i == count-1
 	}
-	d.at = len(d.body) + 1
-	return 0
+	d.rows, d.offsets = rows, offsets
+	return (ok || count == 0) && at <= bodyBytes && offsetBits>>32 == 0
 }
 
-func (d *rowDecoder) varint() int64 {
-	zigzag := d.uvarint()
-	return int64(zigzag>>1) ^ -int64(zigzag&1)
+// amounts reads the sums that have a bit in present.
+func (b *pageBuffer) amounts(at int, present byte) (a amounts, next int) {
+	if present&1 != 0 {
+		a.first, at = b.varint(at)
+	}
+	if present&2 != 0 {
+		a.second, at = b.varint(at)
+	}
+	if present&4 != 0 {
+		a.third, at = b.varint(at)
+	}
+	return a, at
+}
+
+// putAmounts writes the sums that are not zero, and returns a bit for each of those.
+func (b *pageBuffer) putAmounts(at int, a amounts) (present byte, next int) {
+	if a.first != 0 {
+		present, at = 1, b.putVarint(at, a.first)
+	}
+	if a.second != 0 {
+		present, at = present|2, b.putVarint(at, a.second)
+	}
+	if a.third != 0 {
+		present, at = present|4, b.putVarint(at, a.third)
+	}
+	return present, at
 }

@@ -1,6 +1,8 @@
 package postings
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -189,5 +191,24 @@ func TestAFullDiskGetsNoListAndMemoryStaysBounded(t *testing.T) {
 	settle(t, x, drawnSource{5, 50}, limits)
 	if disk.Bytes() > 0 || len(x.Lists()) >= 2*small.FanOut {
 		t.Errorf("the index has %d lists, and %d bytes on disk", len(x.Lists()), disk.Bytes())
+	}
+}
+
+// The archive keeps lists, and a merge adds up digests that an earlier release has computed.
+func TestTheBytesOfListsNeverChange(t *testing.T) {
+	sum := sha256.New()
+	for _, keys := range []uint64{5, 1e4, 1e7, 1 << 50} {
+		x := NewIndex(memfs.New(), Geometry{LeafWidth: 1500, FanOut: 3}, nil)
+		settle(t, x, drawnSource{9, keys}, ample(1, 65_000))
+		for _, l := range x.Lists() {
+			pages, err := l.Fetch(0, int(l.Bytes()))
+			if err != nil {
+				t.Fatal(err)
+			}
+			sum.Write(append([]byte(l.String()), pages...))
+		}
+	}
+	if got := hex.EncodeToString(sum.Sum(nil)[:12]); got != "34e16f23354521a9eb0c52e5" {
+		t.Errorf("the lists' hash is %s", got)
 	}
 }

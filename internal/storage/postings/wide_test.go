@@ -69,7 +69,8 @@ func TestALargeLeafIsAFileWithTheBytesOfASingleSort(t *testing.T) {
 		want := writer{Descriptor: l.Descriptor}
 		for key := range Key(wideKeys) {
 			for p := l.First; p <= l.Last; p++ {
-				want.add(key+1, new(wideSums(key+1, p)), p)
+				sums := wideSums(key+1, p)
+				want.add(key+1, amounts{sums[0], sums[1], sums[2]}, 0, []uint32{uint32(p - l.First)})
 			}
 		}
 		got, err := l.Fetch(0, int(l.Bytes()))

@@ -5,7 +5,7 @@ import (
 	"hash/crc32"
 	"slices"
 
-	"github.com/ledgerlog/ledgerlog/internal/order"
+	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
 // A writer encodes sorted postings as the pages that page.go describes. It joins the postings of a key into rows, as far as they fit.
@@ -16,12 +16,21 @@ type writer struct {
 	directory directoryLevel // an entry for each page of rows
 	audit     audit
 
-	row Row // not encoded yet
+	row openRow
 
-	page     []byte // being filled
-	rows     int    // in that page
-	key      Key    // of that page's last row
-	position order.Position
+	page   pageBuffer // being filled
+	filled int        // bytes of that page
+	rows   int        // in that page
+	key    Key        // of that page's last row
+	offset uint32     // of that row's last posting
+}
+
+// An openRow is a row that has not been encoded yet.
+type openRow struct {
+	key          Key
+	before, sums amounts
+	count        int
+	offsets      [maxRowPostings]uint32
 }
 
 // A directoryLevel is the entries of one level of the directory, which may wait in memory for minutes.
@@ -35,68 +44,68 @@ func (l *directoryLevel) add(entry []byte) {
 	l.entries = append(l.entries, entry...)
 }
 
-// add takes postings of one key that must stay in one row.
-func (w *writer) add(key Key, sums *Sums, positions ...order.Position) {
-	r := &w.row
-	if key != r.Key || r.count+len(positions) > maxRowPostings {
-		w.endRow()
-		if key == r.Key {
-			r.Before = r.Before.Plus(r.Sums)
-		} else {
-			r.Before = Sums{}
-		}
-		r.Key, r.Sums, r.count = key, Sums{}, 0
+// add takes postings of one key that must stay in one row. It adds base to each of their offsets.
+func (w *writer) add(key Key, sums amounts, base uint32, offsets []uint32) {
+	r := w.rowFor(key, len(offsets))
+	for i, offset := range offsets {
+		r.offsets[(r.count+i)%maxRowPostings] = base + offset
 	}
-	for _, p := range positions {
-		r.positions[r.count] = p
-		r.count++
-	}
-	for i := range sums {
-		r.Sums[i] += sums[i]
-	}
+	r.count, r.sums = r.count+len(offsets), r.sums.plus(sums)
 }
 
-func (w *writer) endRow() {
+// rowFor returns the open row, once that row is of a key and has room for some postings.
+func (w *writer) rowFor(key Key, postings int) *openRow {
 	r := &w.row
-	if r.count == 0 {
-		return
+	if key != r.key || r.count+postings > maxRowPostings {
+		w.beginRow(key)
 	}
-	if len(w.page)+maxRowBytes-(maxRowPostings-r.count)*binary.MaxVarintLen32 > bodyBytes {
-		w.endPage()
-	}
-	b := w.page
-	if w.rows == 0 {
-		w.directory.add(appendEntry(nil, r.Key, r.positions[0]-w.First))
-		w.key = 0
-		b = append(b, 0, 0)
-		for _, sum := range r.Before {
-			b = binary.AppendVarint(b, sum)
+	return r
+}
+
+// beginRow encodes the open row, and opens another.
+func (w *writer) beginRow(key Key) {
+	r := &w.row
+	if r.count > 0 {
+		if w.filled+maxRowBytes-(maxRowPostings-r.count)*binary.MaxVarintLen32 > bodyBytes {
+			w.endPage()
 		}
-	}
-	previous := w.position
-	if w.rows == 0 || r.Key != w.key {
-		previous = w.First
-	}
-	headAt := len(b)
-	b = binary.AppendUvarint(append(b, byte(r.count-1)), uint64(r.Key-w.key))
-	for _, p := range r.Positions() {
-		b, previous = binary.AppendUvarint(b, uint64(p-previous)), p
-	}
-	for i, sum := range &r.Sums {
-		if sum != 0 {
-			b[headAt] |= 1 << (countBits + i)
-			b = binary.AppendVarint(b, sum)
+		if w.rows == 0 {
+			w.beginPage()
 		}
+		previous := w.offset
+		if r.key != w.key {
+			previous = 0
+		}
+		b := &w.page
+		at := b.putUvarint(w.filled+1, uint64(r.key-w.key))
+		for _, offset := range r.offsets[:r.count] {
+			word, size := wire.EncodeWord(uint64(offset - previous))
+			binary.LittleEndian.PutUint64(b[at:], word)
+			at, previous = at+size, offset
+		}
+		present, at := b.putAmounts(at, r.sums)
+		b[w.filled] = byte(r.count-1) | present<<countBits
+		w.filled, w.rows, w.key, w.offset = at, w.rows+1, r.key, previous
 	}
-	w.page, w.key, w.position = b, r.Key, previous
-	w.rows++
+	before := amounts{}
+	if key == r.key {
+		before = r.before.plus(r.sums)
+	}
+	r.key, r.before, r.sums, r.count = key, before, amounts{}, 0
+}
+
+func (w *writer) beginPage() {
+	r, b := &w.row, &w.page
+	w.directory.add(appendEntry(nil, r.key, r.offsets[0]))
+	w.filled = b.putVarint(b.putVarint(b.putVarint(2, r.before.first), r.before.second), r.before.third)
+	w.key, w.offset = 0, 0
 }
 
 func (w *writer) endPage() {
 	if w.rows > 0 {
-		binary.LittleEndian.PutUint16(w.page, uint16(w.rows))
-		w.audit.checkRows(w.seal(w.page), w.First)
-		w.page, w.rows = w.page[:0], 0
+		binary.LittleEndian.PutUint16(w.page[:], uint16(w.rows))
+		w.audit.checkRows(w.seal(w.page[:w.filled]), w.First)
+		w.filled, w.rows = 0, 0
 	}
 }
 
@@ -110,7 +119,7 @@ func (w *writer) seal(body []byte) (page []byte) {
 
 // finish writes the last rows and the directory, and returns the audit's verdict.
 func (w *writer) finish() error {
-	w.endRow()
+	w.beginRow(noKey)
 	w.endPage()
 	w.RowPages = w.sealed
 	for level := w.directory; len(level.entries) > entryBytes; {

@@ -25,7 +25,11 @@ func Aligned(n int) []byte {
 			return b
 		}
 	}
-	b := make([]byte, n+BlockSize)
+	return AlignedIn(make([]byte, n+BlockSize), n)
+}
+
+// AlignedIn returns n aligned bytes of a buffer on the heap, which must be a block longer.
+func AlignedIn(b []byte, n int) []byte {
 	skip := int(-address(b) % BlockSize)
 	return b[skip : skip+n : skip+n]
 }

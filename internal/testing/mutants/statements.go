@@ -9,7 +9,7 @@ func init() {
 		tested("list-of-another-history-is-adopted", "storage/postings", "ARestartAdopts", "storage/postings/files.go", `useful = stamp == d.Stamp`, `useful = stamp != 0`),
 		tested("list-is-not-verified", "storage/postings", "ADamagedList", "storage/postings/list.go", `; l.checksum(first+i, page) !=`, `; false && l.checksum(first+i, page) !=`),
 		tested("new-list-is-not-audited", "storage/postings", "Flips", "storage/postings/audit.go", `a.failed || a.digest+d.digest() != d.Digest`, `a.failed`),
-		tested("records-are-decoded-once", "storage/postings", "DecodedRecord", "storage/postings/collector.go", `c.offered++`, `if c.offered++; c.digested { c.digest.add(key, &sums, at); c.w.Digest = c.digest + c.w.digest() }`),
+		tested("records-are-decoded-once", "storage/postings", "DecodedRecord", "storage/postings/collector.go", `c.offered++`, `if c.offered++; c.digested { c.digest += digestOfSums(weightOf(key), sums) + digestOfPosition(weightOf(key), at); c.w.Digest = c.digest + c.w.digest() }`),
 		tested("unaudited-part-is-stored", "history/archived", "ASecondBuilder", "history/archived/upload.go", `xxh3.Hash(part) != u.hashes[u.parts]`, `false`),
 		tested("audit-checks-only-the-digest", "storage/postings", "Flips", "storage/postings/audit.go", `a.failed = true`, `a.failed = false`),
 		tested("statement-need-not-add-up", "history", "AListThatContradicts", "history/statement.go", `s.Running != s.Closing`, `false`),
