@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"net"
 	"testing"
 	"time"
@@ -135,6 +136,71 @@ func TestAPauseAmidTheRefusalsOfABacklogDoesNotProlongIt(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		if ends.refused.Load() != calls {
 			w.Errorf("%d of %d calls were refused", ends.refused.Load(), calls)
+		}
+	})
+}
+
+// slowDown has the replica answer 10,000 payments a second for a while, and then refuse every call without a pause.
+func (w *world) slowDown(c *client.Client) {
+	offer(c, 5*time.Second, 10*time.Second, new(tally))
+	w.machines[0].Set(apitest.Overloaded)
+}
+
+func TestCallsThatHaveTheTimeOutlastEachBriefSlowdown(t *testing.T) {
+	inWorld(t, alone, func(w *world) {
+		c := w.connected(client.Options{})
+		for range 2 {
+			w.slowDown(c)
+			var ends tally
+			calls := offer(c, 1500*time.Millisecond, 10*time.Second, &ends)
+			w.machines[0].Set(apitest.Healthy)
+			time.Sleep(time.Second)
+			if ends.answered.Load() != calls {
+				w.Fatalf("%d of %d calls were answered", ends.answered.Load(), calls)
+			}
+		}
+	})
+}
+
+func TestCallsWithAShortTimeoutDoNotWaitOutASlowdown(t *testing.T) {
+	inWorld(t, alone, func(w *world) {
+		c := w.connected(client.Options{})
+		w.slowDown(c)
+		var ends tally
+		calls := offer(c, 500*time.Millisecond, time.Second, &ends)
+		time.Sleep(90 * time.Millisecond)
+		if ends.refused.Load() != calls {
+			w.Errorf("%d of %d calls were refused", ends.refused.Load(), calls)
+		}
+	})
+}
+
+func TestASurgeOfAClientsOwnCallsIsNoSlowdown(t *testing.T) {
+	inWorld(t, alone, func(w *world) {
+		c := w.connected(client.Options{})
+		w.slowDown(c)
+		var ends tally
+		for range 50 {
+			c.SubmitAsync(time.Now().Add(time.Minute), payments(1000), ends.count)
+			time.Sleep(10 * time.Millisecond)
+		}
+		time.Sleep(400 * time.Millisecond)
+		if ends.refused.Load() != 50 {
+			w.Errorf("%d of 50 calls were refused", ends.refused.Load())
+		}
+	})
+}
+
+func TestRefusalsThatGoOnAreNoSlowdown(t *testing.T) {
+	inWorld(t, alone, func(w *world) {
+		c := w.connected(client.Options{})
+		w.slowDown(c)
+		began := time.Now()
+		ctx, cancel := context.WithTimeout(w.Context(), time.Minute)
+		defer cancel()
+		_, err := c.Transfer(ctx, payment())
+		if took := time.Since(began); !errors.Is(err, client.ErrRefused) || took < 9*time.Second || took > 11*time.Second {
+			w.Errorf("after %v the call ended with %v", took, err)
 		}
 	})
 }

@@ -9,7 +9,7 @@ const (
 	drainPauses = 9
 )
 
-// A Backlog tells a pause of the cluster from an overload, and is the send window for the calls that a pause has left waiting.
+// A Backlog tells a pause or a [slowdown] of the cluster from an overload, and is the send window for the calls that those have left waiting.
 //
 // An overloaded cluster keeps committing, if only for other clients, and will never have room for all calls, so the excess must fail.
 // A cluster that has paused refuses calls too, but will catch up. So while a backlog drains, calls that have the time wait in the client.
@@ -25,6 +25,7 @@ type Backlog struct {
 	drainedBy     time.Duration // when the last pause ceases to explain refusals
 	refused       bool          // there has been a refusal in this backlog, so the window applies
 	windowItems   int
+	slowdown      slowdown
 }
 
 // BeginWait records that the wait for the next answer begins now.
@@ -40,8 +41,19 @@ func (b *Backlog) ObservePosition(position uint64, now time.Duration) {
 	}
 }
 
-// ObserveRefusal is told of each refusal for overload that a near deadline does not explain.
-func (b *Backlog) ObserveRefusal(now time.Duration) { b.refusingUntil = now + overloadMemory }
+// ObserveRefusal is told of each refusal for overload that a near deadline does not explain. It is
+// given the refused calls' timeout, and the number of items that are pending.
+func (b *Backlog) ObserveRefusal(timeout time.Duration, pending int, now time.Duration) {
+	b.refusingUntil = now + overloadMemory
+	if timeout >= patientTimeout {
+		b.slowdown.observeRefusal(pending, now)
+	}
+}
+
+// ObservePending is told of the number of pending items whenever that is about to grow.
+func (b *Backlog) ObservePending(pending int, now time.Duration) {
+	b.slowdown.observePending(pending, now)
+}
 
 // pause returns the longest wait since the last response. A wait that began under overload does not count.
 func (b *Backlog) pause(now time.Duration) time.Duration {
@@ -64,14 +76,23 @@ func (b *Backlog) ObserveWait(timeout, now time.Duration) {
 	b.drainedBy = max(b.drainedBy, now+drainPauses*pause)
 }
 
-// Draining reports whether the cluster is paused, or may still be catching up.
-func (b *Backlog) Draining(now time.Duration) bool { return now < b.drainedBy }
+// Draining reports whether the cluster is paused or slowed, or may still be catching up.
+func (b *Backlog) Draining(now time.Duration) bool { return now < b.drainedBy || b.slowdown.lasts(now) }
 
 // Decrease records a refusal that came while the cluster had accepted this many other items.
-func (b *Backlog) Decrease(accepted int) { b.refused, b.windowItems = true, accepted }
+// Only calls that the cluster has accepted can show a pause, and not those that wait out a slowdown.
+func (b *Backlog) Decrease(accepted int, now time.Duration) {
+	b.refused, b.windowItems = true, accepted
+	if accepted == 0 && now >= b.drainedBy {
+		b.BeginWait(true, now)
+	}
+}
 
 // Increase widens the window by the items in an answer.
-func (b *Backlog) Increase(answered int) { b.windowItems += answered }
+func (b *Backlog) Increase(answered int, now time.Duration) {
+	b.windowItems += answered
+	b.slowdown.observeAnswer(answered, now)
+}
 
 // HasRoom reports whether one more batch of the backlog may be sent, whatever its size.
 func (b *Backlog) HasRoom(inFlight InFlight) bool {

@@ -3,7 +3,7 @@
 //
 //   - [ShouldSend] decides when a batch stops gathering calls and is sent.
 //   - [ConcurrencyLimit] refuses, in the client, calls that an overloaded cluster would refuse.
-//   - [Backlog] makes calls wait instead, while the cluster catches up after a pause.
+//   - [Backlog] makes calls wait instead, while the cluster catches up after a pause or a slowdown.
 //   - [HedgeTimer] decides when a request is sent to a second replica too.
 //   - [RetryBudget] bounds how much is sent a second time.
 //   - [Latency] tells a busy replica from a distant one.
