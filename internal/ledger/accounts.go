@@ -3,6 +3,7 @@ package ledger
 import (
 	"math"
 	"sync"
+	"sync/atomic"
 )
 
 // An Ordinal numbers accounts from 1 in the order of their opening. Accounts are
@@ -17,20 +18,13 @@ func (o Ordinal) locate() (page, row uint32) {
 	return uint32(o-1) / pageAccounts, uint32(o-1) % pageAccounts
 }
 
-// attributes are the fields of an account that never change. Two of them fill a cache line.
-type attributes struct {
-	id        ID
-	overdraft int64
-	currency  Currency
-	check     uint32 // of the other fields; see checkword.go
-}
-
+// A balancePage has the balances of a page of accounts as they were when a [Snapshot] was taken.
 type balancePage [pageAccounts]int64
 
 // A Directory is a snapshot of which accounts and writers exist. It maps ordinals to ids, and ids to ordinals.
 // Later openings don't disturb it, so any goroutine may read it without a lock.
 type Directory struct {
-	pages   []*[pageAccounts]attributes
+	pages   []*[pageAccounts]attributeRow
 	count   int
 	table   *table
 	writers *writerList
@@ -44,45 +38,40 @@ func (d Directory) ID(o Ordinal) ID { return d.checked(o).id }
 
 func (d *Directory) has(o Ordinal) bool { return o != 0 && int(o) <= d.count }
 
-func (d *Directory) attributes(o Ordinal) *attributes {
-	page, row := o.locate()
-	return &present(d.pages[page])[row]
-}
-
-// Accounts are the ledger's whole state: an in-memory column store with copy-on-write snapshots.
+// Accounts are the ledger's whole state: an in-memory store with copy-on-write snapshots.
 //
-// There are two columns, each a list of pages. Attributes are only appended to. A page of balances
-// is copied on write while a [Snapshot] is open. No page holds a pointer, so the garbage collector
+// There are two columns, each a list of pages. Attributes are only appended to. Rows change in place, and their
+// balances are first copied for any [Snapshot] that still needs them. No page holds a pointer, so the garbage collector
 // does not scan ten million accounts. Amendments and open holds are apart, in standing.go and holds.go.
 //
 // Methods that only read, such as Get, may run concurrently. Any other method needs exclusive access.
 type Accounts struct {
 	directory Directory
-	balances  []*balancePage
-	checks    []*checkPage
-	shared    []bool         // for each page of balances, whether a snapshot may be reading it
-	snapshots []*Snapshot    // not yet seen to be released, oldest first
-	spare     []*balancePage // free pages, for copies
-	spareList []*balancePage // all nil, for the next snapshot; allocating megabytes could make execution assist the garbage collector
+	rows      []*rowPage
+	hasLimits bool                          // some account has a positive overdraft
+	shared    []bool                        // for each page of balances, whether a snapshot may be reading it
+	snapshots []*Snapshot                   // not yet seen to be released, oldest first
+	spare     []*balancePage                // free pages, for copies
+	spareList []atomic.Pointer[balancePage] // for the next snapshot; allocating megabytes could make execution assist the garbage collector
 	tree      hashTree
 
 	changes     changeLog      // since the last checkpoint
 	spareChunks []*changeChunk // free memory for that log
 	sharesTaken int            // by [Accounts.NextShare]
 
-	standings  standingColumn
+	standings  pool[standing]
 	amendments vector[amendment] // in the order of the accounts' first amendments
 	holds      holdTable
 	holdBytes  int64  // of all the holds' rows
 	extraLegs  int64  // see [Accounts.ExtraHoldLegs]
 	holdsHash  uint64 // the sum of the holds' hashes
 
-	decision Decision // working memory of Execute and Redo
-	warming  warmList // working memory of Warm and Redo
+	decision  Decision  // working memory of Execute and Redo
+	lookahead Lookahead // working memory of Redo
 
-	attributesArena arena[[pageAccounts]attributes]
+	attributesArena arena[[pageAccounts]attributeRow]
 	balanceArena    arena[balancePage]
-	checkArena      arena[checkPage]
+	rowArena        arena[rowPage]
 	chunkArena      arena[changeChunk]
 }
 
@@ -100,34 +89,10 @@ func (a *Accounts) Directory() Directory { return a.directory }
 // Ordinal returns the ordinal of an account, or zero if there is none.
 func (a *Accounts) Ordinal(id ID) Ordinal { return a.find(&id) }
 
-// Balance returns the balance of an account that exists.
-func (a *Accounts) Balance(o Ordinal) int64 {
-	page, row := o.locate()
-	balance := present(a.balances[page])[row]
-	if (present(a.checks[page])[row]^balanceCheck(balance))+1 > 1 { // the difference is neither zero nor hasStanding
-		a.directory.reportCorruption()
-	}
-	return balance
-}
-
-func (a *Accounts) uncheckedBalance(o Ordinal) int64 {
-	page, row := o.locate()
-	return present(a.balances[page])[row]
-}
-
 func (a *Accounts) find(id *ID) Ordinal { return a.directory.find(id) }
 
 func (d *Directory) find(id *ID) Ordinal {
 	return d.table.find(d.table.hash(id), func(o Ordinal) bool { return d.has(o) && d.checked(o).id == *id })
-}
-
-// writable returns the address of a balance, after copying its page if a snapshot shares the page.
-func (a *Accounts) writable(o Ordinal) *int64 {
-	page, row := o.locate()
-	if a.shared[page] {
-		a.unshare(page)
-	}
-	return &present(a.balances[page])[row]
 }
 
 // add appends an account to the columns and to the hash tree, but not to the table.
@@ -137,8 +102,10 @@ func (a *Accounts) add(t attributes) {
 	a.directory.setAttributes(o, t)
 	a.directory.table.expect(a.directory.table.hash(&a.directory.attributes(o).id), o)
 	a.tree.insert(o, t.hash(o)+balanceHash(o, 0))
-	page, row := o.locate()
-	*a.writable(o), present(a.checks[page])[row] = 0, balanceCheck(0)
+	if page, _ := o.locate(); a.shared[page] {
+		a.preserve(page)
+	}
+	*a.row(o), a.hasLimits = newRow(&t, 0), a.hasLimits || t.overdraft > 0
 }
 
 // grow extends the columns to count accounts. The caller must fill the new rows, and add them to the hash tree.
@@ -146,10 +113,11 @@ func (a *Accounts) grow(count int) {
 	if uint64(count) > math.MaxUint32 {
 		panic("ledger: more accounts than ordinals") // the limit on accounts is reached first
 	}
-	for len(a.balances)*pageAccounts < count {
+	for len(a.rows)*rowPageAccounts < count {
+		a.rows = append(a.rows, a.rowArena.next())
+	}
+	for len(a.shared)*pageAccounts < count {
 		a.directory.pages = append(a.directory.pages, a.attributesArena.next())
-		a.balances = append(a.balances, a.balanceArena.next())
-		a.checks = append(a.checks, a.checkArena.next())
 		a.shared = append(a.shared, false)
 		// After a snapshot of all accounts, nearly every page is copied within a moment, and page faults on that
 		// much new memory would stall execution. So each page comes with a pre-faulted spare.
@@ -158,11 +126,6 @@ func (a *Accounts) grow(count int) {
 		a.spare = append(a.spare, spare)
 	}
 	a.directory.count = count
-}
-
-func (d *Directory) setAttributes(o Ordinal, t attributes) {
-	t.check = t.checkWord()
-	*d.attributes(o) = t
 }
 
 // Prefix returns the directory as it was when it had at most count accounts.

@@ -70,7 +70,21 @@ func TestOutcomes(t *testing.T) {
 	}
 }
 
-func TestResolveNeverNamesTheWrongAccount(t *testing.T) {
+// partiesOf returns the ordinals that the short forms of some transfers have.
+func partiesOf(d Directory, ops []Op) (parties []Parties) {
+	var long []byte
+	for i := range ops {
+		ops[i].ID = ID{1}
+		long = ops[i].Append(long)
+	}
+	for _, short := range Split(d.Shorten(long, WriterRef{})) {
+		named, _, _ := DecodeLogged(short, new(Op))
+		parties = append(parties, named)
+	}
+	return parties
+}
+
+func TestShorteningNeverNamesTheWrongAccount(t *testing.T) {
 	const count = 50_000
 	a, ops := populated(count), make([]Op, count+100)
 	for i := range ops {
@@ -78,10 +92,8 @@ func TestResolveNeverNamesTheWrongAccount(t *testing.T) {
 	}
 	// Another account's cell in the table, with the same tag of account count+1.
 	a.directory.table.insert(a.directory.table.hash(&ops[count].Debit), 7, func(Ordinal) bool { return false })
-	resolved, known := make([]Resolved, len(ops)), 0
-	a.Directory().Resolve(ops, make([]Parties, len(ops)), resolved)
-	for i, each := range resolved {
-		p := each.Parties
+	known := 0
+	for i, p := range partiesOf(a.Directory(), ops) {
 		if p == (Parties{Debit: Ordinal(i + 1), Credit: 1}) && i < count {
 			known++
 		} else if p != (Parties{}) {
@@ -100,7 +112,7 @@ func TestADirectoryResolvesOnlyItsOwnAccountsWhileMoreAreOpened(t *testing.T) {
 	for i := range ops {
 		ops[i] = *transfer(i+1, 1, 1)
 	}
-	directory, resolved := a.Directory(), make([]Resolved, len(ops))
+	directory := a.Directory()
 	var opener sync.WaitGroup
 	opener.Go(func() {
 		for n := count + 1; n <= len(ops); n++ {
@@ -108,8 +120,8 @@ func TestADirectoryResolvesOnlyItsOwnAccountsWhileMoreAreOpened(t *testing.T) {
 		}
 	})
 	for range 2 { // during, and after
-		directory.Resolve(ops, make([]Parties, len(ops)), resolved)
-		if !resolved[count-1].Known() || slices.ContainsFunc(resolved[count:], Resolved.Known) {
+		resolved := partiesOf(directory, ops)
+		if !resolved[count-1].Known() || slices.ContainsFunc(resolved[count:], Parties.Known) {
 			t.Error("the directory did not keep to the accounts that it was taken with")
 		}
 		opener.Wait()
@@ -138,6 +150,69 @@ func TestSnapshotsStandStill(t *testing.T) {
 	churn(count + 3)
 	if !bytes.Equal(second.AppendBalances(nil, 0, count+1), later) {
 		t.Error("the second snapshot changed")
+	}
+}
+
+// Under the race detector, this also shows that a snapshot's reader takes no lock.
+func TestASnapshotStandsStillWhileItIsRead(t *testing.T) {
+	const count = 2*rowPageAccounts + 7
+	a := populated(count)
+	for range 20 {
+		want := a.Snapshot()
+		balances := want.AppendBalances(nil, 0, count)
+		want.Release()
+		s := a.Snapshot()
+		var reader sync.WaitGroup
+		reader.Go(func() {
+			defer s.Release()
+			if !bytes.Equal(s.AppendBalances(nil, 0, count), balances) {
+				t.Error("the snapshot changed")
+			}
+		})
+		for n := 2; n <= count; n += 50 {
+			a.Execute(transfer(n-1, n, 5), new(Resolved), Unbounded())
+		}
+		reader.Wait()
+	}
+}
+
+func TestEveryOverdraftIsKeptExactly(t *testing.T) {
+	a, overdrafts := NewAccounts(), []int64{Unlimited, 0, 1, math.MaxInt32, math.MaxInt64}
+	for i := range int64(3 * recentOverdrafts) {
+		overdrafts = append(overdrafts, math.MaxInt32+1+i%(2*recentOverdrafts), 1<<50)
+	}
+	for i, overdraft := range overdrafts {
+		a.Execute(opening(i+1, euro, overdraft), new(Resolved), Unbounded())
+	}
+	for i, overdraft := range overdrafts[1:] {
+		if got := a.Get(numbered(i + 2)).Overdraft; got != overdraft {
+			t.Errorf("an overdraft of %d is read as %d", overdraft, got)
+		}
+		for amount, want := range map[int64]Outcome{overdraft: Applied, overdraft + 1: InsufficientFunds} {
+			var d Decision
+			a.Decide(&d, transfer(i+2, 1, amount), new(Resolved), Unbounded())
+			if amount > 0 && d.Outcome != want {
+				t.Errorf("with an overdraft of %d, a debit of %d gives %v", overdraft, amount, d.Outcome)
+			}
+		}
+	}
+	large := bytesOf(a.directory.table.overdrafts.all()[:1])
+	for bit := range 8 * len(large) {
+		large[bit/8] ^= 1 << (bit % 8)
+		a.Get(numbered(5))
+		if !a.directory.table.corrupt.Swap(false) {
+			t.Errorf("bit %d of a large overdraft flips unnoticed", bit)
+		}
+		large[bit/8] ^= 1 << (bit % 8)
+	}
+}
+
+func TestNoTwoCurrenciesHaveOneNumber(t *testing.T) {
+	const letters = "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ"
+	for n := range 36 * 36 * 36 {
+		if c := (Currency{letters[n/36/36], letters[n/36%36], letters[n%36]}); int(c.number()) != n {
+			t.Fatalf("%v has the number %d, want %d", c, c.number(), n)
+		}
 	}
 }
 
@@ -196,11 +271,11 @@ func TestRestore(t *testing.T) {
 
 func TestAuditFindsMoneyFromNowhere(t *testing.T) {
 	a := populated(10)
-	*a.writable(3)++
+	a.row(3).balance++
 	if err := a.Audit(); err == nil || !strings.Contains(err.Error(), "not conserved") {
 		t.Errorf("got %v", err)
 	}
-	*a.writable(3)--
+	a.row(3).balance--
 	a.directory.attributes(1).overdraft = 0
 	if err := a.Audit(); err == nil || !strings.Contains(err.Error(), "overdraft") {
 		t.Errorf("got %v", err)

@@ -145,7 +145,7 @@ func (a *Accounts) decideAmend(d *Decision, op *Op) Outcome {
 	case t.Close && (a.Balance(o) != 0 || s.holds > 0):
 		return AccountNotEmpty
 	}
-	next := controls{overdraft: s.overdraftOr(a.directory.checked(o).overdraft), version: s.version + 1}
+	next := controls{overdraft: s.overdraftOr(a.directory.overdraft(a.directory.checked(o))), version: s.version + 1}
 	if t.Overdraft != nil {
 		next.overdraft = *t.Overdraft
 	}
@@ -166,12 +166,13 @@ func (b bars) with(bar bars, value *bool) bars {
 }
 
 func (a *Accounts) amend(next amendment) {
-	a.changeStanding(next.account, func(s *standing) {
-		next.row = s.row
-		if s.version == 0 {
-			next.row = uint32(a.amendments.length)
-		}
-		s.controls = next.controls
-	})
+	r := a.checkedRow(next.account)
+	s, before := a.editStanding(next.account, r)
+	next.row = s.row
+	if s.version == 0 {
+		next.row = uint32(a.amendments.length)
+	}
+	s.controls = next.controls
+	a.endEdit(next.account, r, s, before)
 	a.amendments.set(int(next.row), next)
 }

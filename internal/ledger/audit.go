@@ -12,7 +12,7 @@ func (a *Accounts) Audit() error {
 	sums := map[Currency]*big.Int{}
 	var amount big.Int
 	for o := Ordinal(1); int(o) <= a.directory.count; o++ {
-		t, balance := a.directory.attributes(o), a.Balance(o)
+		t, balance := a.directory.unpack(a.directory.attributes(o)), a.Balance(o)
 		if s := a.standingOf(o); s.version == 0 && passes(balance-s.held, t.overdraft) {
 			return fmt.Errorf("account %v has a balance of %d with %d held, past its overdraft of %d", t.id, balance, s.held, t.overdraft)
 		} else if s.bars&closed != 0 && (balance != 0 || s.holds > 0) {

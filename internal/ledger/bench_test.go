@@ -5,36 +5,6 @@ import (
 	"testing"
 )
 
-// BenchmarkTransfer executes batches among ten million accounts.
-func BenchmarkTransfer(b *testing.B) {
-	const count, batch = 10_000_000, Stride
-	a, rng := populated(count), rand.New(rand.NewPCG(1, 2))
-	zipf := rand.NewZipf(rng, 1.1, 1, count-1)
-	for name, draw := range map[string]func() int{
-		"zipf":    func() int { return 1 + int(zipf.Uint64()*2654435761%count) },
-		"uniform": func() int { return 1 + rng.IntN(count) },
-	} {
-		accounts := make([]int32, 32<<20)
-		for i := range accounts {
-			accounts[i] = int32(draw())
-		}
-		b.Run(name, func(b *testing.B) {
-			ops, named, resolved := make([]Op, batch), make([]Parties, batch), make([]Resolved, batch)
-			for done := 0; done < b.N; done += batch {
-				for i := range ops {
-					at := 2 * (done + i) % len(accounts)
-					ops[i] = *transfer(int(accounts[at]), int(accounts[at+1]), 1)
-				}
-				a.Directory().Resolve(ops, named, resolved)
-				a.Warm(ops, resolved)
-				for i := range ops {
-					a.Execute(&ops[i], &resolved[i], Unbounded())
-				}
-			}
-		})
-	}
-}
-
 // BenchmarkGet reads random accounts among ten million.
 func BenchmarkGet(b *testing.B) {
 	const count = 10_000_000

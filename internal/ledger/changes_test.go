@@ -40,7 +40,7 @@ func TestExactlyOneShareFindsAnErrorThatKeepsTheSumOfBalances(t *testing.T) {
 	a := openedAccounts(count)
 	a.amend(amendment{blockAccounts + 1, controls{version: 1}})
 	for _, o := range []Ordinal{1, blockAccounts - 1, 2*blockAccounts + 1, count - 1} {
-		*a.writable(o), *a.writable(o + 1) = 7, -7
+		a.row(o).balance, a.row(o+1).balance = 7, -7
 		failed := 0
 		for share := range shares {
 			s := a.snapshot(a.newVerification(share, shares))
@@ -52,6 +52,6 @@ func TestExactlyOneShareFindsAnErrorThatKeepsTheSumOfBalances(t *testing.T) {
 		if failed != 1 {
 			t.Errorf("%d shares found an error in account %d", failed, o)
 		}
-		*a.writable(o), *a.writable(o + 1) = 0, 0
+		a.row(o).balance, a.row(o+1).balance = 0, 0
 	}
 }

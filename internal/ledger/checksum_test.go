@@ -33,7 +33,7 @@ func TestEveryFlippedBitOfAnAccountIsFound(t *testing.T) {
 	attributes := a.directory.attributes(flipped)
 	parts := map[string][]byte{
 		"id": attributes.id[:], "currency": attributes.currency[:],
-		"overdraft": bytesOf(unsafe.Slice(&attributes.overdraft, 1)), "balance": bytesOf(unsafe.Slice(a.writable(flipped), 1)),
+		"overdraft": bytesOf(unsafe.Slice(&attributes.overdraft, 1)), "balance": bytesOf(unsafe.Slice(&a.row(flipped).balance, 1)),
 	}
 	for i := range a.directory.table.shards {
 		cells := *a.directory.table.shards[i].Load()

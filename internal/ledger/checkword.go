@@ -1,14 +1,13 @@
 package ledger
 
 import (
-	"encoding/binary"
 	"errors"
 	"math/bits"
 )
 
 // A [verification] reads millions of accounts. An answer can't wait
 // for that. So each account also has check words, which are verified whenever it is read: one for its attributes,
-// one for its balance, and a parity bit in its cell of the table. Each finds any one flipped bit.
+// one for its row, and a parity bit in its cell of the table. Each finds any one flipped bit.
 //
 // A read that fails its check still returns a value, and sets a flag that stays set. Whoever answers a client
 // must call [Directory.Corruption] after the reads, and before the answer leaves.
@@ -24,44 +23,6 @@ func (d Directory) Corruption() error {
 }
 
 func (d *Directory) reportCorruption() { d.table.corrupt.Store(true) }
-
-func (t *attributes) checkWord() uint32 {
-	word := binary.LittleEndian.Uint64(t.id[:8]) ^ binary.LittleEndian.Uint64(t.id[8:]) ^ uint64(t.overdraft)
-	return uint32(word) ^ uint32(word>>32) ^ uint32(t.currency[0]) ^ uint32(t.currency[1])<<8 ^ uint32(t.currency[2])<<16
-}
-
-// checked returns an account's attributes, after it has verified them.
-func (d *Directory) checked(o Ordinal) *attributes {
-	t := d.attributes(o)
-	if t.check != t.checkWord() {
-		d.reportCorruption()
-	}
-	return t
-}
-
-// A checkPage has the check words of a page of balances. Snapshots don't read it, so it is never copied.
-type checkPage [pageAccounts]uint16
-
-// hasStanding inverts the check word of an account that has a [standing]. No one flipped bit can make or remove that mark.
-const hasStanding = 0xffff
-
-// balanceCheck returns the check word of a balance. It is linear under exclusive or.
-func balanceCheck(balance int64) uint16 {
-	return uint16(balance ^ balance>>16 ^ balance>>32 ^ balance>>48)
-}
-
-// addToBalance changes a balance. It changes the check word by the difference, so a balance that was corrupt
-// still fails its check.
-func (a *Accounts) addToBalance(o Ordinal, amount int64) {
-	page, row := o.locate()
-	balance := a.writable(o)
-	present(a.checks[page])[row] ^= balanceCheck(*balance ^ (*balance + amount))
-	a.tree.update(o, *balance, *balance+amount)
-	*balance += amount
-	if amount != 0 {
-		a.logChange(o, *balance)
-	}
-}
 
 // cellParityBit is the lowest bit of the high half of a cell. It makes the number of set bits even.
 const cellParityBit = 32

@@ -12,7 +12,7 @@ func memoryOf(a *Accounts, o Ordinal) map[string][]byte {
 	t := a.directory.attributes(o)
 	parts := map[string][]byte{
 		"id": t.id[:], "currency": t.currency[:],
-		"overdraft": bytesOf(unsafe.Slice(&t.overdraft, 1)), "balance": bytesOf(unsafe.Slice(a.writable(o), 1)),
+		"overdraft": bytesOf(unsafe.Slice(&t.overdraft, 1)), "row": bytesOf(unsafe.Slice(a.row(o), 1)),
 	}
 	cells := *a.directory.table.shards[a.directory.table.hash(&t.id)%shardCount].Load()
 	for at := range cells {
@@ -28,9 +28,8 @@ func TestEveryFlippedBitOfAnAccountIsFoundByItsFirstUse(t *testing.T) {
 	a := openedAccounts(1001)
 	id, other := a.directory.ID(flipped), a.directory.ID(1)
 	decide := func(debit, credit ID, named Parties) {
-		ops, resolved := []Op{{Kind: Transfer, Debit: debit, Credit: credit, Amount: 1}}, make([]Resolved, 1)
-		a.Directory().Resolve(ops, []Parties{named}, resolved)
-		a.Decide(new(Decision), &ops[0], &resolved[0], Unbounded())
+		op := Op{Kind: Transfer, Debit: debit, Credit: credit, Amount: 1}
+		a.Decide(new(Decision), &op, new(a.directory.Resolve(&op, named)), Unbounded())
 	}
 	for use, read := range map[string]func(){
 		"read":       func() { a.Get(id) },
@@ -42,7 +41,7 @@ func TestEveryFlippedBitOfAnAccountIsFoundByItsFirstUse(t *testing.T) {
 			for bit := range 8 * len(bytes) {
 				bytes[bit/8] ^= 1 << (bit % 8)
 				read()
-				unused := name == "cell" && use == "short form"
+				unused := name != "row" && use == "short form"
 				if found := a.directory.table.corrupt.Swap(false); found == unused {
 					t.Errorf("a %s with bit %d of the %s flipped: found is %t", use, bit, name, found)
 				}
@@ -191,7 +190,7 @@ func TestAWrongHashInARestorationHidesNoAccount(t *testing.T) {
 	source, r, batch := openedAccounts(count).directory, newRestorer(count), new(tableBatch)
 	d := &r.accounts.directory
 	for o := Ordinal(1); o <= count; o++ {
-		d.setAttributes(o, *source.attributes(o))
+		d.setAttributes(o, source.unpack(source.attributes(o)))
 		batch.add(d, o)
 	}
 	entries := batch.entries[d.table.hash(new(d.ID(5)))%shardCount]

@@ -63,7 +63,7 @@ func (a *Accounts) BeginCut(at Position, id ID) *CutSource {
 func (c *CutSource) Hash(digest *Digest, count int) (done bool) {
 	if c.held == nil {
 		digest.AddCut(c.position, c.id)
-		c.held = make([]*[pageAccounts]int64, len(c.balances))
+		c.held = make([]*[pageAccounts]int64, len(c.pages))
 		c.byExpiry, c.byAccount = c.holds.heap.sorted(holdEntry.compare), c.amendments.sorted(amendment.compare)
 	}
 	if holds := c.OpenHolds(); c.hashed < holds {
@@ -73,9 +73,8 @@ func (c *CutSource) Hash(digest *Digest, count int) (done bool) {
 		}
 	} else {
 		count = min(count, holds+c.count-c.hashed)
-		for o, s := range c.standings(c.hashed-holds, count) {
-			page, row := o.locate()
-			digest.AddAccount(new(accountOf(c.checked(o), present(c.balances[page])[row], s.held, s.controls)))
+		for o, s := range c.accounts(c.hashed-holds, count) {
+			digest.AddAccount(new(accountOf(new(c.unpack(c.checked(o))), s.balance, s.held, s.controls)))
 		}
 	}
 	c.hashed += count
@@ -112,12 +111,18 @@ func (c *CutSource) hashHolds(digest *Digest, entries []holdEntry) {
 	}
 }
 
-// standings yields the controls and the amount held of count accounts, after skipping some. All holds must have been hashed.
-func (c *CutSource) standings(skip, count int) iter.Seq2[Ordinal, standing] {
-	return func(yield func(Ordinal, standing) bool) {
+// A cutAccount is what can change of an account.
+type cutAccount struct {
+	balance, held int64
+	controls
+}
+
+// accounts yields count accounts, after skipping some. All holds must have been hashed.
+func (c *CutSource) accounts(skip, count int) iter.Seq2[Ordinal, cutAccount] {
+	return func(yield func(Ordinal, cutAccount) bool) {
 		next, _ := slices.BinarySearchFunc(c.byAccount, amendment{account: Ordinal(skip + 1)}, amendment.compare)
-		for i := range count {
-			o, s := Ordinal(skip+i+1), standing{}
+		for o, balance := range c.balances(skip, count) {
+			s := cutAccount{balance: balance}
 			if page, row := o.locate(); c.held[page] != nil {
 				s.held = c.held[page][row]
 			}
@@ -141,9 +146,8 @@ func (c *CutSource) AppendHolds(b []byte, skip, count int) []byte {
 
 // AppendAccounts encodes count of the cut's accounts, after skipping some. Hash must be done.
 func (c *CutSource) AppendAccounts(b []byte, skip, count int) []byte {
-	for o, s := range c.standings(skip, count) {
-		page, row := o.locate()
-		b = binary.AppendUvarint(binary.AppendVarint(b, present(c.balances[page])[row]), uint64(s.held)<<1|min(s.version, 1))
+	for _, s := range c.accounts(skip, count) {
+		b = binary.AppendUvarint(binary.AppendVarint(b, s.balance), uint64(s.held)<<1|min(s.version, 1))
 		if s.version > 0 {
 			b = s.append(b)
 		}
@@ -164,7 +168,7 @@ func (d Directory) CutAccounts(encoded []byte, skipped, pass, count int) (_ []Ac
 			c = readControls(rows)
 		}
 		if i >= pass {
-			accounts = append(accounts, accountOf(d.checked(Ordinal(skipped+i+1)), balance, int64(word>>1), c))
+			accounts = append(accounts, accountOf(new(d.unpack(d.checked(Ordinal(skipped+i+1)))), balance, int64(word>>1), c))
 		}
 	}
 	return accounts, rows.Take(rows.Len()), rows.Err() == nil

@@ -5,13 +5,12 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
-	"runtime"
 )
 
 // An operation is executed in two steps. [Accounts.Decide] asks the operation's kind for a
-// [Decision], and changes nothing. [Accounts.Apply] knows no kind and no rule, and is the only
-// function that changes an account or a hold. Execution, the replay of a bookmark and an offline
-// verification all end in Apply.
+// [Decision], and changes nothing. [Accounts.Apply] knows no kind and no rule, and makes the changes.
+// Execution, the replay of a bookmark and an offline verification all end in Apply. Only
+// [Accounts.ExecuteTransfer] takes both steps without a Decision in between, by the same rules.
 
 // A Context is all that a decision depends on, besides the operation and the accounts.
 type Context struct {
@@ -81,8 +80,8 @@ func (a *Accounts) Apply(d *Decision) {
 		table := a.directory.table
 		table.insert(table.hash(&d.opened[i].id), Ordinal(a.directory.count), func(Ordinal) bool { return false })
 	}
-	for i := range d.postings {
-		a.addToBalance(d.postings[i].account, d.postings[i].change)
+	for _, p := range d.postings {
+		a.addToBalance(p.account, a.row(p.account), p.change)
 	}
 	if d.holdsAdded != 0 {
 		a.changeHolds(d)
@@ -111,12 +110,15 @@ func (a *Accounts) Execute(op *Op, resolved *Resolved, c *Context) Outcome {
 // Redo applies the effects that a block of up to [Stride] records has. It trusts the recorded outcomes.
 // It stops and reports false if an effect is impossible.
 func (a *Accounts) Redo(records []StoredRecord) bool {
-	touched := int64(0)
+	a.lookahead.Reset()
 	for i := range records {
-		touched += a.warm(&records[i].Op, records[i].Parties)
+		a.List(&a.lookahead, &records[i].Op, records[i].Parties)
 	}
-	runtime.KeepAlive(touched + a.warmListed(nil))
+	a.FindHolds(&a.lookahead, nil)
 	for i := range records {
+		if i%WarmStride == 0 {
+			a.Warm(&a.lookahead, i)
+		}
 		r := &records[i]
 		a.Enroll(r.writer, r.Position)
 		if r.Outcome != Applied {

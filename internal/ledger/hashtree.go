@@ -34,9 +34,6 @@ func balanceHash(o Ordinal, balance int64) uint64 {
 	return mix(uint64(balance) + uint64(o)*0x9e3779b97f4a7c15)
 }
 
-// hash mixes the checksum, which is linear. Otherwise small errors in two accounts could cancel.
-func (t *attributes) hash(o Ordinal) uint64 { return mix(t.checksum(o)) }
-
 // mix is SplitMix64's finaliser, which is one-to-one.
 func mix(h uint64) uint64 {
 	h = (h ^ h>>30) * 0xbf58476d1ce4e5b9
@@ -71,11 +68,6 @@ func (t *hashTree) sumUpperLevels() {
 	}
 }
 
-// update takes in a change of an account's balance.
-func (t *hashTree) update(o Ordinal, before, after int64) {
-	t.add(o, balanceHash(o, after)-balanceHash(o, before))
-}
-
 // addToStanding takes in a change of the hash of an account's standing.
 func (t *hashTree) addToStanding(o Ordinal, difference uint64) {
 	block := int(o-1) / blockAccounts
@@ -100,11 +92,10 @@ func (t *hashTree) withoutStandings(first, end int) uint64 {
 }
 
 func (t *hashTree) add(o Ordinal, difference uint64) {
-	node := int(o - 1)
-	for level := range t.levels {
-		node >>= treeFanoutBits
-		t.levels[level][node] += difference
-	}
+	t.levels[0][(o-1)>>treeFanoutBits] += difference
+	t.levels[1][(o-1)>>(2*treeFanoutBits)] += difference
+	t.levels[2][(o-1)>>(3*treeFanoutBits)] += difference
+	t.levels[treeLevels-1][(o-1)>>(4*treeFanoutBits)] += difference
 	t.root += difference
 }
 
@@ -114,8 +105,7 @@ func (a *Accounts) addsUp(l *Located) bool {
 	sum := l.sum + a.directory.sumAttributes(l.summed, min((node+1)*treeFanout, a.directory.count))
 	for i := node * treeFanout; i < min((node+1)*treeFanout, a.directory.count); i++ {
 		sibling := Ordinal(i + 1)
-		page, row := sibling.locate()
-		sum += balanceHash(sibling, present(a.balances[page])[row])
+		sum += balanceHash(sibling, a.row(sibling).balance)
 	}
 	if !a.standings.empty() {
 		sum += a.sumStandings(node)
@@ -140,12 +130,12 @@ func (a *Accounts) addsUp(l *Located) bool {
 func (a *Accounts) sumStandings(node int) (sum uint64) {
 	marked := make([]Ordinal, 0, treeFanout)
 	for i := node * treeFanout; i < min((node+1)*treeFanout, a.directory.count); i++ {
-		if o := Ordinal(i + 1); !a.plain(o) && a.standings.has(a.standings.slotOf(o)) {
+		if o := Ordinal(i + 1); a.standings.has(a.row(o).standing()) {
 			marked = append(marked, o)
 		}
 	}
 	for _, o := range marked {
-		sum += a.standings.at(a.standings.slotOf(o)).hash(o)
+		sum += a.standings.at(a.row(o).standing()).hash(o)
 	}
 	return sum
 }

@@ -15,9 +15,8 @@ func TestAWrongBalanceFailsItsReadOrChangesTheHash(t *testing.T) {
 		if a.directory.Corruption() != nil {
 			t.Fatalf("sound account %d fails its check", o)
 		}
-		page, row := o.locate()
 		before := a.Balance(o)
-		a.balances[page][row], a.checks[page][row] = before+1, balanceCheck(before+1)
+		a.row(o).setBalance(before + 1)
 		difference := balanceHash(o, before+1) - balanceHash(o, before)
 		for level := 0; level <= treeLevels; level++ {
 			a.Get(id)
@@ -50,7 +49,7 @@ func TestAWrongOverdraftWithAMatchingCheckWordFailsItsRead(t *testing.T) {
 // The checksum of attributes is linear, and weighs these two accounts by 3 and 5.
 func TestWrongOverdraftsOfNeighboursDoNotCancel(t *testing.T) {
 	a := openedAccounts(100)
-	for o, change := range map[Ordinal]int64{1: 5, 2: -3} {
+	for o, change := range map[Ordinal]int32{1: 5, 2: -3} {
 		wrong := a.directory.attributes(o)
 		wrong.overdraft += change
 		wrong.check = wrong.checkWord()

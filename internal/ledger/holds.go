@@ -88,14 +88,15 @@ func (a *Accounts) changeHolds(d *Decision) {
 	a.extraLegs += sign * int64(max(len(d.legs)-1, 0))
 	a.holdsHash += uint64(sign) * d.hold.hash()
 	for _, n := range d.nets {
-		a.changeStanding(n.account, func(s *standing) {
-			s.holds += uint32(sign)
-			if n.change.negative() {
-				s.held -= sign * int64(n.change.low)
-			} else {
-				s.incoming += uint64(sign) * n.change.low
-			}
-		})
+		r := a.checkedRow(n.account)
+		s, before := a.editStanding(n.account, r)
+		s.holds += uint32(sign)
+		if n.change.negative() {
+			s.held -= sign * int64(n.change.low)
+		} else {
+			s.incoming += uint64(sign) * n.change.low
+		}
+		a.endEdit(n.account, r, s, before)
 	}
 }
 

@@ -67,7 +67,7 @@ func TestTheHashCoversHoldsAmendmentsAndWriters(t *testing.T) {
 	requireNew("a hold")
 	a.Execute(resolve(ID{7}, Void), new(Resolved), Unbounded())
 	a.Execute(resolve(ID{8}, Void), new(Resolved), Unbounded())
-	if a.Hash() != plain || !a.plain(1) || !a.plain(2) || a.SparseBytes() != 0 {
+	if a.Hash() != plain || a.row(1).standing() != 0 || a.row(2).standing() != 0 || a.SparseBytes() != 0 {
 		t.Error("holds that were voided have left a trace")
 	}
 	a.Execute(valid(NewAmend(ID{1}, AmendTerms{Account: numbered(1), DebitsBlocked: new(true)})), new(Resolved), Unbounded())

@@ -92,8 +92,10 @@ func (t *holdTable) bucket(id *ID) *slot {
 }
 
 // link returns the word that holds the first slot of a hold, or nil if there is no such hold.
-func (t *holdTable) link(id *ID) *slot {
-	link := t.bucket(id)
+func (t *holdTable) link(id *ID) *slot { return t.linkFrom(t.bucket(id), id) }
+
+// linkFrom is link, given the id's bucket.
+func (t *holdTable) linkFrom(link *slot, id *ID) *slot {
 	for left := t.heap.length; left > 0 && t.cells.has(*link); left-- { // a flipped bit may have made a cycle
 		c := t.cells.at(*link)
 		if c.id == *id {
@@ -111,21 +113,6 @@ func (t *holdTable) find(id *ID) (*holdCell, slot) {
 		return nil, 0
 	}
 	return t.cells.at(*link), *link
-}
-
-// warm loads the buckets of up to [Stride] ids, and then the first cell in each bucket.
-func (t *holdTable) warm(ids []ID) (touched int64) {
-	var buckets [Stride]*slot
-	for i := range ids {
-		buckets[i] = t.bucket(&ids[i])
-	}
-	for _, bucket := range buckets[:len(ids)] {
-		touched += int64(*bucket)
-	}
-	for _, bucket := range buckets[:len(ids)] {
-		touched += t.touch(*bucket)
-	}
-	return touched
 }
 
 func (t *holdTable) insert(h *openHold) {
@@ -215,12 +202,4 @@ func (t *holdTable) place(i int, e holdEntry) {
 	if t.cells.has(e.first) { // it does, unless a bit has flipped
 		t.cells.at(e.first).heapIndex = uint32(i)
 	}
-}
-
-// touchEntry loads an entry of the heap, and its parent.
-func (t *holdTable) touchEntry(i int) int64 {
-	if i >= t.heap.length {
-		return 0
-	}
-	return t.heap.at(i).expires + int64(t.heap.at(i).first) + t.heap.at((i-1)/heapFanout).expires
 }

@@ -158,7 +158,7 @@ func (d Directory) DescribeTerms(op *Op, named Parties) string {
 // Decide sets d to the outcome and the effects that a new operation would have now. It does not change the accounts.
 //
 // The resolved argument is what [Directory.Resolve] gave for the operation, or zero. Decide fills
-// in the parties that exist. A transfer in short form must be either resolved or expanded.
+// in the parties of a transfer that exist. A transfer in short form must be either resolved or expanded.
 func (a *Accounts) Decide(d *Decision, op *Op, resolved *Resolved, c *Context) {
 	d.reset()
 	switch op.Kind {
@@ -167,7 +167,7 @@ func (a *Accounts) Decide(d *Decision, op *Op, resolved *Resolved, c *Context) {
 	case Transfer:
 		d.Outcome = a.decideTransfer(d, op, resolved, c)
 	case Transaction:
-		d.Outcome = a.decideTransaction(d, op, c)
+		d.Outcome = a.decideTransaction(d, op, resolved, c)
 	case Resolve:
 		d.Outcome = a.decideResolve(d, op, c)
 	case Amend:
@@ -192,23 +192,17 @@ func (a *Accounts) recall(d *Decision, r *StoredRecord) {
 	d.Outcome = a.recallTransfer(d, r)
 }
 
-// warm loads into the processor's cache what an operation is about to need. It only lists holds and legs: see warm.go.
-func (a *Accounts) warm(op *Op, parties Parties) int64 {
+// list tells a [Lookahead] what its latest operation will touch.
+func (a *Accounts) list(l *Lookahead, op *Op, named Parties) {
 	switch op.Kind {
 	case OpenAccount:
-		return a.warmOpening(op)
+		l.lines = a.directory.table.appendLines(l.lines, a.directory.table.hash(&op.ID))
 	case Transfer:
-		return a.warmTransfer(parties)
+		l.parties = append(l.parties, named)
 	case Transaction:
-		if op.shortLegs {
-			a.warming.legs = decodeShortLegs(a.warming.legs, op.terms, warmedLegs)
-		}
-		if op.IsHold() {
-			a.warming.holds = append(a.warming.holds, op.ID)
-		}
+		a.listTransaction(l, op)
 	case Resolve:
-		a.warming.holds = append(a.warming.holds, op.Resolve().Hold)
+		l.resolves = append(l.resolves, listedResolve{op.Resolve().Hold, l.count - 1})
 	case Amend, Cut, Expiry, HoldEnd:
 	}
-	return 0
 }

@@ -11,13 +11,16 @@ type net struct {
 	change  int128 // in minor units
 }
 
-func (a *Accounts) decideTransaction(d *Decision, op *Op, c *Context) Outcome {
+func (a *Accounts) decideTransaction(d *Decision, op *Op, resolved *Resolved, c *Context) Outcome {
 	if op.IsHold() && c.Time >= op.expires() {
 		return HoldExpired
 	}
-	if op.shortLegs {
+	switch {
+	case resolved != nil && resolved.legs != nil:
+		d.legs = append(d.legs[:0], resolved.legs...)
+	case op.shortLegs:
 		d.legs = decodeShortLegs(d.legs[:0], op.terms, MaxLegs)
-	} else {
+	default:
 		d.legs = a.directory.findLegs(d.legs[:0], []Op{*op})
 	}
 	a.warmLongTransaction(d.legs)
@@ -79,7 +82,7 @@ func (a *Accounts) checkParties(p Parties, c *Context) (Outcome, Ordinal) {
 	switch {
 	case p.Debit == p.Credit:
 		return SameAccount, p.Debit
-	case a.directory.checked(p.Debit).currency != a.directory.checked(p.Credit).currency:
+	case !sameCurrency(a.checkedRow(p.Debit), a.checkedRow(p.Credit)):
 		return CurrencyMismatch, p.Credit
 	case a.amendments.length == 0:
 		return Applied, 0
@@ -105,20 +108,25 @@ func (a *Accounts) checkNets(nets []net) (outcome Outcome, declined Ordinal) {
 	outcome = Applied
 	for i := range nets {
 		n := &nets[i]
-		after := wide(a.Balance(n.account)).plus(n.change)
-		lowest, highest, overdraft := after, after, a.directory.attributes(n.account).overdraft
-		if !a.plain(n.account) {
-			s := a.standingOf(n.account)
-			lowest, highest, overdraft = after.minus(wide(s.held)), after.plus(int128{low: s.incoming}), s.overdraftOr(overdraft)
-		}
+		r := a.checkedRow(n.account)
+		after, s := wide(r.balance).plus(n.change), a.standingAt(n.account, r)
+		lowest, highest := after.minus(wide(s.held)), after.plus(int128{low: s.incoming})
 		if !lowest.fitsInt64() || !highest.fitsInt64() {
 			return Overflow, n.account
 		}
-		if passes(int64(lowest.low), overdraft) && n.change.negative() && outcome == Applied {
+		if a.lacksFunds(n.account, r, s, int64(lowest.low)) && n.change.negative() && outcome == Applied {
 			outcome, declined = InsufficientFunds, n.account
 		}
 	}
 	return outcome, declined
+}
+
+// lacksFunds reports whether a balance would be past the overdraft that is in force for an account.
+func (a *Accounts) lacksFunds(o Ordinal, r *accountRow, s *standing, balance int64) bool {
+	if s.version != 0 {
+		return passes(balance, s.overdraft)
+	}
+	return a.overdrawn(o, r, balance)
 }
 
 // passes reports whether a balance is further below zero than an overdraft allows.

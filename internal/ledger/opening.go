@@ -13,7 +13,7 @@ import (
 const (
 	// Unlimited is the overdraft of an account that may go below zero without limit.
 	Unlimited = -1
-	// DefaultMaxAccounts is the default limit on accounts. That many take 6.8 GB of memory.
+	// DefaultMaxAccounts is the default limit on accounts. That many take 6.6 GB of memory.
 	DefaultMaxAccounts = 100_000_000
 
 	minOpeningBytes = len(Currency{}) + 1
@@ -65,9 +65,4 @@ func (a *Accounts) decideOpening(d *Decision, op *Op, maxAccounts int64) Outcome
 	}
 	d.opened = append(d.opened, attributes{id: op.ID, overdraft: op.Overdraft, currency: op.Currency})
 	return Applied
-}
-
-func (a *Accounts) warmOpening(op *Op) int64 {
-	a.warming.openings = append(a.warming.openings, a.directory.table.hash(&op.ID))
-	return 0
 }

@@ -20,7 +20,7 @@ func (d Directory) Locate(id ID) Located {
 		return l
 	}
 	first := int(l.ordinal-1) &^ (treeFanout - 1)
-	l.attributes, l.summed = *d.attributes(l.ordinal), min(first+treeFanout, d.count)
+	l.attributes, l.summed = d.unpack(d.checked(l.ordinal)), min(first+treeFanout, d.count)
 	l.sum = d.sumAttributes(first, int(l.ordinal-1)) + l.attributes.hash(l.ordinal) + d.sumAttributes(int(l.ordinal), l.summed)
 	return l
 }
@@ -28,7 +28,7 @@ func (d Directory) Locate(id ID) Located {
 // sumAttributes adds up the hashes of the attributes of the accounts after one ordinal, through another.
 func (d *Directory) sumAttributes(after, through int) (sum uint64) {
 	for o := Ordinal(after + 1); int(o) <= through; o++ {
-		sum += d.attributes(o).hash(o)
+		sum += d.attributesHash(o)
 	}
 	return sum
 }

@@ -29,8 +29,8 @@ type Restorer struct {
 func NewRestorer(count int, team work.Team) *Restorer {
 	a, pages := NewAccounts(), (count+pageAccounts-1)/pageAccounts
 	a.attributesArena.preallocate(pages)
-	a.balanceArena.preallocate(2 * pages) // half for the copies that a snapshot causes
-	a.checkArena.preallocate(pages)
+	a.balanceArena.preallocate(pages)
+	a.rowArena.preallocate((count + rowPageAccounts - 1) / rowPageAccounts)
 	a.directory.table.preallocate(count)
 	return &Restorer{accounts: a, team: team, batches: sync.Pool{New: func() any { return new(tableBatch) }}}
 }
@@ -84,8 +84,7 @@ func (r *Restorer) readBalance(encoded *[]byte, ordinal uint64) bool {
 	if size <= 0 || ordinal > uint64(r.accounts.directory.count) {
 		return false
 	}
-	page, row := Ordinal(ordinal).locate()
-	present(r.accounts.balances[page])[row] = balance
+	r.accounts.row(Ordinal(ordinal)).balance = balance
 	*encoded = (*encoded)[size:]
 	return true
 }
@@ -134,16 +133,20 @@ func (r *Restorer) AddHolds(encoded []byte, count int) error {
 	var records [Stride]StoredRecord
 	var holds [Stride]openHold
 	for ; count > 0; count -= min(count, Stride) {
+		a.lookahead.Reset()
 		for i := range min(count, Stride) {
 			h, ok := decodeHold(encoded, &records[i])
 			if !ok || !a.directory.Holds(records[i].Parties) {
 				return endRows("open holds", encoded, count)
 			}
 			holds[i], encoded = h, encoded[len(h.row):]
-			a.warm(&records[i].Op, Parties{})
+			a.List(&a.lookahead, &records[i].Op, Parties{})
 		}
-		runtime.KeepAlive(a.warmListed(nil))
+		a.FindHolds(&a.lookahead, nil)
 		for i := range min(count, Stride) {
+			if i%WarmStride == 0 {
+				a.Warm(&a.lookahead, i)
+			}
 			d.hold, d.holdsAdded = holds[i], 1
 			d.sumLegsOf(&records[i].Op)
 			a.changeHolds(d)
@@ -170,7 +173,7 @@ func (r *Restorer) Finish() (*Accounts, error) {
 	return r.accounts, nil
 }
 
-// endBalances computes the balances' check words and the hash tree, once every account has its last balance.
+// endBalances computes the rest of the rows and the hash tree, once every account has its last balance.
 func (r *Restorer) endBalances() error {
 	a, count := r.accounts, r.accounts.directory.count
 	if balanced := r.balanced.Load(); balanced != int64(count) {
@@ -179,16 +182,20 @@ func (r *Restorer) endBalances() error {
 	if r.summed {
 		return nil
 	}
+	var hasLimits atomic.Bool
 	leaves := block[uint64]((count + treeFanout - 1) / treeFanout)
 	r.team.Parallel("hashing of accounts", (count+blockAccounts-1)/blockAccounts, func(_, piece int) {
 		for i := piece * blockAccounts; i < min((piece+1)*blockAccounts, count); i++ {
 			o := Ordinal(i + 1)
-			page, row := o.locate()
-			balance := a.uncheckedBalance(o)
-			present(a.checks[page])[row] = balanceCheck(balance)
-			leaves[i/treeFanout] += a.directory.attributes(o).hash(o) + balanceHash(o, balance)
+			t, row := a.directory.unpack(a.directory.attributes(o)), a.row(o)
+			*row = newRow(&t, row.balance)
+			leaves[i/treeFanout] += t.hash(o) + balanceHash(o, row.balance)
+			if t.overdraft > 0 && !hasLimits.Load() {
+				hasLimits.Store(true)
+			}
 		}
 	})
+	a.hasLimits = hasLimits.Load()
 	a.tree.levels[0] = leaves
 	a.tree.sumUpperLevels()
 	r.summed = true
@@ -232,7 +239,7 @@ func (r *Restorer) insertBatch(b *tableBatch) error {
 	return nil
 }
 
-// insertAll inserts accounts into the table. It overlaps its cache misses as Resolve does.
+// insertAll inserts accounts into the table. It loads a batch of cells first, so that their cache misses overlap.
 func (d *Directory) insertAll(entries []tableEntry) error {
 	for batch := range slices.Chunk(entries, 2*Stride) {
 		touched := uint64(0)

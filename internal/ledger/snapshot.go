@@ -9,14 +9,17 @@ import (
 )
 
 // A Snapshot is a copy-on-write copy of the accounts. Another goroutine may read it while
-// execution goes on. Taking one copies a pointer for every 512 accounts.
+// execution goes on. Taking one clears a pointer for every 512 accounts.
+//
+// A snapshot reads the live rows of a page, until execution is about to change one. Execution then preserves the page's balances for the snapshot.
 type Snapshot struct {
 	Directory
-	balances   []*balancePage
+	rows       []*rowPage
+	preserved  []atomic.Pointer[balancePage] // for each page that the snapshot shares; nil while the rows are unchanged
 	amendments vector[amendment]
 	holds      holdRows
 	released   atomic.Bool
-	// replaced are the pages that execution copied while this was the newest
+	// replaced are the pages that execution preserved while this was the newest
 	// snapshot. They are free once this snapshot and all older ones are released.
 	replaced   []*balancePage
 	freedCells []slot // likewise, of the holds that have ended
@@ -41,18 +44,18 @@ func (a *Accounts) Checkpoint(rewritten iter.Seq2[int, int]) *Snapshot {
 	return s
 }
 
-// share gives a snapshot the balances of the accounts in (after, through]. Execution will copy their pages before it changes them.
+// share gives a snapshot the balances of the accounts in (after, through]. Execution will preserve their pages before it changes them.
 func (a *Accounts) share(s *Snapshot, after, through int) {
 	for page := after / pageAccounts; page*pageAccounts < through; page++ {
-		s.balances[page], a.shared[page] = a.balances[page], true
+		s.preserved[page], a.shared[page] = atomic.Pointer[balancePage]{}, true
 	}
 }
 
 func (a *Accounts) snapshot(v verification) *Snapshot {
 	a.reclaim()
-	list := slices.Grow(a.spareList[:0], len(a.balances))[:len(a.balances)]
+	list := slices.Grow(a.spareList[:0], len(a.shared))[:len(a.shared)]
 	a.spareList = nil
-	s := &Snapshot{Directory: a.directory, balances: list, amendments: a.amendments.snapshot()}
+	s := &Snapshot{Directory: a.directory, rows: a.rows, preserved: list, amendments: a.amendments.snapshot()}
 	s.holds = holdRows{a.holds.cells, a.holds.heap.snapshot()}
 	s.verification = v
 	a.share(s, v.first, v.end)
@@ -62,14 +65,13 @@ func (a *Accounts) snapshot(v verification) *Snapshot {
 
 // Release ends the snapshot, which must not be read again.
 func (s *Snapshot) Release() {
-	clear(s.balances)
 	s.amendments, s.holds = vector[amendment]{}, holdRows{}
 	s.delta = deltaEncoder{}
 	s.released.Store(true)
 }
 
-// unshare makes a page of balances safe to write.
-func (a *Accounts) unshare(page uint32) {
+// preserve makes a page's rows safe to write. It gives a copy of their balances to each snapshot that has none yet.
+func (a *Accounts) preserve(page uint32) {
 	a.shared[page] = false
 	a.reclaim()
 	if len(a.snapshots) == 0 {
@@ -78,11 +80,62 @@ func (a *Accounts) unshare(page uint32) {
 	if len(a.spare) == 0 {
 		a.spare = append(a.spare, a.balanceArena.next())
 	}
-	old, fresh, newest := a.balances[page], a.spare[len(a.spare)-1], a.snapshots[len(a.snapshots)-1]
-	*fresh = *old
-	a.balances[page] = fresh
+	copied, newest := a.spare[len(a.spare)-1], a.snapshots[len(a.snapshots)-1]
 	a.spare = a.spare[:len(a.spare)-1]
-	newest.replaced = append(newest.replaced, old)
+	rows := rowsOf(a.rows, int(page))
+	for i := range rows {
+		copied[i] = rows[i].balance
+	}
+	for _, s := range a.snapshots {
+		if int(page) < len(s.preserved) {
+			s.preserved[page].CompareAndSwap(nil, copied)
+		}
+	}
+	newest.replaced = append(newest.replaced, copied)
+}
+
+// rowsOf returns the rows that a page of balances stands for.
+func rowsOf(rows []*rowPage, page int) *[pageAccounts]accountRow {
+	first := page * pageAccounts
+	return (*[pageAccounts]accountRow)(rows[first/rowPageAccounts][first%rowPageAccounts:])
+}
+
+// balances yields the balances of count accounts, after skipping some.
+func (s *Snapshot) balances(skip, count int) iter.Seq2[Ordinal, int64] {
+	return func(yield func(Ordinal, int64) bool) {
+		var buffer balancePage
+		for i, end := skip, skip+count; i < end; {
+			page := s.readPage(i/pageAccounts, &buffer)
+			for pageEnd := min(end, (i/pageAccounts+1)*pageAccounts); i < pageEnd; i++ {
+				if !yield(Ordinal(i+1), page[i%pageAccounts]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// readPage returns a page's balances, perhaps in a buffer. It is an optimistic read, as of a seqlock: execution preserves
+// a page before it writes, so the rows were unchanged if the page has still not been preserved afterwards.
+func (s *Snapshot) readPage(page int, buffer *balancePage) *balancePage {
+	if s.preserved[page].Load() == nil {
+		copyLiveBalances(buffer, rowsOf(s.rows, page))
+	}
+	// A swap, unlike a load, also keeps the processor from moving the copy's loads after it.
+	if s.preserved[page].CompareAndSwap(nil, nil) {
+		return buffer
+	}
+	return s.preserved[page].Load()
+}
+
+// copyLiveBalances may race with execution. [Snapshot.readPage] then discards the result.
+//
+//go:norace
+//go:noinline
+func copyLiveBalances(to *balancePage, rows *[pageAccounts]accountRow) {
+	for i := range rows {
+		to[i] = rows[i].balance
+	}
 }
 
 // reclaim frees the pages that only released snapshots were using.
@@ -90,7 +143,7 @@ func (a *Accounts) reclaim() {
 	for len(a.snapshots) > 0 && a.snapshots[0].released.Load() {
 		a.spare = append(a.spare, a.snapshots[0].replaced...)
 		a.holds.cells.free = append(a.holds.cells.free, a.snapshots[0].freedCells...)
-		a.spareList, a.snapshots[0].balances = a.snapshots[0].balances, nil
+		a.spareList, a.snapshots[0].preserved = a.snapshots[0].preserved, nil
 		for _, bucket := range a.snapshots[0].changes {
 			a.spareChunks = append(a.spareChunks, bucket.chunks...)
 		}
@@ -122,15 +175,15 @@ const (
 func (s *Snapshot) AppendAttributes(b []byte, skip, count int) []byte {
 	for i := range count {
 		t := s.attributes(Ordinal(skip + i + 1))
-		b = binary.AppendUvarint(append(append(b, t.id[:]...), t.currency[:]...), uint64(t.overdraft)+1)
+		b = binary.AppendUvarint(append(append(b, t.id[:]...), t.currency[:]...), uint64(s.overdraft(t))+1)
 	}
 	return b
 }
 
 // AppendBalances encodes the balances of count accounts, after skipping some.
 func (s *Snapshot) AppendBalances(b []byte, skip, count int) []byte {
-	for i := skip; i < skip+count; i++ {
-		b = binary.AppendVarint(b, s.balances[i/pageAccounts][i%pageAccounts])
+	for _, balance := range s.balances(skip, count) {
+		b = binary.AppendVarint(b, balance)
 	}
 	return b
 }

@@ -7,41 +7,13 @@ import (
 )
 
 // A standing is what amendments and open holds add to an account. Standings are a sparse column: most accounts
-// have none, and pay nothing for it. An account that has one is marked by the complement of its balance's check word.
-// A transfer reads that word anyway, so the mark takes no memory and no cache miss.
+// have none, and pay nothing for it. An account's row has the slot of its standing.
 type standing struct {
 	controls        // zero until the account is amended
 	held     int64  // the sum of the account's net debits in open holds, in minor units
 	incoming uint64 // the sum of its net credits there, for which the balance keeps room
 	holds    uint32 // how many open holds name the account
 	check    uint32 // of the other fields; see checkword.go
-}
-
-// A standingColumn stores the standings. A page of accounts gets a page of slots once any of them has had a standing.
-type standingColumn struct {
-	pool[standing]
-	slots     []*[pageAccounts]slot
-	slotArena arena[[pageAccounts]slot]
-}
-
-// slotOf takes any ordinal, and returns zero if that names no account with a standing.
-func (c *standingColumn) slotOf(o Ordinal) slot {
-	page, row := o.locate()
-	if int(page) >= len(c.slots) || c.slots[page] == nil {
-		return 0
-	}
-	return c.slots[page][row]
-}
-
-func (c *standingColumn) setSlot(o Ordinal, s slot) {
-	page, row := o.locate()
-	for int(page) >= len(c.slots) {
-		c.slots = append(c.slots, nil)
-	}
-	if c.slots[page] == nil {
-		c.slots[page] = c.slotArena.next()
-	}
-	present(c.slots[page])[row] = s
 }
 
 // controls are the fields of an account that an amendment sets.
@@ -87,58 +59,55 @@ func (s *standing) hash(o Ordinal) uint64 {
 	return mix(mix(sum+uint64(s.held)) + s.incoming)
 }
 
-// plain reports whether an account has no standing, and has a balance that passes its check.
-func (a *Accounts) plain(o Ordinal) bool {
-	page, row := o.locate()
-	return present(a.checks[page])[row] == balanceCheck(present(a.balances[page])[row])
+// checkWord is a longitudinal parity. It covers the account's ordinal, so another account's standing fails it.
+func (s *standing) checkWord(o Ordinal) uint32 {
+	word := uint64(s.overdraft^s.held) ^ s.version ^ s.incoming ^ uint64(s.bars)
+	return uint32(word) ^ uint32(word>>32) ^ s.row ^ s.holds ^ uint32(o)
 }
 
 // noStanding is the standing of an account that has none.
 var noStanding standing
 
 // standingOf returns an account's standing, which must not be changed.
-func (a *Accounts) standingOf(o Ordinal) *standing {
-	s, _ := a.checkedStanding(o)
-	return s
-}
+func (a *Accounts) standingOf(o Ordinal) *standing { return a.standingAt(o, a.checkedRow(o)) }
 
-// checkedStanding also returns the standing's hash, which is zero if the account has no standing.
-func (a *Accounts) checkedStanding(o Ordinal) (s *standing, hash uint64) {
-	if a.plain(o) {
-		return &noStanding, 0
+// standingAt is standingOf, given the account's row.
+func (a *Accounts) standingAt(o Ordinal, r *accountRow) *standing {
+	found := r.standing()
+	if found == 0 {
+		return &noStanding
 	}
-	if found := a.standings.slotOf(o); a.standings.has(found) {
-		s = a.standings.at(found)
-		if hash := s.hash(o); s.check == uint32(hash) {
-			return s, hash
+	if a.standings.has(found) {
+		if s := a.standings.at(found); s.check == s.checkWord(o) {
+			return s
 		}
 	}
 	a.directory.reportCorruption()
-	return &noStanding, 0
+	return &noStanding
 }
 
-// changeStanding edits an account's standing, and keeps its mark and its hash in step.
-func (a *Accounts) changeStanding(o Ordinal, edit func(*standing)) {
-	c := &a.standings
-	page, row := o.locate()
-	s, before := a.checkedStanding(o)
-	if s == &noStanding {
-		c.setSlot(o, c.allocate())
-		s = c.at(c.slotOf(o))
-		*s = standing{}
-		present(a.checks[page])[row] ^= hasStanding
+// editStanding returns an account's standing, which it makes if need be, and its hash. The caller changes the standing, and then calls endEdit.
+func (a *Accounts) editStanding(o Ordinal, r *accountRow) (s *standing, hash uint64) {
+	s = a.standingAt(o, r)
+	if s != &noStanding {
+		return s, s.hash(o)
 	}
-	edit(s)
+	r.setStanding(a.standings.allocate())
+	s = a.standings.at(r.standing())
+	*s = standing{}
+	return s, 0
+}
+
+// endEdit keeps a standing's check word and the hash tree in step with a change. It frees a standing that says nothing.
+func (a *Accounts) endEdit(o Ordinal, r *accountRow, s *standing, before uint64) {
 	if s.holds == 0 && s.version == 0 {
-		c.free = append(c.free, c.slotOf(o))
-		c.setSlot(o, 0)
-		present(a.checks[page])[row] ^= hasStanding
+		a.standings.free = append(a.standings.free, r.standing())
+		r.setStanding(0)
 		a.tree.addToStanding(o, -before)
 		return
 	}
-	after := s.hash(o)
-	s.check = uint32(after)
-	a.tree.addToStanding(o, after-before)
+	s.check = s.checkWord(o)
+	a.tree.addToStanding(o, s.hash(o)-before)
 }
 
 func accountOf(t *attributes, balance, held int64, c controls) Account {

@@ -4,6 +4,8 @@ import (
 	"hash/maphash"
 	"math/bits"
 	"sync/atomic"
+
+	"github.com/ledgerlog/ledgerlog/internal/cacheline"
 )
 
 // A table is a sharded, open-addressing hash table from an account's id to its ordinal. It holds no
@@ -24,6 +26,8 @@ type table struct {
 
 	corrupt atomic.Bool           // see [Directory.Corruption]
 	strays  atomic.Pointer[stray] // see [table.keepStrays]
+
+	overdrafts largeOverdrafts // every [Directory] of these accounts shares them, as it does the table
 
 	tallies [shardCount]tally
 }
@@ -82,6 +86,13 @@ func (t *table) touch(hash uint64) uint64 {
 	s := *t.shards[hash%shardCount].Load()
 	home := s.home(hash)
 	return s[home].Load() + t.tallies[hash%shardCount].groupChecks[home/groupCells]
+}
+
+// appendLines appends the addresses of what [table.touch] loads.
+func (t *table) appendLines(lines []cacheline.Address, hash uint64) []cacheline.Address {
+	s := *t.shards[hash%shardCount].Load()
+	home := s.home(hash)
+	return append(lines, cacheline.Of(&s[home]), cacheline.Of(&t.tallies[hash%shardCount].groupChecks[home/groupCells]))
 }
 
 // find returns the first ordinal that has hash's tag and for which accept is true, or zero.

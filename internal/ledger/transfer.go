@@ -12,7 +12,7 @@ import (
 //	terms: debit, credit, uvarint(amount), uvarint(len(memo)), memo
 //
 // Nearly every operation is a transfer, so transfers alone also have a form of record of their
-// own (record.go) and a prefetch of their accounts (resolved.go).
+// own (record.go), and are executed straight from a [Plan].
 
 // MaxMemoBytes bounds an operation's memo.
 const MaxMemoBytes = 1024
@@ -74,46 +74,58 @@ func (d Directory) describeTransfer(op *Op, named Parties) string {
 }
 
 func (a *Accounts) decideTransfer(d *Decision, op *Op, resolved *Resolved, c *Context) Outcome {
-	oneCurrency := true
 	if !resolved.Known() {
 		resolved.Parties = Parties{Debit: a.find(&op.Debit), Credit: a.find(&op.Credit)}
-		if resolved.Known() {
-			*resolved, oneCurrency = a.directory.resolve(resolved.Parties)
-		}
 	}
-	if resolved.Known() {
-		d.postTransfer(resolved.Parties, op.Amount)
-	}
-	switch {
-	case resolved.Debit == resolved.Credit && op.Debit == op.Credit:
+	switch p := resolved.Parties; {
+	case p.Known():
+		d.postTransfer(p, op.Amount)
+		return a.checkTransfer(p, a.row(p.Debit), a.row(p.Credit), op.Amount, c)
+	case op.Debit == op.Credit:
 		return SameAccount
-	case resolved.Debit == 0:
+	case p.Debit == 0:
 		return UnknownDebitAccount
-	case resolved.Credit == 0:
-		return UnknownCreditAccount
-	case !oneCurrency:
-		return CurrencyMismatch
-	case a.plain(resolved.Debit) && a.plain(resolved.Credit):
-		return a.checkFunds(resolved, op.Amount)
 	}
-	// The rules are those of a transaction with one leg.
-	outcome, _ := a.checkParties(resolved.Parties, c)
+	return UnknownCreditAccount
+}
+
+// ExecuteTransfer decides and applies operation i of a plan, for which [Plan.IsTransferWithin] holds.
+func (a *Accounts) ExecuteTransfer(plan *Plan, i int, c *Context) Outcome {
+	p, amount := plan.steps[i].named, plan.steps[i].amount
+	debit, credit := a.row(p.Debit), a.row(p.Credit)
+	outcome := a.checkTransfer(p, debit, credit, amount, c)
 	if outcome == Applied {
-		outcome, _ = a.checkNets([]net{{resolved.Debit, wide(-op.Amount)}, {resolved.Credit, wide(op.Amount)}})
+		a.addToBalance(p.Debit, debit, -amount)
+		a.addToBalance(p.Credit, credit, amount)
 	}
 	return outcome
 }
 
-// checkFunds is the fast path of [Accounts.checkNets], for two accounts that have no standing.
-func (a *Accounts) checkFunds(accounts *Resolved, amount int64) Outcome {
-	debit, credit := a.uncheckedBalance(accounts.Debit), a.uncheckedBalance(accounts.Credit)
+// checkTransfer has the rules of a transfer between two accounts that exist, given their rows. They are those of a
+// transaction with one leg, and need no wide arithmetic unless an account has a standing.
+func (a *Accounts) checkTransfer(p Parties, debit, credit *accountRow, amount int64, c *Context) Outcome {
+	plain := (debit.terms|credit.terms)>>rowSlotShift == 0 && debit.intact() && credit.intact()
 	switch {
-	case debit-amount > debit || credit+amount < credit:
+	case !plain || p.Debit == p.Credit || !sameCurrency(debit, credit):
+		return a.checkLeg(p, amount, c)
+	case overflows(debit, credit, amount):
 		return Overflow
-	case passes(debit-amount, accounts.overdraft):
+	case a.overdrawn(p.Debit, debit, debit.balance-amount):
 		return InsufficientFunds
 	}
 	return Applied
+}
+
+func (a *Accounts) checkLeg(p Parties, amount int64, c *Context) Outcome {
+	outcome, _ := a.checkParties(p, c)
+	if outcome == Applied {
+		outcome, _ = a.checkNets([]net{{p.Debit, wide(-amount)}, {p.Credit, wide(amount)}})
+	}
+	return outcome
+}
+
+func overflows(debit, credit *accountRow, amount int64) bool {
+	return debit.balance-amount > debit.balance || credit.balance+amount < credit.balance
 }
 
 func (a *Accounts) recallTransfer(d *Decision, r *StoredRecord) Outcome {
@@ -121,19 +133,15 @@ func (a *Accounts) recallTransfer(d *Decision, r *StoredRecord) Outcome {
 		return UnknownDebitAccount
 	}
 	d.postTransfer(r.Parties, r.Op.Amount)
-	return a.checkFunds(&Resolved{r.Parties, Unlimited}, r.Op.Amount)
+	if overflows(a.row(r.Parties.Debit), a.row(r.Parties.Credit), r.Op.Amount) {
+		return Overflow
+	}
+	return Applied
 }
 
 func (d *Decision) postTransfer(accounts Parties, amount int64) {
 	d.post(accounts.Debit, -amount)
 	d.post(accounts.Credit, amount)
-}
-
-func (a *Accounts) warmTransfer(p Parties) int64 {
-	if !a.has(p) {
-		return 0
-	}
-	return a.touch(p.Debit) + a.touch(p.Credit)
 }
 
 func (a *Accounts) has(p Parties) bool { return a.directory.has(p.Debit) && a.directory.has(p.Credit) }

@@ -25,7 +25,9 @@ func TestEachVersionsExecutorSeesOnlyItsOwnEntries(t *testing.T) {
 	var shown [2][]vsr.Index
 	release := ThisRelease()
 	for i := range shown {
-		release.At(vsr.Version(6 + i)).executor = &executorKind{new: func(m *Machine) executor { return watchedExecutor{staged.new(m), &shown[i]} }}
+		rules := release.At(vsr.Version(6 + i))
+		own := rules.executor
+		rules.executor = &executorKind{new: func(m *Machine) executor { return watchedExecutor{own.new(m), &shown[i]} }}
 	}
 	log := &chain{version: 6}
 	entries := []*vsr.Entry{log.next(vsr.KindFounding, small.Encode()), log.operations(opening(0), opening(1)), log.operations(transfer(2, 0, 1))}

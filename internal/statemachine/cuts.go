@@ -65,6 +65,14 @@ func (s *replicatedState) mayCut(now int64, age time.Duration) bool {
 	return s.rules().AgesCuts && last < max(history.EndByAge(age-pause), history.FirstID())
 }
 
+// makeCut takes the snapshot for a cut that has just been applied, and decides whether its entry may make another.
+func (s *replicatedState) makeCut(id ledger.ID, c *ledger.Context) {
+	s.cuts.add(id, c.Position, c.Time, s.accounts.BeginCut(c.Position, id))
+	// Backpressure acts only between entries. And a further cut would push out one that nobody could have read.
+	entryIsFull := s.rules().CountsLegs && len(s.cuts.fresh) >= KeptCuts
+	c.MayCut = !entryIsFull && s.mayCut(c.Time, s.applied.Age)
+}
+
 func cutPause(rows int) time.Duration {
 	return time.Duration(rows/cutRowsPerMillisecond) * time.Millisecond
 }

@@ -14,11 +14,6 @@ import (
 
 // Decoding is the first stage of execution: see stages.go.
 
-// groupBytes bounds the entries that are executed together, unless one entry alone is larger. Their
-// operations and accounts then stay in a core's own cache from one pass to the next. A reader of
-// balances waits for at most one group.
-const groupBytes = 96 << 10
-
 // readAheadBytes is how far ahead of decoding an entry is loaded. Another core received the entry, and the
 // processor's own prefetcher does not hide that distance.
 const readAheadBytes = 2 << 10
@@ -127,30 +122,31 @@ func (g *group) expanded(i int) *ledger.Op {
 	return op
 }
 
-// expandForDecision gives an operation that is not resolved the form that [ledger.Accounts.Decide] needs.
-func (g *group) expandForDecision(i int) {
-	if g.ops[i].Kind != ledger.Transaction || !g.accounts.Holds(g.named[i]) {
-		g.accounts.Expand(&g.ops[i], g.named[i])
-	}
-}
-
 // add decodes an entry and appends it to the group.
-func (g *group) add(e *vsr.Entry) (err error) {
-	added := groupEntry{Entry: e, from: len(g.ops)}
-	switch e.Kind {
-	case vsr.KindOperations:
+func (g *group) add(e *vsr.Entry) error {
+	added, err := decodeEntry(e)
+	added.from = len(g.ops)
+	if e.Kind == vsr.KindOperations {
 		err = g.addOperations(&added)
-	case vsr.KindFounding, vsr.KindSettings:
-		added.settings = new(Settings)
-		*added.settings, err = DecodeSettings(e.Body)
-	case vsr.KindArchive:
-		added.archived = new(ArchiveEntry)
-		*added.archived, err = DecodeArchiveEntry(e.Body)
-	default:
 	}
 	added.to = len(g.ops)
 	g.entries = append(g.entries, added)
 	return err
+}
+
+// decodeEntry decodes all of an entry but its operations.
+func decodeEntry(e *vsr.Entry) (decoded groupEntry, err error) {
+	decoded.Entry = e
+	switch e.Kind {
+	case vsr.KindFounding, vsr.KindSettings:
+		decoded.settings = new(Settings)
+		*decoded.settings, err = DecodeSettings(e.Body)
+	case vsr.KindArchive:
+		decoded.archived = new(ArchiveEntry)
+		*decoded.archived, err = DecodeArchiveEntry(e.Body)
+	default:
+	}
+	return decoded, err
 }
 
 func (g *group) addOperations(e *groupEntry) (err error) {

@@ -1,7 +1,6 @@
 package statemachine
 
 import (
-	"cmp"
 	"hash/maphash"
 	"math/bits"
 	"slices"
@@ -18,9 +17,10 @@ type lookups struct {
 	sealed bool // receipts get check words, since they will wait in memory for a peer
 
 	// These have an element for each operation.
-	receipts  []ledger.Receipt // zero if the operation may be new; the third stage fills those in
-	firstCopy []int32          // index of the group's first unanswered operation with the same id; usually its own
-	resolved  []ledger.Resolved
+	receipts  []ledger.Receipt  // zero if the operation may be new; the third stage fills those in
+	firstCopy []int32           // index of the group's first unanswered operation with the same id; usually its own
+	resolved  []ledger.Resolved // the third stage sets these
+	lookahead ledger.Lookahead
 
 	endings map[ledger.ID]ledger.Outcome // see [ledger.Context]; the third stage adds the group's own
 
@@ -40,8 +40,6 @@ func (l *lookups) reset(g *group) {
 		l.endings = map[ledger.ID]ledger.Outcome{}
 	}
 }
-
-func resize[T any](s []T, length int) []T { return slices.Grow(s[:0], length)[:length] }
 
 // deduplicate fills in the lookups of a group that directly follows a snapshot.
 func (m *Machine) deduplicate(l *lookups, g *group, snap *snapshot) error {
@@ -74,64 +72,29 @@ func (l *lookups) adoptPrefetched(g *group, h *storage.History) ledger.Position 
 	if len(l.prefetched) == 0 {
 		return h.FirstID()
 	}
-	searchedTo := l.prefetched[0].searchedTo
+	from := h.End()
 	for i, e := range g.entries {
-		searchedTo = min(searchedTo, l.prefetched[i].searchedTo)
-		copy(l.resolved[e.from:e.to], l.prefetched[i].resolved)
+		from = min(from, l.prefetched[i].revalidate(h))
 		for _, found := range l.prefetched[i].hits {
-			switch p := found.receipt.Position; {
-			case p < h.FirstID():
-			case l.prefetched[i].firstRecord <= p && p < h.FirstRecord():
-				searchedTo = min(searchedTo, p-1)
-			default:
-				l.receipts[e.from+found.op] = found.receipt
-			}
+			l.receipts[e.from+found.op] = found.receipt
 		}
 	}
-	return max(searchedTo+1, h.FirstID())
+	return from
 }
 
 // resolve gives a receipt to each of a group's operations whose id is in history at or after from.
-// It also resolves the operations' accounts, unless the prefetch has done so.
-//
-// A search waits for the index's files and then for the segments. So a large group that must search
-// a long history is split into shares, whose goroutines wait at the same time.
 func (m *Machine) resolve(l *lookups, g *group, snap *snapshot, from ledger.Position) error {
-	shares, thresholds := 1, &m.options.Thresholds
-	if snap.history.Last() >= from+thresholds.ParallelSearchPositions {
-		shares = min(len(g.ids)/thresholds.ParallelSearchIDs+1, len(l.searches))
+	// An id that the prefetch has found can't also be at a later position. Searching for it again
+	// would cost a read if one file of the index covers both positions.
+	ids, opIndex := g.ids, func(i int) int { return i }
+	if len(l.prefetched) > 0 && from < snap.history.OpenStart() {
+		var indexes []int
+		ids, indexes = without(ids, func(i int) bool { return l.receipts[i].Position != 0 })
+		opIndex = func(i int) int { return indexes[i] }
 	}
-	resolveShare := func(share int) error {
-		start, end := share*len(g.ids)/shares, (share+1)*len(g.ids)/shares
-		if len(l.prefetched) == 0 {
-			g.accounts.Resolve(g.ops[start:end], g.named[start:end], l.resolved[start:end])
-		}
-		// An id that the prefetch has found can't also be at a later position. Searching for it again
-		// would cost a read if one file of the index covers both positions.
-		ids, opIndex := g.ids[start:end], func(i int) int { return start + i }
-		if len(l.prefetched) > 0 && from < snap.history.OpenStart() {
-			var indexes []int
-			ids, indexes = without(ids, func(i int) bool { return l.receipts[start+i].Position != 0 })
-			opIndex = func(i int) int { return start + indexes[i] }
-		}
-		return m.search(&l.searches[share], snap, from, ids, func(i int, first *firstUse) {
-			l.receipts[opIndex(i)] = first.answer(g.expanded(opIndex(i)))
-		})
-	}
-	if shares == 1 {
-		return resolveShare(0)
-	}
-	var errs [maxSearchWorkers]error
-	m.options.Scheduler.Parallel("shares of a search", shares, shares, func(_, share int) { errs[share] = resolveShare(share) })
-	return worstOf(errs[:])
-}
-
-// worstOf returns one of some errors. A fatal error matters more to the caller than an error that will pass.
-func worstOf(errs []error) error {
-	if i := slices.IndexFunc(errs, storage.IsFatal); i >= 0 {
-		return errs[i]
-	}
-	return cmp.Or(errs...)
+	return m.searchInShares(&l.searches, snap, from, ids, func(_, i int, first *firstUse) {
+		l.receipts[opIndex(i)] = first.answer(g.expanded(opIndex(i)))
+	})
 }
 
 // repeatSeed is secret, so that a client can't choose ids that collide. The result of findRepeats does

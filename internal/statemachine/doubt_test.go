@@ -125,9 +125,13 @@ func TestVerifyFindsAnIDThatHasRunTwice(t *testing.T) {
 			t.Fatalf("a sound log gives %+v", report)
 		}
 		must(l.prepare([]*vsr.Entry{l.operations(kept, retained)}))
-		work := l.executor.(*stagedExecutor)
-		clear(work.lookups.receipts)
-		work.lookups.findRepeats(&work.group)
+		switch work := l.executor.(type) {
+		case *stagedExecutor:
+			clear(work.lookups.receipts)
+			work.lookups.findRepeats(&work.group)
+		case *planExecutor:
+			clear(work.receipts)
+		}
 		must(l.executeGroup())
 		l.checkpointAfter(0)
 		if report := must(Verify(l.disk)); len(report.Repeats) != want {

@@ -68,25 +68,29 @@ func (m *Machine) lookUpHolds(l *lookups, g *group, snap *snapshot, accounts *le
 	if accounts.OpenHolds() > 0 {
 		l.answerFromOpenHolds(g, accounts, &snap.spent)
 	}
-	var notOpen []ledger.ID
-	for resolves := range slices.Chunk(g.resolves, ledger.Stride) {
-		holds := make([]ledger.ID, 0, ledger.Stride)
-		for _, i := range resolves {
-			if l.receipts[i].Outcome == 0 {
-				holds = append(holds, g.ops[i].Resolve().Hold)
-			}
-		}
-		accounts.WarmHolds(holds)
-		notOpen = append(notOpen, slices.DeleteFunc(holds, accounts.IsOpenHold)...)
+	l.lookahead.Reset()
+	for i := range g.ops {
+		accounts.List(&l.lookahead, &g.ops[i], g.named[i])
 	}
+	var notOpen []ledger.ID
+	accounts.FindHolds(&l.lookahead, func(op int, hold ledger.ID) {
+		if l.receipts[op].Outcome == 0 {
+			notOpen = append(notOpen, hold)
+		}
+	})
+	return m.noteEndings(l.endings, &l.searches[0], snap, notOpen)
+}
+
+// noteEndings notes how each of some holds has ended, if history retains that.
+func (m *Machine) noteEndings(noted map[ledger.ID]ledger.Outcome, memory *search, snap *snapshot, notOpen []ledger.ID) error {
 	for holds := range slices.Chunk(notOpen, maxHeldRecords) {
-		endings, err := m.findEndings(&l.searches[0], snap, holds)
+		endings, err := m.findEndings(memory, snap, holds)
 		if err != nil {
 			return err
 		}
 		for i, ending := range endings {
 			if ending != nil {
-				l.endings[holds[i]] = ending.Op.Ending()
+				noted[holds[i]] = ending.Op.Ending()
 			}
 		}
 	}

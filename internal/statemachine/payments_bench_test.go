@@ -55,7 +55,7 @@ func (n *bench) measure(b *testing.B, total, unitsPerStep int, next func([]byte)
 // BenchmarkPayments compares a transfer, a leg, and a hold that is posted while 2.4 million are open.
 // ns/op is that of Apply, the serial path. Run it with -benchtime=3000000x.
 func BenchmarkPayments(b *testing.B) {
-	n := newBenchAt(b, 5)
+	n := newBenchAt(b, 7)
 	transfers := func(b *testing.B) {
 		n.measure(b, b.N, 1, func(body []byte) []byte {
 			op := transfer(n.rng.Uint64N(10_000), n.account(), n.account())
@@ -101,7 +101,7 @@ func BenchmarkPayments(b *testing.B) {
 
 // BenchmarkCut makes cuts of ten million accounts, and reads each in pages of 256 KiB.
 func BenchmarkCut(b *testing.B) {
-	n := newBenchAt(b, 5)
+	n := newBenchAt(b, 7)
 	var spent [3]time.Duration
 	var reading time.Duration
 	for b.Loop() {

@@ -31,3 +31,13 @@ func (h *runningHash) addReceipt(r *ledger.Receipt, rules *Rules) {
 		h.add(binary.LittleEndian.Uint64(r.DeclinedAccount[8:]))
 	}
 }
+
+// addAnswer takes in every field of a receipt but its check word.
+func (h *runningHash) addAnswer(r *ledger.Receipt) {
+	word := uint64(r.Position)<<8 | uint64(r.Outcome)
+	if r.Duplicate {
+		word = ^word
+	}
+	declined := binary.LittleEndian.Uint64(r.DeclinedAccount[:8]) + 3*binary.LittleEndian.Uint64(r.DeclinedAccount[8:])
+	h.add(word + (uint64(r.Time)+5*declined)*0xbf58476d1ce4e5b9)
+}

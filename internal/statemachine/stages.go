@@ -68,7 +68,6 @@ func (m *Machine) prepareGroup(g *group, l *lookups, entries []*vsr.Entry) error
 	if err := m.lookUpHolds(l, g, snap, m.state.accounts); err != nil {
 		return err
 	}
-	l.refuseInDoubt(g, snap)
 	l.markNewCuts(g)
 	if g.entries[0].newCut {
 		return m.awaitThinning(snap, &g.entries[0]) // only now is the entry known to be a checkpoint
@@ -80,7 +79,6 @@ func (m *Machine) prepareGroup(g *group, l *lookups, entries []*vsr.Entry) error
 // It may have to wait for a thinning, and it changes the answers for the ids of later entries.
 func (x *stagedExecutor) execute() (count int) {
 	m, w, g, s := x.machine, &x.workspace, &x.group, &x.machine.state
-	s.warm(g, &w.lookups, 0)
 	for checkpointed := false; count < len(g.entries) && !checkpointed; count++ {
 		e := &g.entries[count]
 		checkpointed = s.checkpointDue(e)
@@ -93,10 +91,7 @@ func (x *stagedExecutor) execute() (count int) {
 		if s.rules().CountsLegs && !checkpointed {
 			s.entryBytes += int64(len(w.results.details)) // mostly the legs of holds that have ended, which no entry shows
 		}
-		m.hashes = append(m.hashes, s.finish(e, checkpointed))
-		if !checkpointed && m.bookmarkWanted.Swap(false) && s.accounts.Directory().Corruption() == nil {
-			s.beginBookmark() // a restart trusts the outcomes up to a bookmark
-		}
+		m.endEntry(e, checkpointed)
 	}
 	s.indexNewest()
 	return count

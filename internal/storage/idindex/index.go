@@ -67,56 +67,19 @@ type Index struct {
 // positions in that run are then no longer covered; [Index.MarkCheckpointed] keeps this loss small.
 // A partitioned run may hold all of history, so Add only shortens its span.
 func (x *Index) Add(first uint64, ids [][16]byte) {
-	if len(ids) > 0 {
-		x.addedEnd.Store(first + uint64(len(ids))) // before any run is retired, so that no copied run slips in between
-	}
-	x.pacer.earn(len(ids))
-	for len(ids) > 0 {
-		piece := ids[:min(len(ids), pieceIDs)]
-		if x.addConcurrently(first, piece) {
-			first, ids = first+uint64(len(piece)), ids[len(piece):]
-			continue
+	var in Inserter
+	in.Begin(x, first, first)
+	var keys [groupSize]key
+	for group := range slices.Chunk(ids, groupSize) {
+		for i := range group {
+			keys[i] = x.disk.hasher.keyOf(&group[i])
 		}
-		x.mu.Lock()
-		t := x.memtableFor(first)
-		if t == nil {
-			// Work did not prepare the spare in time. Make it here, but without the lock, because
-			// the first touch of fresh memory is slow.
-			capacity := x.memtableCapacity
-			x.mu.Unlock()
-			x.keepOrFreeSpare(newMemtable(capacity))
-			continue
+		in.Warm(keys[:len(group)])
+		for i := range group {
+			in.add(keys[i], &group[i])
 		}
-		added := t.add(&x.disk.hasher, piece)
-		if x.mode == ingesting {
-			x.mode = serving
-		}
-		x.growAfter(t)
-		x.forget(span{first, first + uint64(added)})
-		x.mu.Unlock()
-		first, ids = first+uint64(added), ids[added:]
 	}
-}
-
-// addConcurrently is the fast path of Add, which needs only the read lock and so waits for no
-// search. It applies if nothing has to change but the newest memtable's contents, and reports
-// whether it added the ids.
-func (x *Index) addConcurrently(first uint64, ids [][16]byte) bool {
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	if len(x.memtables) == 0 || x.mode == ingesting {
-		return false
-	}
-	t := x.memtables[len(x.memtables)-1]
-	fits := !t.sealed && t.endsAt(first) && t.room() >= len(ids)
-	if !fits || x.nextCapacity(t, len(t.keys)+len(ids)) > x.memtableCapacity {
-		return false
-	}
-	if x.runs.holdsAnyOf(span{first, first + uint64(len(ids))}) {
-		return false
-	}
-	t.add(&x.disk.hasher, ids)
-	return true
+	in.Flush()
 }
 
 // forget makes sure that no run claims any position of s. The caller holds x.mu for writing.
@@ -173,15 +136,6 @@ func (x *Index) memtableFor(position uint64) *memtable {
 	x.memtables = append(x.memtables, t)
 	x.wantSpare()
 	return t
-}
-
-// growAfter raises the capacity of the next memtable if t is likely to fill up. So each memtable is
-// larger than the last until one holds a whole segment, and none is ever rehashed.
-func (x *Index) growAfter(t *memtable) {
-	if larger := x.nextCapacity(t, len(t.keys)); larger > x.memtableCapacity {
-		x.memtableCapacity = larger
-		x.wantSpare()
-	}
 }
 
 // nextCapacity returns the capacity for the memtable after t, once t holds the given number of ids.

@@ -97,7 +97,7 @@ func (in *Injector) Corrupt(store *statemachine.Machine, target Target, random *
 	one, other := ledger.Ordinal(first+1), ledger.Ordinal((first+1)%count+1)
 	switch target {
 	case Balance:
-		*pointer[uint64](row(field(accounts, "balances"), one)) ^= in.chooseBit(target, random)
+		*pointer[uint64](field(row(field(accounts, "rows"), one), "balance")) ^= in.chooseBit(target, random)
 	case Money:
 		amount := 1 + random.Int64N(1<<40)
 		miscalculate(accounts, one, -amount)
@@ -161,12 +161,15 @@ func EraseFilters(store *statemachine.Machine) {
 	}
 }
 
-// miscalculate changes a balance and its check word together, as a wrong computation would.
+// miscalculate changes a balance and its check byte together, as a wrong computation would.
 func miscalculate(accounts reflect.Value, o ledger.Ordinal, amount int64) {
-	balance := pointer[int64](row(field(accounts, "balances"), o))
-	changed := *balance ^ (*balance + amount)
+	account := row(field(accounts, "rows"), o)
+	balance := pointer[int64](field(account, "balance"))
+	changed := uint64(*balance ^ (*balance + amount))
 	*balance += amount
-	*pointer[uint16](row(field(accounts, "checks"), o)) ^= uint16(changed ^ changed>>16 ^ changed>>32 ^ changed>>48)
+	for ; changed != 0; changed >>= 8 {
+		*pointer[uint64](field(account, "terms")) ^= changed & 0xff
+	}
 }
 
 func flipOne(bytes []byte, random *rand.Rand) error {

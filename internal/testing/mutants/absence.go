@@ -21,5 +21,17 @@ func init() {
 			name: "records-are-not-hashed", tests: []string{"./internal/statemachine", "-run=BeforeItIsRecorded"},
 			patches: []patch{{"statemachine/decide.go", `s.hash.add(record)`, `_ = record`}},
 		},
+		mutant{
+			name: "blocks-are-not-hashed", tests: []string{"./internal/statemachine", "-run=FlipsInARunningPlan"},
+			patches: []patch{{"statemachine/execute.go", `	s.hash.add(uint64(x.open.Checksum()))`, `x.open.Checksum()`}},
+		},
+		mutant{
+			name: "corrupt-plan-is-executed", tests: []string{"./internal/statemachine", "-run=InAWaitingPlan"},
+			patches: []patch{{"statemachine/planned.go", `!ready.plan.Intact()`, `false`}},
+		},
+		mutant{
+			name: "key-is-computed-once", tests: []string{"./internal/statemachine", "-run=AFlippedKey"},
+			patches: []patch{{"storage/idindex/inserter.go", ` || k != keyOf(in.x.disk.hasher.seeds[1], id)`, ``}},
+		},
 	)
 }

@@ -6,11 +6,13 @@ func init() {
 		mutants = append(mutants, mutant{name: name, tests: []string{"./internal/" + pkg, "-run=" + test}, patches: []patch{change}})
 	}
 	const machine, trial, fast = "statemachine", "NoIDRunsTwiceUnderRetainIDs", "FromAFastClockNeither"
-	add("forgotten-id-runs-again", "testing/sim", "PaymentSeeds", patch{"statemachine/stages.go", `l.refuseInDoubt(g, snap)`, ``})
-	add("version-6-refuses-ids-in-doubt", machine, "Version6RefusesNo", patch{"statemachine/forgotten.go", `!snap.rules.RefusesIDsInDoubt || `, ``})
+	add("forgotten-id-runs-again", "testing/sim", "PaymentSeeds", patch{"statemachine/retries.go", `spent.forgottenThrough != 0`, `false`})
+	add("version-6-refuses-ids-in-doubt", machine, "Version6RefusesNo", patch{"statemachine/release.go", `executor: staged}`, `executor: planned}`})
 	add("old-after-proves-an-id-new", machine, "AForgottenIDDoesNotRunAgain", patch{"statemachine/forgotten.go", `f.through < max(since, 1)`, `f.through == 0 || since != 0`})
-	add("copy-in-doubt-answers-a-proven-copy", machine, trial, patch{"statemachine/forgotten.go", ` && l.receipts[runner].Outcome != ledger.IDInDoubt`, ``})
-	add("second-proven-copy-runs-too", machine, trial, patch{"statemachine/forgotten.go", `l.firstCopy[first], l.firstCopy[i] = int32(i), int32(i)`, `l.firstCopy[i] = int32(i)`})
+	add("copy-in-doubt-answers-a-proven-copy", machine, trial, patch{"statemachine/retries.go", `x.answer(i, since, receipt)`, `x.answer(i, 0, receipt)`})
+	add("second-proven-copy-runs-too", machine, trial, patch{"statemachine/retries.go", `if receipt.Outcome == 0 {
+		x.answerFromOpenSegment`, `if receipt.Outcome == 0 && !x.refuser.doubts {
+		x.answerFromOpenSegment`})
 	add("thinning-notes-no-date", machine, trial, patch{"statemachine/thinned_dates.go", `d.latestMillis = max(d.latestMillis, millisOf(id))`, ``})
 	add("fast-clocks-id-runs-again", machine, fast, patch{"statemachine/forgotten.go", ` || f.ahead.covers(id)`, ``})
 	add("far-future-id-runs-again", machine, fast, patch{"statemachine/forgotten.go", ` || f.far.covers(secondOf(id))`, ``})

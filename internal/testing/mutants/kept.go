@@ -22,7 +22,7 @@ func init() {
 		machine("upgrade-closes-nothing", model,
 			patch{"statemachine/legacy_v4.go", `if history.Oldest() > 1 {`, `if false {`}),
 		machine("prefetch-outlives-a-thinning", model,
-			patch{"statemachine/deduplicate.go", `case l.prefetched[i].firstRecord <= p && p < h.FirstRecord():`, `case false:`}),
+			patch{"statemachine/searched_plan.go", `p.firstRecord <= at && at < h.FirstRecord()`, `false`}),
 		machine("new-receipts-are-collected", model,
 			patch{"storage/checkpoints.go", `if h.thinning != nil {`, `if false {`}),
 		machine("merge-drops-dated-receipts", model,

@@ -1,0 +1,225 @@
+package ledger
+
+import (
+	"runtime"
+	"slices"
+
+	"github.com/ledgerlog/ledgerlog/internal/cacheline"
+)
+
+// A Lookahead is a software pipeline of prefetches. It lists what a run of operations will touch, so that [Accounts.Warm]
+// can load each link of a chain of cache misses a few operations before the next link: an account's row, and then its standing.
+//
+// List the operations, call [Accounts.FindHolds], and then call Warm before each. A Lookahead has only hints, and changes no result.
+type Lookahead struct {
+	count    int                 // of the operations listed
+	marks    []lookaheadMark     // where each [WarmStride] of operations begins, and after FindHolds where the last ends
+	parties  []Parties           // of transfers and legs
+	lines    []cacheline.Address // of the buckets and cells that new holds and accounts will take
+	resolves []listedResolve
+
+	held    []Parties           // of the legs of the open holds that the resolves name
+	entries []cacheline.Address // of those holds in the heap
+	legs    []shortLeg          // working memory
+	scratch []cacheline.Address // working memory
+}
+
+// A lookaheadMark has an index into each list of a [Lookahead].
+type lookaheadMark struct{ parties, lines, held, entries int }
+
+type listedResolve struct {
+	hold ID
+	op   int // its index among the listed operations
+}
+
+const (
+	// WarmStride is how many operations one call of [Accounts.Warm] serves. A longer burst of prefetches stalls the core.
+	WarmStride = 8
+	// rowsAhead and standingsAhead are how many strides ahead of execution those are loaded.
+	rowsAhead, standingsAhead = 3, 1
+	// warmedLegs is how many legs of each transaction are listed. A longer transaction has enough cache misses of its own to overlap.
+	warmedLegs = 8
+)
+
+// Reset empties the list.
+func (l *Lookahead) Reset() {
+	l.count, l.marks, l.parties, l.lines, l.resolves = 0, l.marks[:0], l.parties[:0], l.lines[:0], l.resolves[:0]
+	l.held, l.entries = l.held[:0], l.entries[:0]
+}
+
+// next begins the listing of an operation.
+func (l *Lookahead) next() {
+	if l.count%WarmStride == 0 {
+		l.marks = append(l.marks, lookaheadMark{parties: len(l.parties), lines: len(l.lines)})
+	}
+	l.count++
+}
+
+// ListPlan lists all the operations of a plan.
+func (a *Accounts) ListPlan(l *Lookahead, p *Plan) {
+	var op Op
+	for i := range p.steps {
+		l.next()
+		switch s := &p.steps[i]; {
+		case s.form == shortTransfer:
+			l.parties = append(l.parties, s.named)
+		case s.named.Known():
+			l.addLegs(p.legsOf(s))
+			if p.terms(s)[s.legsSize] != 0 {
+				l.lines = append(l.lines, cacheline.Of(a.holds.bucket(p.ID(i))))
+			}
+		case s.form == byte(Resolve):
+			l.resolves = append(l.resolves, listedResolve{ID(p.terms(s)), l.count - 1})
+		default:
+			a.list(l, &op, p.Op(i, &op))
+		}
+	}
+}
+
+// List lists one operation, given what [DecodeLogged] returned.
+func (a *Accounts) List(l *Lookahead, op *Op, named Parties) {
+	l.next()
+	a.list(l, op, named)
+}
+
+func (a *Accounts) listTransaction(l *Lookahead, op *Op) {
+	if op.shortLegs {
+		l.legs = decodeShortLegs(l.legs[:0], op.terms, warmedLegs)
+		l.addLegs(l.legs)
+	}
+	if op.IsHold() {
+		l.lines = append(l.lines, cacheline.Of(a.holds.bucket(&op.ID)))
+	}
+}
+
+func (l *Lookahead) addLegs(legs []shortLeg) {
+	for i := range legs[:min(len(legs), warmedLegs)] {
+		l.parties = append(l.parties, legs[i].Parties)
+	}
+}
+
+// FindHolds ends the list. It finds the hold that each listed resolve names, and tells notOpen, if set, of those that are not open.
+func (a *Accounts) FindHolds(l *Lookahead, notOpen func(op int, hold ID)) {
+	l.marks = append(l.marks, lookaheadMark{parties: len(l.parties), lines: len(l.lines)})
+	marked := 0 // how many marks have their indexes of holds
+	markThrough := func(last int) {
+		for ; marked <= last; marked++ {
+			l.marks[marked].held, l.marks[marked].entries = len(l.held), len(l.entries)
+		}
+	}
+	var buckets [Stride]*slot
+	for resolves := range slices.Chunk(l.resolves, Stride) {
+		for i := range resolves {
+			buckets[i] = a.holds.bucket(&resolves[i].hold)
+		}
+		l.scratch = a.holds.warmChains(l.scratch[:0], buckets[:len(resolves)])
+		for i := range resolves {
+			r := &resolves[i]
+			markThrough(r.op / WarmStride)
+			if link := a.holds.linkFrom(buckets[i], &r.hold); link != nil {
+				a.listHold(l, a.holds.cells.at(*link))
+			} else if notOpen != nil {
+				notOpen(r.op, r.hold)
+			}
+		}
+	}
+	markThrough(len(l.marks) - 1)
+}
+
+// listHold lists the first legs of an open hold, and its entry in the heap with that entry's parent.
+func (a *Accounts) listHold(l *Lookahead, c *holdCell) {
+	if int(c.legsAt) < len(c.data) {
+		l.legs = decodeShortLegs(l.legs[:0], c.data[c.legsAt:], warmedLegs)
+		for i := range l.legs {
+			l.held = append(l.held, l.legs[i].Parties)
+		}
+	}
+	if heap, i := &a.holds.heap, int(c.heapIndex); i < heap.length {
+		l.entries = append(l.entries, cacheline.Of(heap.at(i)), cacheline.Of(heap.at((i-1)/heapFanout)))
+	}
+}
+
+// Warm begins to load what the listed operations after an index will need. Call it for zero, and then for each multiple of [WarmStride].
+func (a *Accounts) Warm(l *Lookahead, op int) {
+	stride := op / WarmStride
+	from, to := l.between(stride, rowsAhead)
+	lines := a.appendRows(a.appendRows(l.scratch[:0], l.parties[from.parties:to.parties]), l.held[from.held:to.held])
+	lines = append(append(lines, l.lines[from.lines:to.lines]...), l.entries[from.entries:to.entries]...)
+	cacheline.Prefetch(lines)
+	if a.hasLimits || !a.standings.empty() {
+		from, to = l.between(stride, standingsAhead)
+		lines = a.appendStandings(a.appendStandings(lines[:0], l.parties[from.parties:to.parties]), l.held[from.held:to.held])
+		cacheline.Prefetch(lines)
+	}
+	l.scratch = lines
+}
+
+// between returns the marks around the stride that is some way ahead of a given stride. The first stride also takes all before that one.
+func (l *Lookahead) between(stride, ahead int) (from, to *lookaheadMark) {
+	last := len(l.marks) - 1
+	if stride == 0 {
+		return &l.marks[0], &l.marks[min(ahead+1, last)]
+	}
+	return &l.marks[min(stride+ahead, last)], &l.marks[min(stride+ahead+1, last)]
+}
+
+// appendRows appends the addresses of some accounts' rows, and of their parents in the hash tree.
+func (a *Accounts) appendRows(lines []cacheline.Address, parties []Parties) []cacheline.Address {
+	leaves := a.tree.levels[0]
+	for _, p := range parties {
+		if a.has(p) {
+			lines = append(lines, cacheline.Of(a.row(p.Debit)), cacheline.Of(a.row(p.Credit)),
+				cacheline.Of(&leaves[(p.Debit-1)>>treeFanoutBits]), cacheline.Of(&leaves[(p.Credit-1)>>treeFanoutBits]))
+		}
+	}
+	return lines
+}
+
+// appendStandings reads some accounts' rows, and appends the addresses of the standings and limits to which those refer.
+func (a *Accounts) appendStandings(lines []cacheline.Address, parties []Parties) []cacheline.Address {
+	for _, p := range parties {
+		if !a.has(p) {
+			continue
+		}
+		debit, credit := a.row(p.Debit), a.row(p.Credit)
+		if debit.terms&rowLimited != 0 {
+			lines = append(lines, cacheline.Of(a.directory.attributes(p.Debit)))
+		}
+		if last := a.standings.last; last > 0 {
+			// An account with no standing loads the first, since a branch would often be mispredicted.
+			x, y := a.standings.at(min(max(debit.standing(), 1), last)), a.standings.at(min(max(credit.standing(), 1), last))
+			lines = append(lines, cacheline.Of(x), cacheline.Of(&x.check), cacheline.Of(y), cacheline.Of(&y.check))
+		}
+	}
+	return lines
+}
+
+// warmLongTransaction loads the accounts of all a transaction's legs, if a [Lookahead] has not listed them all.
+func (a *Accounts) warmLongTransaction(legs []shortLeg) {
+	if len(legs) <= warmedLegs {
+		return
+	}
+	parties, lines := make([]Parties, 0, MaxLegs), make([]cacheline.Address, 0, 5*MaxLegs)
+	for i := range legs {
+		parties = append(parties, legs[i].Parties)
+	}
+	cacheline.Prefetch(a.appendRows(lines, parties))
+	cacheline.Prefetch(a.appendStandings(lines, parties))
+}
+
+// warmChains loads some buckets, and begins to load the first cell in each. It returns the working memory that it was given.
+func (t *holdTable) warmChains(lines []cacheline.Address, buckets []*slot) []cacheline.Address {
+	touched := slot(0)
+	for _, bucket := range buckets {
+		touched += *bucket
+	}
+	runtime.KeepAlive(touched)
+	for _, bucket := range buckets {
+		if t.cells.has(*bucket) {
+			c := t.cells.at(*bucket)
+			lines = append(lines, cacheline.Of(c), cacheline.Of(&c.data[len(c.data)-1]))
+		}
+	}
+	cacheline.Prefetch(lines)
+	return lines
+}

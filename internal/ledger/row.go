@@ -1,0 +1,110 @@
+package ledger
+
+// An accountRow has all that a payment needs of an account, in a quarter of a cache line. Rows never move.
+type accountRow struct {
+	balance int64 // in minor units
+	// terms has these fields, from the top: the slot of the account's [standing] (32 bits), its currency (16),
+	// the class of the overdraft that it was opened with (8), and a check byte that makes the parity of the whole row zero.
+	terms uint64
+}
+
+const (
+	rowSlotShift     = 32
+	rowCurrencyShift = 16
+	rowCurrencyMask  = 0xffff << rowCurrencyShift
+
+	// An account with neither of these bits has no overdraft.
+	rowUnlimited = 1 << 8
+	rowLimited   = 1 << 9 // the overdraft is positive, and is in the account's attributes
+)
+
+// rowPageAccounts makes the list of pages for ten million accounts fit in the first-level cache.
+const rowPageAccounts = 4096
+
+type rowPage [rowPageAccounts]accountRow
+
+// parity returns the exclusive or of a word's bytes.
+func parity(word uint64) uint8 {
+	word ^= word >> 32
+	word ^= word >> 16
+	return uint8(word ^ word>>8)
+}
+
+// newRow returns the row of an account that has no standing.
+func newRow(t *attributes, balance int64) accountRow {
+	terms := uint64(t.currency.number()) << rowCurrencyShift
+	if t.overdraft == Unlimited {
+		terms |= rowUnlimited
+	} else if t.overdraft > 0 {
+		terms |= rowLimited
+	}
+	return accountRow{balance, terms | uint64(parity(uint64(balance)^terms))}
+}
+
+// number returns a different number for each valid currency.
+func (c Currency) number() (n uint16) {
+	for _, letter := range c {
+		if letter >= 'A' {
+			letter -= 'A' - '9' - 1
+		}
+		n = 36*n + uint16(letter-'0')
+	}
+	return n
+}
+
+func (r *accountRow) intact() bool { return parity(uint64(r.balance)^r.terms) == 0 }
+
+// standing returns the slot of the account's standing, or zero.
+func (r *accountRow) standing() slot { return slot(r.terms >> rowSlotShift) }
+
+// setBalance and setStanding change the check byte by the difference, so a row that was corrupt still fails its check.
+func (r *accountRow) setBalance(balance int64) {
+	r.terms ^= uint64(parity(uint64(r.balance ^ balance)))
+	r.balance = balance
+}
+
+func (r *accountRow) setStanding(s slot) {
+	difference := uint64(r.standing()^s) << rowSlotShift
+	r.terms ^= difference | uint64(parity(difference))
+}
+
+func sameCurrency(x, y *accountRow) bool { return (x.terms^y.terms)&rowCurrencyMask == 0 }
+
+// row returns the row of an account that exists.
+func (a *Accounts) row(o Ordinal) *accountRow {
+	return &present(a.rows[(o-1)/rowPageAccounts])[(o-1)%rowPageAccounts]
+}
+
+// checkedRow returns an account's row, after it has verified the row.
+func (a *Accounts) checkedRow(o Ordinal) *accountRow {
+	r := a.row(o)
+	if !r.intact() {
+		a.directory.reportCorruption()
+	}
+	return r
+}
+
+// Balance returns the balance of an account that exists.
+func (a *Accounts) Balance(o Ordinal) int64 { return a.checkedRow(o).balance }
+
+// overdrawn reports whether a balance would be past the overdraft that an account was opened with.
+func (a *Accounts) overdrawn(o Ordinal, r *accountRow, balance int64) bool {
+	return balance < 0 && r.terms&rowUnlimited == 0 && (r.terms&rowLimited == 0 || a.pastLimit(o, balance))
+}
+
+func (a *Accounts) pastLimit(o Ordinal, balance int64) bool {
+	return passes(balance, a.directory.overdraft(a.directory.checked(o)))
+}
+
+// addToBalance changes the balance in an account's row. No other function does, once the accounts are restored.
+func (a *Accounts) addToBalance(o Ordinal, r *accountRow, amount int64) {
+	if page := (o - 1) / pageAccounts; a.shared[page] {
+		a.preserve(uint32(page))
+	}
+	before, after := r.balance, r.balance+amount
+	r.setBalance(after)
+	a.tree.add(o, balanceHash(o, after)-balanceHash(o, before))
+	if amount != 0 && !a.changes.addQuickly(o, after) {
+		a.logChange(o, after)
+	}
+}
