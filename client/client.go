@@ -69,7 +69,8 @@ import (
 
 // Options configure a [Client]. Only the addresses are required.
 type Options struct {
-	// Addresses are the replicas' client ports, as host:port.
+	// Addresses are the replicas' client ports, or fronts, as host:port. A client that is given a front learns of the others,
+	// and keeps connections to two of them, which it picks at random in the nearest site.
 	Addresses []string
 	// FixedAddresses keeps the client to Addresses, for example behind a proxy. By default the client
 	// also uses the addresses of replicas that are later added or moved, which the cluster tells it.
@@ -103,6 +104,14 @@ type Options struct {
 	// max_connections first.
 	// Journal: journal/spares-for-quiet-clients.md.
 	KeepSpare bool
+	// UseFronts makes a client that is given only replicas move to the fronts that may speak for it, as if it had been
+	// given one. It goes back to the replicas while no front serves.
+	//
+	// Gain: a crowd of quiet clients does not notice a replica's failure.
+	// Off because a client that batches many calls is served more cheaply by a replica, and fronts may be out of its reach.
+	// Turn it on in a program of which thousands of copies run.
+	// Journal: journal/fronts-under-a-crowd.md.
+	UseFronts bool
 
 	// TLS holds the client's certificate and the cluster's certificate authority; see [LoadTLS].
 	// If TLS is nil, [New] accepts only loopback addresses.
@@ -179,6 +188,7 @@ func newClient(options Options, watchlist *pki.Watchlist) (*Client, error) {
 		InOrder:   options.InOrder,
 		MayDial:   options.mayDial,
 		KeepSpare: options.KeepSpare,
+		UseFronts: options.UseFronts,
 		LogID:     logID,
 		Transport: c.transport(),
 		Sender:    c.batcher,

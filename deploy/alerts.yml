@@ -1,4 +1,4 @@
-# Prometheus alert rules. They expect a scrape job named "ledgerlog", as in
+# Prometheus alert rules. They expect a scrape job named "ledgerlog", and "ledgerlog-front" for any fronts, as in
 # prometheus.yml. alerts_test.yml tests every rule, and docs/runbooks.md says what to do when one fires.
 groups:
   - name: ledgerlog
@@ -305,3 +305,26 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "Unarchived history will fill a disk of {{ $labels.cluster }} within six hours. Mend the bucket, or see `ledgerlog archive skip`."
+
+      - alert: LedgerlogFrontDown
+        expr: up{job="ledgerlog-front"} == 0 or ledgerlog_front_ready == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The front at {{ $labels.instance }} serves no client. Its log says why."
+
+      - alert: LedgerlogMostFrontsDown
+        expr: (sum(ledgerlog_front_ready) or vector(0)) < 0.5 * count(up{job="ledgerlog-front"})
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "Fewer than half of the fronts serve, so some clients may have none."
+
+      - alert: LedgerlogFrontFailsCalls
+        expr: |
+          sum by (cluster, front) (rate(ledgerlog_front_items_total{result!="answered"}[2m]))
+            > 0.01 * sum by (cluster, front) (rate(ledgerlog_front_items_total[2m]))
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.front }} refuses or leaves unanswered more than 1% of its calls. If the replicas refuse none, add fronts."

@@ -343,3 +343,32 @@ tests:
         exp_samples:
           - { labels: '{alertname="LedgerlogArchiveBehind"}', value: 1 }
           - { labels: '{alertname="LedgerlogArchiveFillsDisks"}', value: 1 }
+
+  - name: one front of three is down, and another is overloaded
+    interval: 1m
+    input_series:
+      - *up
+      - { series: 'up{job="ledgerlog-front",instance="a"}', values: 0x20 }
+      - &frontUp { series: 'up{job="ledgerlog-front",instance="b"}', values: 1x20 }
+      - { series: 'up{job="ledgerlog-front",instance="c"}', values: 1x20 }
+      - { series: 'ledgerlog_front_ready{instance="b"}', values: 1x20 }
+      - { series: 'ledgerlog_front_ready{instance="c"}', values: 1x20 }
+      - { series: 'ledgerlog_front_items_total{cluster="c",front="front-b",result="answered"}', values: 0+1000x20 }
+      - { series: 'ledgerlog_front_items_total{cluster="c",front="front-b",result="over_limit"}', values: 0+100x20 }
+    promql_expr_test:
+      - <<: *firing
+        exp_samples:
+          - { labels: '{alertname="LedgerlogFrontDown"}', value: 1 }
+          - { labels: '{alertname="LedgerlogFrontFailsCalls"}', value: 1 }
+
+  - name: the only front cannot reach the cluster
+    interval: 1m
+    input_series:
+      - *up
+      - *frontUp
+      - { series: 'ledgerlog_front_ready{instance="b"}', values: 0x20 }
+    promql_expr_test:
+      - <<: *firing
+        exp_samples:
+          - { labels: '{alertname="LedgerlogFrontDown"}', value: 1 }
+          - { labels: '{alertname="LedgerlogMostFrontsDown"}', value: 1 }

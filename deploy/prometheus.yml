@@ -7,7 +7,7 @@ rule_files: [alerts.yml]
 scrape_configs:
   - job_name: ledgerlog
     scheme: https
-    tls_config: # Make these files with: ledgerlog certs client prometheus --role read
+    tls_config: &tls # Make these files with: ledgerlog certs client prometheus --role read
       ca_file: certs/ca.crt
       cert_file: certs/prometheus.crt
       key_file: certs/prometheus.key
@@ -18,3 +18,9 @@ scrape_configs:
           - ledger2.example.com:7400
           - ledger3.example.com:7400
           - ledger4.example.com:7400
+
+  - job_name: ledgerlog-front
+    scheme: https
+    tls_config: *tls
+    static_configs:
+      - targets: [] # the fronts, if there are any, such as front-east-1.example.com:7400

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -31,11 +32,15 @@ type devUpVerb struct {
 	Replicas int `default:"5" enum:"3,5,7" help:"How many members a new cluster has."`
 	// There are no standbys by default: see Replica.Standby in internal/config.
 	Standbys int `default:"0" enum:"0,1,2" help:"How many standbys it has besides. One takes the place of a wiped member at once."`
+	Fronts   int `placeholder:"N" help:"How many fronts to run, at least. They speak for every writer, and stay in the cluster's description."`
 	Port     int `default:"7400" env:"LEDGERLOG_DEV_PORT" help:"A new cluster's first port. If it is 0 or taken, free ones are chosen."`
 }
 
 func (v *devUpVerb) Run(ctx context.Context, parent *devVerb) error {
-	cluster, err := dev.Start(dev.Options{Dir: parent.Dir, Replicas: v.Replicas, Standbys: v.Standbys, Port: v.Port, Out: os.Stdout})
+	if v.Fronts < 0 || v.Fronts > 100 {
+		return errors.New("--fronts takes 0 to 100")
+	}
+	cluster, err := dev.Start(dev.Options{Dir: parent.Dir, Replicas: v.Replicas, Standbys: v.Standbys, Fronts: v.Fronts, Port: v.Port, Out: os.Stdout})
 	if err != nil {
 		return err
 	}
@@ -62,6 +67,12 @@ func welcome(cluster *dev.Cluster, dir string) {
 	fmt.Printf("%d replicas are running, with their data and logs in %s. Each has a status page:\n\n", len(cluster.Config.Replicas), dir)
 	for slot, r := range cluster.Config.Replicas {
 		fmt.Printf("  replica %d  %-5s  http://%s\n", slot, r.Site, r.Client)
+	}
+	if len(cluster.Config.Fronts) > 0 {
+		fmt.Print("\nThese fronts take calls too, with the certificate read or write. Give one to --address:\n\n")
+	}
+	for _, f := range cluster.Config.Fronts {
+		fmt.Printf("  %-9s  %-5s  %s\n", f.Name, f.Site, f.Client)
 	}
 	program, wipeFlags := os.Args[0], ""
 	if strings.Contains(program, "go-build") {

@@ -51,7 +51,10 @@ func (v *statusVerb) Run(ctx context.Context) error {
 	case v.Serve != "":
 		return v.serve(ctx, c)
 	}
-	o := v.confirmedOverview(ctx, c)
+	if v.SafeToStop != nil {
+		v.fronts = nil // they have no part in the verdict
+	}
+	o := v.withFronts(ctx, c, min(v.Timeout, 2*watchPeriod), func() status.Overview { return v.confirmedOverview(ctx, c) })
 	if ctx.Err() != nil {
 		return errInterrupted
 	}
@@ -176,12 +179,17 @@ func withoutWrongCluster(reports []client.Report) []client.Report {
 	return reports
 }
 
+// glance returns what the replicas and the fronts say within one period of the display.
+func (v *statusVerb) glance(ctx context.Context, c *client.Client) status.Overview {
+	return v.withFronts(ctx, c, watchPeriod, func() status.Overview { return fetchOverview(ctx, c, watchPeriod) })
+}
+
 func (v *statusVerb) watch(ctx context.Context, c *client.Client) error {
 	const home = "\x1b[H\x1b[J" // move the cursor home, and clear the screen
 	info, err := os.Stdout.Stat()
 	terminal := err == nil && info.Mode()&os.ModeCharDevice != 0
 	for ticks := time.Tick(watchPeriod); ; {
-		o := overview(fetchOverview(ctx, c, watchPeriod))
+		o := overview(v.glance(ctx, c))
 		switch now := time.Now().Format(time.TimeOnly); {
 		case ctx.Err() != nil:
 			return nil
@@ -210,7 +218,7 @@ func (v *statusVerb) serve(ctx context.Context, c *client.Client) error {
 	if err != nil {
 		return err
 	}
-	page := monitor.Page(func(ctx context.Context) status.Overview { return fetchOverview(ctx, c, watchPeriod) })
+	page := monitor.Page(func(ctx context.Context) status.Overview { return v.glance(ctx, c) })
 	guarded := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if err := api.CheckPlaintext(r, true); err != nil {
 			http.Error(w, err.Error(), http.StatusForbidden)
@@ -271,6 +279,9 @@ func (o overview) String() string {
 	}
 	if len(o.Members) > 0 {
 		text.WriteString("\n" + o.table())
+	}
+	if len(o.Fronts) > 0 {
+		text.WriteString("\n" + showFronts(o.Fronts))
 	}
 	for _, m := range o.Members {
 		if m.Rebuild != nil {

@@ -23,12 +23,14 @@ const devDir = ".ledgerlog-dev"
 type target struct {
 	Config string `group:"Which cluster:" short:"c" env:"LEDGERLOG_CONFIG" placeholder:"FILE" help:"The cluster's description. By default ./cluster.toml, or else that of the dev cluster in ./${dev_dir}."`
 	access
+
+	fronts []config.Front // those of the description, unless other addresses were given
 }
 
 // access holds a target's flags other than --config, for commands whose parent already has that
 // flag.
 type access struct {
-	Address []string `group:"Which cluster:" short:"a" env:"LEDGERLOG_ADDRESS" placeholder:"HOST:PORT" help:"Replicas to use in place of those in the description."`
+	Address []string `group:"Which cluster:" short:"a" env:"LEDGERLOG_ADDRESS" placeholder:"HOST:PORT" help:"Replicas or fronts to use in place of those in the description."`
 	Certs   string   `group:"Which cluster:" env:"LEDGERLOG_CERTS" placeholder:"DIR" help:"The directory of certificates, in place of that in the description."`
 	As      string   `group:"Which cluster:" env:"LEDGERLOG_AS" placeholder:"NAME" help:"The certificate to use. By default the least of read, write and admin that is there and will do."`
 	// AllowPlaintext and LogID are off by default: see [client.Options].
@@ -49,7 +51,8 @@ func (a *access) AfterApply(ctx *kong.Context) error {
 		return err
 	}
 	for _, address := range a.Address {
-		if !slices.Contains(cluster.ClientAddresses(), address) {
+		isFront := slices.ContainsFunc(cluster.Fronts, func(f config.Front) bool { return f.Client == address })
+		if !isFront && !slices.Contains(cluster.ClientAddresses(), address) {
 			return fmt.Errorf("LEDGERLOG_ADDRESS names %s, which %s does not list: unset the variable, or give that address with --address", address, path)
 		}
 	}
@@ -95,7 +98,7 @@ func (t *target) resolve(role pki.Role) error {
 		}
 		t.Certs = cmp.Or(t.Certs, cluster.Certs)
 		if len(t.Address) == 0 {
-			t.Address = cluster.ClientAddresses()
+			t.Address, t.fronts = cluster.ClientAddresses(), cluster.Fronts
 		}
 	}
 	if t.AllowPlaintext {

@@ -13,6 +13,7 @@ depends:
 contents:
   - { src: ledgerlog, dst: /usr/bin/ledgerlog }
   - { src: deploy/ledgerlog@.service, dst: /lib/systemd/system/ledgerlog@.service }
+  - { src: deploy/ledgerlog-front@.service, dst: /lib/systemd/system/ledgerlog-front@.service }
   - { src: LICENSE, dst: /usr/share/doc/ledgerlog/copyright }
   - { src: CHANGELOG.md, dst: /usr/share/doc/ledgerlog/CHANGELOG.md }
   - { src: deploy/cluster.toml, dst: /usr/share/doc/ledgerlog/examples/cluster.toml }

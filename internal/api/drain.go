@@ -47,5 +47,12 @@ func (s *session) shownHealth(health *pb.Health) *pb.Health {
 		health = proto.CloneOf(health)
 		health.Readiness = pb.Readiness_READINESS_UNAVAILABLE
 	}
+	if health.GetReadiness() != pb.Readiness_READINESS_READY {
+		return health
+	}
+	if fronts := s.frontsToTell(); fronts != nil {
+		health = proto.CloneOf(health)
+		health.Fronts = fronts
+	}
 	return health
 }

@@ -75,8 +75,10 @@ func awaitTurn(ctx context.Context, dir string) (io.Closer, error) {
 func (c *Cluster) supervise(ctx context.Context, slot vsr.Slot) {
 	dir, request := c.options.Dir, pathOf(c.options.Dir, slot, ".wipe")
 	os.Remove(request) // a request left from an earlier run must not wipe the replica now
+	name := pki.ReplicaName(int(slot))
 	for ctx.Err() == nil {
-		err := c.run(ctx, slot, request)
+		err := c.run(ctx, name, func() bool { return exists(request) }, "start", "--slot", strconv.Itoa(int(slot)),
+			"--dir", pathOf(dir, slot, ""), "--watermark", pathOf(dir, slot, ".mark"), "--watermark-on-data-device")
 		if exists(request) && ctx.Err() == nil {
 			if err = os.RemoveAll(pathOf(dir, slot, "")); err == nil {
 				fmt.Fprintf(c.options.Out, "Wiped replica %d, and started it again.\n", slot)
@@ -88,41 +90,44 @@ func (c *Cluster) supervise(ctx context.Context, slot vsr.Slot) {
 			fmt.Fprintf(c.options.Out, "Replica %d has been removed from the cluster, and stays stopped.\n", slot)
 			return
 		}
-		// Wait before reporting the exit. Ctrl-C also reaches the replicas, perhaps before it
-		// ends ctx.
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(restartDelay):
-		}
-		if err == nil {
-			err = errors.New("it was told to stop")
-		}
-		err = fmt.Errorf("replica %d ended (%w). The last line of %s is:\n  %s", slot, err, pathOf(dir, slot, ".log"), lastLine(pathOf(dir, slot, ".log")))
-		fmt.Fprintf(c.options.Out, "Restarting: %v\n", err)
-		select {
-		case c.failures <- err:
-		default:
-		}
+		c.reportExit(ctx, fmt.Sprintf("replica %d", slot), name, err)
 	}
 }
 
-// run starts a replica and waits for it to exit. It stops the replica when ctx ends, and kills it
-// when a wipe is requested.
-func (c *Cluster) run(ctx context.Context, slot vsr.Slot, request string) error {
+// reportExit tells the user that a process has ended, and returns when it is time to start another.
+func (c *Cluster) reportExit(ctx context.Context, title, name string, err error) {
+	// Wait before reporting the exit. Ctrl-C also reaches the processes, perhaps before it ends ctx.
+	select {
+	case <-ctx.Done():
+		return
+	case <-time.After(restartDelay):
+	}
+	if err == nil {
+		err = errors.New("it was told to stop")
+	}
+	log := filepath.Join(c.options.Dir, name+".log")
+	err = fmt.Errorf("%s ended (%w). The last line of %s is:\n  %s", title, err, log, lastLine(log))
+	fmt.Fprintf(c.options.Out, "Restarting: %v\n", err)
+	select {
+	case c.failures <- err:
+	default:
+	}
+}
+
+// run starts a verb of this program, and waits for it to exit. It stops the process when ctx ends, and kills
+// the process once mustDie returns true. The name is that of the process's files.
+func (c *Cluster) run(ctx context.Context, name string, mustDie func() bool, args ...string) error {
 	dir := c.options.Dir
 	program, err := os.Executable()
 	if err != nil {
 		return err
 	}
-	log, err := os.OpenFile(pathOf(dir, slot, ".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	log, err := os.OpenFile(filepath.Join(dir, name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return err
 	}
 	defer log.Close()
-	child := exec.CommandContext(ctx, program, "start", "--config", filepath.Join(dir, ConfigName),
-		"--slot", strconv.Itoa(int(slot)), "--dir", pathOf(dir, slot, ""), "--stop-with-stdin",
-		"--watermark", pathOf(dir, slot, ".mark"), "--watermark-on-data-device")
+	child := exec.CommandContext(ctx, program, append(args, "--config", filepath.Join(dir, ConfigName), "--stop-with-stdin")...)
 	child.Stdout, child.Stderr, child.WaitDelay = log, log, stopTimeout
 	lifeline, err := child.StdinPipe()
 	if err != nil {
@@ -132,7 +137,7 @@ func (c *Cluster) run(ctx context.Context, slot vsr.Slot, request string) error 
 	if err := child.Start(); err != nil {
 		return err
 	}
-	pid := pathOf(dir, slot, ".pid")
+	pid := filepath.Join(dir, name+".pid")
 	os.WriteFile(pid, fmt.Appendln(nil, child.Process.Pid), 0o644) //nolint:errcheck // only a convenience
 	defer os.Remove(pid)
 
@@ -143,7 +148,7 @@ func (c *Cluster) run(ctx context.Context, slot vsr.Slot, request string) error 
 		case err := <-ended:
 			return err
 		case <-time.After(pollPeriod):
-			if exists(request) {
+			if mustDie() {
 				child.Process.Kill() //nolint:errcheck // it may have ended already
 			}
 		}

@@ -42,15 +42,18 @@ type encodedRevocation struct {
 	Cutoff           int64
 }
 
-func isReplicaName(name string) bool { return strings.HasPrefix(name, "replica-") }
+// isServerName reports whether a name may be that of a replica or a front.
+func isServerName(name string) bool {
+	return strings.HasPrefix(name, "replica-") || CheckFrontName(name) == nil
+}
 
-// encode returns the statement with only the replicas' names, and also with as many clients' names as fit.
+// encode returns the statement with only the names of replicas and fronts, and also with as many clients' names as fit.
 func (s Statement) encode() (ofReplicas, whole []byte) {
 	encoded, size := encodedStatement{Index: int64(s.Index), Serving: s.Serving}, 0
 	names := slices.Sorted(maps.Keys(s.List))
 	extend := func(withReplicas bool) []byte {
 		for _, name := range names {
-			if isReplicaName(name) != withReplicas {
+			if isServerName(name) != withReplicas {
 				continue
 			}
 			r := s.List[name]

@@ -88,7 +88,7 @@ func tokensOf(cert *x509.Certificate) (tokens []string) {
 
 // SaveToken makes every certificate of a name that is issued in dir from now on hold a token.
 //
-// A replica's certificates also keep the parts that dir has had before. A peer that has been down
+// A replica's or a front's certificates also keep the parts that dir has had before. A peer that has been down
 // may demand any of them, and can learn of later revocations only from a replica that it accepts.
 func SaveToken(dir, name, token string) error {
 	if !tokenPattern.MatchString(token) {
@@ -97,7 +97,7 @@ func SaveToken(dir, name, token string) error {
 	if strings.ContainsAny(name, `/\`) {
 		return fmt.Errorf("%q cannot name a file", name)
 	}
-	if isReplicaName(name) {
+	if isServerName(name) {
 		saved, err := savedToken(dir, name)
 		if err != nil {
 			return err

@@ -158,7 +158,7 @@ func (w *Watchlist) update(change func() (mayRevoke bool)) {
 	}
 }
 
-// StatementForClients returns this replica's statement of which replicas are revoked, for [Watchlist.Hear].
+// StatementForClients returns this replica's statement of which replicas and fronts are revoked, for [Watchlist.Hear].
 func (w *Watchlist) StatementForClients() []byte {
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -181,6 +181,9 @@ func TestMetricsCountCommitsAndBackEveryAlert(t *testing.T) {
 		text, err := os.ReadFile(path)
 		c.must(err)
 		for _, name := range regexp.MustCompile(`ledgerlog_\w+`).FindAllString(string(text), -1) {
+			if strings.HasPrefix(name, "ledgerlog_front_") {
+				continue // see TestAFrontHasTheMetricsThatAlertsName
+			}
 			reader.await("/metrics", `\n`+name+`\{`) // some appear only after a first measurement
 		}
 	}

@@ -88,6 +88,15 @@ func (f fieldList) health(h *pb.Health) {
 	f.bytes(h.GetPredecessorLogId())
 	f.numbers(h.GetPredecessorPosition(), bit(h.GetKeepsAllHistory()), bit(h.GetKeepsIds()))
 	f.bytes(h.GetRevokedReplicas())
+	if fronts := h.GetFronts(); fronts != nil { // earlier clients know nothing of this field, and are never sent it
+		f.numbers(1, uint64(len(fronts.GetAnnounced())))
+		for _, front := range fronts.GetAnnounced() {
+			f.bytes([]byte(front.GetAddress()))
+			f.bytes([]byte(front.GetSite()))
+		}
+		f.bytes([]byte(fronts.GetSite()))
+		f.numbers(bit(fronts.GetFromFront()))
+	}
 }
 
 func (f fieldList) numbers(numbers ...uint64) {

@@ -24,8 +24,8 @@ const (
 // PaymentsVersion is the value of "understands" from which a client can read transactions, holds, amendments and cuts.
 const PaymentsVersion = 5
 
-// frontsVersion is the value of "understands" from which a client can read which front relayed a record.
-const frontsVersion = 7
+// FrontsVersion is the value of "understands" from which a client can read which front relayed a record, and a list of fronts.
+const FrontsVersion = 7
 
 // A Packer writes one packed list of receipts, records or accounts. Positions and times are
 // delta-encoded: each is written as its difference from the one before.
@@ -69,7 +69,7 @@ func (p *Packer) Record(r *ledger.Record) {
 	head := len(p.Bytes)
 	p.Receipt(ledger.Receipt{Position: r.Position, Time: r.Time, Outcome: r.Outcome, DeclinedAccount: r.DeclinedAccount})
 	writer := ledger.Writer{Name: r.Writer.Name}
-	if p.Understands >= frontsVersion {
+	if p.Understands >= FrontsVersion {
 		writer.Front = r.Writer.Front
 	}
 	if writer != p.writer && p.Understands >= PaymentsVersion {

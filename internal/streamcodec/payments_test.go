@@ -41,14 +41,14 @@ func TestOnlyAClientThatUnderstandsGetsTheFieldsOfVersion5(t *testing.T) {
 
 func TestOnlyAClientThatUnderstandsFrontsIsToldOfThem(t *testing.T) {
 	writers := []ledger.Writer{{Name: "shop", Front: "front-1"}, {Name: "shop"}, {Name: "shop", Front: "front-2"}, {Name: "shop", Front: "front-2"}, {}}
-	for _, understands := range []uint32{PaymentsVersion, frontsVersion} {
+	for _, understands := range []uint32{PaymentsVersion, FrontsVersion} {
 		packer := Packer{Understands: understands}
 		for _, w := range writers {
 			packer.Record(&ledger.Record{Position: 1, Outcome: ledger.Applied, Op: ledger.Op{Kind: ledger.Cut, ID: ledger.ID{1}}, Writer: w})
 		}
 		list := Unpack(packer.Bytes)
 		for _, want := range writers {
-			if understands < frontsVersion {
+			if understands < FrontsVersion {
 				want.Front = ""
 			}
 			if got := new(ledger.Record); !list.Record(got) || got.Writer != want {

@@ -23,34 +23,47 @@ func (b *Balancer) discover(from *replica, health *pb.Health) {
 	if b.closed || b.mayDial == nil || !isReady(health) || otherLog {
 		return
 	}
+	if list := health.GetFronts(); list != nil && b.discoverFronts(from, list) && b.rerank() {
+		b.wakeDialer()
+	}
 	announced := health.GetAddresses()
 	if len(announced)+len(health.GetRemovedSlots()) == 0 {
 		return
 	}
 	for _, address := range announced {
-		known := slices.ContainsFunc(b.replicas, func(r *replica) bool { return r.address == address })
-		if !known && b.mayDial(address) {
-			r := newReplica(address)
-			r.learned = true
-			b.replicas = append(b.replicas, r)
-			if !b.inOrder {
-				go b.keepMeasuring(r, nil)
-			}
+		if !b.mayDial(address) {
+			continue
+		}
+		if r, isNew := b.learn(address); isNew && !b.inOrder {
+			go b.keepMeasuring(r, nil)
 		}
 	}
 	for _, r := range b.replicas {
 		removed := r.slotKnown && slices.Contains(health.GetRemovedSlots(), r.slot)
-		r.retired = (r.learned || removed) && !slices.Contains(announced, r.address)
+		if !r.isFront {
+			r.retired = (r.learned || removed) && !slices.Contains(announced, r.address)
+		}
 	}
 	if b.rerank() {
 		b.wakeDialer()
 	}
 }
 
-// Learned returns the addresses that the Balancer was not given, and that the cluster still announces.
+// learn returns what the Balancer knows of an address, which it adds if that is nothing.
+func (b *Balancer) learn(address string) (r *replica, isNew bool) {
+	if i := slices.IndexFunc(b.replicas, func(r *replica) bool { return r.address == address }); i >= 0 {
+		return b.replicas[i], false
+	}
+	r = newReplica(address)
+	r.learned = true
+	b.replicas = append(b.replicas, r)
+	return r, true
+}
+
+// Learned returns the addresses of replicas that the Balancer was not given, and that the cluster still announces.
 func (b *Balancer) Learned() (addresses []string) {
 	for _, r := range b.replicas {
-		if r.learned && !r.retired {
+		if r.learned && !r.retired && !r.isFront {
 			addresses = append(addresses, r.address)
 		}
 	}

@@ -49,6 +49,9 @@ type replica struct {
 
 	slot      uint32 // as the replica last reported it
 	slotKnown bool
+	isFront   bool
+	site      string
+	siteKnown bool // the server at the address has itself said its site, and whether it is a front
 	learned   bool // the address was announced by the cluster, and not given by the application
 	retired   bool // the cluster no longer has a replica at this address
 
@@ -126,7 +129,7 @@ func rankReplicas(replicas []*replica) []*replica {
 // rerank ranks the replicas again, and reports whether their order has changed.
 func (b *Balancer) rerank() (changed bool) {
 	before := b.ranked
-	b.ranked = rankReplicas(b.replicas)
+	b.ranked = b.preferFronts(rankReplicas(b.replicas))
 	for i, r := range b.ranked {
 		r.rank = i
 	}

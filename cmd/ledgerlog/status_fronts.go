@@ -1,0 +1,69 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"text/tabwriter"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/status"
+)
+
+// withFronts runs a survey of the replicas, and meanwhile asks each front of the cluster's description whether it serves.
+func (v *statusVerb) withFronts(ctx context.Context, c *client.Client, timeout time.Duration, survey func() status.Overview) status.Overview {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	fronts := make([]status.Front, len(v.fronts))
+	var group sync.WaitGroup
+	for i, f := range v.fronts {
+		group.Go(func() {
+			fronts[i] = status.Front{Name: f.Name, Site: f.Site, Address: f.Client, Ready: true}
+			if err := v.probeFront(ctx, c, f.Client); err != nil {
+				fronts[i].Ready, fronts[i].Error = false, strings.TrimPrefix(err.Error(), context.DeadlineExceeded.Error()+": ")
+			}
+		})
+	}
+	o := survey()
+	group.Wait()
+	o.Fronts = fronts
+	for _, f := range fronts {
+		if !f.Ready && o.Available { // otherwise the fault is the cluster's
+			o.Advice = append(o.Advice, fmt.Sprintf("%s serves no client (%s). Check that it runs, and read its log.", f.Name, f.Error))
+		}
+	}
+	return o
+}
+
+func (v *statusVerb) probeFront(ctx context.Context, c *client.Client, address string) error {
+	t := v.target
+	options, err := t.options(pki.RoleRead)
+	if err != nil {
+		return err
+	}
+	options.Addresses, options.FixedAddresses = []string{address}, true
+	probe, err := c.Sibling(options)
+	if err != nil {
+		return err
+	}
+	defer probe.Close()
+	return probe.Connect(ctx)
+}
+
+func showFronts(fronts []status.Front) string {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "FRONT\tSITE\tADDRESS\tSERVES")
+	for _, f := range fronts {
+		serves := "no"
+		if f.Ready {
+			serves = "yes"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", f.Name, f.Site, f.Address, serves)
+	}
+	table.Flush()
+	return text.String()
+}
