@@ -29,7 +29,7 @@ func (op *Op) appendTo(b []byte) ([]byte, error) {
 	case KindTransaction:
 		return op.appendTransaction(b)
 	case KindResolve:
-		made, err = ledger.NewResolve(ledger.ID(op.ID), ledger.ResolveTerms{Hold: ledger.ID(op.HoldID), Action: ledger.Action(op.Action), Memo: op.Memo})
+		return ledger.AppendResolve(b, ledger.ID(op.ID), ledger.ResolveTerms{Hold: ledger.ID(op.HoldID), Action: ledger.Action(op.Action), Memo: op.Memo})
 	case KindAmend:
 		made, err = op.amend()
 	default:
@@ -76,11 +76,7 @@ func (op *Op) appendTransaction(b []byte) (_ []byte, err error) {
 			return nil, err
 		}
 	}
-	made, err := ledger.NewTransaction(ledger.ID(op.ID), terms)
-	if err != nil {
-		return nil, err
-	}
-	return made.Append(b), made.CheckAccounts()
+	return ledger.AppendTransaction(b, ledger.ID(op.ID), &terms)
 }
 
 func (op *Op) amend() (ledger.Op, error) {

@@ -33,22 +33,31 @@ func (s *session) read(r reply, request *pb.StreamRequest, timeout time.Duration
 		each, after = accountCost, nil
 	}
 	r.cost += len(ids) * each
-	if s.charge(r.cost) {
-		done := s.replyToRead(r, timeout)
-		s.afterSeen(request.GetSeen(), after, timeout, len(payload), func(left time.Duration, err error) {
-			if err != nil {
-				done(replica.Answer{}, err)
-				return
-			}
-			query := replica.Query{Accounts: ids}
-			if verb := request.GetVerb(); verb != pb.Verb_VERB_BALANCES {
-				query = replica.Query{Operations: ids, Holds: verb == pb.Verb_VERB_HOLDS}.WithSince(lookupSince(request.After))
-			}
-			query.Tenant, query.Timeout = s.memory.tenant.id, left
-			s.server.source.startRead(s.memory.tenant, query, done)
-		})
+	if !s.charge(r.cost) {
+		return nil
 	}
+	done := s.replyToRead(r, timeout)
+	if after == nil && request.GetSeen() == nil { // as nearly always; this saves the closure below
+		s.startRead(request, ids, timeout, done)
+		return nil
+	}
+	s.afterSeen(request.GetSeen(), after, timeout, len(payload), func(left time.Duration, err error) {
+		if err != nil {
+			done(replica.Answer{}, err)
+			return
+		}
+		s.startRead(request, ids, left, done)
+	})
 	return nil
+}
+
+func (s *session) startRead(request *pb.StreamRequest, ids []ledger.ID, left time.Duration, done func(replica.Answer, error)) {
+	query := replica.Query{Accounts: ids}
+	if verb := request.GetVerb(); verb != pb.Verb_VERB_BALANCES {
+		query = replica.Query{Operations: ids, Holds: verb == pb.Verb_VERB_HOLDS}.WithSince(lookupSince(request.After))
+	}
+	query.Tenant, query.Timeout = s.memory.tenant.id, left
+	s.server.source.startRead(s.memory.tenant, query, done)
 }
 
 func unpackIDs(payload []byte, most int) ([]ledger.ID, *pb.Failure) {
@@ -65,16 +74,26 @@ func unpackIDs(payload []byte, most int) ([]ledger.ID, *pb.Failure) {
 
 // replyToRead returns the callback that posts a read's result.
 func (s *session) replyToRead(begun reply, timeout time.Duration) func(replica.Answer, error) {
-	arrivedAt := time.Now()
-	return func(answer replica.Answer, err error) {
-		begun.answer, begun.err = &answer, err
-		// The request was charged for transfers, and a transaction may be ten times as large.
-		if excess := bytesOfRecords(answer.Operations) + bytesOfRecords(answer.Endings) - begun.cost; excess > 0 {
-			go s.postLarger(begun, excess) // the backend must not wait for the quota
-			return
-		}
-		s.postPaced(begun, arrivedAt, timeout)
+	return (&pendingRead{session: s, reply: begun, arrivedAt: time.Now(), timeout: timeout}).finish
+}
+
+// A pendingRead holds a reply and its answer in one object.
+type pendingRead struct {
+	session   *session
+	reply     reply
+	answer    replica.Answer
+	arrivedAt time.Time
+	timeout   time.Duration
+}
+
+func (p *pendingRead) finish(answer replica.Answer, err error) {
+	p.answer, p.reply.answer, p.reply.err = answer, &p.answer, err
+	// The request was charged for transfers, and a transaction may be ten times as large.
+	if excess := bytesOfRecords(answer.Operations) + bytesOfRecords(answer.Endings) - p.reply.cost; excess > 0 {
+		go p.session.postLarger(p.reply, excess) // the backend must not wait for the quota
+		return
 	}
+	p.session.postPaced(p.reply, p.arrivedAt, p.timeout)
 }
 
 // postLarger posts a reply that holds more bytes than its request was charged for.

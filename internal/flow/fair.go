@@ -49,13 +49,15 @@ func (q *FairQuota[Tenant]) Admits(t Tenant, limit int) bool {
 // Level returns the fair share of a tenant that wants more than any other. Exactly the
 // tenants that hold less than this are admitted.
 func (q *FairQuota[Tenant]) Level(limit int) int {
+	if len(q.held) <= 1 {
+		return limit
+	}
 	amounts := slices.Sorted(maps.Values(q.held))
 	for len(amounts) > 1 && amounts[0]*len(amounts) < limit {
 		limit -= amounts[0]
 		amounts = amounts[1:]
 	}
-	sharers := max(len(amounts), 1)
-	return (limit + sharers - 1) / sharers
+	return (limit + len(amounts) - 1) / len(amounts)
 }
 
 // Largest returns the tenant that holds the most, or the first of several. It is the tenant to evict

@@ -50,6 +50,15 @@ func NewResolve(id ID, t ResolveTerms) (Op, error) {
 	return newOp(Resolve, id, append(t.Hold[:], byte(t.Action)), t.Memo)
 }
 
+// AppendResolve is [NewResolve] and then [Op.Append], without the copy between them.
+func AppendResolve(b []byte, id ID, t ResolveTerms) ([]byte, error) {
+	op := Op{ID: id, Memo: t.Memo}
+	if err := cmp.Or(t.validate(id), op.validateID(), op.validateMemo()); err != nil {
+		return nil, err
+	}
+	return op.appendMemo(append(appendID(appendID(append(b, byte(Resolve)), &id), &t.Hold), byte(t.Action))), nil
+}
+
 func (t ResolveTerms) validate(id ID) error {
 	switch {
 	case t.Hold == ID{}:

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -124,5 +125,28 @@ func BenchmarkRequest(b *testing.B) {
 				d.ShortenRequest(r, WriterRef{ordinal: 1})
 			}
 		})
+	}
+}
+
+func TestAPaymentIsAppendedAsItsConstructorWouldMakeIt(t *testing.T) {
+	same := func(got []byte, err error, want Op, wantErr error) {
+		t.Helper()
+		if fmt.Sprint(err) != fmt.Sprint(wantErr) || err == nil && !bytes.Equal(got, want.Append([]byte{1})) {
+			t.Errorf("got %x, %v for %+v, %v", got, err, want, wantErr)
+		}
+	}
+	for _, id := range []ID{{}, {1}, {2}} {
+		for _, memo := range [][]byte{nil, []byte("rent"), make([]byte, MaxMemoBytes+1)} {
+			for _, legs := range [][]Leg{nil, {leg(1, 2, 300), leg(2, 3, 1)}, {{Amount: 1}}} {
+				terms := TransactionTerms{Legs: legs, Memo: memo, Reference: "r", RefersTo: ID{3}, Expires: 1 << 60}
+				got, err := AppendTransaction([]byte{1}, id, &terms)
+				want, wantErr := NewTransaction(id, terms)
+				same(got, err, want, wantErr)
+			}
+			terms := ResolveTerms{Hold: ID{2}, Action: Void, Memo: memo}
+			got, err := AppendResolve([]byte{1}, id, terms)
+			want, wantErr := NewResolve(id, terms)
+			same(got, err, want, wantErr)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -50,14 +51,24 @@ func NewTransaction(id ID, t TransactionTerms) (Op, error) {
 	if err := t.validate(); err != nil {
 		return Op{}, err
 	}
-	b := make([]byte, 0, len(t.Legs)*MaxLegBytes+len(t.Reference)+32)
-	b = AppendLegs(b, t.Legs)
-	legsBytes := uint16(len(b))
-	b = binary.AppendUvarint(b, uint64(t.Expires))
-	b = append(append(b, byte(len(t.Reference))), t.Reference...)
-	op, err := newOp(Transaction, id, appendOptionalID(b, t.RefersTo), t.Memo)
-	op.legsBytes = legsBytes
+	b := AppendLegs(make([]byte, 0, len(t.Legs)*MaxLegBytes+len(t.Reference)+32), t.Legs)
+	op, err := newOp(Transaction, id, t.appendAfterLegs(b), t.Memo)
+	op.legsBytes = uint16(len(b))
 	return op, err
+}
+
+// AppendTransaction is [NewTransaction] and then [Op.Append], without the copy between them.
+func AppendTransaction(b []byte, id ID, t *TransactionTerms) ([]byte, error) {
+	op := Op{ID: id, Memo: t.Memo}
+	if err := cmp.Or(t.validate(), op.validateID(), op.validateMemo()); err != nil {
+		return nil, err
+	}
+	return op.appendMemo(t.appendAfterLegs(AppendLegs(appendID(append(b, byte(Transaction)), &id), t.Legs))), nil
+}
+
+func (t *TransactionTerms) appendAfterLegs(b []byte) []byte {
+	b = binary.AppendUvarint(b, uint64(t.Expires))
+	return appendOptionalID(append(append(b, byte(len(t.Reference))), t.Reference...), t.RefersTo)
 }
 
 func (t *TransactionTerms) validate() error {
@@ -125,7 +136,7 @@ func AppendLegs(b []byte, legs []Leg) []byte {
 }
 
 func (l *Leg) append(b []byte) []byte {
-	return binary.AppendUvarint(append(append(b, l.Debit[:]...), l.Credit[:]...), uint64(l.Amount))
+	return binary.AppendUvarint(appendID(appendID(b, &l.Debit), &l.Credit), uint64(l.Amount))
 }
 
 // decode reads a leg that [skipLegs] has accepted.

@@ -112,7 +112,7 @@ func TestRetryThatSpansARepairGetsTheRightReceipt(t *testing.T) {
 	var err error
 	p.input(func() {
 		write := replica.Write{Ops: op.Append(nil), Count: 1}
-		p.replica.Submit(gateway.PreparedWrite{Write: write, ArrivedAt: p.Now(), PossibleDuplicates: []statemachine.PossibleDuplicate{{Op: op}}},
+		p.replica.Submit(&gateway.PreparedWrite{Write: write, ArrivedAt: p.Now(), PossibleDuplicates: []statemachine.PossibleDuplicate{{Op: op}}},
 			func(r []ledger.Receipt, e error) { receipts, err = r, e })
 	})
 	s.runUntil(livenessTimeout, func() bool { return len(p.lanes[work.Precheck].jobs) > 0 })
