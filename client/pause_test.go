@@ -204,3 +204,19 @@ func TestRefusalsThatGoOnAreNoSlowdown(t *testing.T) {
 		}
 	})
 }
+
+func TestALoadThatHasJustBegunOutlastsTheRefusalsOfAColdCluster(t *testing.T) {
+	inWorld(t, alone, func(w *world) {
+		c, m := w.connected(client.Options{}), w.machines[0]
+		m.WriteDelay = 200 * time.Millisecond
+		var ends tally
+		calls := offer(c, 100*time.Millisecond, 10*time.Second, &ends)
+		m.Set(apitest.Overloaded)
+		calls += offer(c, 400*time.Millisecond, 10*time.Second, &ends)
+		m.Set(apitest.Healthy)
+		time.Sleep(2 * time.Second)
+		if ends.answered.Load() != calls {
+			w.Errorf("%d of %d calls were answered", ends.answered.Load(), calls)
+		}
+	})
+}

@@ -18,7 +18,7 @@ It was patient only after a *pause*, in which nothing commits for 0.6 s. These f
 | A larger burst at the gateways | It lengthens the queue of every true overload, and holds the memory in the replica. No write may be held for over 2 s. |
 | A shorter pause | It does nothing for a cluster that is slow and never stops. |
 | Wait for a fixed time after the first refusal | At three times the capacity, every call of that time is refused late. |
-| **Wait while no more calls are pending than the cluster had lately answered in 3 s** | The client knows what the replica cannot: that it asks for no more than it was just getting. A client that triples its load passes the bound in about a second, and a new client at once. |
+| **Wait while no more calls are pending than the cluster had lately answered in 3 s** | The client knows what the replica cannot: that it asks for no more than it was just getting. A client that triples its load passes the bound in about a second. |
 
 The waiting calls use the send window that a pause's backlog has. Refusals that go on for 10 s are an overload, however little waits, and only time without refusals earns that patience back.
 A call with a timeout under 2 s starts no waiting.
@@ -28,6 +28,9 @@ A call with a timeout under 2 s starts no waiting.
 In a true overload that begins slowly, a call with a long timeout may be refused after up to 3 s, and not at once, during the first 10 s.
 `TestInALastingOverloadRefusalsDoNotWaitForRetries` had demanded prompt refusals from the third second. It still does for a timeout under 2 s, and does from the fourteenth second for one of 10 s.
 
-## A wrong first version
+## Wrong first versions
+
+A new client had no patience, since it had no answers. `sale` then still failed 30,380 calls, all in the first 0.5 s, when its whole load met an idle cluster.
+A load that has just begun now waits for a second, if the cluster has accepted any of it.
 
 Calls that waited out a slowdown counted as waiting for an answer, so 0.6 s of refusals looked like a pause, and bought nine times as long again. Only calls that a replica has accepted now show a pause.

@@ -41,19 +41,16 @@ func (b *Backlog) ObservePosition(position uint64, now time.Duration) {
 	}
 }
 
-// ObserveRefusal is told of each refusal for overload that a near deadline does not explain. It is
-// given the refused calls' timeout, and the number of items that are pending.
-func (b *Backlog) ObserveRefusal(timeout time.Duration, pending int, now time.Duration) {
+// ObserveRefusal is told of each refusal for overload that a near deadline does not explain.
+func (b *Backlog) ObserveRefusal(r Refusal, now time.Duration) {
 	b.refusingUntil = now + overloadMemory
-	if timeout >= patientTimeout {
-		b.slowdown.observeRefusal(pending, now)
+	if r.Timeout >= patientTimeout {
+		b.slowdown.observeRefusal(r, now)
 	}
 }
 
-// ObservePending is told of the number of pending items whenever that is about to grow.
-func (b *Backlog) ObservePending(pending int, now time.Duration) {
-	b.slowdown.observePending(pending, now)
-}
+// ObserveCall is told of each call, and of the number of items that are pending with the call's.
+func (b *Backlog) ObserveCall(pending int, now time.Duration) { b.slowdown.observeCall(pending, now) }
 
 // pause returns the longest wait since the last response. A wait that began under overload does not count.
 func (b *Backlog) pause(now time.Duration) time.Duration {

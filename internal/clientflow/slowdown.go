@@ -9,18 +9,34 @@ const (
 	slowdownSpan = 3 * time.Second
 	// maxRefusing is for how long refusals may go on before they count as an overload, however little waits.
 	maxRefusing = 10 * time.Second
+	// startUp is how long a load may take to show what the cluster gives it. A cluster that was idle refused for 0.5 s when "sale" began.
+	startUp = time.Second
 )
+
+// A Refusal describes the refusal of a batch for overload.
+type Refusal struct {
+	Timeout  time.Duration // the longest of the batch's calls
+	Pending  int           // the items of its verb that await an answer, with its own
+	Overtook bool          // an earlier request has no response yet, so the cluster has probably accepted that one
+}
 
 // A slowdown tells a cluster that has become slow for a moment, as after a fault, from an overload. It is a token bucket
 // in two dimensions. The calls that wait may be as many as the cluster had lately answered in slowdownSpan, and refusals may
-// last for maxRefusing. So a client that multiplies its load hears of refusals within about a second, and a new client at once.
+// last for maxRefusing. So a client that multiplies its load hears of refusals within about a second.
+// A load that has just begun has no such record. It waits during startUp, if the cluster has accepted any of it.
+//
 // journal/calls-wait-out-a-slowdown.md has the measurements.
 type slowdown struct {
 	answeredItems float64 // a sum that decays over slowdownSpan
 	answeredAt    time.Duration
+	calledAt      time.Duration // when the latest call was made
+	startedAt     time.Duration // when the first call was made, after a span with none
 	refusedAt     time.Duration
 	spent         time.Duration // of maxRefusing; time without refusals earns it back
-	allowedItems  int           // that may be pending; set as the refusals begin
+
+	// These are set as the refusals begin.
+	allowedItems int           // may be pending, however few are answered from then on
+	anyUntil     time.Duration // until then, any number may be
 }
 
 func (s *slowdown) observeAnswer(items int, now time.Duration) {
@@ -31,20 +47,31 @@ func (s *slowdown) recentItems(now time.Duration) float64 {
 	return s.answeredItems / (1 + float64(now-s.answeredAt)/float64(slowdownSpan))
 }
 
-// observeRefusal is given the number of items that are pending.
-func (s *slowdown) observeRefusal(pending int, now time.Duration) {
+func (s *slowdown) observeRefusal(r Refusal, now time.Duration) {
 	if gap := now - s.refusedAt; gap <= overloadMemory {
 		s.spent = min(s.spent+gap, maxRefusing)
 	} else {
 		s.spent, s.allowedItems = max(s.spent-(gap-overloadMemory), 0), int(s.recentItems(now))
+		if r.Overtook || s.answeredAt >= s.startedAt {
+			s.anyUntil = s.startedAt + startUp
+		}
 	}
 	s.refusedAt = now
-	s.observePending(pending, now)
+	s.check(r.Pending, now)
 }
 
-// observePending ends the slowdown if too many items are pending.
-func (s *slowdown) observePending(pending int, now time.Duration) {
-	if pending > s.allowedItems && s.lasts(now) {
+// observeCall is given the number of items that are pending with the call's.
+func (s *slowdown) observeCall(pending int, now time.Duration) {
+	if now-s.calledAt > slowdownSpan {
+		s.startedAt = now
+	}
+	s.calledAt = now
+	s.check(pending, now)
+}
+
+// check ends the slowdown if too many items are pending.
+func (s *slowdown) check(pending int, now time.Duration) {
+	if s.lasts(now) && now >= s.anyUntil && pending > max(s.allowedItems, int(s.recentItems(now))) {
 		s.spent = maxRefusing
 	}
 }
