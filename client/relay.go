@@ -72,6 +72,7 @@ func (a *answer) decodeRelayed(count int, payload []byte) (err error) {
 		if r.Kind == streamcodec.ResultReceipts {
 			a.noteDuplicates(count, items, &r.RelayedResult)
 		}
+		a.partial = a.partial || r.Kind == streamcodec.ResultLater
 		out.results, out.firsts = append(out.results, r), append(out.firsts, items)
 		items += r.Items
 	}
@@ -93,17 +94,24 @@ func (a *answer) noteDuplicates(count, first int, r *streamcodec.RelayedResult) 
 	}
 }
 
+// resultAt returns the result of the call that begins with an item, or nil if no result begins there.
+func (a *relayedAnswer) resultAt(item int) *streamcodec.RelayedAnswer {
+	if i, found := slices.BinarySearch(a.firsts, item); found {
+		return &a.results[i]
+	}
+	return nil
+}
+
 type relayedFunc func(*streamcodec.RelayedAnswer, error)
 
 func (f relayedFunc) fail(err error) { f(nil, err) }
 
 func (f relayedFunc) deliver(a *answer, from, to int) {
-	i, found := slices.BinarySearch(a.relayed.firsts, from)
-	if !found || a.relayed.results[i].Items != to-from {
+	r := a.relayed.resultAt(from)
+	if r == nil || r.Items != to-from {
 		f(nil, callError(true, errors.New("the replica's answer does not fit the request")))
 		return
 	}
-	r := &a.relayed.results[i]
 	r.InDoubt, r.Reached, r.WrittenBy = a.relayed.inDoubt, ledger.Position(a.position), a.logTime
 	if r.InDoubt && r.Kind == streamcodec.ResultReceipts {
 		receipts := a.receipts[from:to]

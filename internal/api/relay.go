@@ -2,6 +2,7 @@ package api
 
 import (
 	"encoding/binary"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -58,12 +59,21 @@ func (r *relayState) callerOf(named streamcodec.Caller) *relayedCaller {
 }
 
 // A relayedBatch is a front's request, until its last call has ended.
+//
+// The batch is answered in parts, so that a slow call holds up no other. Once a call has succeeded, each call that
+// ends makes sure that a reply is in the session's outbox. The writer gives that reply whatever has ended by then.
+// Most batches end within one turn of the replica's loop, and so get one response.
 type relayedBatch struct {
 	session *session
 	calls   []relayedCall
-	began   time.Time
-	open    atomic.Int32 // calls that have not ended
 	reply   reply
+	bytes   atomic.Int64 // about the size of the results so far
+
+	mu        sync.Mutex
+	open      int  // calls that have not ended
+	succeeded bool // some call has
+	posted    bool // a reply is in the outbox
+	excess    int  // bytes that were charged to the quota beyond the reply's cost
 }
 
 // A relayedCall is one call of a batch, and its result.
@@ -71,7 +81,9 @@ type relayedCall struct {
 	streamcodec.RelayedCall
 	caller *relayedCaller
 	ids    []ledger.ID
-	took   time.Duration
+	ended  bool // guarded by the batch's lock
+	sent   bool // a response has had the result; only the writer uses this
+	shown  bool // the response that is being encoded has the result; likewise
 
 	failure  *pb.Failure
 	receipts []ledger.Receipt
@@ -108,8 +120,7 @@ func (s *session) relay(r reply, timeout time.Duration) *pb.Failure {
 			s.post(reply{tag: r.tag, verb: r.verb, cost: r.cost, failure: writeFailure(err)})
 			return
 		}
-		batch.began = time.Now()
-		batch.open.Store(int32(len(batch.calls)))
+		batch.open = len(batch.calls)
 		for i := range batch.calls {
 			c := &batch.calls[i]
 			if c.Timeout == 0 || left != 0 && left < c.Timeout {
@@ -281,25 +292,55 @@ func (b *relayedBatch) afterSeen(c *relayedCall, start func(left time.Duration))
 	}()
 }
 
-// end records a call's failure, if any. After the last call it posts the batch's reply. It never blocks.
+// end records a call's failure, if any, and has the result sent. It never blocks.
 func (b *relayedBatch) end(c *relayedCall, f *pb.Failure) {
-	c.failure, c.took = f, time.Since(b.began)
-	if b.open.Add(-1) > 0 {
+	c.failure = f
+	held := len(c.body)
+	if c.answer != nil {
+		held += bytesOfRecords(c.answer.Operations) + bytesOfRecords(c.answer.Endings)
+	}
+	excess := held - c.cost()
+	if excess <= 0 {
+		b.settle(c, 0)
 		return
 	}
-	s, r, bytes := b.session, b.reply, 0
-	r.failure = b.commonFailure()
-	for i := range b.calls {
-		bytes += len(b.calls[i].body)
-		if b.calls[i].answer != nil {
-			bytes += bytesOfRecords(b.calls[i].answer.Operations) + bytesOfRecords(b.calls[i].answer.Endings)
+	go func() { // the backend must not wait for the quota
+		if b.session.take(excess) {
+			b.settle(c, excess)
 		}
+	}()
+}
+
+func (b *relayedBatch) settle(c *relayedCall, excess int) {
+	const resultBytes = 16
+	results := b.results(c)
+	b.bytes.Add(int64(resultBytes + results.payloadBytes()))
+	b.mu.Lock()
+	c.ended, b.succeeded = true, b.succeeded || c.failure == nil
+	b.open--
+	b.excess += excess
+	post := !b.posted && (b.succeeded || b.open == 0)
+	b.posted = b.posted || post
+	b.mu.Unlock()
+	if post {
+		b.session.post(b.reply)
 	}
-	if bytes > r.cost {
-		go s.postLarger(r, bytes-r.cost)
+}
+
+// choose decides which results a reply shows, when the writer comes to it. Only the last reply frees the batch's memory.
+func (b *relayedBatch) choose(r *reply) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.posted = false
+	for i := range b.calls {
+		c := &b.calls[i]
+		c.shown, c.sent = c.ended && (b.open == 0 || !c.sent), c.ended
+	}
+	if b.open > 0 {
+		r.cost = 0
 		return
 	}
-	s.post(r)
+	r.failure, r.unused = b.commonFailure(), -b.excess
 }
 
 // commonFailure returns a failure for the whole batch if no call has succeeded, and another replica might have served one.

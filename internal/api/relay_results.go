@@ -2,8 +2,6 @@ package api
 
 import (
 	"encoding/binary"
-	"math"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -30,26 +28,26 @@ func (c *relayedCall) position() ledger.Position {
 	return c.answer.OperationsAt
 }
 
-func (b *relayedBatch) payloadBytes() (bytes int) {
-	const resultBytes = 16
+// successes yields the calls whose results the response shows, and that have not failed.
+func (b *relayedBatch) successes(yield func(*relayedCall) bool) {
 	for i := range b.calls {
-		r := b.results(&b.calls[i])
-		bytes += resultBytes + r.payloadBytes()
+		if c := &b.calls[i]; c.shown && c.failure == nil && !yield(c) {
+			return
+		}
 	}
-	return bytes
 }
 
 // position returns the highest position at which any call was read.
 func (b *relayedBatch) position() (at ledger.Position) {
-	for i := range b.calls {
-		at = max(at, b.calls[i].position())
+	for c := range b.successes {
+		at = max(at, c.position())
 	}
 	return at
 }
 
 func (b *relayedBatch) intact() bool {
-	for i := range b.calls {
-		if r := b.results(&b.calls[i]); b.calls[i].failure == nil && !r.intact() {
+	for c := range b.successes {
+		if r := b.results(c); !r.intact() {
 			return false
 		}
 	}
@@ -58,8 +56,7 @@ func (b *relayedBatch) intact() bool {
 
 // latestRecord returns the position and time of the latest record that a look-up shows, or that a caller has seen.
 func (b *relayedBatch) latestRecord() (at ledger.Position, written int64) {
-	for i := range b.calls {
-		c := &b.calls[i]
+	for c := range b.successes {
 		if c.recordPosition > at {
 			at, written = c.recordPosition, c.recordTime
 		}
@@ -77,30 +74,25 @@ func (b *relayedBatch) latestRecord() (at ledger.Position, written int64) {
 	return at, written
 }
 
-// slowMargin is by how much a call must exceed twice the time of the quickest in its batch in order to count as slow.
-const slowMargin = 20 * time.Millisecond
-
-// pack appends the batch's results.
+// pack appends the results that have been chosen.
 func (b *relayedBatch) pack(out []byte) []byte {
 	at, written := b.latestRecord()
 	out = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(out, uint64(at)), uint64(written))
-	quickest := time.Duration(math.MaxInt64 / 4)
-	for i := range b.calls {
-		if b.calls[i].failure == nil {
-			quickest = min(quickest, b.calls[i].took)
-		}
-	}
 	body := streamcodec.NewBuffer(0)
 	defer body.Release()
 	for i := range b.calls {
 		c := &b.calls[i]
-		result := streamcodec.RelayedResult{Kind: streamcodec.ResultRead, Items: c.Items(), Slow: c.took > 2*quickest+slowMargin, Position: c.position()}
-		if c.failure != nil {
+		result := streamcodec.RelayedResult{Kind: streamcodec.ResultRead, Items: c.Items()}
+		body.Bytes = body.Bytes[:0]
+		switch {
+		case !c.shown:
+			result.Kind = streamcodec.ResultLater
+		case c.failure != nil:
 			result.Kind = streamcodec.ResultFailure
-			body.Bytes, _ = proto.MarshalOptions{}.MarshalAppend(body.Bytes[:0], c.failure) // its text is valid
-		} else {
+			body.Bytes, _ = proto.MarshalOptions{}.MarshalAppend(body.Bytes, c.failure) // its text is valid
+		default:
 			r := b.results(c)
-			body.Bytes = r.pack(body.Bytes[:0])
+			body.Bytes, result.Position = r.pack(body.Bytes), c.position()
 			if c.Verb == pb.Verb_VERB_SUBMIT {
 				result.Kind = streamcodec.ResultReceipts
 			}

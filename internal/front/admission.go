@@ -25,12 +25,11 @@ const (
 const (
 	// ampleTimeout is a timeout that only an overloaded cluster can't meet. A call with less is hurried.
 	ampleTimeout = 900 * time.Millisecond
-	// queueTarget is the latency above which a queue is standing on the way to the cluster. The replicas' own queues are shorter.
-	queueTarget = 500 * time.Millisecond
-	// slowLaneTime is how long a tenant uses the slow lane after it was last refused, or was slow.
-	slowLaneTime = 5 * time.Second
-	slowMargin   = 20 * time.Millisecond // over twice the main lane's latency
-	// A wait of shortestPause without any success is a pause, and explains refusals and lateness for drainPauses times as long.
+	// As in CoDel, a queue stands on the way to the cluster if every answer for queueInterval has taken over queueTarget.
+	// The replicas' own queues are shorter, and the backlog of a pause drains sooner.
+	queueTarget   = 500 * time.Millisecond
+	queueInterval = 500 * time.Millisecond
+	// A wait of shortestPause without any success is a pause, and explains refusals for drainPauses times as long.
 	shortestPause = 100 * time.Millisecond
 	drainPauses   = 9
 )
@@ -43,24 +42,24 @@ var (
 // An admission is the admission control of one class of calls: writes, balances or look-ups.
 //
 // Replicas decide each tenant's share of the cluster, and refuse that tenant's calls alone. The front then limits the
-// tenant's concurrency by AIMD, so that further refusals cross no link, and moves the tenant to the slow lane.
+// tenant's concurrency by AIMD, so that further refusals cross no link.
 // The way to the cluster is shared max-min fairly, under a limit that keeps its queue to about queueTarget.
 type admission struct {
 	most, least int // the bounds of the limit, in units
 
 	limitedUntil atomic.Int64 // no tenant's limit is in force after this instant
 
-	mu           sync.Mutex
-	held         flow.FairQuota[flow.Tenant] // units that await an answer
-	queueLimit   clientflow.ConcurrencyLimit // in units
-	queueUnits   int                         // at which queueLimit was last set
-	tenants      map[flow.Tenant]*tenant
-	retries      clientflow.RetryBudget
-	usualLatency time.Duration // of the main lane, smoothed
-	succeededAt  time.Duration
-	drainedBy    time.Duration // when the last pause ceases to explain refusals
-	forgotAt     time.Duration
-	counts       ClassStats
+	mu          sync.Mutex
+	held        flow.FairQuota[flow.Tenant] // units that await an answer
+	queueLimit  clientflow.ConcurrencyLimit // in units
+	queueUnits  int                         // at which queueLimit was last set
+	tenants     map[flow.Tenant]*tenant
+	retries     clientflow.RetryBudget
+	lateSince   time.Duration // since when every answer has taken over queueTarget, or zero
+	succeededAt time.Duration
+	drainedBy   time.Duration // when the last pause ceases to explain refusals
+	forgotAt    time.Duration
+	counts      ClassStats
 }
 
 // A tenant is one certificate's use of one class.
@@ -68,7 +67,6 @@ type tenant struct {
 	items int // that await an answer
 	// A replica refuses what it could not answer in time, so the refusal of a hurried call limits only hurried calls.
 	limit, hurriedLimit clientflow.ConcurrencyLimit
-	slowUntil           time.Duration
 	usedAt              time.Duration
 }
 
@@ -80,14 +78,12 @@ type ticket struct {
 	items, units int
 	began        time.Duration
 	hurried      bool
-	slow         bool // the call uses the slow lane
 }
 
 // An outcome is how one attempt has ended.
 type outcome struct {
 	failure     *pb.Failure
 	fromReplica bool // the failure is this call's own result. Otherwise the client has tried all that it could.
-	slow        bool // the call held its batch back
 	inDoubt     bool
 	hasTime     bool // for another attempt
 	attempts    int
@@ -101,8 +97,8 @@ type ClassStats struct {
 	OverLimit         int64 // refused here, since replicas were refusing the tenant
 	OverShare         int64 // refused here, since the way to the cluster was full
 	Resent            int64
-	Waiting           int // units that await an answer
-	SlowTenants       int
+	Waiting           int              // units that await an answer
+	LimitedTenants    int              // that replicas have lately refused
 	Latency           status.Histogram // from arrival to answer
 }
 
@@ -110,7 +106,7 @@ func (a *admission) init(most, least int) {
 	a.most, a.least, a.tenants, a.retries = most, least, map[flow.Tenant]*tenant{}, clientflow.NewRetryBudget()
 }
 
-// admit gives a ticket its place and its lane, or returns a refusal.
+// admit gives a ticket its place, or returns a refusal.
 func (a *admission) admit(k *ticket, now time.Duration) *pb.Failure {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -132,7 +128,7 @@ func (a *admission) admit(k *ticket, now time.Duration) *pb.Failure {
 		a.counts.OverShare += int64(k.items)
 		return overShare
 	}
-	k.class, k.tenant, k.slow = a, t, now < t.slowUntil
+	k.class, k.tenant = a, t
 	t.items += k.items
 	a.held.Add(k.tenantID, k.units)
 	return nil
@@ -157,7 +153,7 @@ func (a *admission) settle(k *ticket, o *outcome, now time.Duration) (again bool
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	t := k.tenant
-	if wait := min(o.latency, now-a.succeededAt); wait >= shortestPause && !k.slow && !o.slow {
+	if wait := min(o.latency, now-a.succeededAt); wait >= shortestPause {
 		a.drainedBy = max(a.drainedBy, now+drainPauses*min(wait, time.Second))
 	}
 	if o.failure != nil && o.fromReplica && o.hasTime && a.shouldResend(k, o, now) {
@@ -205,14 +201,12 @@ func (a *admission) succeeded(k *ticket, o *outcome, now time.Duration) {
 	a.retries.Earn(k.items)
 	t.limit.Increase(k.items)
 	t.hurriedLimit.Increase(k.items)
-	if o.slow || k.slow && o.latency > 2*a.usualLatency+slowMargin {
-		t.slowUntil = now + slowLaneTime
-	}
-	if k.slow || o.slow {
-		return
-	}
-	a.usualLatency += (o.latency - a.usualLatency) / 64
-	if o.latency > queueTarget && now >= a.drainedBy { // by Little's law, this many units make a queue of queueTarget
+	switch {
+	case o.latency <= queueTarget:
+		a.lateSince = 0
+	case a.lateSince == 0:
+		a.lateSince = now
+	case now-a.lateSince > queueInterval: // by Little's law, this many units make a queue of queueTarget
 		a.queueUnits = max(int(float64(a.held.Total())*float64(queueTarget)/float64(o.latency)), a.least)
 		a.queueLimit.Decrease(a.queueUnits, now)
 	}
@@ -226,7 +220,6 @@ func (a *admission) limitTenant(k *ticket, now time.Duration) {
 		t.limit.Decrease(t.items, now)
 		a.limitedUntil.Store(int64(t.limit.FullUntil(t.items)))
 	}
-	t.slowUntil = now + slowLaneTime
 }
 
 func (a *admission) countRefused(items int) {
@@ -237,7 +230,7 @@ func (a *admission) countRefused(items int) {
 
 // forgetIdle must be called regularly. It drops the tenants of which nothing needs to be remembered.
 func (a *admission) forgetIdle(now time.Duration) {
-	const idleTime = 2 * slowLaneTime
+	const idleTime = 10 * time.Second
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if now-a.forgotAt < idleTime {
@@ -257,8 +250,8 @@ func (a *admission) stats(now time.Duration) ClassStats {
 	stats := a.counts
 	stats.Waiting = a.held.Total()
 	for _, t := range a.tenants {
-		if now < t.slowUntil {
-			stats.SlowTenants++
+		if t.limit.Overloaded(now) || t.hurriedLimit.Overloaded(now) {
+			stats.LimitedTenants++
 		}
 	}
 	return stats

@@ -75,11 +75,7 @@ func (c *call) send(now time.Duration) {
 	if c.timed {
 		c.Timeout = max(c.deadline-now, time.Microsecond)
 	}
-	lane := c.front.main
-	if c.slow {
-		lane = c.front.slow
-	}
-	lane.Call(c.front.started.Add(c.giveUp-time.Hour), &c.RelayedCall, c.onAnswer)
+	c.front.main.Call(c.front.started.Add(c.giveUp-time.Hour), &c.RelayedCall, c.onAnswer)
 }
 
 func (c *call) onAnswer(a *streamcodec.RelayedAnswer, err error) {
@@ -90,7 +86,7 @@ func (c *call) onAnswer(a *streamcodec.RelayedAnswer, err error) {
 	} else {
 		c.front.observe(a)
 		c.inDoubt = c.inDoubt || a.InDoubt
-		o.fromReplica, o.slow, o.failure = true, a.Slow, failureIn(a, &c.RelayedCall)
+		o.fromReplica, o.failure = true, failureIn(a, &c.RelayedCall)
 		if o.failure == nil && (!c.result.accept(a) || !a.Answers(c.Checksum)) {
 			o.failure = corruptAnswer
 		}

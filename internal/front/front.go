@@ -13,7 +13,6 @@ package front
 
 import (
 	"context"
-	"errors"
 	"hash/fnv"
 	"log/slog"
 	"sync"
@@ -43,8 +42,8 @@ type Front struct {
 	name        string
 	started     time.Time // the origin of [Front.now]
 
-	// A batch is answered when its slowest call is, so calls that may be slow have connections of their own.
-	main, slow, pages client.Relay
+	// Pages are large, so they have a connection of their own.
+	main, pages client.Relay
 
 	writes, balances, lookups admission
 	merger                    merger
@@ -83,16 +82,13 @@ func New(o Options) (*Front, error) {
 	return f, nil
 }
 
-// openSideLanes connects the other clients, once the main one has chosen the log.
-func (f *Front) openSideLanes(options client.Options) {
+// connectForPages opens the second client, once the main one has chosen the log.
+func (f *Front) connectForPages(options client.Options) (err error) {
 	main := f.main.Client
 	options.LogID, options.KeepSpare = main.LogID(), false
-	slow, slowErr := main.Sibling(options)
-	pages, pagesErr := main.Sibling(options)
-	if err := errors.Join(slowErr, pagesErr); err != nil {
-		panic(err) // the main client has the same options
-	}
-	f.slow, f.pages = client.Relay{Client: slow, Main: main}, client.Relay{Client: pages, Main: main}
+	f.pages.Main = main
+	f.pages.Client, err = main.Sibling(options)
+	return err
 }
 
 // Close fails the calls that are under way, and closes the connections to replicas.
@@ -100,8 +96,7 @@ func (f *Front) Close() {
 	f.stop()
 	f.main.Client.Close()
 	f.stopped.Wait()
-	if f.slow.Client != nil {
-		f.slow.Client.Close()
+	if f.pages.Client != nil {
 		f.pages.Client.Close()
 	}
 }

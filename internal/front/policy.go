@@ -122,7 +122,9 @@ func (f *Front) poll(options client.Options) error {
 	}
 	if old.askedAt == 0 {
 		_, _ = hex.Decode(next.log[:], []byte(f.main.Client.LogID())) // the client wrote it
-		f.openSideLanes(options)
+		if err := f.connectForPages(options); err != nil {
+			return err
+		}
 	}
 	f.policy.Store(next)
 	return nil

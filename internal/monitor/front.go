@@ -38,6 +38,6 @@ func (m meter) class(class string, c *front.ClassStats) {
 	}
 	m.counter("front_resent_items_total", "Operations or ids that a replica failed, and that the front sent again.", c.Resent, "class", class)
 	m.gauge("front_waiting", "Bytes of writes, or ids of reads, that await a replica's answer.", float64(c.Waiting), "class", class)
-	m.gauge("front_slow_certificates", "Certificates whose calls are kept apart, because they were lately refused or slow.", float64(c.SlowTenants), "class", class)
+	m.gauge("front_limited_certificates", "Certificates that replicas have lately refused as overloaded.", float64(c.LimitedTenants), "class", class)
 	m.histogram("front_latency_seconds", "From a call's admission at this front to a replica's answer.", &c.Latency, "class", class)
 }

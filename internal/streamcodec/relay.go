@@ -9,9 +9,11 @@ import (
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
-// This file has the formats of VERB_RELAY. A request is a list of calls. Its response is the position and time of the
+// This file has the formats of VERB_RELAY. A request is a list of calls. A response is the position and time of the
 // latest record that any result shows, and then a result for each call. Each call and each result has a checksum
 // of its own, which guards it for as long as it is apart from its batch.
+//
+// A response that has a [ResultLater] is partial. Its other results are final, and the last response repeats them.
 
 // MaxRelayOverhead bounds the bytes that a [RelayedCall] adds to its payload.
 const MaxRelayOverhead = 256
@@ -96,13 +98,13 @@ const (
 	ResultFailure  ResultKind = iota // a Failure
 	ResultReceipts                   // a packed list of receipts
 	ResultRead                       // a packed list of accounts or records, a StreamResponse with a page, or a policy
+	ResultLater                      // nothing: the result is in another response
 )
 
 // A RelayedResult is the answer to one [RelayedCall].
 type RelayedResult struct {
 	Kind     ResultKind
 	Items    int             // of the call
-	Slow     bool            // the call held its batch's response back
 	Position ledger.Position // at which a read by ids was answered
 	Body     []byte
 
@@ -113,7 +115,7 @@ type RelayedResult struct {
 // Append encodes the result of a call whose payload had the given checksum.
 func (r *RelayedResult) Append(b []byte, ofCall ledger.Checksum) []byte {
 	start := len(b)
-	b = wire.AppendUvarints(wire.AppendBool(append(b, byte(r.Kind)), r.Slow), uint64(r.Items), uint64(r.Position))
+	b = wire.AppendUvarints(append(b, byte(r.Kind)), uint64(r.Items), uint64(r.Position))
 	b = wire.AppendBytes(b, r.Body)
 	return binary.LittleEndian.AppendUint32(b, uint32(ofCall.Extend(b[start:])))
 }
@@ -121,7 +123,7 @@ func (r *RelayedResult) Append(b []byte, ofCall ledger.Checksum) []byte {
 // Decode reads the first result of a list, and returns the rest. The body aliases the list.
 func (r *RelayedResult) Decode(list []byte) (rest []byte, _ error) {
 	in := wire.NewReader(list)
-	r.Kind, r.Slow = ResultKind(in.Byte()), in.Bool()
+	r.Kind = ResultKind(in.Byte())
 	r.Items, r.Position = int(min(in.Uvarint(), MaxOps)), ledger.Position(in.Uvarint())
 	r.Body = in.Bytes()
 	r.encoded = list[:len(list)-in.Len()]
