@@ -44,6 +44,13 @@ func (r Relay) Call(deadline time.Time, call *streamcodec.RelayedCall, done func
 	r.Client.batcher.enqueue(pacedAs, r.Client.deadlineOrDefault(deadline), traits, call.Items(), size, w, call.Append)
 }
 
+// maxPageAttempts lets a front's page try a few replicas. Its caller then hears why it fails, as in a bucket's outage.
+const maxPageAttempts = 4
+
+func (b *batch) isRefusedPage() bool {
+	return b.verb == pb.Verb_VERB_READ_LOG && b.requestVerb() == pb.Verb_VERB_RELAY && b.attempts >= maxPageAttempts
+}
+
 // A relayedAnswer is the decoded response to a batch of relayed calls.
 type relayedAnswer struct {
 	results []streamcodec.RelayedAnswer

@@ -48,10 +48,18 @@ func (s *Server) refuseAdministration(w http.ResponseWriter, r *http.Request) {
 }
 
 func (r remote) startWrite(t *tenant, w replica.Write, done func([]ledger.Receipt, error)) {
+	if err := r.server.saturation.admit(&t.calls); err != nil {
+		done(nil, err)
+		return
+	}
 	r.upstream.Submit(&t.caller, w, done)
 }
 
 func (r remote) startRead(t *tenant, query replica.Query, done func(replica.Answer, error)) {
+	if err := r.server.saturation.admit(&t.calls); err != nil {
+		done(replica.Answer{}, err)
+		return
+	}
 	r.upstream.Read(&t.caller, nil, query, done)
 }
 

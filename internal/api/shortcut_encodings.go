@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 	"google.golang.org/genproto/googleapis/rpc/status"
@@ -65,15 +66,32 @@ func (grpcEncoding) respond(stream *h2.Stream, response proto.Message) {
 
 // fail sends what the RPC library would for [rpcError], in gRPC's "trailers only" form.
 func (grpcEncoding) fail(stream *h2.Stream, f *pb.Failure) {
+	last := lastGRPCFailure.Load()
+	if last == nil || last.failure != f {
+		last = &encodedFailure{f, grpcTrailersFor(f)}
+		lastGRPCFailure.Store(last)
+	}
+	stream.Respond(last.fields, nil, nil)
+}
+
+// lastGRPCFailure makes a refusal cheaper than an answer, since an overloaded front gives most calls the very same failure.
+var lastGRPCFailure atomic.Pointer[encodedFailure]
+
+type encodedFailure struct {
+	failure *pb.Failure
+	fields  []h2.Field
+}
+
+func grpcTrailersFor(f *pb.Failure) []h2.Field {
 	code := codes[f.GetReason()]
 	detail, _ := anypb.New(f) // encoding fails only for invalid UTF-8, which failf has replaced
 	details, _ := proto.Marshal(&status.Status{Code: int32(code), Message: f.GetMessage(), Details: []*anypb.Any{detail}})
-	stream.Respond([]h2.Field{
+	return []h2.Field{
 		grpcHeader[0], grpcHeader[1],
 		{Name: "grpc-status", Value: strconv.Itoa(int(code))},
 		{Name: "grpc-message", Value: url.PathEscape(f.GetMessage())},
 		{Name: "grpc-status-details-bin", Value: base64.RawStdEncoding.EncodeToString(details)},
-	}, nil, nil)
+	}
 }
 
 const jsonType = "application/json"

@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/reactor"
 )
@@ -66,6 +67,16 @@ func (g *threadGroup) rescue() {
 	for _, thread := range g.threads {
 		thread.Rescue()
 	}
+}
+
+// lag returns the greatest [reactor.Thread.Lag].
+func (g *threadGroup) lag() (greatest time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, thread := range g.threads {
+		greatest = max(greatest, thread.Lag())
+	}
+	return greatest
 }
 
 func (g *threadGroup) close() {

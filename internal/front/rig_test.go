@@ -45,7 +45,8 @@ func (f *fake) Submit(w replica.Write, done func([]ledger.Receipt, error)) {
 	f.mu.Lock()
 	intercept := f.intercept
 	f.mu.Unlock()
-	if commit := func() { f.Replica.Submit(w, done) }; intercept == nil || w.Count == 0 || !intercept(w, done, commit) {
+	commit := func() { f.Replica.Submit(w, done) }
+	if intercept == nil || w.Count == 0 || !intercept(w, done, commit) {
 		commit()
 	}
 }
@@ -174,7 +175,8 @@ func (r *rig) send(writer string, op ledger.Op, timeout time.Duration) <-chan wr
 func (r *rig) lookUp(id ledger.ID) (record *ledger.Record, f *pb.Failure) {
 	ended := make(chan struct{})
 	r.Read(callerNamed("write"), nil, replica.Query{Operations: []ledger.ID{id}, Timeout: time.Second}, func(a replica.Answer, err error) {
-		if f = failureBehind(err); f == nil {
+		f = failureBehind(err)
+		if f == nil {
 			record = a.Operations[0]
 		}
 		close(ended)

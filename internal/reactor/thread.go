@@ -32,6 +32,8 @@ type Thread struct {
 	taskBegan time.Time // zero unless a task is running
 	runner    int       // counts the goroutines that have run the thread; all but the last must end
 	closed    bool
+
+	probe probe // see [Thread.Lag]
 }
 
 // sleepers counts the open Threads. A goroutine that sleeps in the kernel keeps its processor
@@ -66,6 +68,7 @@ func NewThread() (*Thread, error) {
 	}
 	countSleepers(+1)
 	t := &Thread{kernel: kernel}
+	kernel.onBell = t.probe.arrive
 	go t.run(0)
 	return t, nil
 }

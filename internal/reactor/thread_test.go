@@ -121,3 +121,22 @@ func TestClosingASocketEndsItsReadAndItsWrite(t *testing.T) {
 		}
 	}
 }
+
+func TestLagShowsAThreadThatDoesNotGetToItsSockets(t *testing.T) {
+	thread, began, release := startThread(t), make(chan struct{}), make(chan struct{})
+	thread.Go(func() {
+		close(began)
+		<-release
+	})
+	<-began
+	thread.Lag()
+	const busy = 50 * time.Millisecond
+	time.Sleep(busy)
+	if lag := thread.Lag(); lag < busy {
+		t.Errorf("the lag is %v", lag)
+	}
+	close(release)
+	for thread.Lag() >= busy {
+		time.Sleep(time.Millisecond)
+	}
+}

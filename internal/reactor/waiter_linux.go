@@ -18,6 +18,7 @@ const eventsPerPoll = 32
 // A waiter is where a [Thread] sleeps: an epoll instance that Go's own poller does not watch.
 type waiter struct {
 	bell   *os.File // an eventfd. It is edge-triggered, so it need never be read.
+	onBell func()   // is called when a poll finds that the bell has rung
 	events [eventsPerPoll]unix.EpollEvent
 
 	mu        sync.Mutex
@@ -63,6 +64,10 @@ func (w *waiter) collect(timeoutMilliseconds int) []unix.EpollEvent {
 
 func (w *waiter) report(events []unix.EpollEvent) {
 	for _, event := range events {
+		if event.Fd == 0 {
+			w.onBell()
+			continue
+		}
 		w.mu.Lock()
 		report := w.sockets[event.Fd]
 		w.mu.Unlock()

@@ -8,9 +8,12 @@ import (
 )
 
 // Without epoll, a [Thread] sleeps as any goroutine does, and each connection keeps its own reader.
-type waiter struct{ bell chan struct{} }
+type waiter struct {
+	bell   chan struct{}
+	onBell func()
+}
 
-func newWaiter() (*waiter, error) { return &waiter{make(chan struct{}, 1)}, nil }
+func newWaiter() (*waiter, error) { return &waiter{bell: make(chan struct{}, 1)}, nil }
 
 func (w *waiter) wake() {
 	select {
@@ -22,10 +25,11 @@ func (w *waiter) wake() {
 func (w *waiter) sleep(woken func()) {
 	<-w.bell
 	woken()
+	w.onBell()
 }
 
-func (*waiter) poll()  {}
-func (*waiter) close() {}
+func (w *waiter) poll() { w.onBell() }
+func (*waiter) close()  {}
 
 // Adopt returns the connection as it is.
 func (*Thread) Adopt(conn net.Conn) (net.Conn, error) { return conn, nil }

@@ -1,0 +1,112 @@
+package api
+
+import (
+	"math"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
+)
+
+const (
+	// As in CoDel, a front is saturated once its threads have lagged by over lagTarget for latePeriods in a row.
+	// A collection, or the handshakes of a dead neighbour's clients, make them lag for less long.
+	saturationPeriod = 5 * healthPeriod
+	lagTarget        = 50 * time.Millisecond
+	latePeriods      = 10
+	// calmPeriods without a refusal end the limit.
+	calmPeriods = 20
+)
+
+var errSaturated = ErrorOf(&pb.Failure{
+	Reason: pb.Reason_REASON_OVERLOADED, TryAnother: true,
+	Message: "this front's processors are saturated, and this certificate has had its share: back off, or use another front",
+})
+
+// A saturation is the admission control of a front's processors. Calls that a front has no time for wait in
+// the kernel's buffers, where no other limit sees them. So it watches how long its threads take to get to a socket. While
+// they lag, every tenant has the same allowance of calls in each period, which is max-min fair, and AIMD sets that allowance.
+type saturation struct {
+	allowance atomic.Uint64 // a float64; zero while calls are not even counted
+	period    atomic.Uint32
+	lag       atomic.Int64 // as last measured, in nanoseconds
+	refusals  atomic.Int64 // since the process started
+
+	// In this period:
+	admitted, refused atomic.Int64
+	busiest           atomic.Uint32 // the calls of the tenant that has made the most
+
+	// Only follow uses the rest.
+	late, calm int // periods in a row
+}
+
+// A callCount is one tenant's calls in a period. It has the period's number in its upper half.
+type callCount struct{ atomic.Uint64 }
+
+// admit returns errSaturated if a tenant has used its allowance.
+func (s *saturation) admit(calls *callCount) error {
+	allowance := math.Float64frombits(s.allowance.Load())
+	if allowance == 0 {
+		return nil
+	}
+	if period := uint64(s.period.Load()); calls.Load()>>32 != period {
+		calls.Store(period << 32) // a race loses only a count
+	}
+	count := uint32(calls.Add(1))
+	if count > s.busiest.Load() {
+		s.busiest.Store(count)
+	}
+	if float64(count-1)+rand.Float64() < allowance { //nolint:gosec // it only rounds
+		s.admitted.Add(1)
+		return nil
+	}
+	s.refused.Add(1)
+	return errSaturated
+}
+
+// follow must be called once in each saturationPeriod, with the greatest lag of any thread.
+func (s *saturation) follow(lag time.Duration) {
+	s.lag.Store(int64(lag))
+	s.period.Add(1)
+	allowance := math.Float64frombits(s.allowance.Load())
+	admitted, refused, busiest := s.admitted.Swap(0), s.refused.Swap(0), s.busiest.Swap(0)
+	s.refusals.Add(refused)
+	s.calm++
+	if refused > 0 {
+		s.calm = 0
+	}
+	switch limiting := s.late >= latePeriods; {
+	case lag > lagTarget && !limiting:
+		s.late++
+		s.calm, allowance = 0, math.Inf(1)
+	case lag > lagTarget:
+		// A refusal costs over half as much as an answer, so refusing nearly everything would gain no more time.
+		if admitted*9 > refused {
+			s.calm, allowance = 0, 0.8*min(allowance, float64(busiest))
+		}
+	case limiting && s.calm < calmPeriods:
+		allowance *= 1.1
+	default:
+		s.late, allowance = 0, 0
+	}
+	s.allowance.Store(math.Float64bits(allowance))
+}
+
+func (s *Server) watchSaturation() {
+	ticker := time.NewTicker(saturationPeriod)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			s.saturation.follow(s.threads.lag())
+		case <-s.closed.Done():
+			return
+		}
+	}
+}
+
+// Saturation returns how long a front's threads last took to get to a socket, and how many calls the front has refused for that.
+func (s *Server) Saturation() (lag time.Duration, refusals int64) {
+	return time.Duration(s.saturation.lag.Load()), s.saturation.refusals.Load()
+}
