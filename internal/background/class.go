@@ -30,6 +30,8 @@ type policy struct {
 	assuredShare float64
 	// staggered says that the work falls due on all replicas at once, because all execute the same log.
 	staggered bool
+	// heavy says that a job keeps a processor busy.
+	heavy bool
 	// holdsLog says that execution stops if the work falls too far behind the log.
 	holdsLog bool
 	// interactive says that a client waits for each job.
@@ -40,13 +42,13 @@ type policy struct {
 // nor expiry without the archive. Throttling those would only move the delay elsewhere, and backpressure of their own bounds each.
 var policies = [Classes]policy{
 	Flush:      {name: "flush", assuredShare: 1, staggered: true, holdsLog: true},
-	Checkpoint: {name: "checkpoint", assuredShare: 1, staggered: true, holdsLog: true},
-	Compaction: {name: "compaction", assuredShare: 1, staggered: true, holdsLog: true},
-	Thinning:   {name: "thinning", assuredShare: 1, staggered: true, holdsLog: true},
+	Checkpoint: {name: "checkpoint", assuredShare: 1, staggered: true, heavy: true, holdsLog: true},
+	Compaction: {name: "compaction", assuredShare: 1, staggered: true, heavy: true, holdsLog: true},
+	Thinning:   {name: "thinning", assuredShare: 1, staggered: true, heavy: true, holdsLog: true},
 	Precheck:   {name: "precheck", assuredShare: 1, interactive: true},
 	Donor:      {name: "donor", assuredShare: 1},
 	Archive:    {name: "archive", assuredShare: 1},
 	Lookup:     {name: "lookup", assuredShare: 1.0 / 8, interactive: true}, // the scenario "overload" called for an eighth
 	Scrub:      {name: "scrub", assuredShare: 1.0 / 64},                    // about 5 MB/s on a disk that reads 300
-	Lists:      {name: "lists", assuredShare: 1.0 / 64, staggered: true},
+	Lists:      {name: "lists", assuredShare: 1.0 / 64, staggered: true, heavy: true},
 }

@@ -3,6 +3,7 @@
 package background
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/work"
@@ -16,8 +17,11 @@ const (
 	maxPause = 400 * time.Millisecond
 	// logIdle is for how long the log must stand still before no commit is left to protect.
 	logIdle = 400 * time.Millisecond
-	// maxBacklogBytes is how far the log may grow beyond unfinished work that holds it: two seconds at 120,000 transfers a second.
-	maxBacklogBytes = 24 << 20
+	// turnBytes is how far the log grows beyond unfinished work before that work takes one more of the replicas' turns.
+	// That is two seconds at 120,000 transfers a second.
+	turnBytes = 24 << 20
+	// maxBacklogBytes is how far the log may grow beyond unfinished work that holds it, before that work is promoted.
+	maxBacklogBytes = 4 * turnBytes
 )
 
 // A Host is the replica around a [Scheduler].
@@ -27,7 +31,7 @@ type Host interface {
 	// Now reads a monotonic clock, and Wall reads the time of day.
 	Now() time.Duration
 	Wall() time.Time
-	// Awaits reports whether execution, or a replica's return to the quorum, is waiting for work of a class.
+	// Awaits reports whether writes, or a replica's return to the quorum, are waiting for work of a class.
 	Awaits(Class) bool
 }
 
@@ -43,7 +47,8 @@ type Config struct {
 // waits for it, and is then promoted: it runs at [work.Normal], and waits for no turn.
 //
 // A quorum hides a slow replica only if the replicas are not all slow at once. So replicas do staggered work
-// in turns, by the time of day. Clocks that disagree only make the turns overlap.
+// in turns, by the time of day, and one heavy job at a time. Clocks that disagree only make the turns overlap.
+// Work that the log leaves behind takes more and more of the turns, so it spreads over as much time as it can afford, and never starves.
 //
 // Under overload it is also a hierarchical token bucket, like Linux's HTB. Its tokens are time and not bytes, so it needs no setting
 // for the disk's speed. Every job is charged to its class's bucket and to a common bucket. A class may start a job while its own bucket
@@ -142,12 +147,12 @@ func (s *Scheduler) Overloaded() bool {
 
 // Allows reports whether a class may start a job.
 func (s *Scheduler) Allows(class Class) bool {
-	return s.hasTokens(class, s.host.Now()) && (!policies[class].staggered || s.Promoted(class) || s.hasTurn())
+	return s.hasTokens(class, s.host.Now()) && (!policies[class].staggered || s.Promoted(class) || s.hasTurn(class))
 }
 
 // Promoted reports whether a class's work is urgent.
 func (s *Scheduler) Promoted(class Class) bool {
-	behind := policies[class].holdsLog && s.logBytes-s.classes[class].idleLogBytes > maxBacklogBytes
+	behind := policies[class].holdsLog && s.backlogBytes(class) > maxBacklogBytes
 	return policies[class].interactive || behind || s.host.Awaits(class)
 }
 
@@ -159,9 +164,25 @@ func (s *Scheduler) hasTokens(class Class, now time.Duration) bool {
 	return s.common.repaidBy(now - time.Duration(class-Lookup)*s.config.Tick)
 }
 
-func (s *Scheduler) hasTurn() bool {
-	ownTurn := s.host.Wall().UnixNano()/int64(s.config.Tick)%s.replicas == s.slot
-	return ownTurn || s.host.Now()-s.logGrewAt > logIdle
+// backlogBytes returns how far the log has grown since a class last had nothing to do.
+func (s *Scheduler) backlogBytes(class Class) int64 {
+	return s.logBytes - s.classes[class].idleLogBytes
+}
+
+func (s *Scheduler) hasTurn(class Class) bool {
+	if s.host.Now()-s.logGrewAt > logIdle {
+		return true
+	}
+	extraTurns := s.backlogBytes(class) / turnBytes
+	if extraTurns == 0 && policies[class].heavy && s.runsHeavyJob() {
+		return false
+	}
+	sinceOwnTurn := (s.host.Wall().UnixNano()/int64(s.config.Tick) + s.replicas - s.slot) % s.replicas
+	return sinceOwnTurn <= extraTurns
+}
+
+func (s *Scheduler) runsHeavyJob() bool {
+	return slices.ContainsFunc(s.lanes[:], func(l laneState) bool { return l.jobs > 0 && policies[l.class].heavy })
 }
 
 // Rest notes that a class has nothing to do.

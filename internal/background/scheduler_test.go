@@ -2,6 +2,7 @@ package background
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -77,8 +78,8 @@ func everyClass(job time.Duration) (demands []demand) {
 	return demands
 }
 
-func TestNoClassIsLimitedWithoutOverload(t *testing.T) {
-	if _, waits := runDemands(false, everyClass(5*time.Millisecond)...); waits != [Classes]time.Duration{} {
+func TestNoClassIsThrottledWithoutOverload(t *testing.T) {
+	if _, waits := runDemands(false, everyClass(5*time.Millisecond)...); slices.Max(waits[:]) > 4*tick {
 		t.Errorf("the classes waited for %v", waits)
 	}
 }
@@ -179,6 +180,30 @@ func TestOnlyRefusalsThatGoOnAreOverload(t *testing.T) {
 		}
 		if got := overloadedAfter(900 * time.Millisecond); got != refusal.lasting || overloadedAfter(time.Second) {
 			t.Errorf("after the refusal at %v, Overloaded is %v", at, got)
+		}
+	}
+}
+
+func TestWorkTakesMoreTurnsAsItFallsBehindEvenBesideAHeavyJobThatNeverEnds(t *testing.T) {
+	for _, class := range []Class{Flush, Compaction, Thinning, Lists} {
+		s, h := newScheduler(3, 5)
+		s.Go(Checkpoint, work.Checkpoint, noJob)
+		for behind := range int64(6) {
+			turns := int64(0)
+			for range 5 {
+				h.now += tick
+				s.Tick(1+behind*turnBytes, 0)
+				if s.Allows(class) {
+					turns++
+				}
+			}
+			want := min(behind+1, 5)
+			if behind == 0 && policies[class].heavy {
+				want = 0
+			}
+			if turns != want {
+				t.Errorf("%d bytes behind, %v has %d turns, and not %d", behind*turnBytes, class, turns, want)
+			}
 		}
 	}
 }

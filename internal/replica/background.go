@@ -14,7 +14,10 @@ type backgroundHost struct {
 func (h backgroundHost) Awaits(class background.Class) bool {
 	switch class {
 	case background.Flush, background.Checkpoint, background.Compaction, background.Thinning:
-		return !h.r.state.Voter || h.r.executor.Waiting()
+		space := h.r.space.Report()
+		executionWaits := h.r.executor.Waiting() || h.r.executor.Backlogged()
+		writesAwaitSpace := space.Refusing || space.RefusingUndated
+		return !h.r.state.Voter || executionWaits || writesAwaitSpace
 	case background.Donor: // its lane also writes what this replica copies
 		return !h.r.state.Voter || h.r.agent.Copying()
 	default:

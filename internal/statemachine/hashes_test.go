@@ -184,7 +184,7 @@ func TestOnlyHistoryThatWasThinnedBeforeAnyCheckpointListedItIsPending(t *testin
 	l.pay(50, false)
 	for range 2 { // the first checkpoint begins the thinning, and the second ends it; neither is flushed
 		for l.Thinning() {
-			check(t, l.Thin())
+			check(t, l.Thin(false))
 		}
 		l.log.wait(2 * time.Minute)
 		if done, _, err := l.Apply([]*vsr.Entry{l.log.next(vsr.KindCheckpoint, nil)}, false); done != 1 || err != nil {

@@ -14,7 +14,7 @@ const (
 	// work a little, so most should come from a donor that no commit waits for
 	// (journal/prefer-donors-outside-the-quorum.md). A donor in the receiver's site saves traffic
 	// between sites.
-	outsideQuorumWeight = 8
+	outsideQuorumWeight = 64
 	nearWeight          = 2
 )
 
@@ -37,7 +37,8 @@ type Flow struct {
 	gone   bool // the donor has left the cluster
 	active bool // the flow has a share of the total rate
 
-	backingOff bool // the rate was told to decay at the last tick
+	backingOff    bool    // the rate was told to decay at the last tick
+	totalWhenFull float64 // the rate of all flows, when this flow's path last had a queue
 
 	report       Report        // the donor's latest
 	freshUntil   time.Duration // until then the report is believed

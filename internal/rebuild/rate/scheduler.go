@@ -17,6 +17,9 @@ const (
 	// maxGain bounds how much faster or slower than usual a flow grows, to reach its weighted share.
 	// Without a bound, a slow donor of high weight would overshoot its own path by far.
 	maxGain = 4
+	// A flow grows by takeoverGain while all the flows together have under spareFraction of what last filled its path.
+	// In the model, two flows that had a twentieth of a link then fill it in about three seconds.
+	spareFraction, takeoverGain = 0.75, 24
 	// decay is the fraction of its rate, per second, that a flow loses when it must back off for
 	// a reason other than its path. The Controller's last maximum stays as it is, so the flow
 	// returns there quickly once the reason has gone.
@@ -228,6 +231,9 @@ func (s *Scheduler) Tick(now time.Duration, backpressure bool) {
 		default:
 			f.controller.adjust(now, elapsed, 0)
 		}
+		if f.controller.full() {
+			f.totalWhenFull = s.totalRate()
+		}
 	}
 	s.applyLimits(now)
 }
@@ -236,7 +242,12 @@ func (s *Scheduler) Tick(now time.Duration, backpressure bool) {
 // than its weighted share. The factor is steep, because a flow with much jitter overlooks some
 // queues and so is cut less often. In the model, one of three equal donors that was busy took 65%
 // of the work with the plain ratio, and takes 45% with its cube.
+//
+// If the other flows have slowed down and f has not, they have met a limit of their own, and f takes what they leave.
 func (s *Scheduler) gain(f *Flow) float64 {
+	if c := &f.controller; s.totalRate() < spareFraction*f.totalWhenFull && c.rate >= c.lastMax {
+		return takeoverGain
+	}
 	ratio := s.share(f) * s.totalRate() / f.controller.rate
 	return min(max(ratio*ratio*ratio, 1.0/maxGain), maxGain)
 }

@@ -241,11 +241,11 @@ func TestADonorThatNoCommitWaitsForDoesMostOfTheWorkUnlessItIsVerySlow(t *testin
 	p.run(5 * time.Second)
 	r := p.run(30 * time.Second)
 	r.expect(t, 0.88, 2*time.Millisecond)
-	if r.bySlot[4] < 0.6 {
+	if r.bySlot[4] < 0.9 {
 		t.Errorf("the shares are %.2f", r.bySlot)
 	}
 	p.limits[4] = gigabit / 10
-	p.run(10 * time.Second)
+	p.run(10*time.Second).expect(t, 0.7, 2*time.Millisecond)
 	p.run(20*time.Second).expect(t, 0.85, 2*time.Millisecond)
 }
 
