@@ -30,7 +30,8 @@ So one decoder reads the segments of every version, and `legacy` needs only the 
 | 16 to 63 | Free | |
 | 64 added to any of those | The latest writer's tag holds for this operation | built |
 | 0x80 | The runs of `after` that begin an entry | built |
-| 0x81 to 0xBF | Free for other notes that are no part of an operation's body, such as what a gateway has already searched | |
+| 0x81 | A note of what two members have [already searched](no-payment-waits-for-anothers-read.md) | built |
+| 0x82 to 0xBF | Free for other notes that are no part of an operation's body | |
 | 0xC0 and up | A writer's tag | built |
 
 New behaviour is a new kind, and never a new field of an old kind. Then a body has one encoding, which the comparison of retries and the digests of kept receipts rely on.

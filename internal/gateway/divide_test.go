@@ -101,3 +101,41 @@ func TestTheFastPartProvesThatAnOldRetryIsRemembered(t *testing.T) {
 	f.FailAll()
 	f.expect(o, ErrUnknown)
 }
+
+func TestARequestThatIsSlowEverywhereWaitsForItsNote(t *testing.T) {
+	for _, arrives := range []bool{true, false} {
+		f, w := newFixture(t), prepare(3, 0, 2)
+		w.PossibleDuplicates[1].SlowEverywhere = true
+		o := f.submit(w)
+		f.StartPrecheck(f.now)
+		f.lookups[0](receiptsAt(50, 0))
+		if want := (ledger.Claim{Place: 1, ID: ledger.ID{1, 2}}); !slices.Equal(f.claims, []ledger.Claim{want}) || len(f.batches) > 0 {
+			t.Fatalf("the claims are %+v, and there are %d batches", f.claims, len(f.batches))
+		}
+		if arrives {
+			f.vouched(ledger.EncodeNote(ledger.Note{Through: 90, Claims: f.claims}, ledger.Note{Through: 90, Claims: f.claims}))
+		} else {
+			f.now += 2 * tuning.PrecheckStall
+			f.Tick(f.now, &f.state, Route{})
+		}
+		m := f.forward()
+		var plan ledger.Plan
+		if err := plan.Parse(m.Body); err != nil || m.Checksum.Syndrome(m.Body) != 0 || len(plan.Notes()) == 1 != arrives {
+			t.Errorf("the batch has the notes %+v: %v", plan.Notes(), err)
+		}
+		f.answer(m, Committed, 101, 102)
+		f.expect(o, nil, 50, 101, 102)
+	}
+}
+
+func TestAMostlyNewRequestWaitsForNoRunningJob(t *testing.T) {
+	f := newFixture(t)
+	f.submit(oldRetries(0, 2*lookupsPerJob))
+	f.StartPrecheck(f.now)
+	f.now += 5 * slowJob
+	o := f.submit(prepare(newOpsPerLookup, 0))
+	f.StartPrecheck(f.now)
+	f.lookups[1](receiptsAt(0))
+	f.answer(f.forward(), Committed, 1, 2, 3, 4, 5, 6, 7, 8)
+	f.expect(o, nil, 1, 2, 3, 4, 5, 6, 7, 8)
+}

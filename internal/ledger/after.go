@@ -54,7 +54,7 @@ func (a Afters) Encode() []byte {
 // HasAfters reports whether an entry's body begins with [Afters].
 func HasAfters(body []byte) bool { return len(body) > 0 && body[0] == aftersTag }
 
-// cutAfters splits a body that [HasAfters] into the runs and the operations. If the body is cut short, both are empty.
+// cutAfters splits a body that [HasAfters], or has a note, into the runs or claims, and what follows. If the body is cut short, both are empty.
 func cutAfters(body []byte) (runs, rest []byte) {
 	size, rest, _ := uvarint(body[1:])
 	if size > uint64(len(rest)) {

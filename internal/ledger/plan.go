@@ -18,6 +18,7 @@ type Plan struct {
 	steps   []step
 	legs    []shortLeg  // of the transactions in short form
 	writers []WriterRef // the first is no writer
+	notes   []planNote  // have checksums of their own
 	counts  PlanCounts
 	check   uint32
 }
@@ -90,6 +91,11 @@ func (p *Plan) Parse(body []byte) error {
 func (p *Plan) parseNotes(b []byte) (rest []byte) {
 	if HasAfters(b) {
 		_, b = cutAfters(b)
+	}
+	if hasNote(b) {
+		note := planNote{first: len(p.steps)}
+		note.encoded, b = cutAfters(b)
+		p.notes = append(p.notes, note)
 	}
 	if len(b) > 0 && b[0] >= writerTag {
 		var tag WriterRef

@@ -15,6 +15,7 @@ const (
 // tasks describes, for the log, each lane that writes wait for.
 var tasks = map[work.Lane]string{
 	work.Log: "writing the log", work.Apply: "executing", work.Prefetch: "searching for retries", work.Precheck: "reading for old retries",
+	work.Deferred: "reading the id index",
 }
 
 // A slowJobLog warns about the slow jobs of one lane. A pause that is too short to cause an

@@ -78,13 +78,13 @@ func (m *Machine) lookUpHolds(l *lookups, g *group, snap *snapshot, accounts *le
 			notOpen = append(notOpen, hold)
 		}
 	})
-	return m.noteEndings(l.endings, &l.searches[0], snap, notOpen)
+	return m.noteEndings(l.endings, &l.searches[0], snap, snap.history.Oldest(), notOpen)
 }
 
-// noteEndings notes how each of some holds has ended, if history retains that.
-func (m *Machine) noteEndings(noted map[ledger.ID]ledger.Outcome, memory *search, snap *snapshot, notOpen []ledger.ID) error {
+// noteEndings notes how each of some holds has ended, if history retains that at or after a position.
+func (m *Machine) noteEndings(noted map[ledger.ID]ledger.Outcome, memory *search, snap *snapshot, from ledger.Position, notOpen []ledger.ID) error {
 	for holds := range slices.Chunk(notOpen, maxHeldRecords) {
-		endings, err := m.findEndings(memory, snap, holds)
+		endings, err := m.findEndings(memory, snap, from, holds)
 		if err != nil {
 			return err
 		}
@@ -121,8 +121,8 @@ func (l *lookups) answerFromOpenHolds(g *group, accounts *ledger.Accounts, spent
 	}
 }
 
-// findEndings returns the Resolve or the Expiry that has ended each hold, or nil if history retains none.
-func (m *Machine) findEndings(memory *search, snap *snapshot, holds []ledger.ID) ([]*ledger.Record, error) {
+// findEndings returns the Resolve or the Expiry that has ended each hold, or nil if history retains none from a position on.
+func (m *Machine) findEndings(memory *search, snap *snapshot, from ledger.Position, holds []ledger.ID) ([]*ledger.Record, error) {
 	if len(holds) == 0 {
 		return nil, nil
 	}
@@ -131,7 +131,7 @@ func (m *Machine) findEndings(memory *search, snap *snapshot, holds []ledger.ID)
 		keys[i] = ledger.EndingKey(hold)
 	}
 	memory.endings = true
-	err := m.searchIndex(memory, snap, snap.history.Oldest(), keys, func(i int, found *firstUse) {
+	err := m.searchIndex(memory, snap, from, keys, func(i int, found *firstUse) {
 		// An id that the cluster has forgotten may name a second hold.
 		if found.Position >= snap.history.Oldest() && (endings[i] == nil || found.Position > endings[i].Position) {
 			endings[i] = new(found.Record)
@@ -176,7 +176,7 @@ func (m *Machine) Holds(ids []ledger.ID) (holds, endings []*ledger.Record, at le
 	if err != nil {
 		return nil, nil, 0, err
 	}
-	endings, err = m.findEndings(new(search), snap, ids)
+	endings, err = m.findEndings(new(search), snap, snap.history.Oldest(), ids)
 	if err != nil && m.expiredSince(snap, err) {
 		return m.Holds(ids)
 	} else if err != nil {

@@ -102,9 +102,12 @@ func (x *planExecutor) prepareGroup(entries []*vsr.Entry, snap *snapshot) error 
 }
 
 // gather starts a group with the first few entries, and gives each a plan. The first must directly follow the entry that was executed last.
-func (x *planExecutor) gather(entries []*vsr.Entry) (err error) {
+func (x *planExecutor) gather(entries []*vsr.Entry) error {
 	m := x.machine
-	prefetched := m.prefetch.ready(x.search.prefetched[:0], entries)
+	prefetched, err := m.prefetch.ready(x.search.prefetched[:0], entries)
+	if err != nil {
+		return err
+	}
 	x.search.prefetched = prefetched
 	if len(prefetched) > 0 {
 		m.options.Probe("store: execution used a prefetch")
@@ -215,17 +218,6 @@ func (x *planExecutor) listOperations(index *idindex.Index) {
 			x.receipts[e.from+found.op] = found.receipt
 		}
 	}
-}
-
-// findEndings reads from history how the holds have ended that the group's resolves name, if those are not open.
-func (x *planExecutor) findEndings(snap *snapshot) error {
-	x.notOpen = x.notOpen[:0]
-	x.state.accounts.FindHolds(&x.lookahead, func(op int, hold ledger.ID) {
-		if x.receipts[op].Outcome == 0 {
-			x.notOpen = append(x.notOpen, hold)
-		}
-	})
-	return x.machine.noteEndings(x.endings, &x.search.shares[0], snap, x.notOpen)
 }
 
 func (x *planExecutor) appendReceipts(out [][]ledger.Receipt, count int) [][]ledger.Receipt {

@@ -111,8 +111,8 @@ func (m *Machine) searchPlans(w *entrySearch, snap *snapshot, from ledger.Positi
 		if indexes != nil {
 			i = indexes[i]
 		}
-		next, _ := slices.BinarySearch(w.starts, i+1)
-		found := foundOp{plan: next - 1, hit: hit{op: i - w.starts[next-1]}}
+		var found foundOp
+		found.plan, found.op = w.locate(i)
 		var op ledger.Op
 		found.comparable = plans[found.plan].plan.Expanded(found.op, &op, snap.accounts)
 		found.receipt = first.answer(&op)
@@ -122,6 +122,12 @@ func (m *Machine) searchPlans(w *entrySearch, snap *snapshot, from ledger.Positi
 		return 0, err
 	}
 	return w.report(plans, &snap.history), nil
+}
+
+// locate returns the plan that has an id, and the id's index in that plan.
+func (w *entrySearch) locate(id int) (plan, op int) {
+	next, _ := slices.BinarySearch(w.starts, id+1)
+	return next - 1, id - w.starts[next-1]
 }
 
 // report gives the plans the results of a search that has succeeded.
@@ -150,7 +156,11 @@ func (m *Machine) searchInShares(memory *[maxSearchWorkers]search, snap *snapsho
 	}
 	searchShare := func(share int) error {
 		start, end := share*len(ids)/shares, (share+1)*len(ids)/shares
-		return m.search(&memory[share], snap, from, ids[start:end], func(i int, first *firstUse) { found(share, start+i, first) })
+		err := m.search(&memory[share], snap, from, ids[start:end], func(i int, first *firstUse) { found(share, start+i, first) })
+		for i := range memory[share].undecided {
+			memory[share].undecided[i].id += start
+		}
+		return err
 	}
 	if shares == 1 {
 		return searchShare(0)

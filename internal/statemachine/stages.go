@@ -51,7 +51,10 @@ func (m *Machine) prepareGroup(g *group, l *lookups, entries []*vsr.Entry) error
 	snap := m.snapshot.Load()
 	g.accounts = m.state.accounts.Directory()
 	l.sealed = m.options.AwaitConfirmation
-	l.prefetched = m.prefetch.ready(l.prefetched, entries)
+	var err error
+	if l.prefetched, err = m.prefetch.ready(l.prefetched, entries); err != nil {
+		return err
+	}
 	if len(l.prefetched) > 0 {
 		m.options.Probe("store: execution used a prefetch")
 		entries = entries[:len(l.prefetched)]

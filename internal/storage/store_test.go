@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
+	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
 	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
@@ -103,7 +104,9 @@ func TestRecordsAndStateOfAnyFormatSurviveARestart(t *testing.T) {
 	}
 	var found Position
 	want := fixedRecord{70, 16: 70}
-	check(t, s.FindCandidates(&history, 1, [][16]byte{{70}}, true, func(_ int, p uint64) { found = Position(p) }, func() {}))
+	check(t, s.FindCandidates(&history, func(index *idindex.Index, last uint64) error {
+		return index.FindCached(1, last, [][16]byte{{70}}, func(_ int, p uint64) { found = Position(p) })
+	}, func() {}))
 	if found != 70 {
 		t.Fatalf("the index gave position %d", found)
 	}

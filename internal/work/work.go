@@ -34,6 +34,7 @@ const (
 	Checkpoint // writes the parts of checkpoints, and hashes cuts
 	Fetch      // reads chunks from the archive, for a rebuild or a repair
 	Thin       // turns expired segments into kept receipts
+	Deferred   // reads the disk for the ids that a prefetch could not decide in memory
 
 	Lanes // the number of lanes
 )
@@ -43,6 +44,12 @@ const (
 func (l Lane) Width() int {
 	if l == Lookup {
 		return 6 // two for light tenants, three for heavy ones, and one for peers
+	}
+	if l == Precheck {
+		return 8 // one for all requests, and the others for those that are mostly new, on a slow disk
+	}
+	if l == Deferred {
+		return 4 // a job takes all that is waiting, so a read begins within a quarter of a job's time
 	}
 	if l == Index {
 		return 2 // one job indexes up to four segments, which on busy processors is only 550 MB/s

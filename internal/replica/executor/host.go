@@ -41,8 +41,10 @@ type Result struct {
 	Hashes   []uint64           // the state hash after each entry
 	Samples  []health.HashSample
 
-	short bool // the store took less than it was offered
-	err   error
+	short    bool // the store took less than it was offered
+	deferred bool // that was only because an entry waits for a search
+	skipped  bool // the job did nothing, because the job before it had left a gap
+	err      error
 }
 
 // Protocol is the part of [vsr.Replica] that has the entries in memory.
@@ -62,6 +64,8 @@ type Store interface {
 	State() statemachine.State
 	QueuePrefetch(entries []*vsr.Entry) (start bool)
 	Prefetch() error
+	PrefetchInMemory() error
+	FirstDeferred(after vsr.Index) vsr.Index
 	Apply(entries []*vsr.Entry, receipts bool) (done int, out [][]ledger.Receipt, err error)
 	AppliedHashes() []uint64
 }

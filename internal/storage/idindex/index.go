@@ -46,6 +46,7 @@ type Index struct {
 	changed  atomic.Bool   // Work may have something to do
 	pacer    pacer
 	full     atomic.Bool // the write stall that Full reports
+	starved  atomic.Bool // see Starved
 	counters counters
 
 	corruptMemory atomic.Bool // a flipped bit has been reported

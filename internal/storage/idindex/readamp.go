@@ -14,7 +14,7 @@ func (set *runSet) updateLookupShares() {
 		return
 	}
 	set.markSharedTimes()
-	randomShare := float64(newest.sections[random].ids) / float64(max(newest.ids(), 1))
+	randomShare := set.randomShare()
 	timedIDs := float64(max(newest.times.idsDuring(newest.times), 1))
 	for r := range set.all() {
 		if r.lookupShare.sample == newest.sequence {
@@ -33,6 +33,14 @@ func (set *runSet) updateLookupShares() {
 			r.lookupShare.byClass[timeOrdered] = max(r.lookupShare.byClass[timeOrdered], oftenChecked)
 		}
 	}
+}
+
+// randomShare returns the fraction of new ids that are random, or zero if that is unknown.
+func (set *runSet) randomShare() float64 {
+	if set.sample == nil {
+		return 0
+	}
+	return float64(set.sample.sections[random].ids) / float64(max(set.sample.ids(), 1))
 }
 
 // maxRunsSharingATime is how many unpartitioned runs may have one time in their timelines, before

@@ -173,6 +173,8 @@ func (m *machine) Go(lane work.Lane, job work.Job) {
 		switch lane {
 		case work.Apply, work.Prefetch:
 			counted.executionReads += reads
+		case work.Deferred:
+			counted.hedgedReads += reads
 		case work.Precheck, work.Read, work.Lookup:
 			counted.callReads += reads
 		default:

@@ -9,6 +9,7 @@ type traffic struct {
 	handOffs              int64 // jobs that a loop gives to a lane, and continuations that it gets back
 	writtenBytes          int64
 	executionReads        int64 // from the disk, on the lanes that all later commits wait for
+	hedgedReads           int64 // from the disk, for searches that a prefetch has deferred
 	callReads             int64 // on the lanes that only some calls wait for
 }
 
@@ -60,6 +61,7 @@ func (l *load) measure(withAllocations bool) []count {
 		{"checksummed-bytes/op", passed.ChecksummedBytes.Load(), ops, byteSlack},
 		{"sent-bytes/op", seen.sentBytes, ops, byteSlack},
 		{"replica-written-bytes/op", seen.writtenBytes, ops * replicas, byteSlack},
+		{"replica-hedged-reads/1000", seen.hedgedReads, ops * replicas / 1000, readSlack},
 		{"replica-execution-reads/1000", seen.executionReads, ops * replicas / 1000, readSlack},
 		{"call-reads/1000", seen.callReads, ops / 1000, readSlack},
 	}

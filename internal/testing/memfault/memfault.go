@@ -149,12 +149,26 @@ func MiscomputeAccountHashes(store *statemachine.Machine) (end func()) {
 }
 
 // EraseFilters zeroes the Bloom filters of the id index's runs, which keeps the parity of every word.
-func EraseFilters(store *statemachine.Machine) {
+func EraseFilters(store *statemachine.Machine) { setFilters(store, 0) }
+
+// FillFilters sets every bit of those filters, so that any id is a false positive.
+func FillFilters(store *statemachine.Machine) { setFilters(store, 0xff) }
+
+func setFilters(store *statemachine.Machine, to byte) {
+	set := func(filter reflect.Value) {
+		bytes := field(filter, "bytes").Bytes()
+		for i := range bytes {
+			bytes[i] = to
+		}
+	}
 	for _, runs := range field(reflect.ValueOf(store.Index()), "runs", "lists").Seq2() {
 		for _, run := range runs.Seq2() {
+			if shared := field(run, "shared"); !shared.IsNil() {
+				set(shared)
+			}
 			for _, section := range field(run, "sections").Seq2() {
 				for _, filter := range field(section, "filters").Seq2() {
-					clear(field(filter, "bytes").Bytes())
+					set(filter)
 				}
 			}
 		}

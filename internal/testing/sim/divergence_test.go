@@ -118,7 +118,7 @@ func TestRetryThatSpansARepairGetsTheRightReceipt(t *testing.T) {
 	s.runUntil(livenessTimeout, func() bool { return len(p.lanes[work.Precheck].jobs) > 0 })
 	p.runHungJob(work.Precheck)
 	// A retry waits for half an election timeout. The simulator's is shorter than a repair, and a real one need not be.
-	began := reflect.ValueOf(p.replica).Elem().FieldByName("gateway").Elem().FieldByName("precheck").FieldByName("startedAt")
+	began := reflect.ValueOf(p.replica).Elem().FieldByName("gateway").Elem().FieldByName("precheck").FieldByName("mainJob").Elem().FieldByName("startedAt")
 	*(*time.Duration)(began.Addr().UnsafePointer()) += livenessTimeout
 	s.playLines("lift marks", "expect probe diverged replica is repaired")
 	p.unhang(work.Precheck)

@@ -1,0 +1,71 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/ledgerlog/ledgerlog/internal/background"
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/replica/integrity"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/work"
+)
+
+// Vouch has this replica and one peer search for the same claims. Every replica will trust the note, so one member's word would not do.
+// Both search a committed prefix of the log, and the request's entry comes later, so what they find absent stays absent.
+func (h gatewayHost) Vouch(claims []ledger.Claim, done func(note []byte)) {
+	r := h.r
+	if r.machineState.Applied.Roster.Version < statemachine.NotesVersion {
+		done(nil)
+		return
+	}
+	epoch, notes := r.divergence.Epoch().Current(), []ledger.Note(nil)
+	collect := func(asked []ledger.Claim, reply *integrity.AbsenceReply) {
+		notes = append(notes, noteOf(asked, reply))
+		switch {
+		case len(notes) < 2:
+		case r.divergence.Epoch().SoundSince(epoch):
+			done(ledger.EncodeNote(notes[0], notes[1]))
+		default:
+			done(nil)
+		}
+	}
+	// Each search has its own copy, so that a flipped bit misleads only one.
+	own, peers := slices.Clone(claims), slices.Clone(claims)
+	request := r.requestFor(own)
+	r.background.Go(background.Precheck, work.Precheck, func() func() {
+		reply := integrity.Search(r.machine, &request)
+		return func() { collect(own, reply) }
+	})
+	r.absence.Ask(r.requestFor(peers), func(reply *integrity.AbsenceReply) { collect(peers, reply) })
+}
+
+func (r *Replica) requestFor(claims []ledger.Claim) integrity.AbsenceRequest {
+	request := integrity.AbsenceRequest{Entry: r.machineState.Applied.Point}
+	for i := range claims {
+		request.Operations = append(request.Operations, claims[i].ID)
+		if claims[i].Hold != (ledger.ID{}) {
+			request.Holds = append(request.Holds, claims[i].Hold)
+		}
+	}
+	return request
+}
+
+// noteOf fills in some claims from a reply, which may be nil. It clears the claims that the reply does not support.
+func noteOf(claims []ledger.Claim, reply *integrity.AbsenceReply) ledger.Note {
+	if reply == nil {
+		return ledger.Note{}
+	}
+	endings := reply.Endings
+	for i := range claims {
+		if claims[i].Hold != (ledger.ID{}) {
+			if len(endings) == 0 {
+				return ledger.Note{}
+			}
+			claims[i].Ending, endings = endings[0], endings[1:]
+		}
+		if i < len(reply.Operations) && reply.Operations[i] != 0 {
+			claims[i] = ledger.Claim{}
+		}
+	}
+	return ledger.Note{Through: reply.Through, Claims: claims}
+}

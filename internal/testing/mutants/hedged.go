@@ -1,0 +1,19 @@
+package main
+
+func init() {
+	tested := func(name, pkg, test string, change patch) mutant {
+		return mutant{name: name, tests: []string{pkg, "-run=" + test}, patches: []patch{change}}
+	}
+	mutants = append(mutants,
+		tested("one-member-rules-an-id-out", "./internal/testing/sim", "OneMembersWord",
+			patch{"replica/hedge/hedge.go", `p.twice |= p.once & m.Absent`, `p.twice |= m.Absent`}),
+		tested("false-positive-asks-no-peer", "./internal/testing/sim", "FalsePositiveNeedsNoRead",
+			patch{"replica/hedge/hedge.go", `		s.ask(s.unasked[0])`, ``}),
+		tested("one-member-makes-a-note", "./internal/ledger", "TwoMembersAgree",
+			patch{"ledger/note.go", `own.Claims[i] == peer.Claims[i] && `, ``}),
+		tested("corrupt-note-is-trusted", "./internal/ledger", "VoidsANote",
+			patch{"ledger/note.go", `ok && check == note.check()`, `ok || check == 0`}),
+		tested("fast-part-proves-any-receipt", "./internal/gateway", "FastPartProves",
+			patch{"gateway/divide.go", `r.Position < d.since`, `r.Position == 0`}),
+	)
+}
