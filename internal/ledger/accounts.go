@@ -48,7 +48,6 @@ func (d *Directory) has(o Ordinal) bool { return o != 0 && int(o) <= d.count }
 type Accounts struct {
 	directory Directory
 	rows      []*rowPage
-	hasLimits bool                          // some account has a positive overdraft
 	shared    []bool                        // for each page of balances, whether a snapshot may be reading it
 	snapshots []*Snapshot                   // not yet seen to be released, oldest first
 	spare     []*balancePage                // free pages, for copies
@@ -105,7 +104,7 @@ func (a *Accounts) add(t attributes) {
 	if page, _ := o.locate(); a.shared[page] {
 		a.preserve(page)
 	}
-	*a.row(o), a.hasLimits = newRow(&t, 0), a.hasLimits || t.overdraft > 0
+	*a.row(o) = newRow(&t, 0)
 }
 
 // grow extends the columns to count accounts. The caller must fill the new rows, and add them to the hash tree.

@@ -8,8 +8,10 @@ import (
 
 const (
 	hugePageBytes = 2 << 20
-	// maxBlockBytes bounds the pause when accounts outgrow what was preallocated.
-	maxBlockBytes = 2 * hugePageBytes
+	// Blocks double up to fullBlockBytes, which bounds the pause for their page faults. Later blocks are prepared in the background.
+	fullBlockBytes = 2 * hugePageBytes
+	// A block is not aligned, so one huge page's worth of it has small pages. A large arena therefore has larger blocks, up to this size.
+	maxBlockBytes = 8 * hugePageBytes
 )
 
 // An arena is a bump allocator that hands out zeroed pages from large blocks.
@@ -44,7 +46,8 @@ func (a *arena[Page]) next() *Page {
 }
 
 func (a *arena[Page]) grow() {
-	fullBlock := maxBlockBytes / int(unsafe.Sizeof(a.rest[0]))
+	pageBytes := int(unsafe.Sizeof(a.rest[0]))
+	fullBlock := fullBlockBytes / pageBytes
 	if a.ahead != nil {
 		a.ahead.ready.Wait()
 		a.rest = a.ahead.pages
@@ -53,8 +56,8 @@ func (a *arena[Page]) grow() {
 	}
 	a.total += len(a.rest)
 	if a.total >= fullBlock {
-		ahead := new(blockAhead[Page])
-		work.Scheduler(nil).Start("page faults of a block", &ahead.ready, func() { ahead.pages = prefaultedBlock[Page](fullBlock) })
+		ahead, size := new(blockAhead[Page]), min(max(a.total/8, fullBlock), maxBlockBytes/pageBytes)
+		work.Scheduler(nil).Start("page faults of a block", &ahead.ready, func() { ahead.pages = prefaultedBlock[Page](size) })
 		a.ahead = ahead
 	}
 }
@@ -75,6 +78,17 @@ func block[T any](count int) []T {
 		adviseHuge(bytes)
 	}
 	return s
+}
+
+// alignedBlock is block for a single list that is too short to contain a huge page by chance. The list may have spare capacity.
+func alignedBlock(count int) []uint64 {
+	const pageWords = hugePageBytes / 8
+	if count < pageWords/4 {
+		return make([]uint64, count)
+	}
+	words := (count + pageWords - 1) / pageWords * pageWords
+	s := block[uint64](words + pageWords)
+	return s[-uintptr(unsafe.Pointer(&s[0]))%hugePageBytes/8:][:count:words]
 }
 
 // prefaultedBlock returns a block whose page faults have already happened. In a virtual machine a

@@ -137,11 +137,11 @@ func (a *Accounts) decideExpiry(d *Decision, op *Op, c *Context) Outcome {
 
 // endHold adds the end of a hold to a decision's effects. It reports false if the hold is not open.
 func (a *Accounts) endHold(d *Decision, id ID) (open bool) {
-	var r StoredRecord
-	d.hold, open = a.findHold(&id, &r, &d.row)
+	d.legs = d.legs[:0]
+	d.hold, open = a.findHold(&id, &d.row, &d.legs)
 	if open {
-		d.holdsAdded, d.holdLegs = -1, r.Op.terms[:r.Op.legsBytes]
-		d.sumLegsOf(&r.Op)
+		d.holdsAdded, d.holdLegs = -1, d.hold.row[d.hold.legsAt:d.hold.legsEnd]
+		d.sumLegs()
 		a.warmLongTransaction(d.legs)
 	}
 	return open

@@ -43,6 +43,9 @@ func mix(h uint64) uint64 {
 
 // insert adds the hash of a new account, whose ordinal is the next.
 func (t *hashTree) insert(o Ordinal, hash uint64) {
+	if leaves := t.levels[0]; len(leaves) == cap(leaves) {
+		t.levels[0] = append(alignedBlock(len(leaves) + len(leaves)/4 + 1)[:0], leaves...)
+	}
 	node := int(o - 1)
 	for level := range t.levels {
 		node >>= treeFanoutBits

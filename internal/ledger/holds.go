@@ -20,12 +20,16 @@ type openHold struct {
 	id     ID
 	row    []byte
 	legsAt uint16 // the offset of the legs in the row
+
+	// Only [Accounts.findHold] sets these.
+	legsEnd uint16
+	link    *slot // see [holdTable.link]
 }
 
 // newOpenHold describes the row of a transaction in short form.
 func newOpenHold(op *Op, at Position, row []byte) openHold {
 	memoBytes := 1 + min(len(op.Memo)>>7, 1) + len(op.Memo)
-	return openHold{holdKey{op.expires(), at}, op.ID, row, uint16(len(row) - crc32.Size - memoBytes - len(op.terms))}
+	return openHold{holdKey: holdKey{op.expires(), at}, id: op.ID, row: row, legsAt: uint16(len(row) - crc32.Size - memoBytes - len(op.terms))}
 }
 
 func (h *openHold) checksum() uint32 {
@@ -54,8 +58,8 @@ func decodeHold(b []byte, r *StoredRecord) (h openHold, ok bool) {
 
 // decideHold makes the row of a hold whose legs have passed their checks.
 func (a *Accounts) decideHold(d *Decision, op *Op, c *Context) Outcome {
-	for _, n := range d.nets {
-		if n.change.negative() && !wide(a.standingOf(n.account).held).minus(n.change).fitsInt64() {
+	for i := range d.nets {
+		if n := &d.nets[i]; n.change.negative() && !wide(n.held).minus(n.change).fitsInt64() {
 			d.DeclinedAccount = a.directory.ID(n.account)
 			return Overflow
 		}
@@ -82,12 +86,13 @@ func (a *Accounts) changeHolds(d *Decision) {
 		a.holds.insert(&d.hold)
 	} else {
 		freed := a.freedCells()
-		*freed = a.holds.remove(&d.hold.id, *freed)
+		*freed = a.holds.remove(d.hold.link, *freed)
 	}
 	a.holdBytes += sign * int64(len(d.hold.row))
 	a.extraLegs += sign * int64(max(len(d.legs)-1, 0))
 	a.holdsHash += uint64(sign) * d.hold.hash()
-	for _, n := range d.nets {
+	for i := range d.nets {
+		n := &d.nets[i]
 		r := a.checkedRow(n.account)
 		s, before := a.editStanding(n.account, r)
 		s.holds += uint32(sign)
@@ -100,17 +105,25 @@ func (a *Accounts) changeHolds(d *Decision) {
 	}
 }
 
-// findHold copies the row of an open hold into a buffer, and decodes its record into r.
-func (a *Accounts) findHold(id *ID, r *StoredRecord, buffer *[]byte) (openHold, bool) {
-	c, first := a.holds.find(id)
-	if c == nil {
+// findHold copies the row of an open hold into a buffer, and appends the hold's legs to a list.
+func (a *Accounts) findHold(id *ID, buffer *[]byte, legs *[]shortLeg) (h openHold, open bool) {
+	link := a.holds.link(id)
+	if link == nil {
+		return h, false
+	}
+	c := a.holds.cells.at(*link)
+	*buffer = a.holds.appendRow((*buffer)[:0], *link)
+	h = openHold{id: *id, row: *buffer, legsAt: c.legsAt, link: link}
+	if !h.intact() || int(h.legsAt) < idBytes || int(h.legsAt) > len(h.row) || ID(h.row[int(h.legsAt)-idBytes:]) != *id {
+		a.directory.reportCorruption()
 		return openHold{}, false
 	}
-	*buffer = a.holds.appendRow((*buffer)[:0], first)
-	h, ok := decodeHold(*buffer, r)
-	inHeap := int(c.heapIndex) < a.OpenHolds() && *a.holds.heap.at(int(c.heapIndex)) == holdEntry{h.holdKey, first}
-	sameRow := ok && h.id == *id && len(h.row) == len(*buffer)
-	if !sameRow || !inHeap {
+	position, _, _ := uvarint(h.row)
+	var rest []byte
+	*legs, rest, _ = cutShortLegs(*legs, h.row[h.legsAt:], MaxLegs)
+	expires, _, _ := uvarint(rest)
+	h.holdKey, h.legsEnd = holdKey{int64(expires), Position(position)}, uint16(len(h.row)-len(rest))
+	if int(c.heapIndex) >= a.OpenHolds() || *a.holds.heap.at(int(c.heapIndex)) != (holdEntry{h.holdKey, *link}) {
 		a.directory.reportCorruption()
 		return openHold{}, false
 	}
@@ -131,14 +144,15 @@ func (a *Accounts) IsOverdue(id ID, time int64) bool {
 	if a.NextDeadline() > time {
 		return false
 	}
-	h, open := a.findHold(&id, new(StoredRecord), new([]byte))
+	h, open := a.findHold(&id, new([]byte), new([]shortLeg))
 	return open && h.expires <= time
 }
 
 // OpenHold returns the record of an open hold, or nil if no hold with that id is open.
 func (a *Accounts) OpenHold(id ID) *Record {
 	var r StoredRecord
-	if _, open := a.findHold(&id, &r, new([]byte)); !open || !r.Expand(a.directory) {
+	h, open := a.findHold(&id, new([]byte), new([]shortLeg))
+	if _, ok := decodeHold(h.row, &r); !open || !ok || !r.Expand(a.directory) {
 		return nil
 	}
 	return new(r.Record)

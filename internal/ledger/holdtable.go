@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"hash/maphash"
 	"math/bits"
+	"slices"
+
+	"github.com/ledgerlog/ledgerlog/internal/cacheline"
 )
 
 // A holdTable stores the rows of the open holds, and finds a row by its id or by its deadline. It is a pool of cells, with
@@ -43,6 +46,10 @@ type holdEntry struct {
 
 func (e holdEntry) compare(other holdEntry) int {
 	return cmp.Or(cmp.Compare(e.expires, other.expires), cmp.Compare(e.position, other.position))
+}
+
+func (k *holdKey) before(other *holdKey) bool {
+	return k.expires < other.expires || k.expires == other.expires && k.position < other.position
 }
 
 // A holdCell fills two cache lines, and has all the row of a hold with one leg and a memo of 32 bytes.
@@ -92,10 +99,8 @@ func (t *holdTable) bucket(id *ID) *slot {
 }
 
 // link returns the word that holds the first slot of a hold, or nil if there is no such hold.
-func (t *holdTable) link(id *ID) *slot { return t.linkFrom(t.bucket(id), id) }
-
-// linkFrom is link, given the id's bucket.
-func (t *holdTable) linkFrom(link *slot, id *ID) *slot {
+func (t *holdTable) link(id *ID) *slot {
+	link := t.bucket(id)
 	for left := t.heap.length; left > 0 && t.cells.has(*link); left-- { // a flipped bit may have made a cycle
 		c := t.cells.at(*link)
 		if c.id == *id {
@@ -104,15 +109,6 @@ func (t *holdTable) linkFrom(link *slot, id *ID) *slot {
 		link = &c.chained
 	}
 	return nil
-}
-
-// find returns the first cell of a hold and its slot, or nil.
-func (t *holdTable) find(id *ID) (*holdCell, slot) {
-	link := t.link(id)
-	if link == nil {
-		return nil, 0
-	}
-	return t.cells.at(*link), *link
 }
 
 func (t *holdTable) insert(h *openHold) {
@@ -133,10 +129,26 @@ func (t *holdTable) insert(h *openHold) {
 }
 
 // reserve adds buckets for a number of holds. Two for each hold keep most holds first in their chains.
+// A large table splits many buckets at once, so that the cache misses of their cells overlap.
 func (t *holdTable) reserve(holds int) {
 	for int(t.buckets.last) < 2*holds {
-		t.split()
+		var lines [2 * Stride]cacheline.Address
+		count := min(len(lines), int(t.buckets.last)/len(lines)+1)
+		for i := range count {
+			if s := *t.splitBy(t.buckets.last + slot(i)); t.cells.has(s) {
+				lines[i] = cacheline.Of(t.cells.at(s))
+			}
+		}
+		cacheline.Prefetch(lines[:count])
+		for range count {
+			t.split()
+		}
 	}
+}
+
+// splitBy returns the older bucket from which the bucket with an index takes its ids.
+func (t *holdTable) splitBy(added slot) *slot {
+	return t.buckets.at(added - 1<<(bits.Len32(uint32(added))-1) + 1)
 }
 
 func (t *holdTable) chain(s slot) {
@@ -147,8 +159,7 @@ func (t *holdTable) chain(s slot) {
 
 // split adds a bucket, which takes over half of the ids of an older bucket.
 func (t *holdTable) split() {
-	added := t.buckets.allocate() - 1
-	older := t.buckets.at(added - 1<<(bits.Len32(uint32(added))-1) + 1)
+	older := t.splitBy(t.buckets.allocate() - 1)
 	s := *older
 	*older = 0
 	for t.cells.has(s) {
@@ -158,9 +169,8 @@ func (t *holdTable) split() {
 	}
 }
 
-// remove deletes a hold that exists, and appends the slots of its cells to freed.
-func (t *holdTable) remove(id *ID, freed []slot) []slot {
-	link := t.link(id)
+// remove deletes the hold that a link leads to, and appends the slots of its cells to freed.
+func (t *holdTable) remove(link *slot, freed []slot) []slot {
 	first, c := *link, t.cells.at(*link)
 	*link = c.chained
 	t.heap.length--
@@ -173,26 +183,47 @@ func (t *holdTable) remove(id *ID, freed []slot) []slot {
 	return freed
 }
 
+// earliest fills a list to its capacity with the first cells of the earliest holds whose deadlines a time has reached. It is a best-first search.
+func (t *holdTable) earliest(cells []slot, time int64) []slot {
+	frontier := make([]int, 0, Stride+1) // indexes into the heap, earliest first
+	offer := func(i int) {
+		if i < t.heap.length && t.heap.at(i).expires <= time && t.cells.has(t.heap.at(i).first) {
+			at, _ := slices.BinarySearchFunc(frontier, i, func(x, y int) int { return t.heap.at(x).compare(*t.heap.at(y)) })
+			frontier = slices.Insert(frontier, at, i)[:min(len(frontier)+1, cap(cells)-len(cells))]
+		}
+	}
+	for offer(0); len(frontier) > 0; {
+		first := frontier[0]
+		cells, frontier = append(cells, t.heap.at(first).first), slices.Delete(frontier, 0, 1)
+		for child := range heapFanout {
+			offer(first*heapFanout + 1 + child)
+		}
+	}
+	return cells
+}
+
 // sift fills a hole in the heap with an entry, after moving the hole up or down to where that entry belongs.
 func (t *holdTable) sift(hole int, e holdEntry) {
-	move := func(from int) {
-		t.place(hole, *t.heap.at(from))
-		hole = from
-	}
-	for hole > 0 && e.compare(*t.heap.at((hole - 1) / heapFanout)) < 0 {
-		move((hole - 1) / heapFanout)
-	}
-	for first := hole*heapFanout + 1; first < t.heap.length; first = hole*heapFanout + 1 {
-		least := first
-		for child := first + 1; child < min(first+heapFanout, t.heap.length); child++ {
-			if t.heap.at(child).compare(*t.heap.at(least)) < 0 {
-				least = child
-			}
-		}
-		if e.compare(*t.heap.at(least)) < 0 {
+	for hole > 0 {
+		parent := t.heap.at((hole - 1) / heapFanout)
+		if !e.before(&parent.holdKey) {
 			break
 		}
-		move(least)
+		t.place(hole, *parent)
+		hole = (hole - 1) / heapFanout
+	}
+	for first := hole*heapFanout + 1; first < t.heap.length; first = hole*heapFanout + 1 {
+		at, least := first, t.heap.at(first)
+		for i := first + 1; i < min(first+heapFanout, t.heap.length); i++ {
+			if child := t.heap.at(i); child.before(&least.holdKey) {
+				at, least = i, child
+			}
+		}
+		if e.before(&least.holdKey) {
+			break
+		}
+		t.place(hole, *least)
+		hole = at
 	}
 	t.place(hole, e)
 }

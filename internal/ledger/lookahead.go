@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"runtime"
 	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/cacheline"
@@ -19,7 +18,7 @@ type Lookahead struct {
 	resolves []listedResolve
 
 	held    []Parties           // of the legs of the open holds that the resolves name
-	entries []cacheline.Address // of those holds in the heap
+	entries []cacheline.Address // of those holds' buckets and cells, and of the part of the heap around them
 	legs    []shortLeg          // working memory
 	scratch []cacheline.Address // working memory
 }
@@ -98,6 +97,15 @@ func (l *Lookahead) addLegs(legs []shortLeg) {
 	}
 }
 
+// Resolves yields the index of each listed resolve, and the hold that it names.
+func (l *Lookahead) Resolves(yield func(op int, hold *ID) bool) {
+	for i := range l.resolves {
+		if !yield(l.resolves[i].op, &l.resolves[i].hold) {
+			return
+		}
+	}
+}
+
 // FindHolds ends the list. It finds the hold that each listed resolve names, and tells notOpen, if set, of those that are not open.
 func (a *Accounts) FindHolds(l *Lookahead, notOpen func(op int, hold ID)) {
 	l.marks = append(l.marks, lookaheadMark{parties: len(l.parties), lines: len(l.lines)})
@@ -112,12 +120,12 @@ func (a *Accounts) FindHolds(l *Lookahead, notOpen func(op int, hold ID)) {
 		for i := range resolves {
 			buckets[i] = a.holds.bucket(&resolves[i].hold)
 		}
-		l.scratch = a.holds.warmChains(l.scratch[:0], buckets[:len(resolves)])
+		l.scratch = a.holds.warmChains(l.scratch, buckets[:len(resolves)], resolves)
 		for i := range resolves {
 			r := &resolves[i]
 			markThrough(r.op / WarmStride)
-			if link := a.holds.linkFrom(buckets[i], &r.hold); link != nil {
-				a.listHold(l, a.holds.cells.at(*link))
+			if c := a.holds.listChain(&l.entries, buckets[i], &r.hold); c != nil {
+				a.listHold(l, c)
 			} else if notOpen != nil {
 				notOpen(r.op, r.hold)
 			}
@@ -126,7 +134,7 @@ func (a *Accounts) FindHolds(l *Lookahead, notOpen func(op int, hold ID)) {
 	markThrough(len(l.marks) - 1)
 }
 
-// listHold lists the first legs of an open hold, and its entry in the heap with that entry's parent.
+// listHold lists the first legs of an open hold, and its entry in the heap with that entry's parent and children.
 func (a *Accounts) listHold(l *Lookahead, c *holdCell) {
 	if int(c.legsAt) < len(c.data) {
 		l.legs = decodeShortLegs(l.legs[:0], c.data[c.legsAt:], warmedLegs)
@@ -134,8 +142,16 @@ func (a *Accounts) listHold(l *Lookahead, c *holdCell) {
 			l.held = append(l.held, l.legs[i].Parties)
 		}
 	}
-	if heap, i := &a.holds.heap, int(c.heapIndex); i < heap.length {
+	l.entries = append(l.entries, cacheline.Of(&c.data[len(c.data)-1]))
+	if a.holds.cells.has(c.more) {
+		l.entries = append(l.entries, cacheline.Of(a.holds.cells.at(c.more)))
+	}
+	heap, i := &a.holds.heap, int(c.heapIndex)
+	if i < heap.length {
 		l.entries = append(l.entries, cacheline.Of(heap.at(i)), cacheline.Of(heap.at((i-1)/heapFanout)))
+	}
+	if first := i*heapFanout + 1; first+heapFanout <= heap.length {
+		l.entries = append(l.entries, cacheline.Of(heap.at(first)), cacheline.Of(heap.at(first+2)), cacheline.Of(heap.at(first+5)), cacheline.Of(heap.at(first+7)))
 	}
 }
 
@@ -146,7 +162,7 @@ func (a *Accounts) Warm(l *Lookahead, op int) {
 	lines := a.appendRows(a.appendRows(l.scratch[:0], l.parties[from.parties:to.parties]), l.held[from.held:to.held])
 	lines = append(append(lines, l.lines[from.lines:to.lines]...), l.entries[from.entries:to.entries]...)
 	cacheline.Prefetch(lines)
-	if a.hasLimits || !a.standings.empty() {
+	if !a.standings.empty() {
 		from, to = l.between(stride, standingsAhead)
 		lines = a.appendStandings(a.appendStandings(lines[:0], l.parties[from.parties:to.parties]), l.held[from.held:to.held])
 		cacheline.Prefetch(lines)
@@ -175,20 +191,14 @@ func (a *Accounts) appendRows(lines []cacheline.Address, parties []Parties) []ca
 	return lines
 }
 
-// appendStandings reads some accounts' rows, and appends the addresses of the standings and limits to which those refer.
+// appendStandings reads some accounts' rows, and appends the addresses of their standings. There must be some standing.
 func (a *Accounts) appendStandings(lines []cacheline.Address, parties []Parties) []cacheline.Address {
 	for _, p := range parties {
-		if !a.has(p) {
-			continue
-		}
-		debit, credit := a.row(p.Debit), a.row(p.Credit)
-		if debit.terms&rowLimited != 0 {
-			lines = append(lines, cacheline.Of(a.directory.attributes(p.Debit)))
-		}
-		if last := a.standings.last; last > 0 {
+		if a.has(p) {
 			// An account with no standing loads the first, since a branch would often be mispredicted.
-			x, y := a.standings.at(min(max(debit.standing(), 1), last)), a.standings.at(min(max(credit.standing(), 1), last))
-			lines = append(lines, cacheline.Of(x), cacheline.Of(&x.check), cacheline.Of(y), cacheline.Of(&y.check))
+			debit := a.standings.at(min(max(a.row(p.Debit).standing(), 1), a.standings.last))
+			credit := a.standings.at(min(max(a.row(p.Credit).standing(), 1), a.standings.last))
+			lines = append(lines, cacheline.Of(debit), cacheline.Of(&debit.check), cacheline.Of(credit), cacheline.Of(&credit.check))
 		}
 	}
 	return lines
@@ -199,27 +209,71 @@ func (a *Accounts) warmLongTransaction(legs []shortLeg) {
 	if len(legs) <= warmedLegs {
 		return
 	}
-	parties, lines := make([]Parties, 0, MaxLegs), make([]cacheline.Address, 0, 5*MaxLegs)
+	parties, lines := make([]Parties, 0, MaxLegs), make([]cacheline.Address, 0, 4*MaxLegs)
 	for i := range legs {
 		parties = append(parties, legs[i].Parties)
 	}
 	cacheline.Prefetch(a.appendRows(lines, parties))
-	cacheline.Prefetch(a.appendStandings(lines, parties))
+	if !a.standings.empty() {
+		cacheline.Prefetch(a.appendStandings(lines, parties))
+	}
 }
 
-// warmChains loads some buckets, and begins to load the first cell in each. It returns the working memory that it was given.
-func (t *holdTable) warmChains(lines []cacheline.Address, buckets []*slot) []cacheline.Address {
-	touched := slot(0)
-	for _, bucket := range buckets {
-		touched += *bucket
+// listChain returns the first cell of a hold, or nil, and lists the bucket and the cells that lead there.
+func (t *holdTable) listChain(lines *[]cacheline.Address, bucket *slot, id *ID) *holdCell {
+	*lines = append(*lines, cacheline.Of(bucket))
+	for s, left := *bucket, t.heap.length; left > 0 && t.cells.has(s); left-- {
+		c := t.cells.at(s)
+		*lines = append(*lines, cacheline.Of(c))
+		if c.id == *id {
+			return c
+		}
+		s = c.chained
 	}
-	runtime.KeepAlive(touched)
-	for _, bucket := range buckets {
-		if t.cells.has(*bucket) {
-			c := t.cells.at(*bucket)
-			lines = append(lines, cacheline.Of(c), cacheline.Of(&c.data[len(c.data)-1]))
+	return nil
+}
+
+// warmChains follows the chains to some holds side by side, so that their cache misses overlap. It returns the working memory that it was given.
+func (t *holdTable) warmChains(lines []cacheline.Address, buckets []*slot, resolves []listedResolve) []cacheline.Address {
+	var next [Stride]slot
+	for i, bucket := range buckets {
+		next[i] = *bucket
+	}
+	for range 3 { // few chains are longer
+		lines = lines[:0]
+		for _, s := range next[:len(buckets)] {
+			if t.cells.has(s) {
+				c := t.cells.at(s)
+				lines = append(lines, cacheline.Of(c), cacheline.Of(&c.data[len(c.data)-1]))
+			}
+		}
+		cacheline.Prefetch(lines)
+		for i, s := range next[:len(buckets)] {
+			next[i] = 0
+			if t.cells.has(s) && t.cells.at(s).id != resolves[i].hold {
+				next[i] = t.cells.at(s).chained
+			}
 		}
 	}
-	cacheline.Prefetch(lines)
 	return lines
+}
+
+// WarmExpiries loads what the next [Stride] expiries will need, as far as those are due at a time.
+func (a *Accounts) WarmExpiries(time int64) {
+	l, t := &a.lookahead, &a.holds
+	due := t.earliest(make([]slot, 0, Stride), time)
+	l.Reset()
+	l.scratch = l.scratch[:0]
+	for _, s := range due {
+		l.scratch = append(l.scratch, cacheline.Of(t.cells.at(s)))
+	}
+	cacheline.Prefetch(l.scratch)
+	for _, s := range due {
+		l.next()
+		l.resolves = append(l.resolves, listedResolve{t.cells.at(s).id, l.count - 1})
+	}
+	a.FindHolds(l, nil)
+	for op := 0; op < l.count; op += WarmStride {
+		a.Warm(l, op)
+	}
 }

@@ -9,6 +9,7 @@ import "math/bits"
 type net struct {
 	account Ordinal
 	change  int128 // in minor units
+	held    int64  // of the account's balance so far; [Accounts.checkNets] sets it
 }
 
 func (a *Accounts) decideTransaction(d *Decision, op *Op, resolved *Resolved, c *Context) Outcome {
@@ -82,7 +83,8 @@ func (a *Accounts) checkParties(p Parties, c *Context) (Outcome, Ordinal) {
 	switch {
 	case p.Debit == p.Credit:
 		return SameAccount, p.Debit
-	case !sameCurrency(a.checkedRow(p.Debit), a.checkedRow(p.Credit)):
+	case !sameCurrency(a.row(p.Debit), a.row(p.Credit)):
+		_, _ = a.checkedRow(p.Debit), a.checkedRow(p.Credit) // otherwise checkNets verifies the rows
 		return CurrencyMismatch, p.Credit
 	case a.amendments.length == 0:
 		return Applied, 0
@@ -114,6 +116,7 @@ func (a *Accounts) checkNets(nets []net) (outcome Outcome, declined Ordinal) {
 		if !lowest.fitsInt64() || !highest.fitsInt64() {
 			return Overflow, n.account
 		}
+		n.held = s.held
 		if a.lacksFunds(n.account, r, s, int64(lowest.low)) && n.change.negative() && outcome == Applied {
 			outcome, declined = InsufficientFunds, n.account
 		}
@@ -146,8 +149,34 @@ type netting struct {
 	table [8 * MaxLegs]uint16
 }
 
-// sumLegs sets the nets. Its table has open addressing, and holds a net's index plus one.
+// fewLegs is the most legs whose nets are found faster without a hash table.
+const fewLegs = 4
+
+// sumLegs sets the nets.
 func (n *netting) sumLegs() {
+	if len(n.legs) > fewLegs {
+		n.sumManyLegs()
+		return
+	}
+	nets := n.nets[:0]
+	for _, leg := range n.legs {
+		nets = addToNet(addToNet(nets, leg.Debit, -leg.amount), leg.Credit, leg.amount)
+	}
+	n.nets = nets
+}
+
+func addToNet(nets []net, o Ordinal, amount int64) []net {
+	for i := range nets {
+		if nets[i].account == o {
+			nets[i].change = nets[i].change.plus(wide(amount))
+			return nets
+		}
+	}
+	return append(nets, net{account: o, change: wide(amount)})
+}
+
+// sumManyLegs has a table with open addressing, which holds a net's index plus one.
+func (n *netting) sumManyLegs() {
 	sizeBits := 3 + bits.Len(uint(max(len(n.legs), 1)-1))
 	table := n.table[:1<<sizeBits]
 	clear(table)
@@ -160,7 +189,7 @@ func (n *netting) sumLegs() {
 				return
 			}
 		}
-		nets = append(nets, net{o, wide(amount)})
+		nets = append(nets, net{account: o, change: wide(amount)})
 		table[at] = uint16(len(nets))
 	}
 	for _, leg := range n.legs {

@@ -20,6 +20,21 @@ func varintEnds(b *[numbersWindowBytes]byte) uint32 {
 	return uint32((wire.ContinuationBits&^low)*gather>>56 | (wire.ContinuationBits&^high)*gather>>56<<8)
 }
 
+// longUvarint is [binary.Uvarint], without a loop for the usual sizes. A time has nine bytes.
+func longUvarint(b []byte) (value uint64, size int) {
+	if len(b) < 9 {
+		return binary.Uvarint(b)
+	}
+	word := binary.LittleEndian.Uint64(b)
+	switch ends := wire.ContinuationBits &^ word; {
+	case ends != 0:
+		return wire.DecodeWord(word), bits.TrailingZeros64(ends)>>3 + 1
+	case b[8] < 0x80:
+		return wire.DecodeWord(word) | uint64(b[8])<<56, 9
+	}
+	return binary.Uvarint(b)
+}
+
 // decodeNumbers reads a transfer's ordinals and amount, and returns their size in bytes.
 // The size is zero unless all three are valid, and have their shortest form.
 func decodeNumbers(b []byte) (p Parties, amount int64, size int) {

@@ -135,7 +135,7 @@ func (p *Plan) parseOther(s *step, b []byte, op *Op) (rest []byte, ok bool) {
 	switch {
 	case named.Known():
 		first := len(p.legs)
-		p.legs = decodeShortLegs(p.legs, op.terms, MaxLegs)
+		p.legs = decodeShortLegs(p.legs, b[opHeaderBytes:], MaxLegs)
 		s.named, s.amount, s.lastLeg = named, int64(first), uint8(len(p.legs)-first-1)
 		p.counts.Short += len(p.legs) - first
 	case op.Kind == Resolve:

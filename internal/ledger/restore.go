@@ -182,20 +182,15 @@ func (r *Restorer) endBalances() error {
 	if r.summed {
 		return nil
 	}
-	var hasLimits atomic.Bool
-	leaves := block[uint64]((count + treeFanout - 1) / treeFanout)
+	leaves := alignedBlock((count + treeFanout - 1) / treeFanout)
 	r.team.Parallel("hashing of accounts", (count+blockAccounts-1)/blockAccounts, func(_, piece int) {
 		for i := piece * blockAccounts; i < min((piece+1)*blockAccounts, count); i++ {
 			o := Ordinal(i + 1)
 			t, row := a.directory.unpack(a.directory.attributes(o)), a.row(o)
 			*row = newRow(&t, row.balance)
 			leaves[i/treeFanout] += t.hash(o) + balanceHash(o, row.balance)
-			if t.overdraft > 0 && !hasLimits.Load() {
-				hasLimits.Store(true)
-			}
 		}
 	})
-	a.hasLimits = hasLimits.Load()
 	a.tree.levels[0] = leaves
 	a.tree.sumUpperLevels()
 	r.summed = true

@@ -1,10 +1,15 @@
 package ledger
 
+import (
+	"math"
+	"math/bits"
+)
+
 // An accountRow has all that a payment needs of an account, in a quarter of a cache line. Rows never move.
 type accountRow struct {
 	balance int64 // in minor units
 	// terms has these fields, from the top: the slot of the account's [standing] (32 bits), its currency (16),
-	// the class of the overdraft that it was opened with (8), and a check byte that makes the parity of the whole row zero.
+	// the length in bits of the overdraft that it was opened with (8), and a check byte that makes the parity of the whole row zero.
 	terms uint64
 }
 
@@ -13,9 +18,7 @@ const (
 	rowCurrencyShift = 16
 	rowCurrencyMask  = 0xffff << rowCurrencyShift
 
-	// An account with neither of these bits has no overdraft.
-	rowUnlimited = 1 << 8
-	rowLimited   = 1 << 9 // the overdraft is positive, and is in the account's attributes
+	rowOverdraftShift = 8
 )
 
 // rowPageAccounts makes the list of pages for ten million accounts fit in the first-level cache.
@@ -32,12 +35,11 @@ func parity(word uint64) uint8 {
 
 // newRow returns the row of an account that has no standing.
 func newRow(t *attributes, balance int64) accountRow {
-	terms := uint64(t.currency.number()) << rowCurrencyShift
+	overdraftBits := bits.Len64(uint64(t.overdraft))
 	if t.overdraft == Unlimited {
-		terms |= rowUnlimited
-	} else if t.overdraft > 0 {
-		terms |= rowLimited
+		overdraftBits = math.MaxUint8
 	}
+	terms := uint64(t.currency.number())<<rowCurrencyShift | uint64(overdraftBits)<<rowOverdraftShift
 	return accountRow{balance, terms | uint64(parity(uint64(balance)^terms))}
 }
 
@@ -88,8 +90,10 @@ func (a *Accounts) checkedRow(o Ordinal) *accountRow {
 func (a *Accounts) Balance(o Ordinal) int64 { return a.checkedRow(o).balance }
 
 // overdrawn reports whether a balance would be past the overdraft that an account was opened with.
+// The length of the debt in bits settles that without the account's attributes, unless the overdraft is as long.
 func (a *Accounts) overdrawn(o Ordinal, r *accountRow, balance int64) bool {
-	return balance < 0 && r.terms&rowUnlimited == 0 && (r.terms&rowLimited == 0 || a.pastLimit(o, balance))
+	debtBits, overdraftBits := bits.Len64(uint64(-min(balance, 0))), int(uint8(r.terms>>rowOverdraftShift))
+	return debtBits >= max(overdraftBits, 1) && (debtBits > overdraftBits || a.pastLimit(o, balance))
 }
 
 func (a *Accounts) pastLimit(o Ordinal, balance int64) bool {

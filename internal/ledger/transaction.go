@@ -168,17 +168,15 @@ func skipLegs(b []byte, short bool) (highest Parties, rest []byte, ok bool) {
 		return Parties{}, nil, false
 	}
 	for range count {
-		var debit, credit, amount uint64
 		if short {
-			debit, b, _ = uvarint(b)
-			credit, b, _ = uvarint(b)
-			ok = min(debit, credit) > 0 && max(debit, credit) <= math.MaxUint32
-			highest = Parties{max(highest.Debit, Ordinal(debit)), max(highest.Credit, Ordinal(credit))}
+			p, _, size := decodeNumbers(b)
+			highest, b, ok = Parties{max(highest.Debit, p.Debit), max(highest.Credit, p.Credit)}, b[size:], size > 0
 		} else {
-			b = b[min(2*idBytes, len(b)):]
+			var amount uint64
+			amount, b, _ = uvarint(b[min(2*idBytes, len(b)):])
+			ok = int64(amount) > 0
 		}
-		amount, b, _ = uvarint(b)
-		if !ok || int64(amount) <= 0 {
+		if !ok {
 			return Parties{}, nil, false
 		}
 	}
@@ -192,7 +190,7 @@ func (op *Op) decodeTransaction(b []byte) (highest Parties, rest []byte, ok bool
 	reference, rest, _ := shortBytes(rest, MaxReferenceBytes)
 	_, rest, _ = optionalID(rest)
 	rest, ok = op.keepTerms(b, rest)
-	return highest, rest, ok && expires <= math.MaxInt64 && utf8.Valid(reference)
+	return highest, rest, ok && expires <= math.MaxInt64 && (len(reference) == 0 || utf8.Valid(reference))
 }
 
 func (d Directory) describeTransaction(op *Op, named Parties) string {

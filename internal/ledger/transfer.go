@@ -119,7 +119,7 @@ func (a *Accounts) checkTransfer(p Parties, debit, credit *accountRow, amount in
 func (a *Accounts) checkLeg(p Parties, amount int64, c *Context) Outcome {
 	outcome, _ := a.checkParties(p, c)
 	if outcome == Applied {
-		outcome, _ = a.checkNets([]net{{p.Debit, wide(-amount)}, {p.Credit, wide(amount)}})
+		outcome, _ = a.checkNets([]net{{account: p.Debit, change: wide(-amount)}, {account: p.Credit, change: wide(amount)}})
 	}
 	return outcome
 }

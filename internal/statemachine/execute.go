@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
 	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -105,11 +106,15 @@ func (x *planExecutor) executeOperations(e *plannedEntry) {
 
 // warm begins to load what the operations some way after one of the group will need.
 func (x *planExecutor) warm(op int) {
-	from := min(op+keysAhead, len(x.keys))
+	from, to := min(op+keysAhead, len(x.keys)), min(op+keysAhead+ledger.WarmStride, len(x.keys))
 	if op == 0 {
 		from = 0
 	}
-	x.inserter.Warm(x.keys[from:min(op+keysAhead+ledger.WarmStride, len(x.keys))])
+	keys := append(make([]idindex.Key, 0, 2*(keysAhead+ledger.WarmStride)), x.keys[from:to]...)
+	for ; x.warmedEndings < len(x.endingKeys) && x.endingKeys[x.warmedEndings].op < to; x.warmedEndings++ {
+		keys = append(keys, x.endingKeys[x.warmedEndings].key)
+	}
+	x.inserter.Warm(keys)
 	x.state.accounts.Warm(&x.lookahead, op)
 }
 
@@ -186,6 +191,9 @@ func (x *planExecutor) expireHolds() {
 		op, due := accounts.DueExpiry(e.Time)
 		if !due {
 			return
+		}
+		if count%ledger.Stride == 0 {
+			accounts.WarmExpiries(e.Time)
 		}
 		if !x.expire(&op) {
 			break

@@ -1,7 +1,9 @@
 package statemachine
 
 import (
+	"context"
 	"fmt"
+	"runtime/pprof"
 	"testing"
 	"time"
 
@@ -117,4 +119,37 @@ func BenchmarkCut(b *testing.B) {
 	for unit, took := range map[string]time.Duration{"apply-ms/op": spent[1], "background-ms/op": spent[2], "read-ms/op": reading} {
 		b.ReportMetric(took.Seconds()*1000/float64(b.N), unit)
 	}
+}
+
+// BenchmarkMix executes a day's payments: half are transfers, a fifth are transactions, and the rest are holds, with up to three legs.
+// Each hold is resolved when 2.4 million more have been made, but one in twenty expires. Run it with -benchtime=4000000x.
+func BenchmarkMix(b *testing.B) {
+	const openHolds = 2_400_000
+	n := newBenchAt(b, 7)
+	var open []ledger.ID
+	next := func(body []byte) []byte {
+		n.log.wait(time.Microsecond)
+		switch draw := n.rng.IntN(100); {
+		case len(open) > openHolds:
+			hold := open[0]
+			open = open[1:]
+			if draw >= 5 {
+				return new(must(ledger.NewResolve(n.newID(), ledger.ResolveTerms{Hold: hold, Action: ledger.Post, Memo: make([]byte, 32)}))).Append(body)
+			}
+			return body
+		case draw < 30 || len(open) < openHolds:
+			hold := n.transaction(1+n.rng.IntN(3), n.log.head.Time+int64(12*time.Second)+n.rng.Int64N(5e6))
+			open = append(open, hold.ID)
+			return hold.Append(body)
+		case draw < 50:
+			return new(n.transaction(1+n.rng.IntN(3), 0)).Append(body)
+		}
+		op := transfer(n.rng.Uint64N(10_000), n.account(), n.account())
+		op.ID, op.Memo = n.newID(), make([]byte, 32)
+		return op.Append(body)
+	}
+	n.measure(b, 5*openHolds, 1, next)
+	b.Run("steady", func(b *testing.B) {
+		pprof.Do(b.Context(), pprof.Labels("phase", "steady"), func(context.Context) { n.measure(b, b.N, 1, next) })
+	})
 }

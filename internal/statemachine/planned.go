@@ -27,6 +27,9 @@ type planExecutor struct {
 	receipts []ledger.Receipt // zero until the operation has its answer
 	keys     []idindex.Key
 
+	endingKeys    []endingKey // of the records that the group's resolves will write
+	warmedEndings int         // how many of those keys have been prefetched
+
 	inserter  idindex.Inserter // searches all the positions that the entries' hits do not cover
 	lookahead ledger.Lookahead
 
@@ -44,6 +47,12 @@ type planExecutor struct {
 type plannedEntry struct {
 	groupEntry
 	*searchedPlan // its plan is empty unless the entry has operations
+}
+
+// An endingKey is the key of the record with which an operation may end a hold.
+type endingKey struct {
+	op  int
+	key idindex.Key
 }
 
 type endedHold struct {
@@ -217,6 +226,10 @@ func (x *planExecutor) listOperations(index *idindex.Index) {
 		for _, found := range e.hits {
 			x.receipts[e.from+found.op] = found.receipt
 		}
+	}
+	x.endingKeys, x.warmedEndings = x.endingKeys[:0], 0
+	for op, hold := range x.lookahead.Resolves {
+		x.endingKeys = append(x.endingKeys, endingKey{op, index.KeyOf((*[16]byte)(new(ledger.EndingKey(*hold))))})
 	}
 }
 
