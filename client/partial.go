@@ -36,7 +36,7 @@ func (b *batch) mayBeAnsweredInParts() bool {
 
 // ends reports whether a partial answer ends the call that begins with an item.
 func (a *answer) ends(item int) bool {
-	if a.relayed.results == nil {
+	if len(a.relayed.results) == 0 {
 		return a.receipts[item].Outcome != 0
 	}
 	r := a.relayed.resultAt(item)

@@ -70,7 +70,6 @@ func (a *answer) decodeRelayed(count int, payload []byte) (err error) {
 	out, items := &a.relayed, 0
 	out.recordPosition, out.recordTime = binary.LittleEndian.Uint64(payload), int64(binary.LittleEndian.Uint64(payload[8:]))
 	payload = slices.Clone(payload[headerBytes:]) // the results' records alias it
-	out.results, out.firsts = make([]streamcodec.RelayedAnswer, 0, min(count, 64)), make([]int, 0, min(count, 64))
 	for len(payload) > 0 {
 		var r streamcodec.RelayedAnswer
 		if payload, err = r.Decode(payload); err != nil || items+r.Items > count {

@@ -10,12 +10,13 @@ import (
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
+const usualOpBytes = 96 // a transfer with a memo of 32 bytes
+
 // encodeOps validates a batch, and returns its operations concatenated in the log's encoding.
 func encodeOps(operations []*pb.Operation) (joined []byte, err error) {
 	if n := len(operations); n == 0 || n > streamcodec.MaxOps {
 		return nil, fmt.Errorf("a batch takes 1 to %d operations, not %d", streamcodec.MaxOps, n)
 	}
-	const usualOpBytes = 96 // a transfer with a memo of 32 bytes
 	joined = make([]byte, 0, len(operations)*usualOpBytes)
 	for i, operation := range operations {
 		op, err := parseOp(operation)

@@ -5,10 +5,10 @@ import (
 	"bytes"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"runtime"
@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
@@ -141,14 +142,20 @@ func (r *rig) dialAll(address string) []*blindConn {
 	r.must(err)
 	secured.ServerName, secured.NextProtos, secured.CurvePreferences = "localhost", []string{"h2"}, []tls.CurveID{tls.X25519}
 	conns := make([]*blindConn, benchConnections)
+	var dials errgroup.Group
+	dials.SetLimit(16)
 	for i := range conns {
-		socket, err := net.Dial("tcp", address)
-		r.must(err)
-		conns[i] = &blindConn{tls.Client(socket, secured), 1}
-		_, err = io.WriteString(conns[i], http2.ClientPreface)
-		r.must(err)
-		r.must(http2.NewFramer(conns[i], nil).WriteSettings())
+		dials.Go(func() error {
+			conn, err := tls.Dial("tcp", address, secured)
+			if err != nil {
+				return err
+			}
+			conns[i] = &blindConn{conn, 1}
+			_, err = io.WriteString(conn, http2.ClientPreface)
+			return errors.Join(err, http2.NewFramer(conn, nil).WriteSettings())
+		})
 	}
+	r.must(dials.Wait())
 	return conns
 }
 
@@ -158,8 +165,14 @@ var benchHeaders = func() []byte {
 	encoder.SetMaxDynamicTableSize(0)
 	for i, field := range [][2]string{
 		{":method", "POST"}, // is dropped, with the update of the table's size
-		{":method", "POST"}, {":scheme", "https"}, {":path", rpc.LedgerServiceTransferProcedure}, {":authority", "ledgerlog"},
-		{"content-type", "application/grpc"}, {"user-agent", "grpc-go/1.80.0"}, {"te", "trailers"}, {"grpc-timeout", "9999871u"},
+		{":method", "POST"},
+		{":scheme", "https"},
+		{":path", rpc.LedgerServiceTransferProcedure},
+		{":authority", "ledgerlog"},
+		{"content-type", "application/grpc"},
+		{"user-agent", "grpc-go/1.80.0"},
+		{"te", "trailers"},
+		{"grpc-timeout", "9999871u"},
 	} {
 		_ = encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}) // a buffer takes everything
 		if i == 0 {

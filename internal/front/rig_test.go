@@ -190,7 +190,7 @@ func failureBehind(err error) *pb.Failure {
 	if err == nil {
 		return nil
 	}
-	f := err.(interface { //nolint:errorlint // the front wraps nothing
+	f := err.(interface {
 		GetReason() pb.Reason
 		GetMessage() string
 		GetTimeInDoubt() bool

@@ -17,7 +17,8 @@ type write struct {
 	call
 	done     func([]ledger.Receipt, error)
 	receipts []ledger.Receipt
-	retries  []*write // that wait for this attempt; guarded by the merger's lock
+	only     [1]ledger.Receipt // saves most writes an allocation
+	retries  []*write          // that wait for this attempt; guarded by the merger's lock
 }
 
 // RefuseEarly implements [api.State].
@@ -65,7 +66,10 @@ func (c *write) begin(now time.Duration) {
 }
 
 func (c *write) accept(a *streamcodec.RelayedAnswer) bool {
-	c.receipts = make([]ledger.Receipt, c.Count)
+	c.receipts = c.only[:]
+	if c.Count != len(c.only) {
+		c.receipts = make([]ledger.Receipt, c.Count)
+	}
 	list, complete := streamcodec.Unpack(a.Body), a.Kind == streamcodec.ResultReceipts
 	for i := range c.receipts {
 		r := &c.receipts[i]

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -28,8 +29,11 @@ type Conn struct {
 	thread   *Thread
 	pool     *Pool
 	file     *os.File
-	raw      syscall.RawConn
 	unwatch  func()
+
+	// Reads and writes use the descriptor directly, since the way through file costs three cache misses and three allocations.
+	fd    int
+	users atomic.Int32 // twice the calls under way, plus one after Close. The last of them closes the file.
 
 	mu                 sync.Mutex
 	changed            sync.Cond
@@ -50,8 +54,9 @@ func (t *Thread) Take(conn net.Conn, pool *Pool) *Conn {
 	}
 	c := &Conn{Conn: conn, thread: t, pool: pool, file: file, readable: true}
 	c.changed.L = &c.mu
-	c.raw, _ = file.SyscallConn() // fails only for a nil file
-	if c.unwatch, err = t.kernel.watchEdges(c.raw, c.onEdge); err != nil {
+	raw, _ := file.SyscallConn() // fails only for a nil file
+	_ = raw.Control(func(fd uintptr) { c.fd = int(fd) })
+	if c.unwatch, err = t.kernel.watchEdges(raw, c.onEdge); err != nil {
 		c.unwatch()
 		file.Close()
 		return nil
@@ -177,14 +182,22 @@ func (c *Conn) SetWriteDeadline(deadline time.Time) error {
 // Close ends any read or write that is waiting, and resumes the connection if it is parked.
 func (c *Conn) Close() error {
 	c.unwatch()
-	err := c.file.Close()
+	var err error
+	if c.users.Or(1) == 0 {
+		err = c.file.Close()
+	}
 	c.onEdge(true, true)
 	return err
 }
 
 func (c *Conn) call(transfer func(int, []byte) (int, error), p []byte) (n int, err error) {
-	if c.raw.Control(func(fd uintptr) { n, err = transfer(int(fd), p) }) != nil {
-		return 0, net.ErrClosed
+	if c.users.Add(2)&1 == 0 {
+		n, err = transfer(c.fd, p)
+	} else {
+		err = net.ErrClosed
+	}
+	if c.users.Add(-2) == 1 {
+		c.file.Close()
 	}
 	return max(n, 0), err
 }
