@@ -14,6 +14,7 @@ import (
 // Names are slash-separated. A Bucket is safe for concurrent use.
 type Bucket interface {
 	// Create stores size bytes under a new name. If the name is taken, it changes nothing and returns [ErrExists].
+	// It may also return that error if a repeated request has met its own first attempt.
 	Create(ctx context.Context, name string, body Body, size int64) error
 	// Replace is Create that overwrites. It is for a damaged object, and for the records of the scrubber.
 	Replace(ctx context.Context, name string, body Body, size int64) error
@@ -37,10 +38,10 @@ type Stamp struct {
 	Version string // such as an entity tag and a time; never empty
 }
 
-// A Body is the contents of an upload. Read gives the bytes that are sent, and may be paced.
+// A Body is the contents of an upload. Read gives the bytes that are sent, and may be paced. Seek lets a failed request be sent again.
 // ReadAt gives the same bytes, for a checksum that must be sent before them.
 type Body interface {
-	io.Reader
+	io.ReadSeeker
 	io.ReaderAt
 }
 

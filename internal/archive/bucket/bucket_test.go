@@ -176,6 +176,8 @@ func TestMissingCredentialsAreNamed(t *testing.T) {
 	seaweed.UseCredentials(t)
 	t.Setenv("AWS_ACCESS_KEY_ID", "")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "")
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", "")
+	t.Setenv("HOME", t.TempDir())
 	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("a request was sent") }))
 	defer server.Close()
 	if _, err := bucket.Open("s3://books?endpoint=" + server.URL); err == nil || !strings.Contains(err.Error(), "AWS_ACCESS_KEY_ID") {
@@ -200,6 +202,8 @@ func TestEveryUploadHasAChecksum(t *testing.T) {
 
 // A tornBody fails to be read through.
 type tornBody struct {
-	io.Reader
-	io.ReaderAt
+	torn io.Reader
+	bucket.Body
 }
+
+func (b tornBody) Read(p []byte) (int, error) { return b.torn.Read(p) }

@@ -66,15 +66,15 @@ func (b detached) call(ctx context.Context, call func() error) error {
 }
 
 func (b detached) Create(ctx context.Context, name string, body Body, size int64) error {
-	lent := &lentBody{body: body}
-	defer lent.takeBack()
-	return b.call(ctx, func() error { return b.inner.Create(ctx, name, lent, size) })
+	var loan loan
+	defer loan.end()
+	return b.call(ctx, func() error { return b.inner.Create(ctx, name, loan.of(body), size) })
 }
 
 func (b detached) Replace(ctx context.Context, name string, body Body, size int64) error {
-	lent := &lentBody{body: body}
-	defer lent.takeBack()
-	return b.call(ctx, func() error { return b.inner.Replace(ctx, name, lent, size) })
+	var loan loan
+	defer loan.end()
+	return b.call(ctx, func() error { return b.inner.Replace(ctx, name, loan.of(body), size) })
 }
 
 func (b detached) Delete(ctx context.Context, name string) error {
@@ -120,33 +120,4 @@ func (f *detachedFile) Read(p []byte) (int, error) {
 func (f *detachedFile) Close() error {
 	go f.file.Close()
 	return nil
-}
-
-// A lentBody is a [Body] that fails once its owner has taken it back.
-type lentBody struct {
-	mu   sync.Mutex
-	body Body
-}
-
-func (b *lentBody) takeBack() {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.body = nil
-}
-
-func (b *lentBody) use(read func() (int, error)) (int, error) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.body == nil {
-		return 0, context.Canceled
-	}
-	return read()
-}
-
-func (b *lentBody) Read(p []byte) (int, error) {
-	return b.use(func() (int, error) { return b.body.Read(p) })
-}
-
-func (b *lentBody) ReadAt(p []byte, offset int64) (int, error) {
-	return b.use(func() (int, error) { return b.body.ReadAt(p, offset) })
 }

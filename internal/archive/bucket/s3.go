@@ -1,12 +1,8 @@
 package bucket
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"crypto/md5"
-	"encoding/base64"
-	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
@@ -17,17 +13,21 @@ import (
 	"strings"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
 // An s3 is a [Bucket] under one prefix of an S3 bucket.
 type s3 struct {
 	client         *minio.Core
+	transport      *s3Transport
 	bucket, prefix string
+	region         string // empty if the bucket is asked for it
+	partBytes      int64
 }
 
-const credentialSources = "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_SHARED_CREDENTIALS_FILE, in the environment of each process that uses the archive"
+// requestAttempts is how often a request is sent, with the client library's backoff of about 2 s in all. If one request
+// in twenty fails, so do all six attempts once in 64 million, and a restore of 2 TB makes under 100,000 requests.
+const requestAttempts = 6
 
 var (
 	errCredentialsInURL = errors.New("the archive's URL must not hold credentials, because the log stores it: " + credentialSources)
@@ -59,46 +59,31 @@ func parseS3(u *url.URL) (func() (Bucket, error), error) {
 }
 
 func openS3(u, endpoint *url.URL, region string) (Bucket, error) {
-	// Neither source asks a cloud's metadata service.
-	keys := credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}})
-	if found, err := keys.GetWithContext(nil); err != nil || found.SignerType.IsAnonymous() {
-		return nil, errors.New("there are no credentials for the archive: " + credentialSources)
+	keys, err := findCredentials()
+	if err != nil {
+		return nil, err
 	}
 	secure := endpoint.Scheme == "https"
-	transport, err := minio.DefaultTransport(secure)
+	connections, err := minio.DefaultTransport(secure)
 	if err != nil {
 		return nil, err
 	}
-	transport.MaxIdleConnsPerHost = 64 // more than a rebuild has requests under way
-	client, err := minio.NewCore(endpoint.Host, &minio.Options{Creds: keys, Secure: secure, Transport: listingCheck{transport}, Region: region, MaxRetries: 3})
+	connections.MaxIdleConnsPerHost = 128 // more than a rebuild or a restore has requests under way
+	transport := &s3Transport{inner: connections}
+	transport.host.Store(&endpoint.Host)
+	client, err := minio.NewCore(endpoint.Host, &minio.Options{Creds: keys, Secure: secure, Transport: transport, Region: region, MaxRetries: requestAttempts})
 	if err != nil {
 		return nil, err
 	}
-	return &s3{client: client, bucket: u.Host, prefix: strings.Trim(u.Path, "/")}, nil
+	// The library would replace even a named endpoint of Amazon by its dual-stack twin, which a firewall may not allow.
+	client.SetS3EnableDualstack(!u.Query().Has("endpoint") || strings.Contains(endpoint.Host, ".dualstack."))
+	return &s3{client: client, transport: transport, bucket: u.Host, prefix: strings.Trim(u.Path, "/"), region: region, partBytes: defaultPartBytes}, nil
 }
+
+// host returns the name of the service that has answered.
+func (s *s3) host() string { return *s.transport.host.Load() }
 
 func (s *s3) key(name string) string { return path.Join(s.prefix, name) }
-
-func (s *s3) Create(ctx context.Context, name string, body Body, size int64) error {
-	var options minio.PutObjectOptions
-	options.SetMatchETagExcept("*")
-	return s.put(ctx, name, body, size, options)
-}
-
-func (s *s3) Replace(ctx context.Context, name string, body Body, size int64) error {
-	return s.put(ctx, name, body, size, minio.PutObjectOptions{})
-}
-
-func (s *s3) put(ctx context.Context, name string, body Body, size int64, options minio.PutObjectOptions) error {
-	options.DisableContentSha256 = true // every object is read back, because not every service checks this hash
-	// A bucket with Object Lock demands a checksum, and Content-MD5 is the one that every service knows.
-	sum := md5.New()
-	if _, err := io.Copy(sum, io.NewSectionReader(body, 0, size)); err != nil {
-		return err
-	}
-	_, err := s.client.PutObject(ctx, s.bucket, s.key(name), body, size, base64.StdEncoding.EncodeToString(sum.Sum(nil)), "", options)
-	return s.translate(err)
-}
 
 // Read takes any answer but the range for a claim that only a listing can confirm. A gateway may answer
 // in the bucket's place with any status, and the client library calls every 404 a missing key.
@@ -131,7 +116,7 @@ func (s *s3) Read(ctx context.Context, name string, offset, length int64) (io.Re
 			return http.NoBody, nil
 		}
 	}
-	return nil, fmt.Errorf("bucket %s at %s lists the object, but does not return it: a gateway may be answering in its place", s.bucket, s.client.EndpointURL().Host)
+	return nil, fmt.Errorf("bucket %s at %s lists the object, but does not return it: a gateway may be answering in its place", s.bucket, s.host())
 }
 
 // prefixOf returns what the keys of a directory's objects begin with.
@@ -201,35 +186,13 @@ func (s *s3) Delete(ctx context.Context, name string) error {
 func (s *s3) translate(err error) error {
 	switch refusal := minio.ToErrorResponse(err); {
 	case refusal.StatusCode == http.StatusNotFound && refusal.XMLName.Local == "": // the client library has made the code up
-		return fmt.Errorf("%s answered 404 for bucket %s, and not as S3 does: a gateway may be answering in its place", s.client.EndpointURL().Host, s.bucket)
+		return fmt.Errorf("%s answered 404 for bucket %s, and not as S3 does: a gateway may be answering in its place", s.host(), s.bucket)
 	case refusal.StatusCode == http.StatusPreconditionFailed:
 		return ErrExists
+	case s.region != "" && refusal.Region != "" && refusal.Region != s.region && regionName.MatchString(refusal.Region):
+		return fmt.Errorf("bucket %s at %s answered %d %s, and is in another region: put region=%s in the URL", s.bucket, s.host(), refusal.StatusCode, refusal.Code, refusal.Region)
 	case refusal.StatusCode != 0:
-		return fmt.Errorf("bucket %s at %s answered %d %s", s.bucket, s.client.EndpointURL().Host, refusal.StatusCode, refusal.Code)
+		return fmt.Errorf("bucket %s at %s answered %d %s", s.bucket, s.host(), refusal.StatusCode, refusal.Code)
 	}
 	return err
-}
-
-// A listingCheck is an [http.RoundTripper] that fails a listing whose body is none.
-// The client library takes any XML for an empty listing, even a gateway's page in XHTML.
-type listingCheck struct{ http.RoundTripper }
-
-func (c listingCheck) RoundTrip(request *http.Request) (*http.Response, error) {
-	response, err := c.RoundTripper.RoundTrip(request)
-	if err != nil || response.StatusCode != http.StatusOK || !request.URL.Query().Has("list-type") {
-		return response, err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if err != nil {
-		return nil, err
-	}
-	var root struct {
-		XMLName xml.Name `xml:"ListBucketResult"`
-	}
-	if xml.Unmarshal(body, &root) != nil {
-		return nil, errors.New("the answer is no listing of S3: a gateway may be answering in the bucket's place")
-	}
-	response.Body = io.NopCloser(bytes.NewReader(body))
-	return response, nil
 }

@@ -18,7 +18,7 @@ const (
 var errStalled = fmt.Errorf("the bucket has moved no data for %v", stallLimit)
 
 // A watched is a [Bucket] with an idle timeout. It ends each request that stalls, however long that request's
-// context lasts. A request that is only slow goes on, and a stalled read resumes where it has stopped.
+// context lasts. A request that is only slow goes on, and a read that stalls or breaks off resumes where it has stopped.
 type watched struct{ inner Bucket }
 
 // A watchdog cancels one request. Its timer runs only while the caller waits for the bucket.
@@ -41,6 +41,20 @@ func newWatchdog(ctx context.Context) *watchdog {
 func noteProgress(ctx context.Context) {
 	if w, ok := ctx.Value(watchdogKey{}).(*watchdog); ok {
 		w.timer.Reset(stallLimit)
+	}
+}
+
+type answerKey struct{}
+
+// OnAnswer returns a context under which each read or listing that the bucket answers calls a function.
+// With that, a caller can give a chain of requests an idle timeout.
+func OnAnswer(ctx context.Context, answered func()) context.Context {
+	return context.WithValue(ctx, answerKey{}, answered)
+}
+
+func noteAnswer(ctx context.Context, err error) {
+	if answered, ok := ctx.Value(answerKey{}).(func()); ok && (err == nil || errors.Is(err, ErrMissing)) {
+		answered()
 	}
 }
 
@@ -97,33 +111,36 @@ func watchListing[T any](ctx context.Context, list func(context.Context) ([]T, e
 			return err
 		})
 	})
+	noteAnswer(ctx, err)
 	return listed, err
 }
 
 func (b watched) Read(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
 	d := &download{ctx: ctx, bucket: b.inner, name: name, offset: offset, end: offset + length}
-	if err := retryStalls(d.request); err != nil {
+	err := retryStalls(d.request)
+	noteAnswer(ctx, err)
+	if err != nil {
 		return nil, err
 	}
 	return d, nil
 }
 
 type watchedBody struct {
-	body Body
-	ctx  context.Context
+	Body
+	ctx context.Context
 }
 
 func (b watchedBody) Read(p []byte) (int, error) {
 	defer noteProgress(b.ctx)
-	return b.body.Read(p)
+	return b.Body.Read(p)
 }
 
 func (b watchedBody) ReadAt(p []byte, offset int64) (int, error) {
 	defer noteProgress(b.ctx)
-	return b.body.ReadAt(p, offset)
+	return b.Body.ReadAt(p, offset)
 }
 
-// A download reads a range of an object, with a new request after each stall.
+// A download reads a range of an object, with a new request after each stall or broken connection.
 type download struct {
 	ctx         context.Context
 	bucket      Bucket
@@ -151,13 +168,24 @@ func (d *download) Read(p []byte) (n int, err error) {
 	if d.offset == d.end {
 		return 0, io.EOF
 	}
-	err = retryStalls(func() (err error) {
-		n, err = d.readOnce(p)
-		return err
-	})
+	for range requestAttempts {
+		err = retryStalls(func() (err error) {
+			n, err = d.readOnce(p)
+			return err
+		})
+		if _, broken := errors.AsType[brokenDownload](err); !broken || d.ctx.Err() != nil || errors.Is(err, errStalled) {
+			break
+		}
+	}
 	return n, err
 }
 
+// A brokenDownload is the error of a response that had begun.
+type brokenDownload struct{ error }
+
+func (e brokenDownload) Unwrap() error { return e.error }
+
+// readOnce returns an error only if it has read nothing, or has reached the end.
 func (d *download) readOnce(p []byte) (n int, err error) {
 	if d.body == nil {
 		if err := d.request(); err != nil {
@@ -169,13 +197,14 @@ func (d *download) readOnce(p []byte) (n int, err error) {
 		return err
 	})
 	d.offset += int64(n)
-	if errors.Is(err, errStalled) {
-		_ = d.Close() // the request is cancelled already
-		if n > 0 {
-			return n, nil
-		}
+	if err == nil || err == io.EOF {
+		return n, err
 	}
-	return n, err
+	_ = d.Close() // the request has failed already
+	if n > 0 {
+		return n, nil
+	}
+	return 0, brokenDownload{err}
 }
 
 func (d *download) Close() error {

@@ -71,8 +71,9 @@ func (m *meter) Replace(ctx context.Context, name string, body bucket.Body, size
 func (m *meter) upload(ctx context.Context, body bucket.Body) bucket.Body {
 	return struct {
 		io.Reader
+		io.Seeker
 		io.ReaderAt
-	}{meteredBody{io.NopCloser(body), ctx, m}, body}
+	}{meteredBody{io.NopCloser(body), ctx, m}, body, body}
 }
 
 func (m *meter) Read(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
