@@ -53,6 +53,7 @@ type peer struct {
 	conn    *Conn
 	socket  net.Conn
 	meter   countingMeter
+	credit  atomic.Int64 // bytes by which the server has widened the connection's window
 	encoder *hpack.Encoder
 	block   bytes.Buffer
 
@@ -106,6 +107,9 @@ func (p *peer) close() {
 func (p *peer) readFrames() {
 	for {
 		frame, err := p.ReadFrame()
+		if update, ok := frame.(*http2.WindowUpdateFrame); ok && update.StreamID == 0 {
+			p.credit.Add(int64(update.Increment))
+		}
 		text := describe(frame)
 		if err != nil {
 			text = "closed"
@@ -261,6 +265,22 @@ func TestAClientMayNotSendBeyondItsWindow(t *testing.T) {
 		}
 		p.send(1, false, "x")
 		p.expect("go away after 1: FLOW_CONTROL_ERROR", "closed")
+	})
+}
+
+func TestHandlersThatWaitKeepNoOtherRequestOut(t *testing.T) {
+	withPeer(t, func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }, func(p *peer) {
+		const stalled = 20
+		for id := uint32(1); id < 2*stalled; id += 2 {
+			p.post(id, "/")
+			for range receiveWindowBytes / frameBytes {
+				p.send(id, false, strings.Repeat("x", frameBytes))
+			}
+		}
+		p.expect()
+		if window := initialWindowBytes + p.credit.Load() - stalled*receiveWindowBytes; window < receiveWindowBytes-refundBytes {
+			t.Errorf("the connection's window has %d bytes left", window)
+		}
 	})
 }
 
