@@ -264,20 +264,27 @@ func withScratch(use func(*blob.Store) error) error {
 }
 
 // verifyArchive is [archive.Inventory.Verify] that shows its progress, and checks the posting lists too.
-func verifyArchive(ctx context.Context, found archive.Inventory, scratch *blob.Store) (archive.Report, error) {
+func verifyArchive(ctx context.Context, found archive.Inventory, start order.Position, scratch *blob.Store) (archive.Report, error) {
 	var reached atomic.Uint64
+	reached.Store(uint64(start))
 	defer reportProgress(func() string { return fmt.Sprintf("Verified through position %d of %d.", reached.Load(), found.End()) })()
-	report, err := found.Verify(ctx, scratch, func(p order.Position) { reached.Store(uint64(p)) })
+	report, err := found.VerifyFrom(ctx, start, scratch, func(p order.Position) { reached.Store(uint64(p)) })
 	own := archive.Inheritance{From: found, Range: archive.Range{First: 1, Last: found.End()}}
 	for parts := append([]archive.Inheritance{own}, report.Inherited...); err == nil && len(parts) > 0; parts = parts[1:] {
 		var damaged []error
 		damaged, err = archived.CheckLists(ctx, parts[0].From.Archive, parts[0].Range)
 		report.Problems = append(report.Problems, damaged...)
 	}
+	if err != nil && reached.Load() > 0 {
+		err = fmt.Errorf("%w; to go on, run `ledgerlog archive verify` with --start %d", err, reached.Load())
+	}
 	return report, err
 }
 
-type archiveVerifyVerb struct{ clusterArchive }
+type archiveVerifyVerb struct {
+	Start uint64 `placeholder:"POSITION" help:"Go on with a check that was interrupted after it had verified through this position."`
+	clusterArchive
+}
 
 func (v *archiveVerifyVerb) Run(ctx context.Context) error {
 	found, err := v.open(ctx)
@@ -287,9 +294,12 @@ func (v *archiveVerifyVerb) Run(ctx context.Context) error {
 	if v.unvouched != nil {
 		return v.unvouched
 	}
+	if end := found.End(); v.Start > uint64(end) {
+		return fmt.Errorf("--start is beyond the archive's end, at position %d: give the position that the interrupted check has printed", end)
+	}
 	var report archive.Report
 	err = withScratch(func(scratch *blob.Store) (err error) {
-		report, err = verifyArchive(ctx, found, scratch)
+		report, err = verifyArchive(ctx, found, order.Position(v.Start), scratch)
 		return err
 	})
 	fmt.Printf("log         %v\nhistory     through position %d, in %d segments and %d snapshots\n", found.Log, found.End(), len(found.Segments), len(found.Snapshots))
@@ -305,6 +315,9 @@ func (v *archiveVerifyVerb) Run(ctx context.Context) error {
 		fmt.Printf("cut         %v at position %d has the digest %x\n", client.ID(cut.ID), cut.Position, cut.Digest)
 	}
 	fmt.Printf("verified    %d records, of which %d were executed again\n", report.Records, report.Replayed)
+	if report.Skipped > 0 {
+		fmt.Printf("unchecked   the history through position %d, which --start leaves to the earlier check\n", report.Skipped)
+	}
 	if !v.endConfirmed {
 		fmt.Printf("unchecked   whether the archive once went beyond position %d: only this log's cluster knows, and it is asked if --from and --log are left out\n", found.End())
 	}

@@ -32,7 +32,7 @@ func (v *archiveRepairVerb) Run(ctx context.Context) error {
 	var report archive.Report
 	err = errors.Join(err, source.unvouched)
 	if err == nil {
-		report, err = verifyArchive(ctx, found, nil)
+		report, err = verifyArchive(ctx, found, 0, nil)
 	}
 	for _, problem := range report.Problems {
 		label := map[bool]string{true: "STILL LOST", false: "PROBLEM   "}[archive.IsLost(problem)]

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
 	"github.com/ledgerlog/ledgerlog/internal/history"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
@@ -16,7 +17,7 @@ import (
 // Reads of the archive have a [pageScheduler] of their own, so a slow bucket delays no read of retained history.
 const (
 	archiveTurns = 8
-	archiveWait  = 8 * time.Second // a search by time takes about a hundred requests in a row
+	archiveWait  = 8 * time.Second // for a turn, and then for each answer of the bucket
 	// archiveLookupTime bounds a look-up in the archive whose caller has set no deadline.
 	archiveLookupTime = time.Minute
 )
@@ -54,9 +55,13 @@ func (s *Server) takeStep(ctx context.Context, t *tenant, withArchive bool, step
 	if withArchive {
 		queue = s.archivePages
 	}
-	ctx, cancel := context.WithCancel(ctx) // ends the requests of a step that has been given up
-	defer cancel()
-	return inTurn(ctx, queue, t, messagePages, func() (done bool, records int, err error) {
+	ctx, cancel := context.WithCancelCause(ctx) // ends the requests of a step that has been given up
+	defer cancel(nil)
+	// A step's chain of requests grows with the archive, so each answer of the bucket renews the wait.
+	idle := time.AfterFunc(queue.wait, func() { cancel(queue.errLate) })
+	defer idle.Stop()
+	ctx = bucket.OnAnswer(ctx, func() { idle.Reset(queue.wait) })
+	return takeTurn(ctx, queue, t, messagePages, func() (done bool, records int, err error) {
 		err = s.backend.ReadHistory(ctx, withArchive, func(v *history.View) (err error) {
 			done, records, err = step(v)
 			return err

@@ -268,9 +268,14 @@ func newArchiveScheduler() *pageScheduler {
 
 // inTurn waits for a turn, and then calls readPage, which also returns how many records the page is worth.
 // inTurn gives up after the scheduler's wait, or when ctx ends.
-func inTurn[Page any](ctx context.Context, p *pageScheduler, t *tenant, format pageFormat, readPage func() (Page, int, error)) (none Page, _ error) {
+func inTurn[Page any](ctx context.Context, p *pageScheduler, t *tenant, format pageFormat, readPage func() (Page, int, error)) (Page, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, p.wait, p.errLate)
 	defer cancel()
+	return takeTurn(ctx, p, t, format, readPage)
+}
+
+// takeTurn is inTurn that gives up only when ctx ends.
+func takeTurn[Page any](ctx context.Context, p *pageScheduler, t *tenant, format pageFormat, readPage func() (Page, int, error)) (none Page, _ error) {
 	err := awaitTurn(ctx, p.gateOf(t), p.turns)
 	if err != nil {
 		return none, context.Cause(ctx)

@@ -185,30 +185,3 @@ func (a Archive) SegmentAt(ctx context.Context, p order.Position) (Segment, erro
 	}
 	return s, err
 }
-
-// SegmentAfter returns the first segment that has a record later than a time in Unix nanoseconds, or [ErrNotArchived].
-func (a Archive) SegmentAfter(ctx context.Context, time int64) (Segment, error) {
-	s, _, err := a.SearchTime(ctx, time)
-	return s, err
-}
-
-// SearchTime is SegmentAfter that also returns the position after the last earlier segment. No segment lies between the two.
-// It is an exponential search over positions, since times never fall.
-func (a Archive) SearchTime(ctx context.Context, time int64) (best Segment, low order.Position, outcome error) {
-	low, outcome = 1, fmt.Errorf("so late a time is %w", ErrNotArchived)
-	// Any better segment lies within [low, high).
-	for high := order.Position(math.MaxInt64); low < high; {
-		probe := low + min(low-1, (high-low)/2)
-		switch s, err := a.timedSegmentFrom(ctx, probe); {
-		case errors.Is(err, ErrNotArchived):
-			high = probe
-		case err != nil:
-			return Segment{}, 0, err
-		case s.LastTime > time:
-			best, outcome, high = s, nil, min(probe, s.First)
-		default:
-			low = s.Last + 1
-		}
-	}
-	return best, low, outcome
-}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"io"
 	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
@@ -59,10 +60,16 @@ func (a Archive) Scan(ctx context.Context, s checkpoint.Segment, visit func([]le
 		return err
 	}
 	defer r.Close()
-	if err := statemachine.ScanRecords(r, s.Span, visit); err != nil {
-		return naming(r.name, err)
+	return scan(r, r.name, s, visit)
+}
+
+// scan reads a segment's blob to its end, from a reader that verifies it.
+func scan(r io.Reader, name string, s checkpoint.Segment, visit func([]ledger.StoredRecord) error) error {
+	err := statemachine.ScanRecords(r, s.Span, visit)
+	if err == nil {
+		_, err = io.Copy(io.Discard, r)
 	}
-	return r.verifyRest()
+	return naming(name, err)
 }
 
 // cover returns the smallest cover of some numbers by at most count ranges. It cuts at the widest gaps.

@@ -13,6 +13,19 @@ import (
 // Parallelism is how many requests an offline command has under way. One stream from S3 gives about 90 MB/s.
 const Parallelism = 16
 
+// sideBySide runs some pieces of work that wait for the bucket.
+func sideBySide(pieces int, do func(piece int)) {
+	var group errgroup.Group
+	group.SetLimit(Parallelism)
+	for i := range pieces {
+		group.Go(func() error {
+			do(i)
+			return nil
+		})
+	}
+	_ = group.Wait() // no piece fails
+}
+
 // Download copies a blob to a disk, unless the disk has it.
 func (a Archive) Download(ctx context.Context, to *blob.Store, ref blob.Ref) error {
 	if to.Has(ref) {

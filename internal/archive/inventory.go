@@ -8,8 +8,6 @@ import (
 	"slices"
 	"sort"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/ledgerlog/ledgerlog/internal/order"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 )
@@ -124,15 +122,7 @@ func (v Inventory) Losses(r Range) (errs []error) {
 // Describe reads the descriptors of some segments side by side. It returns an error or nil for each.
 func (a Archive) Describe(ctx context.Context, ranges []Range) ([]Segment, []error) {
 	segments, errs := make([]Segment, len(ranges)), make([]error, len(ranges))
-	var group errgroup.Group
-	group.SetLimit(Parallelism)
-	for i, r := range ranges {
-		group.Go(func() error {
-			segments[i], errs[i] = a.Segment(ctx, r)
-			return nil
-		})
-	}
-	_ = group.Wait()
+	sideBySide(len(ranges), func(i int) { segments[i], errs[i] = a.Segment(ctx, ranges[i]) })
 	return segments, errs
 }
 

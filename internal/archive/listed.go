@@ -66,7 +66,9 @@ func (a Archive) OwnRanges(ctx context.Context, from order.Position, limit int) 
 		for i := 0; i < len(listed) && len(own) < limit && err == nil; i++ {
 			var verdict checkpoint.Verdict
 			verdict, err = a.judgeName(listed[i])
-			if verdict != checkpoint.Foreign {
+			if errors.Is(err, checkpoint.ErrHashPending) && len(own) > 0 {
+				return own, nil // the caller may need no later segment
+			} else if verdict != checkpoint.Foreign {
 				own = append(own, listed[i])
 			}
 		}

@@ -88,7 +88,7 @@ func (v Inventory) errBeyondEnd() error {
 }
 
 func (v Inventory) positionAt(ctx context.Context, at int64) (order.Position, error) {
-	s, err := v.SegmentAfter(ctx, at-1) // records of one time are of one entry, and so in one segment
+	s, _, err := v.SearchTime(ctx, at-1, sideBySide) // records of one time are of one entry, and so in one segment
 	if errors.Is(err, ErrNotArchived) {
 		// Only a later snapshot shows that nothing more had been written by then.
 		newest, err := v.Snapshot(ctx, v.Snapshots[len(v.Snapshots)-1])

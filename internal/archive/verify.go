@@ -17,10 +17,11 @@ import (
 
 // A Report is what [Inventory.Verify] has found.
 type Report struct {
-	Records   int64         // that were read and found intact
-	Replayed  int64         // those of them that were executed again
-	Cuts      []Cut         // among those, with the digests that history gives
-	Inherited []Inheritance // whose records are among those
+	Skipped   order.Position // the history through here was left to an earlier verification
+	Records   int64          // that were read and found intact
+	Replayed  int64          // those of them that were executed again
+	Cuts      []Cut          // among those, with the digests that history gives
+	Inherited []Inheritance  // whose records are among those
 	Problems  []error
 }
 
@@ -54,6 +55,12 @@ type verifier struct {
 // from each snapshot to the next, and compares every outcome, balance, hold and cut's digest. Damage is a problem
 // in the report, and an outage is an error. The scratch store needs room for one snapshot's accounts. Without that store, nothing is executed.
 func (v Inventory) Verify(ctx context.Context, scratch *blob.Store, reached func(order.Position)) (Report, error) {
+	return v.VerifyFrom(ctx, 0, scratch, reached)
+}
+
+// VerifyFrom goes on with a verification that has reached a position. It begins at the last snapshot before that position,
+// and reads none of the history before that snapshot.
+func (v Inventory) VerifyFrom(ctx context.Context, start order.Position, scratch *blob.Store, reached func(order.Position)) (Report, error) {
 	w := verifier{Inventory: v, scratch: scratch, read: map[string]bool{}, blobAt: map[order.Position]blob.Ref{}}
 	if err := w.note(w.judgeByNewestSnapshot(ctx)); err != nil {
 		return w.Report, err
@@ -87,11 +94,48 @@ func (v Inventory) Verify(ctx context.Context, scratch *blob.Store, reached func
 	if scratch != nil {
 		w.replay, err = v.Load(ctx, scratch, &checkpoint.Manifest{Oldest: 1})
 	}
-	for steps := w.steps(); err == nil && len(steps) > 0; steps = steps[1:] {
-		err = w.note(steps[0].check(ctx))
-		reached(steps[0].through)
+	if err == nil {
+		err = w.walk(ctx, w.skipTo(start, w.steps()), reached)
 	}
 	return w.Report, err
+}
+
+// skipTo drops the steps before the last snapshot that precedes a position.
+func (w *verifier) skipTo(start order.Position, steps []step) []step {
+	for i, s := range slices.Backward(steps) {
+		if s.segment == nil && s.through < start {
+			w.Skipped = s.through
+			return steps[i:]
+		}
+	}
+	return steps
+}
+
+// walk takes the steps in order, while the next segments download.
+func (w *verifier) walk(ctx context.Context, steps []step, reached func(order.Position)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ahead := make([]*prefetch, len(steps))
+	for i, begun := 0, 0; i < len(steps); i++ {
+		for ; begun < min(i+prefetchedSegments, len(steps)); begun++ {
+			if s := steps[begun]; s.segment != nil {
+				ahead[begun] = s.from.prefetch(ctx, *s.segment)
+			}
+		}
+		var err error
+		if s := steps[i]; s.segment == nil {
+			err = w.checkSnapshot(ctx, s.from, s.snapshot, i == 0 && w.Skipped > 0)
+		} else {
+			err = w.checkSegment(s.from, *s.segment, ahead[i])
+			ahead[i].cancel()
+			ahead[i] = nil
+		}
+		if err := w.note(err); err != nil {
+			return err
+		}
+		reached(steps[i].through)
+	}
+	return nil
 }
 
 // judgeByNewestSnapshot takes the hashes of the newest intact snapshot, and drops the gaps that they contradict.
@@ -131,8 +175,10 @@ func (w *verifier) checkListed(object string, s checkpoint.Sealed) error {
 
 // A step checks one segment or snapshot.
 type step struct {
-	through order.Position
-	check   func(context.Context) error
+	from     Archive
+	through  order.Position
+	segment  *Range // nil for a snapshot
+	snapshot Moment
 }
 
 // steps lists what is inherited and what is the log's own, in the order of positions. A snapshot follows the segment that ends at its position.
@@ -142,12 +188,12 @@ func (w *verifier) steps() []step {
 		from := part.From.Archive
 		for _, r := range part.From.Overlapping(part.Range) {
 			if r.Last <= part.Last { // a log does not inherit a segment that its restore has cut in two
-				segments = append(segments, step{r.Last, func(ctx context.Context) error { return w.checkSegment(ctx, from, r) }})
+				segments = append(segments, step{from: from, through: r.Last, segment: &r})
 			}
 		}
 		for _, at := range part.From.Snapshots {
 			if part.First-1 <= at.Position && at.Position <= part.Last {
-				snapshots = append(snapshots, step{at.Position, func(ctx context.Context) error { return w.checkSnapshot(ctx, from, at) }})
+				snapshots = append(snapshots, step{from: from, through: at.Position, snapshot: at})
 			}
 		}
 	}
@@ -196,10 +242,10 @@ func (w *verifier) note(err error) error {
 	return nil
 }
 
-func (w *verifier) checkSegment(ctx context.Context, from Archive, r Range) error {
+func (w *verifier) checkSegment(from Archive, r Range, fetched *prefetch) error {
 	replay := w.replayAt(r.First - 1)
 	w.replay = nil
-	s, err := from.Segment(ctx, r)
+	s, err := fetched.descriptor()
 	if err != nil {
 		return err
 	}
@@ -211,7 +257,7 @@ func (w *verifier) checkSegment(ctx context.Context, from Archive, r Range) erro
 	}
 	w.previous = s
 	w.read[from.BlobName(s.Blob)], w.blobAt[s.First] = true, s.Blob
-	err = from.Scan(ctx, s.Listing(), func(block []ledger.StoredRecord) error {
+	err = scan(fetched, from.BlobName(s.Blob), s.Listing(), func(block []ledger.StoredRecord) error {
 		if replay != nil {
 			if err := replay.Apply(block); err != nil {
 				return fmt.Errorf("%w: %w", errInconsistent, err)
@@ -237,7 +283,8 @@ func (w *verifier) replayAt(p order.Position) *statemachine.Replay {
 	return w.replay
 }
 
-func (w *verifier) checkSnapshot(ctx context.Context, from Archive, at Moment) error {
+// checkSnapshot reads none of the history that a snapshot holds if an earlier verification has passed that snapshot.
+func (w *verifier) checkSnapshot(ctx context.Context, from Archive, at Moment, passed bool) error {
 	_, m, err := from.ManifestAt(ctx, at)
 	if err != nil {
 		return err
@@ -246,13 +293,14 @@ func (w *verifier) checkSnapshot(ctx context.Context, from Archive, at Moment) e
 	if err := cmp.Or(w.note(lookErr), w.checkListed(from.SnapshotName(at), last)); err != nil {
 		return err
 	}
-	for _, b := range append(from.State(m), from.Blobs(m.Held())...) {
-		if name := b.In.BlobName(b.Ref); !w.read[name] {
-			w.read[name] = true
-			if err := w.note(b.In.CheckBlob(ctx, b.Ref)); err != nil {
-				return err
-			}
+	held := from.Blobs(m.Held())
+	if passed {
+		for _, b := range held {
+			w.read[b.Name()] = true
 		}
+	}
+	if err := w.checkBlobs(ctx, append(from.State(m), held...)); err != nil {
+		return err
 	}
 	if w.scratch != nil {
 		state, loadErr := from.Load(ctx, w.scratch, m)
@@ -269,6 +317,29 @@ func (w *verifier) checkSnapshot(ctx context.Context, from Archive, at Moment) e
 	}
 	if err != nil {
 		return naming(w.SnapshotName(at), fmt.Errorf("%w: %w", errInconsistent, err))
+	}
+	return nil
+}
+
+// checkBlobs reads side by side those of some blobs that have not been read yet.
+func (w *verifier) checkBlobs(ctx context.Context, blobs []Blob) error {
+	blobs = slices.DeleteFunc(blobs, func(b Blob) bool {
+		read := w.read[b.Name()]
+		w.read[b.Name()] = true
+		return read
+	})
+	errs := make([]error, len(blobs))
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	sideBySide(len(blobs), func(i int) {
+		if errs[i] = blobs[i].In.CheckBlob(ctx, blobs[i].Ref); errs[i] != nil && !IsLost(errs[i]) {
+			cancel(errs[i]) // an outage would fail every other request too, and each slowly
+		}
+	})
+	for _, err := range errs {
+		if w.note(err) != nil {
+			return context.Cause(ctx)
+		}
 	}
 	return nil
 }

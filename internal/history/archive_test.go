@@ -266,12 +266,38 @@ func TestAPrunedTimeIsNeverTakenForALaterOne(t *testing.T) {
 func TestReadsResumeOnceADescriptorIsMended(t *testing.T) {
 	f := newArchivedFixture(t, 1)
 	f.grow(150)
+	needed := slices.IndexFunc(f.uploaded, func(s checkpoint.Segment) bool { return s.End() > f.records[500].Position })
 	for _, damaged := range []bool{true, false} {
-		f.bucket.Object(f.objects("/segments/")[0])[30] ^= 1
+		f.bucket.Object(f.objects("/segments/")[needed])[30] ^= 1
 		err := finish(NewPastBalance(f.anchor(f.accounts[0]), AtTime(f.records[500].Time)).Step, f.view)
 		if damaged && !archive.IsLost(err) || !damaged && err != nil {
 			t.Fatalf("the read gave %v; the descriptor is damaged: %t", err, damaged)
 		}
+	}
+}
+
+func TestASearchByTimeIsRightOrFailsWhicheverDescriptorIsDamaged(t *testing.T) {
+	f := newArchivedFixture(t, 1)
+	f.grow(150)
+	names := f.objects("/segments/")
+	for i := 0; i < len(names); i += 29 {
+		f.bucket.Object(names[i])[30] ^= 1
+		for j, want := range f.uploaded {
+			rounds := 0
+			inTurn := func(pieces int, do func(int)) {
+				rounds++
+				for piece := range pieces {
+					do(piece)
+				}
+			}
+			time := f.records[want.End()-2].Time - 1
+			got, _, err := f.reader.Archive.SearchTime(t.Context(), time, inTurn)
+			right := err == nil && got.LastTime > time && (got.First == 1 || f.records[got.First-2].Time <= time)
+			if besideDamage := i-1 <= j && j <= i+2; !right && !(besideDamage && archive.IsLost(err)) || rounds > 8 {
+				t.Fatalf("with descriptor %d damaged, the search for segment %d gave %v and %v, in %d rounds", i, j, got.Range, err, rounds)
+			}
+		}
+		f.bucket.Object(names[i])[30] ^= 1
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"math"
 	"sort"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/ledgerlog/ledgerlog/internal/archive"
 	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
 	"github.com/ledgerlog/ledgerlog/internal/order"
@@ -119,25 +121,36 @@ func CheckLists(ctx context.Context, a archive.Archive, r archive.Range) (proble
 		if err != nil {
 			return problems, err
 		}
-		for _, name := range names {
-			d, ok := postings.ParseDescriptor(name)
-			if !ok || d.Last > r.Last {
-				continue
+		damaged := make([]bool, len(names))
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(archive.Parallelism)
+		for i, name := range names {
+			if d, ok := postings.ParseDescriptor(name); ok && d.Last <= r.Last {
+				group.Go(func() (err error) {
+					damaged[i], err = isDamaged(ctx, a, d)
+					return err
+				})
 			}
-			if err := openList(ctx, a, d).Check(partBytes / postings.PageBytes); errors.Is(err, postings.ErrDamaged) {
-				if pruned, err := a.InRecordedGap(ctx, d.Last); err != nil {
-					return problems, err
-				} else if pruned { // a pruning may leave a descriptor without its parts
-					continue
-				}
+		}
+		if err := group.Wait(); err != nil {
+			return problems, err
+		}
+		for i, name := range names {
+			if damaged[i] {
 				problems = append(problems, fmt.Errorf("%s/%s: this posting list is damaged, which only slows old statements: "+
 					"put its parts under %s back, or delete this object", dir, name, a.Dir(partsDir)))
-			} else if err != nil {
-				return problems, err
 			}
 		}
 	}
 	return problems, nil
+}
+
+func isDamaged(ctx context.Context, a archive.Archive, d postings.Descriptor) (bool, error) {
+	if err := openList(ctx, a, d).Check(partBytes / postings.PageBytes); !errors.Is(err, postings.ErrDamaged) {
+		return false, err
+	}
+	pruned, err := a.InRecordedGap(ctx, d.Last) // a pruning may leave a descriptor without its parts
+	return !pruned, err
 }
 
 // Prune deletes the lists that end before a position.

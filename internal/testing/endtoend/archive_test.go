@@ -85,11 +85,39 @@ func TestArchiveInSeaweedFS(t *testing.T) {
 	})
 }
 
-func checkArchive(t *testing.T, url string, setDown func(bool) error) {
+// Amazon is slow, answers 503, and breaks connections.
+func TestArchiveInSeaweedFSBehindAFailingProxy(t *testing.T) {
+	url, c := seaweed.Start(t).Behind(t, 100*time.Millisecond, 20), startArchived(t)
+	c.Must(c.admin.SetArchive(c.Within(time.Minute), url, nil))
+	c.pay(3)
+	c.command("backup", "-c", c.ConfigPath())
+	middle := c.receipts[len(c.receipts)-1].Position
+	c.pay(3)
+	c.command("backup", "-c", c.ConfigPath())
+	last := c.receipts[len(c.receipts)-1].Position
+	for start, records := range map[uint64]uint64{0: last, middle + 1: last - middle} {
+		out := c.command("archive", "verify", "--from", url, "--start", fmt.Sprint(start))
+		if !strings.Contains(out, fmt.Sprintf(" %d records, of which %[1]d were executed again", records)) {
+			t.Errorf("the log ends at %d, but from %d:\n%s", last, start, out)
+		}
+	}
+	restored := filepath.Join(t.TempDir(), "restored")
+	c.command("restore", restored, "--slot", "0", "--from", url, "--to", "latest", "--accept-data-loss", "--drill", "drill")
+	if out := c.command("verify", restored); !strings.Contains(out, fmt.Sprint(last)) {
+		t.Errorf("the log ends at %d, but:\n%s", last, out)
+	}
+}
+
+func startArchived(t *testing.T) *archivedCluster {
 	c := &archivedCluster{Cluster: testcluster.Start(t, 3, 0, func(c *config.Cluster) {
 		c.Log.SegmentSize, c.Log.CheckpointInterval, c.Log.RetainSize, c.Storage.WALFileSize = 512<<10, 1<<20, 2<<20, 1<<20
 	})}
 	c.admin = c.Client(client.Options{})
+	return c
+}
+
+func checkArchive(t *testing.T, url string, setDown func(bool) error) {
+	c := startArchived(t)
 	c.Must(c.admin.SetArchive(c.Within(time.Minute), url, nil))
 	c.pay(20)
 	before, err := c.admin.Backup(c.Within(2 * time.Minute))
