@@ -67,7 +67,8 @@ func (p *prefetch) descriptor() (Segment, error) {
 func (p *prefetch) Read(b []byte) (int, error) {
 	if len(p.unread) == 0 {
 		var more bool
-		if p.unread, more = <-p.chunks; !more {
+		p.unread, more = <-p.chunks
+		if !more {
 			return 0, p.blobErr
 		}
 	}

@@ -332,7 +332,8 @@ func (w *verifier) checkBlobs(ctx context.Context, blobs []Blob) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	sideBySide(len(blobs), func(i int) {
-		if errs[i] = blobs[i].In.CheckBlob(ctx, blobs[i].Ref); errs[i] != nil && !IsLost(errs[i]) {
+		errs[i] = blobs[i].In.CheckBlob(ctx, blobs[i].Ref)
+		if errs[i] != nil && !IsLost(errs[i]) {
 			cancel(errs[i]) // an outage would fail every other request too, and each slowly
 		}
 	})

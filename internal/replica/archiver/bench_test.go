@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
 	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
@@ -14,12 +15,14 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/restore"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/testing/seaweed"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 var (
 	benchStreams  = flag.Int("streams", BacklogStreams, "how many blobs of a backlog BenchmarkArchive uploads side by side")
 	benchAccounts = flag.Int("accounts", 200_000, "the size of BenchmarkArchive: ten million accounts make an archive of about 5 GB")
+	benchDistant  = flag.Bool("distant", false, "BenchmarkArchive uses SeaweedFS, and restores through a proxy that adds 100 ms and fails one request in twenty")
 )
 
 // BenchmarkArchive uploads a log to a directory, unpaced and with verification, and restores that log.
@@ -34,6 +37,11 @@ func BenchmarkArchive(b *testing.B) {
 	}
 	settings := statemachine.DefaultSettings()
 	settings.Archive.URL = "file://" + b.TempDir()
+	restoreFrom := settings.Archive.URL
+	if *benchDistant {
+		service := seaweed.Start(b)
+		settings.Archive.URL, restoreFrom = service.URL, service.Behind(b, 100*time.Millisecond, 20)
+	}
 	objects, err := bucket.Open(settings.Archive.URL)
 	f.must(err)
 	f.machine, err = statemachine.Open(newDisk(b.TempDir()), statemachine.Options{})
@@ -60,7 +68,11 @@ func BenchmarkArchive(b *testing.B) {
 	f.must(f.machine.Close())
 	f.machine = nil
 
+	objects, err = bucket.Open(restoreFrom)
+	f.must(err)
+	began := time.Now()
 	p, dir := plan(), b.TempDir()
+	planTime := time.Since(began)
 	for b.Loop() {
 		b.StopTimer()
 		disk := newDisk(dir)
@@ -68,6 +80,7 @@ func BenchmarkArchive(b *testing.B) {
 		f.must(p.Run(b.Context(), disk, restore.Options{Log: vsr.LogID{8}, Advanced: func(int64) {}}))
 	}
 	b.ReportMetric(float64(p.Bytes())/1e6, "MB")
+	b.ReportMetric(planTime.Seconds(), "plan-s")
 	b.ReportMetric(float64(p.Target-p.From), "redone")
 	b.ReportMetric(float64(uploaded)/1e6/uploadTime.Seconds(), "upload-MB/s")
 	b.ReportMetric(float64(p.Bytes())*float64(b.N)/1e6/b.Elapsed().Seconds(), "restore-MB/s")
