@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/md5"
 	"encoding/base64"
+	"errors"
 	"io"
 	"time"
 
@@ -95,7 +96,7 @@ func (p *part) checksum() (string, error) {
 
 func (p *part) Read(b []byte) (int, error) {
 	n, err := p.unsent.Read(b)
-	if err != io.EOF {
+	if !errors.Is(err, io.EOF) {
 		p.failure = err
 	}
 	return n, err

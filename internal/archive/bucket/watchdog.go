@@ -197,7 +197,7 @@ func (d *download) readOnce(p []byte) (n int, err error) {
 		return err
 	})
 	d.offset += int64(n)
-	if err == nil || err == io.EOF {
+	if err == nil || err == io.EOF { //nolint:errorlint // a wrapped EOF is that of a broken connection
 		return n, err
 	}
 	_ = d.Close() // the request has failed already
