@@ -132,6 +132,31 @@ func TestTailOverGRPC(t *testing.T) {
 	}
 }
 
+func TestAReaderOfAnotherLogIsToldOnlyWhatTheReplicaKnows(t *testing.T) {
+	d := open(t, api.Options{Plaintext: true})
+	for mode, want := range map[apitest.Mode]pb.Reason{apitest.Recovering: pb.Reason_REASON_NOT_READY, apitest.Healthy: pb.Reason_REASON_WRONG_LOG} {
+		d.replica.Set(mode)
+		_, err := d.grpc(nil).ReadLog(t.Context(), connect.NewRequest(&pb.ReadLogRequest{LogId: "07"}))
+		d.wantReason(err, want)
+	}
+}
+
+func TestAnIdleTailSendsHeartbeatsIfAsked(t *testing.T) {
+	d := open(t, api.Options{Plaintext: true})
+	d.replica.Log.Commit(transfers(5, 0))
+	stream, err := d.grpc(nil).Tail(t.Context(), connect.NewRequest(&pb.TailRequest{From: 6, Heartbeats: true}))
+	d.must(err)
+	if !stream.Receive() || len(stream.Msg().GetRecords()) > 0 || stream.Msg().GetNext() != 6 || stream.Msg().GetLogId() == "" {
+		t.Fatalf("got %v and %v", stream.Msg(), stream.Err())
+	}
+	d.replica.Log.Commit(transfers(1, 0))
+	for stream.Receive() && len(stream.Msg().GetRecords()) == 0 {
+	}
+	if records := stream.Msg().GetRecords(); len(records) != 1 || records[0].GetPosition() != 6 {
+		t.Errorf("after a heartbeat came %v and %v", records, stream.Err())
+	}
+}
+
 // One connection carries hundreds of streams, and a reader that takes nothing
 // costs itself nothing, while the replica holds a page for it.
 func TestReadersThatTakeNothingAreBounded(t *testing.T) {

@@ -45,13 +45,16 @@ func (s *Server) checkLogHeader(procedure, named string) error {
 	if named == "" || procedure == rpc.AdminServiceGetStatusProcedure && s.state.LogID() == (vsr.LogID{}) {
 		return nil
 	}
-	_, err := s.checkLog(strings.ToLower(named))
+	_, err := s.compareLog(strings.ToLower(named), procedure == rpc.LedgerServiceTailProcedure || procedure == rpc.LedgerServiceReadLogProcedure)
 	return err
 }
 
 // checkLog refuses a caller that names another log than this replica's. It returns the id of this
 // replica's log.
-func (s *Server) checkLog(named string) (string, error) {
+func (s *Server) checkLog(named string) (string, error) { return s.compareLog(named, true) }
+
+// compareLog is checkLog. A caller that may rewind is told WRONG_LOG only by a replica that knows what the two logs share.
+func (s *Server) compareLog(named string, mayRewind bool) (string, error) {
 	own := s.state.LogID()
 	switch {
 	case own == vsr.LogID{}:
@@ -59,8 +62,14 @@ func (s *Server) checkLog(named string) (string, error) {
 	case named == "" || named == own.String():
 		return own.String(), nil
 	}
-	if old := s.state.Status().Predecessor; old != nil && old.LogID == named {
-		return "", rpcError(failf(pb.Reason_REASON_WRONG_LOG, "log %s was salvaged as log %v: the two are the same only through position %d", named, own, old.Position))
+	report := s.state.Status()
+	if old := report.Predecessor; old != nil && old.LogID == named {
+		f := failf(pb.Reason_REASON_WRONG_LOG, "log %s was salvaged as log %v: the two are the same only through position %d", named, own, old.Position)
+		f.SharedThrough, f.LogId = new(old.Position), own.String()
+		return "", rpcError(f)
+	}
+	if mayRewind && !report.Ready { // a replica learns its log's id before that log's predecessor
+		return "", rpcError(failf(pb.Reason_REASON_NOT_READY, "this replica holds log %v, and cannot tell yet whether that continues log %.32s", own, named))
 	}
 	return "", rpcError(failf(pb.Reason_REASON_WRONG_LOG, "this replica holds log %v, not %.32s", own, named))
 }
