@@ -53,9 +53,11 @@ func (s *statementCSV) write(row statementRow) {
 
 // A spreadsheet runs a cell that begins with one of "=+-@", even after white space, and converts what looks like a number,
 // a date, an amount or a truth value: "007", "1E5", "March 3", "EUR 5", "true". Quotes prevent neither. So only
-// text that begins with a letter and has no digit is written as it is.
+// text that begins with a letter and has no digit is written as it is, and so are the ids that no number looks like:
+// UUIDs, names with an underscore, and names such as "bank07.USD".
 var (
 	plainWords = regexp.MustCompile(`^\pL[^\pN=+@;\t\r\n]*$`)
+	plainID    = regexp.MustCompile(`^([0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}|[A-Za-z][A-Za-z0-9.:-]*_[\w.:-]*|[a-z]{2,}[0-9]+[.:-][A-Z]{3})$`)
 	truthValue = regexp.MustCompile(`^(?i:true|false)\s*$`)
 	// Depending on its locale, a spreadsheet also begins a cell after one of these separators, even within quotes.
 	laterFormula = regexp.MustCompile(`([;\t\r\n])([\pZ"]*[-=+@'])`)
@@ -64,7 +66,7 @@ var (
 // textCell returns a cell that a spreadsheet keeps as text. A program gets the text back by removing one apostrophe,
 // if there is one, at the start and after each semicolon, tab or line break.
 func textCell(text string) string {
-	if text == "" || plainWords.MatchString(text) && !truthValue.MatchString(text) {
+	if text == "" || plainID.MatchString(text) || plainWords.MatchString(text) && !truthValue.MatchString(text) {
 		return text
 	}
 	return "'" + laterFormula.ReplaceAllString(text, "$1'$2")

@@ -66,6 +66,7 @@ func (o *Overview) adviseOnSpace() {
 		}
 	}
 	var low, full, filling, tooSmall []int
+	soonest := fillingSoon
 	for _, m := range o.Members {
 		switch {
 		case m.Role == Unreachable:
@@ -76,7 +77,7 @@ func (o *Overview) adviseOnSpace() {
 		case m.Disk.State == DiskLow:
 			low = append(low, m.Slot)
 		case m.Disk.TimeUntilFull > 0 && m.Disk.TimeUntilFull < fillingSoon:
-			filling = append(filling, m.Slot)
+			filling, soonest = append(filling, m.Slot), min(soonest, m.Disk.TimeUntilFull)
 		}
 	}
 	if o.NoSpace {
@@ -93,10 +94,21 @@ func (o *Overview) adviseOnSpace() {
 		{full, "The disk of %s is full: until there is room it stores no more of the log, and is no help to a quorum."},
 		{tooSmall, "The disk of %s is too small for what is left to copy, so the copy will pause."},
 		{low, "The disk of %s has only its headroom left."},
-		{filling, "At the present pace, the disk of %s will be full within three days."},
+		{filling, "At the present pace, the disk of %s will be full in as little as " + timeAbove(soonest) + "."},
 	} {
 		if len(group.slots) > 0 {
 			o.advise("%s %s.", fmt.Sprintf(group.trouble, Name(group.slots)), remedy)
 		}
 	}
+}
+
+// timeAbove rounds a forecast up to whole minutes, hours or days.
+func timeAbove(d time.Duration) string {
+	unit, name := 24*time.Hour, "days"
+	if d < 2*time.Hour {
+		unit, name = time.Minute, "min"
+	} else if d < 48*time.Hour {
+		unit, name = time.Hour, "h"
+	}
+	return fmt.Sprintf("%d %s", (d+unit-1)/unit, name)
 }

@@ -151,12 +151,16 @@ function rebuild(m, members) {
   const doing = { segments: "copying history", checkpoint: "copying the accounts", log: "catching up with the log", repair: "replacing damaged files" };
   const figure = (value, words) => make("span", make("b", value), ` ${words}`);
   const bar = make("div.bar"), donors = make("p.donors");
+  const share = (n, tone, source) => {
+    if (!(n > 0)) return;
+    bar.appendChild(make(`i.${tone}`)).style.width = `${100 * n / total}%`;
+    donors.append(make("span", make(`i.key.${tone}`), `${bytes(n)} `, make("span.quiet", `from ${source}`)));
+  };
   (r.bytes_by_donor ?? []).forEach((n, slot) => {
-    if (n === 0) return;
-    bar.appendChild(make(`i.slot${slot}`)).style.width = `${100 * n / total}%`;
     const place = members.find(donor => donor.slot === slot)?.site;
-    donors.append(make("span", make(`i.key.slot${slot}`), `${bytes(n)} `, make("span.quiet", `from replica ${slot} ${place ? `in ${place}` : ""}`)));
+    share(n, `slot${slot}`, `replica ${slot} ${place ? `in ${place}` : ""}`);
   });
+  share(r.bytes_from_archive, "archive", "the archive");
   return make("section.card",
     make("h2", `Replica ${m.slot} is ${r.phase === "repair" ? "repairing" : "rebuilding"}`, make("span.quiet", doing[r.phase])),
     make("p.figures", figure(`${Math.floor(100 * r.bytes_done / total)}%`, `of ${bytes(total)}`), figure(bytes(r.bytes_per_second), "a second"),
