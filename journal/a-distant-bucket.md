@@ -35,7 +35,7 @@ A search now passes around a damaged descriptor that it does not need. Before, d
 
 `BenchmarkArchive -distant -accounts 8000000` restores 3.5 GB from SeaweedFS, through a proxy that adds 100 ms and fails one request in twenty. The aim was 300 MB/s, which is 2 TB in two hours.
 
-The mean of three restores was 1,231 MB/s, on 18 cores, after 1.8 s for the plan. The bucket and the restored directory were in memory, so a real disk or link binds first.
+Three runs on 18 cores gave 1,231 (the mean of three restores), 1,268 and 1,159 MB/s, after 1.8 s for the plan. The bucket and the restored directory were in memory, so a real disk or link binds first.
 
 ## What binds now
 

@@ -1,0 +1,1 @@
+"""The messages of the schema. scripts/generate makes these modules."""
