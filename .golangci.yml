@@ -88,7 +88,7 @@ linters:
         legacy: # the frozen cluster versions, which the state machine calls
           files: ["**/internal/legacy/*.go", "!$test"]
           list-mode: strict
-          allow: [$gostd, github.com/ledgerlog/ledgerlog/internal/storage, github.com/ledgerlog/ledgerlog/internal/vsr, github.com/ledgerlog/ledgerlog/internal/wire]
+          allow: [$gostd, github.com/ledgerlog/ledgerlog/internal/ledger, github.com/ledgerlog/ledgerlog/internal/storage, github.com/ledgerlog/ledgerlog/internal/vsr, github.com/ledgerlog/ledgerlog/internal/wire]
         legacy-users:
           files: [$all, "!**/internal/{legacy,statemachine}/*.go"]
           list-mode: lax

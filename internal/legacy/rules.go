@@ -2,7 +2,7 @@
 // entries of any of them, and every build must make the same receipts, state hashes and checkpoints of those entries.
 // TestFrozenVersionsReplayBitForBit, in package statemachine, checks that. Only that package imports this one.
 //
-// Start with [Rules]. expiry_v4.go and upgrade_v4.go serve the versions up to 4, in which an id expired with its record.
+// Start with [Rules] and [Stages]. expiry_v4.go and upgrade_v4.go serve the versions up to 4, in which an id expired with its record.
 package legacy
 
 import "time"

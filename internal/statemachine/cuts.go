@@ -96,15 +96,6 @@ func (c *cuts) add(id ledger.ID, at ledger.Position, now int64, source *ledger.C
 	c.fresh = append(c.fresh, added)
 }
 
-// markNewCuts sets [groupEntry.newCut], once the group's duplicates are known.
-func (l *lookups) markNewCuts(g *group) {
-	for _, i := range g.cuts {
-		if l.receipts[i].Outcome == 0 && int(l.firstCopy[i]) == i {
-			g.entries[slices.IndexFunc(g.entries, func(e groupEntry) bool { return i < e.to })].newCut = true
-		}
-	}
-}
-
 const cutsTable = "cuts"
 
 func (c *cut) holdsTable() string    { return fmt.Sprintf("cut %d holds", c.position) }

@@ -126,9 +126,9 @@ func TestVerifyFindsAnIDThatHasRunTwice(t *testing.T) {
 		}
 		must(l.prepare([]*vsr.Entry{l.operations(kept, retained)}))
 		switch work := l.executor.(type) {
-		case *stagedExecutor:
-			clear(work.lookups.receipts)
-			work.lookups.findRepeats(&work.group)
+		case *frozenExecutor:
+			clear(work.receipts)
+			work.stages.Deduplicate(work, l.state.accounts, work.receipts)
 		case *planExecutor:
 			clear(work.receipts)
 		}

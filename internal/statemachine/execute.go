@@ -28,39 +28,21 @@ type entryRun struct {
 // keysAhead is how many operations ahead of execution the slots of the id index are loaded.
 const keysAhead = 3 * ledger.WarmStride
 
-// execute ends the group at a checkpoint, which may have to wait for a thinning and changes the answers for later ids.
-// It also ends the group where a segment ends, since retries are read only from the open segment.
 func (x *planExecutor) execute() (count int) {
-	m, s := x.machine, x.state
-	open := s.history.Open()
-	for checkpointed := false; count < len(x.entries) && !checkpointed && open == s.history.Open(); count++ {
-		e := &x.entries[count]
-		checkpointed = s.checkpointDue(&e.groupEntry)
-		if checkpointed && count > 0 {
-			break
+	return x.executeEach(func(_ int, e *plannedEntry) (extraBytes int) {
+		if e.Kind != vsr.KindOperations {
+			return 0
 		}
-		s.noteUncountedTime(e.Entry)
-		if e.Kind == vsr.KindOperations {
-			x.executeOperations(e)
-			if !checkpointed {
-				s.entryBytes += int64(x.detailBytes)
-			}
-		}
-		m.endEntry(&e.groupEntry, checkpointed)
-		e.recycle()
-	}
-	m.prefetch.dropBefore(s.applied.Index + 1)
-	return count
+		x.executeOperations(e)
+		return x.detailBytes
+	})
 }
 
 // begin makes an entry the current one.
 func (x *planExecutor) begin(e *plannedEntry) {
 	s := x.state
 	x.entry, x.known, x.open, x.detailBytes = e, s.accounts.Directory(), s.history.Open(), 0
-	x.context = ledger.Context{
-		Position: x.open.Span().End(), Time: e.Time, Endings: x.endings, MayCut: e.newCut && s.mayCut(e.Time, e.Age),
-		MaxAccounts: accountLimit(s.settings.MaxAccounts), MaxHolds: holdLimit(s.settings.MaxHolds), BoundsNets: true,
-	}
+	x.context = x.contextOf(e)
 	x.refuser.reset(&s.spent, s.rules(), e.Time)
 	if s.accounts.OpenHolds() > 0 {
 		x.answerFromOpenHolds()
@@ -182,6 +164,10 @@ func (x *planExecutor) indexEndings() (changed bool) {
 	changed, x.ended = len(x.ended) > 0, x.ended[:0]
 	return changed
 }
+
+// minExpiryBytes is about how many bytes of expiries any entry may write: some 500 holds of one leg, which take
+// under a millisecond. An entry may also write as many as it has itself, so expiry keeps up with any load.
+const minExpiryBytes = 16 << 10
 
 // expireHolds begins an entry with the expiries that are due at its time, as far as [minExpiryBytes] allows. Then it expires the overdue
 // holds that the entry's new resolves name. So a resolve is told that its hold has expired only once the money is free.

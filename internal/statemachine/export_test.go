@@ -22,7 +22,7 @@ func WithExpiringPayments(t *testing.T, probe func(string)) (*Machine, ledger.Op
 // WithTheFrozenExecutor returns a release in which the executor of versions 1 to 6 executes version 7 too.
 func WithTheFrozenExecutor() *Release {
 	release := ThisRelease()
-	release.At(7).executor = staged
+	release.At(7).executor = frozen
 	return release
 }
 

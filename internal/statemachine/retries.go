@@ -115,7 +115,7 @@ func (x *planExecutor) answerFromOpenHolds() {
 		if hold := s.accounts.OpenHold(*id); hold != nil {
 			plan.Expanded(i, &x.op, x.known)
 			s.spent.refuseIfClosed(&x.op, receipt, s.rules())
-			if answer := receiptForUsedID(receiptOf(hold), x.op.Equal(&hold.Op)); answer.Duplicate || receipt.Outcome == 0 {
+			if answer := hold.Receipt().ForUsedID(x.op.Equal(&hold.Op)); answer.Duplicate || receipt.Outcome == 0 {
 				*receipt = answer
 			}
 		}

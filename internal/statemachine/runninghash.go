@@ -8,28 +8,13 @@ import (
 )
 
 // A runningHash is the checksum by which replicas detect divergence. It covers every entry's hash,
-// every record and receipt, the balances that every transfer leaves, the hash of all accounts, and the schedule of checkpoints.
+// every record and receipt, the hash of all accounts, and the schedule of checkpoints.
 // Each step is one-to-one in both the hash and the word, so a single wrong word changes all later
 // values. It guards against bugs and failing memory, but not against an attacker.
 type runningHash uint64
 
 func (h *runningHash) add(word uint64) {
 	*h = runningHash(bits.RotateLeft64((uint64(*h)^word)*0x9e3779b97f4a7c15, 29))
-}
-
-func (h *runningHash) addReceipt(r *ledger.Receipt, rules *Rules) {
-	h.add(uint64(r.Position)<<8 | uint64(r.Outcome))
-	if rules.HashesRecords {
-		word := uint64(r.Time)
-		if r.Duplicate {
-			word = ^word
-		}
-		h.add(word)
-	}
-	if r.Outcome != ledger.Applied && r.DeclinedAccount != (ledger.ID{}) {
-		h.add(binary.LittleEndian.Uint64(r.DeclinedAccount[:8]))
-		h.add(binary.LittleEndian.Uint64(r.DeclinedAccount[8:]))
-	}
 }
 
 // addAnswer takes in every field of a receipt but its check word.

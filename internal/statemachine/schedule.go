@@ -10,7 +10,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// The schedule is the last stage of execution: see stages.go. It is driven by the log's time and size, and not by
+// The schedule is the last step of execution: see planned.go. It is driven by the log's time and size, and not by
 // operations, so it runs after every entry of any kind. It ends segments, lets history expire, and begins checkpoints.
 
 // finish ends an entry, and returns the state hash after it. checkpointed is what [replicatedState.checkpointDue] said before the entry.

@@ -19,7 +19,7 @@ func init() {
 			patch{"replica/integrity/absence.go", `2*q.window.replyTime, time.Duration(q.ids())*timePerID`, `0`}),
 		mutant{
 			name: "records-are-not-hashed", tests: []string{"./internal/statemachine", "-run=BeforeItIsRecorded"},
-			patches: []patch{{"statemachine/decide.go", `s.hash.add(record)`, `_ = record`}},
+			patches: []patch{{"legacy/decide.go", `x.AddToHash(record)`, `_ = record`}},
 		},
 		mutant{
 			name: "blocks-are-not-hashed", tests: []string{"./internal/statemachine", "-run=FlipsInARunningPlan"},
@@ -27,7 +27,7 @@ func init() {
 		},
 		mutant{
 			name: "corrupt-plan-is-executed", tests: []string{"./internal/statemachine", "-run=InAWaitingPlan"},
-			patches: []patch{{"statemachine/planned.go", `!ready.plan.Intact()`, `false`}},
+			patches: []patch{{"statemachine/group.go", `!ready.plan.Intact()`, `false`}},
 		},
 		mutant{
 			name: "key-is-computed-once", tests: []string{"./internal/statemachine", "-run=AFlippedKey"},

@@ -7,7 +7,7 @@ func init() {
 	}
 	const machine, trial, fast = "statemachine", "NoIDRunsTwiceUnderRetainIDs", "FromAFastClockNeither"
 	add("forgotten-id-runs-again", "testing/sim", "PaymentSeeds", patch{"statemachine/retries.go", `spent.forgottenThrough != 0`, `false`})
-	add("version-6-refuses-ids-in-doubt", machine, "Version6RefusesNo", patch{"statemachine/release.go", `executor: staged}`, `executor: planned}`})
+	add("version-6-refuses-ids-in-doubt", machine, "Version6RefusesNo", patch{"statemachine/release.go", `executor: frozen}`, `executor: planned}`})
 	add("old-after-proves-an-id-new", machine, "AForgottenIDDoesNotRunAgain", patch{"statemachine/forgotten.go", `f.through < max(since, 1)`, `f.through == 0 || since != 0`})
 	add("copy-in-doubt-answers-a-proven-copy", machine, trial, patch{"statemachine/retries.go", `x.answer(i, since, receipt)`, `x.answer(i, 0, receipt)`})
 	add("second-proven-copy-runs-too", machine, trial, patch{"statemachine/retries.go", `if receipt.Outcome == 0 {

@@ -9,7 +9,7 @@ func init() {
 	add("hold-ignores-idle-time", replay, "legacy/expiry_v4.go", `x.latestHorizon(x.Applied.Age + elapsed)`, `x.latestHorizon(x.Applied.Age)`)
 	add("upgrade-closes-fewer-dates", replay, "legacy/upgrade_v4.go", `(now-oldest)/2`, `(now-oldest)/3`)
 	add("seconds-close-later", replay, "statemachine/sieve.go", `minIDsToClose = 8`, `minIDsToClose = 9`)
-	add("entry-expires-more-holds", replay, "statemachine/holds.go", `< minExpiryBytes+bodyBytes`, `< 2*minExpiryBytes+bodyBytes`)
+	add("entry-expires-more-holds", replay, "legacy/decide.go", `< minExpiryBytes+x.BodyBytes`, `< 2*minExpiryBytes+x.BodyBytes`)
 	add("version-6-dates-forgotten-ids", replay, "statemachine/thinned_dates.go", `!s.rules().RefusesIDsInDoubt || `, ``)
 	add("executor-runs-past-an-upgrade", executors, "statemachine/apply.go", `entries[:own]`, `entries[:max(own, len(entries))]`)
 	add("executor-is-never-replaced", executors, "statemachine/apply.go", `kind != m.executorKind`, `m.executor == nil`)
