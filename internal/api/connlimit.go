@@ -135,3 +135,10 @@ func (e *connEntry) remove() bool {
 	*e = connEntry{}
 	return true
 }
+
+// admittedCount returns how many connections count against the limit.
+func (l *connLimiter) admittedCount() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.admitted.quota.Total()
+}

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"math/rand/v2"
+	"net/http"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -24,6 +25,9 @@ func (s *Server) DrainSlowly(ctx context.Context, within time.Duration) {
 	for _, session := range s.listSessions() {
 		leavers = append(leavers, session.sendAway)
 	}
+	for range s.connections.admittedCount() - len(leavers) {
+		leavers = append(leavers, func() { s.http1Leavers.Add(1) })
+	}
 	rand.Shuffle(len(leavers), func(i, j int) { leavers[i], leavers[j] = leavers[j], leavers[i] }) //nolint:gosec // no secret
 	began, gap := time.Now(), min(time.Second/drainRate, within/time.Duration(len(leavers)+1))
 	for i, leave := range leavers {
@@ -32,6 +36,13 @@ func (s *Server) DrainSlowly(ctx context.Context, within time.Duration) {
 		}
 		time.Sleep(time.Until(began.Add(time.Duration(i) * gap)))
 		leave()
+	}
+}
+
+// sendAwayHTTP1 ends an HTTP/1 connection with its next response, if it is the turn of such a connection to move.
+func (s *Server) sendAwayHTTP1(w http.ResponseWriter, r *http.Request) {
+	if due := s.http1Leavers.Load(); due > 0 && r.ProtoMajor == 1 && s.http1Leavers.CompareAndSwap(due, due-1) {
+		w.Header().Set("Connection", "close")
 	}
 }
 

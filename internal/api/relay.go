@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unicode/utf8"
 
 	"github.com/ledgerlog/ledgerlog/internal/flow"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
@@ -19,7 +20,8 @@ import (
 // caller's name, within what the log allows that front, and for nothing else.
 
 const (
-	relayedCallCost = 512 // bytes of memory, for each call
+	relayedCallCost = 512       // bytes of memory, for each call
+	policyCost      = 128 << 10 // for the longest list of revocations and table of fronts
 	// maxRelayedCallers bounds a session's cache of callers.
 	maxRelayedCallers = 1 << 15
 )
@@ -89,7 +91,7 @@ type relayedCall struct {
 	receipts []ledger.Receipt
 	answer   *replica.Answer
 	body     []byte // a result that is encoded already
-	// The latest record that the result shows, or that the caller has rightly claimed to have seen.
+	// A record at or after any that the page shows, or the one that the caller has rightly claimed to have seen.
 	recordPosition ledger.Position
 	recordTime     int64
 }
@@ -107,6 +109,9 @@ func (s *session) relay(r reply, timeout time.Duration) *pb.Failure {
 	r.request, r.relayed, r.cost = nil, batch, requestCost+2*len(request.GetPayload())
 	for i := range batch.calls {
 		r.cost += batch.calls[i].cost()
+	}
+	if r.cost > sessionBytes {
+		return failf(pb.Reason_REASON_INVALID, "the relayed batch is too large")
 	}
 	batch.reply = r
 	if !s.charge(r.cost) {
@@ -171,6 +176,8 @@ func (c *relayedCall) cost() int {
 		return relayedCallCost + c.Count*accountCost
 	case pb.Verb_VERB_LOOKUPS, pb.Verb_VERB_HOLDS:
 		return relayedCallCost + c.Count*recordCost
+	case pb.Verb_VERB_PING:
+		return policyCost
 	default:
 		return relayedCallCost
 	}
@@ -181,6 +188,8 @@ func (b *relayedBatch) start(c *relayedCall) {
 	f := c.failure
 	switch {
 	case f != nil:
+	case len(c.Payload) > streamcodec.MaxPayloadBytes || !utf8.ValidString(c.Caller.Name): // no reader could show such a writer
+		f = failf(pb.Reason_REASON_INVALID, "a relayed call takes up to %d bytes, and a caller's name in UTF-8", streamcodec.MaxPayloadBytes)
 	case !c.caller.role.Allows(pki.RoleRead):
 		f = roleFailure(pki.RoleRead, c.caller.role)
 	case c.Verb == pb.Verb_VERB_SUBMIT:
@@ -283,13 +292,19 @@ func (b *relayedBatch) afterSeen(c *relayedCall, start func(left time.Duration))
 			return
 		}
 		// The front takes this record for evidence, so the time must not come from the caller, whom nothing checks once a record has expired.
-		if at := ledger.Position(seen.GetRecordPosition()); at != 0 {
-			if written, err := s.backend.TimeAt(at); err == nil {
-				c.recordPosition, c.recordTime = at, written
-			}
-		}
+		c.showRecordAt(s, ledger.Position(seen.GetRecordPosition()))
 		start(left)
 	}()
+}
+
+// showRecordAt gives the front the time of a record, if that is retained. It may read the disk.
+func (c *relayedCall) showRecordAt(s *Server, at ledger.Position) {
+	if at == 0 {
+		return
+	}
+	if written, err := s.backend.TimeAt(at); err == nil {
+		c.recordPosition, c.recordTime = at, written
+	}
 }
 
 // end records a call's failure, if any, and has the result sent. It never blocks.
@@ -358,9 +373,10 @@ func (b *relayedBatch) commonFailure() (common *pb.Failure) {
 	return common
 }
 
+// isReplicasFault is false of every overload, because the client would answer one tenant's overload by refusing all tenants.
 func isReplicasFault(f *pb.Failure) bool {
 	reason := f.GetReason()
-	return reason == pb.Reason_REASON_OUTCOME_UNKNOWN || reason == pb.Reason_REASON_NOT_READY && !f.GetTimeInDoubt() || f.GetTryAnother()
+	return reason == pb.Reason_REASON_OUTCOME_UNKNOWN || reason == pb.Reason_REASON_NOT_READY && !f.GetTimeInDoubt()
 }
 
 // readPolicy answers a front's poll. The read is linearizable, so a replica that is cut off cannot hide a revocation.

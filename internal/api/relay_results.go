@@ -131,6 +131,7 @@ func (b *relayedBatch) readPage(c *relayedCall) *pb.Failure {
 	if f := response.GetFailure(); isReplicasFault(f) {
 		return f
 	}
+	c.showRecordAt(s, ledger.Position(response.GetPosition()))
 	c.body, _ = proto.Marshal(response) // its text is valid
 	return nil
 }

@@ -26,11 +26,7 @@ type remote struct {
 	fetches  *pageScheduler // bounds the pages that are on their way, and so the memory that a replica holds for this front
 }
 
-const (
-	maxFetches = 16
-	// fetchWait is longer than a replica works on a page, even from the archive.
-	fetchWait = readWait + archiveWait
-)
+const maxFetches = 16
 
 func newRemote(s *Server, upstream Upstream) remote {
 	return remote{s, upstream, &pageScheduler{
@@ -96,7 +92,7 @@ type unpackFunc func(*pb.StreamResponse, *streamcodec.Unpacker) (records int)
 func (r remote) fetchFor(ctx context.Context, t *tenant, request PageRequest, mayWait bool, unpack unpackFunc) (err error) {
 	if _, bounded := ctx.Deadline(); !bounded {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeoutCause(ctx, fetchWait, errNoTurn)
+		ctx, cancel = context.WithTimeoutCause(ctx, archiveLookupTime, errNoTurn)
 		defer cancel()
 	}
 	request.Tag, request.Checksum = 1, uint32(ledger.ChecksumOf(request.GetPayload()))

@@ -8,10 +8,7 @@ type Usage struct {
 
 // Usage describes each resource that tenants share.
 func (s *Server) Usage() []Usage {
-	s.connections.mu.Lock()
-	connections := s.connections.admitted.quota.Total()
-	s.connections.mu.Unlock()
-
+	connections := s.connections.admittedCount()
 	q := s.quota
 	q.usageMu.Lock()
 	defer q.usageMu.Unlock()

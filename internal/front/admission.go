@@ -11,7 +11,7 @@ import (
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
-// What each class may have on its way, so that together they fit in the window of a replica's session.
+// What each class may have on its way. That is about as much as a replica reads ahead from one stream.
 const (
 	maxWriteBytes   = 32 << 20
 	leastWriteBytes = 64 << 10
@@ -187,7 +187,10 @@ func (a *admission) shouldResend(k *ticket, o *outcome, now time.Duration) bool 
 		return o.inDoubt // only a receipt can settle a doubt
 	case pb.Reason_REASON_OVERLOADED:
 		overloaded := k.tenant.limit.Overloaded(now) || k.hurried && k.tenant.hurriedLimit.Overloaded(now)
-		return o.inDoubt || f.GetPartlyDone() || !overloaded && (now < a.drainedBy || a.retries.SpendOnRefused(k.items, o.attempts))
+		if o.inDoubt || f.GetPartlyDone() || !overloaded && now < a.drainedBy {
+			return true
+		}
+		return !overloaded && now-k.began < queueTarget && a.retries.SpendOnRefused(k.items, o.attempts)
 	default:
 		return false
 	}

@@ -101,11 +101,19 @@ func (c *call) onAnswer(a *streamcodec.RelayedAnswer, err error) {
 		time.AfterFunc(delay/2+rand.N(delay), func() { c.send(c.front.now()) }) //nolint:gosec // jitter is no secret
 	case o.failure != nil && c.inDoubt:
 		c.result.end(failure(pb.Reason_REASON_OUTCOME_UNKNOWN, "the outcome is unknown; retry with the same id (%s)", o.failure.GetMessage()))
-	case o.failure.GetReason() == pb.Reason_REASON_OUTCOME_UNKNOWN: // of a read
-		c.result.end(failure(pb.Reason_REASON_NOT_READY, "%s", o.failure.GetMessage()))
-	default:
+	case isWrite:
 		c.result.end(o.failure)
+	default:
+		c.result.end(ofRead(o.failure))
 	}
+}
+
+// ofRead adapts a failure, which may be nil, to a read. No read has an unknown outcome.
+func ofRead(f *pb.Failure) *pb.Failure {
+	if f.GetReason() == pb.Reason_REASON_OUTCOME_UNKNOWN {
+		return failure(pb.Reason_REASON_NOT_READY, "%s", f.GetMessage())
+	}
+	return f
 }
 
 func failure(reason pb.Reason, format string, args ...any) *pb.Failure {
@@ -123,7 +131,7 @@ func failureIn(a *streamcodec.RelayedAnswer, c *streamcodec.RelayedCall) *pb.Fai
 	if proto.Unmarshal(a.Body, f) != nil || f.GetReason() == pb.Reason_REASON_UNSPECIFIED || !a.Answers(c.Checksum) {
 		return corruptAnswer
 	}
-	f.TryAnother = false // that advice is for the front, and its client takes it once every call of a batch gets it
+	f.TryAnother = false // it means another replica, and another front may well use the same
 	return f
 }
 

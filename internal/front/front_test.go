@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,6 +16,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/api"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
@@ -167,7 +170,7 @@ func TestARefusedCertificateIsLimitedAndNoOther(t *testing.T) {
 	f.onWrite(func(w replica.Write, done onDone, _ func()) bool {
 		if w.Writer.Name == "bank-noisy" {
 			crossed.Add(1)
-			time.AfterFunc(5*time.Millisecond, func() { done(nil, replica.ErrOverloaded) })
+			time.AfterFunc(5*time.Millisecond, func() { done(nil, replica.OverloadedHereError{Refusal: replica.ErrOverloaded}) })
 		}
 		return w.Writer.Name == "bank-noisy"
 	})
@@ -240,8 +243,9 @@ func TestAFrontRefusesAClusterThatHasGoneBack(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r := newRig(t)
-			genuine, fork := r.addReplica(0, r.log), r.log.Fork(0)
-			old := r.addReplica(1, fork)
+			fork := r.log // its clock is the earlier, so only a record's own time exposes it
+			r.log = fork.Fork(0)
+			genuine, old := r.addReplica(0, r.log), r.addReplica(1, fork)
 			r.start(genuine.address, old.address)
 			see(r, newTransfer())
 			for range 2 {
@@ -250,7 +254,7 @@ func TestAFrontRefusesAClusterThatHasGoneBack(t *testing.T) {
 			}
 			genuine.stop()
 			op := newTransfer()
-			if got := <-r.send("write", op, time.Second); got.failure == nil || fork.Position(op.ID) != 0 {
+			if got := <-r.send("write", op, 100*time.Millisecond); got.failure == nil || fork.Position(op.ID) != 0 {
 				t.Errorf("the old cluster answered %+v", got)
 			}
 		})
@@ -317,6 +321,14 @@ func TestAReplicaEnforcesWhatAFrontMayDo(t *testing.T) {
 	} {
 		if refusal, err := r.relay(frontName, f.address, call); refusal.GetReason() != pb.Reason_REASON_DENIED {
 			t.Errorf("writing as %s: %v, %v", name, refusal, err)
+		}
+	}
+	oversize := callOf("write", "write", newTransfer())
+	oversize.Payload = make([]byte, streamcodec.MaxPayloadBytes+1)
+	oversize.Checksum = ledger.ChecksumOf(oversize.Payload)
+	for _, call := range []streamcodec.RelayedCall{callOf("write", "bank-\xff", newTransfer()), oversize} {
+		if refusal, err := r.relay(frontName, f.address, call); !strings.HasPrefix(refusal.GetMessage(), "a relayed call takes") {
+			t.Errorf("a malformed call got %v, %v", refusal, err)
 		}
 	}
 	for _, to := range []string{f.address, r.openPort()} {
@@ -484,4 +496,71 @@ func messageOf[T any](response *connect.Response[T], err error) (any, error) {
 		return nil, err
 	}
 	return response.Msg, nil
+}
+
+func TestAFrontSendsItsClientsAwayOneAfterAnother(t *testing.T) {
+	r, f := startOne(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	r.must(err)
+	server := api.New(api.Options{Upstream: r.Front, Credentials: r.credentials})
+	go server.Serve(listener) //nolint:errcheck // it ends with the listener
+	defer server.Close(t.Context())
+	secured, err := client.LoadTLS(r.certs, "write")
+	r.must(err)
+	secured.ServerName = "localhost"
+
+	// Each client uses the front until it is sent away, and then the replica.
+	const clients = 30
+	var callers sync.WaitGroup
+	var connected atomic.Int64
+	dial := func(ctx context.Context, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", listener.Addr().String())
+	}
+	for i := range clients {
+		var moved atomic.Bool
+		web := &http.Client{Transport: &http.Transport{
+			TLSClientConfig: secured.Clone(), ForceAttemptHTTP2: i%3 == 0,
+			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+				if conn, err := dial(ctx, address); err == nil {
+					return conn, nil
+				}
+				moved.Store(true)
+				return new(net.Dialer).DialContext(ctx, "tcp", f.address)
+			},
+		}}
+		defer web.CloseIdleConnections()
+		stub := rpc.NewLedgerServiceClient(web, "https://localhost")
+		call := func() error {
+			_, err := stub.GetBalance(t.Context(), connect.NewRequest(&pb.GetBalanceRequest{Id: "alice"}))
+			return err
+		}
+		if i%3 == 2 {
+			c, err := client.New(client.Options{Addresses: []string{listener.Addr().String(), f.address}, TLS: secured, InOrder: true, FixedAddresses: true})
+			r.must(err)
+			defer c.Close()
+			call = func() error {
+				_, _, err := c.Balance(t.Context(), client.NewID())
+				moved.Store(c.Address() == f.address && connected.Load() == clients)
+				return err
+			}
+		}
+		r.must(call())
+		connected.Add(1)
+		callers.Go(func() {
+			for !moved.Load() {
+				if err := call(); err != nil {
+					t.Errorf("client %d: %v", i, err)
+					return
+				}
+				time.Sleep(5 * time.Millisecond)
+			}
+		})
+	}
+	listener.Close()
+	began := time.Now()
+	server.DrainSlowly(t.Context(), time.Minute)
+	if took := time.Since(began); took < (clients-1)*time.Millisecond {
+		t.Errorf("%d clients were sent away in %v", clients, took)
+	}
+	callers.Wait()
 }

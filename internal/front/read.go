@@ -2,6 +2,7 @@ package front
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -105,16 +106,20 @@ func (f *Front) Page(ctx context.Context, caller *api.Caller, request api.PageRe
 		}
 		ended <- refusal
 	})
-	select {
-	case refusal := <-ended:
-		if refusal.GetReason() == pb.Reason_REASON_OUTCOME_UNKNOWN {
-			refusal = failure(pb.Reason_REASON_NOT_READY, "%s", refusal.GetMessage())
+	for {
+		var refusal *pb.Failure
+		select {
+		case refusal = <-ended:
+			if refusal == nil {
+				return response, nil
+			}
+		case <-time.After(policyLifetime / 4): // a page from the archive may take a minute, but not if the cluster is out of reach
+			refusal = f.unready(f.now())
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
 		}
 		if refusal != nil {
-			return nil, api.ErrorOf(refusal)
+			return nil, api.ErrorOf(ofRead(refusal))
 		}
-		return response, nil
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
 	}
 }

@@ -1,0 +1,16 @@
+package main
+
+// These mutants break the rules by which a front holds nothing that matters, and by which replicas limit their trust in it.
+func init() {
+	add := func(name, test string, change patch) {
+		mutants = append(mutants, mutant{name: name, tests: []string{"./internal/front", "-run=" + test}, patches: []patch{change}})
+	}
+	add("front-refuses-after-a-doubt", "ARefusalStays", patch{"front/call.go", `c.inDoubt = c.inDoubt || a.InDoubt`, ``})
+	add("front-forgets-its-own-doubt", "OneCallsFailure", patch{"front/call.go", `(c.inDoubt || o.failure.GetReason()`, `(o.failure.GetReason()`})
+	add("front-shows-a-retry-as-new", "RetriesWait", patch{"front/merge.go", `r.Duplicate = true`, ``})
+	add("front-takes-no-evidence-from-records", "AFrontRefusesACluster", patch{"api/relay_results.go", `r != nil && r.Position > at`, `r != nil && false`})
+	add("front-trusts-what-a-client-has-seen", "AClientRefusesAFront", patch{"api/remote.go", `r.server.plainlyHolds(seen)`, `true`})
+	add("front-writes-for-an-admin", "AReplicaEnforces", patch{"api/relay.go", `caller.role != pki.RoleWrite`, `false`})
+	add("front-writes-for-a-stranger", "AReplicaEnforces", patch{"api/relay.go", `!s.server.options.Credentials.Delegations().Allows(front, caller.Name)`, `false`})
+	add("front-relays-a-corrupt-write", "AWriteThatIsCorrupted", patch{"api/relay.go", `if !intact {`, `if !intact && false {`})
+}
