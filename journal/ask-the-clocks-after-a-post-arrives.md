@@ -44,7 +44,7 @@ The gateway puts writes with posts in batches of their own, so no other write wa
 | Only the echoes of `Prepare` (not built) | They wait for a sync, and behind the entries on a thin link. |
 | **The primary asks** | Below. |
 
-These are latencies in virtual time, with no disk. The gateway is 42 ms from the others, which are 4 ms apart (`TestAPostWaitsForOneRoundTripAndNoOtherWriteWaitsWithIt`).
+These are latencies in virtual time, with no disk. The gateway is 42 ms from the others, which are 4 ms apart (`TestAPostWaitsOnlyForItsWitnessAndNoOtherWriteWaitsWithIt`).
 
 | | A transfer, alone or beside a post | A post |
 |---|---|---|

@@ -65,7 +65,7 @@ type Clock struct {
 	members vsr.SlotSet        // the replicas whose clocks count
 	faults  int                // f: how many members may have wrong clocks
 	expiry  time.Duration      // how long a peer's reading stays in use
-	peers   [vsr.MaxSlots]peer // by slot; this replica's own element stays empty
+	peers   [vsr.MaxSlots]peer // by slot; this replica's own element has only its marks
 
 	own       Reading       // this replica's clocks at the last Advance
 	agreed    int64         // the time that f+1 clocks had reached at updatedAt, in Unix nanoseconds
@@ -84,7 +84,7 @@ type peer struct {
 	// waited to be read, so until it expires it may be the better bound.
 	beforeStall sample
 
-	answered Question // latest was taken after every question that this one covers
+	answered answers // latest was taken after every question that these cover
 
 	timed     sample        // the newest reading whose delay has a known upper bound
 	roundTrip time.Duration // the upper bound on the delay of timed
@@ -181,7 +181,7 @@ func (c *Clock) Observe(slot int, process uint64, r Reading) {
 		return // a late message of a dead process; or else the clock was set back, and counts once latest expires
 	case !p.latest.valid || p.process != process:
 		c.stopwatch.restart(slot)
-		p.timed.valid, p.answered = false, Question{}
+		p.timed.valid, p.answered = false, answers{}
 		c.outdated = true
 	case elapsed < 0:
 		return // a later message has overtaken this one

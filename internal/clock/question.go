@@ -6,24 +6,66 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
 // A Question is a nonce: it marks a moment in this process, so that an answer proves a reading to be from after that moment.
 // Nothing else proves that. A machine that was suspended with its clocks takes readings of any age for new ones.
 //
-// Two exchanges of the protocol serve as answers. The zero Question accepts every reading.
+// Three exchanges serve as answers. The zero Question accepts every reading.
 type Question struct {
 	Ticket vsr.Ticket    // a reply to this round of a quorum read, or to a later round, is an answer
 	At     time.Duration // so is the echo of a Prepare that was sent after this time, on the monotonic clock
+	Mark   Mark          // so is this mark, or a later one of the same process
 }
 
-// covers reports whether a peer that has answered q has thereby answered another question.
-func (q Question) covers(other Question) bool { return q.Ticket >= other.Ticket || q.At > other.At }
+// A Mark is a gateway's nonce: it names the moment at which the gateway sent a batch. Whoever shows the mark
+// has heard of that moment, so the reading that comes with the mark is later than all that is in the batch.
+type Mark struct {
+	Gateway vsr.Slot
+	Process uint64 // a random number that identifies the gateway's process
+	Serial  uint64 // rises with every batch that the process sends; zero for no mark
+}
+
+// Walk encodes or decodes the message.
+func (m *Mark) Walk(c *wire.Codec) {
+	wire.Bounded(c, 1, &m.Gateway, vsr.MaxSlots-1)
+	wire.Number(c, 2, &m.Process)
+	wire.Number(c, 3, &m.Serial)
+	c.End()
+}
+
+// answers is what a peer has echoed.
+type answers struct {
+	ticket vsr.Ticket
+	at     time.Duration
+	marks  [vsr.MaxSlots]Mark // the latest of each gateway
+}
+
+// covers reports whether a peer has answered a question.
+func (a *answers) covers(q Question) bool {
+	return a.ticket >= q.Ticket || a.at > q.At || a.shows(q.Mark)
+}
+
+func (a *answers) shows(m Mark) bool {
+	shown := &a.marks[m.Gateway]
+	return m.Serial != 0 && shown.Process == m.Process && shown.Serial >= m.Serial
+}
+
+// ObserveMark notes the mark in the message whose reading was just observed. For this replica's own marks, process is zero.
+func (c *Clock) ObserveMark(slot int, process uint64, m Mark) {
+	if p := &c.peers[slot]; p.process == process && !p.answered.shows(m) {
+		p.answered.marks[m.Gateway] = m
+	}
+}
+
+// WasShown reports whether a mark's own gateway has shown that mark, or a later one.
+func (c *Clock) WasShown(m Mark) bool { return c.peers[m.Gateway].answered.shows(m) }
 
 // ObserveAnswer notes the ticket or the time that a process has echoed, in the message whose reading was just observed.
 func (c *Clock) ObserveAnswer(slot int, process uint64, echo Question) {
 	if p := &c.peers[slot]; p.process == process {
-		p.answered = Question{max(p.answered.Ticket, echo.Ticket), max(p.answered.At, echo.At)}
+		p.answered.ticket, p.answered.at = max(p.answered.ticket, echo.Ticket), max(p.answered.at, echo.At)
 	}
 }
 

@@ -77,6 +77,8 @@ func (p *Progress) reviewGateway(now, elapsed, late time.Duration) {
 }
 
 // gatewayShare returns the bytes a second that each gateway would forward, if they shared the present load evenly.
+// A replica that lags may see no commit for seconds, so it goes by the primary's progress too.
 func (p *Progress) gatewayShare() int64 {
-	return p.committed.perSecond(0) / int64(p.peers.membership.Slots().Len())
+	load := max(p.committed.perSecond(0), p.peers.Peer(p.sample.State.Primary).done.leastPerSecond(trafficSpan))
+	return load / int64(p.peers.membership.Slots().Len())
 }

@@ -12,20 +12,28 @@ import (
 // each entry. This file leaves out those that seldom save time, which leaves 13 in the reference deployment.
 // The choice affects only speed. Journal: journal/answer-where-the-client-is.md.
 
-// directPeers returns the peers that can hear from this replica sooner than by way of the primary. That rules out a link that
-// queues, a replica that lags or is short of processors, and the other sites if no commit waits for this one.
-func (r *Replica) directPeers() vsr.SlotSet {
+// unqueuedPeers returns the seated peers to which frames seem to travel without a wait. That rules out
+// a link that queues, and a replica that lags or is short of processors.
+func (r *Replica) unqueuedPeers() vsr.SlotSet {
 	keepsUp := func(slot vsr.Slot) bool { return !r.flowControl.behind(slot) && !r.flowControl.lag(slot).Thin }
-	if !keepsUp(r.config.Slot) || r.standby() || r.health.CPUStarved(r.now) {
+	if !keepsUp(r.config.Slot) || r.health.CPUStarved(r.now) {
 		return 0
 	}
-	peers := r.peers.Slots
-	if r.health.OutsideQuorum() {
-		peers &= r.health.Neighbours(r.config.Slot)
-	}
-	return peers.Where(func(slot vsr.Slot) bool {
+	return r.peers.Slots.Where(func(slot vsr.Slot) bool {
 		return r.health.Peer(slot).Role.Seated() && keepsUp(slot) && !r.health.Queues(r.now, slot, r.protocol.Delivery(slot).Silence)
 	})
+}
+
+// directPeers returns the unqueued peers that can hear from this replica sooner than by way of the primary.
+// That rules out the other sites if no commit waits for this one.
+func (r *Replica) directPeers() vsr.SlotSet {
+	switch {
+	case r.standby():
+		return 0
+	case r.health.OutsideQuorum():
+		return r.unqueued & r.health.Neighbours(r.config.Slot)
+	}
+	return r.unqueued
 }
 
 // soundVotersNear returns the peers at a slot's site, other than that slot, which vote and keep up.

@@ -112,13 +112,13 @@ func TestAMemberThatIsHeardAndNeverAnswersHoldsUpAPostOnlyBriefly(t *testing.T) 
 	writes[0].expectTimeInDoubt(t)
 }
 
-// A post takes one round trip of the primary's quorum, and none of its gateway's. At version 6 it takes both.
-func TestAPostWaitsForOneRoundTripAndNoOtherWriteWaitsWithIt(t *testing.T) {
+// A post waits for the hop from its witness to the primary. At version 6 it takes a round trip of the primary's quorum, and one of its gateway's.
+func TestAPostWaitsOnlyForItsWitnessAndNoOtherWriteWaitsWithIt(t *testing.T) {
 	t.Parallel()
 	const near, far = ms, 20 * ms
 	newest := statemachine.ThisRelease()
 	for release, extra := range map[*statemachine.Release]time.Duration{
-		newest:                    4 * near,
+		newest:                    2 * near,
 		{Rules: newest.Rules[:6]}: 4*near + 2*(near+far),
 	} {
 		c := newClusterOf(t, release, [5]time.Duration{near, near, near, near, far})

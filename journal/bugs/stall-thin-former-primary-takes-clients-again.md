@@ -11,6 +11,8 @@ Its link was still too thin to forward their writes. The check for a slow gatewa
 **Fix.** A former primary with no recorded fault runs a gateway's trial 3 s after it first follows another, and turns clients away if it fails.
 And every such trial is for at least the gateway's share of the present load. Before, a replica that lagged saw few commits, and eased its trial until the thin link passed.
 
+That fix first measured the load by the replica's own commits, and so held only by luck: after a change of timing, a lagging replica saw no commit for a second, and passed a trial for zero bytes a second. The load now comes from the primary's beacons too.
+
 **Test.** `TestAFormerPrimaryWithAThinLinkFailsNoWritesOnceItHasCaughtUp`.
 
 **Cost.** One trial after each change of primary: 0.2 s of one gateway's traffic.

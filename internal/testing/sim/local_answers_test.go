@@ -41,10 +41,12 @@ func foundInThreeSites(t *testing.T, founding string) *script {
 }
 
 // medianLatency makes one write after another at a replica.
-func (s *script) medianLatency(at string) time.Duration {
+func (s *script) medianLatency(at string) time.Duration { return s.medianOf(s.openAccount, at) }
+
+func (s *script) medianOf(write func(at string) *request, at string) time.Duration {
 	var latencies []time.Duration
 	for range 51 {
-		began, r := s.now, s.openAccount(at)
+		began, r := s.now, write(at)
 		for !r.ended {
 			s.runFor(10 * time.Microsecond)
 		}
@@ -132,5 +134,24 @@ func TestAReplacedEntryAnswersNobody(t *testing.T) {
 	s.playLines("hold rivals Poll 2,3,4 -> all", "kill 0", "await leader 1", "write other at 1", "expect executed 2", "settle")
 	if replaced := s.process("2").state.Commit.Index == placed; !replaced || r.ended {
 		t.Errorf("the other write has replaced the entry: %t; the first has ended: %t, with %+v and the error %v", replaced, r.ended, r.receipts, r.err)
+	}
+}
+
+// Another site's witness is a neighbour of the gateway or of the primary. The primary's own site has to ask the next site.
+func TestAPostCostsAnotherSiteNoRoundTrip(t *testing.T) {
+	t.Parallel()
+	s := newThreeSiteScript(t)
+	post := func(at string) *request {
+		op, err := ledger.NewResolve(s.newID(), ledger.ResolveTerms{Hold: s.newID(), Action: ledger.Post})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return s.write(s.process(at), s.clients.operation(op))
+	}
+	for at, roundTrip := range []time.Duration{2 * ms, 2 * ms, 0, 0, 0} {
+		slot := strconv.Itoa(at)
+		if extra := s.medianOf(post, slot) - s.medianLatency(slot); extra > roundTrip+ms/4 {
+			t.Errorf("at replica %d a post takes %v longer than another write", at, extra)
+		}
 	}
 }
