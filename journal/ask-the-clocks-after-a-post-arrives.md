@@ -56,16 +56,21 @@ Five real replicas were upgraded from 862f73da one at a time, with one rollback 
 
 Two costs remain. A gateway of 862f73da mixes posts with other writes, which then share the wait. And a member that is heard but cannot hear the primary no longer helps to outvote a fast clock.
 
-## The later form: no round trip of its own
+## From version 7: the gateway asks
 
-The rule needs f+1 readings from after the post reached *the cluster*. It does not matter who asks, so the question can leave with the write.
+The rule needs f+1 readings from after the post reached *the cluster*. It does not matter who asks, so the question now leaves with the write. The model is `spec/posts.m`.
 
-1. The gateway sends the batch to the primary, and at the same moment sends the attempt's number to the other members.
-2. Each member repeats the latest such number of each gateway in its next message to the primary. Under load that is an acknowledgement which it sends anyway. An idle member sends one at once.
-3. The primary counts its own clock, the gateway's reading, which the forward carries, and every member that has repeated the number.
+1. The gateway shows the batch's *mark*, its process and serial number, to the primary and to just enough *witnesses* to make f+1. It prefers a neighbour of the primary or of itself.
+2. A witness repeats the mark to the primary. Each such message has a reading, and under load it waits for a frame that leaves anyway.
+3. The primary counts its own clock, and every member that has shown that mark or a later one. It asks the members itself at once if there is no mark or their answers leave a doubt, and otherwise at its next tick.
 
-`clock.Question` gains the attempt as a third kind of echo, and the judgement stays as it is. With five members, one more answer is needed. For a gateway at another site it comes from the primary's neighbour, a local hop after the forward.
-A gateway at the primary's site still waits for a round trip to the next site, unless three members share that site. This needs new fields, and so a new cluster version.
+In the simulator's reference deployment, a post at the near or the far site now takes under 0.25 ms longer than another write, where it took the primary's round trip of 2 ms. In the table's cluster, which has no neighbours, it takes 48 ms.
+A gateway at the primary's site still waits for a round trip to the next site, unless f+1 members share that site. Both of that site's machines may have been suspended, so no rule that asks first can do better.
+
+| Option | Why not |
+|---|---|
+| Show the mark to every member | Six more messages for each batch, to save a tick when a witness has just failed. |
+| A follower refuses an entry that its own clock shows to be dated too early (not built) | It would be the last witness, and save the primary's site its round trip. But an entry that was merely 0.1 s on its way could then only be withdrawn by a view change. |
 
 To put the question in the post's own `Prepare` would save that too, but needs more than a reading. An entry that is in one log can be committed by a later primary, whatever the answers were.
 So each vote would have to store "in time by my clock", execution would have to await f+1 such votes, and a view change would have to settle an entry whose votes it cannot all see. That is a change of the protocol, for the model checker first.
