@@ -21,7 +21,7 @@ type caller struct {
 
 func (c *caller) callAgainAndAgain() {
 	for ; c.ctx.Err() == nil; time.Sleep(rand.N(2 * pause)) {
-		inUse := slices.Contains(*c.inUse.Load(), c.at)
+		inUse := slices.Contains(c.entrances(), c.at)
 		if c.roams && (!inUse || rand.N(200) == 0) {
 			c.at, inUse = c.anywhere(), true
 		}

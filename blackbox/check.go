@@ -177,7 +177,11 @@ func (k *checker) collect() {
 			k.failAt(c.End, "batch", "the response did not have one result for each operation: %+v", *c)
 		}
 		if c.Answer == answered {
-			k.tested["answers by "+strings.TrimRight(c.Via, "0123456789")]++
+			via := strings.TrimRight(c.Via, "0123456789")
+			k.tested["answers by "+via]++
+			if isFront(c.Via[len(via):]) {
+				k.tested["answers through fronts"]++
+			}
 		}
 		if c.Kind == spoilt && c.Answer == refused {
 			k.tested["spoilt"]++

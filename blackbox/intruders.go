@@ -32,6 +32,14 @@ func (c *cluster) intruders(addresses []string) (callers [][]endpoint) {
 	for _, config := range []*tls.Config{reader, foreigner, anonymous, nil} {
 		callers = append(callers, lazyEndpoints(addresses, config))
 	}
+	if *withFronts { // at a front, an admin is an intruder too, and so is a writer for whom the front may not speak
+		run(*binaryPath, "certs", "--config", c.config(), "client", "unlisted", "--role", "write")
+		for _, name := range []string{adminName, "unlisted"} {
+			config, err := credentialsOf(c.certs(), name)
+			must(err)
+			callers = append(callers, slices.Concat(callers[0][:machines], lazyEndpoints(addresses[machines:], config)))
+		}
+	}
 	return callers
 }
 
@@ -41,7 +49,7 @@ func (c *cluster) leak(addresses []string) []endpoint {
 	config, err := credentialsOf(c.certs(), "leaked")
 	must(err)
 	leaked, worked := lazyEndpoints(addresses, config), false
-	for _, at := range c.all() {
+	for _, at := range c.entrances() {
 		for _, via := range intrusions {
 			worked = c.attemptAt(leaked[at], single(balance, Op{ID: c.account(0, 0, 0)}), via, at)[0].Answer == answered || worked
 		}
@@ -52,7 +60,7 @@ func (c *cluster) leak(addresses []string) []endpoint {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	var tails sync.WaitGroup
-	for _, at := range c.all() {
+	for _, at := range c.entrances() {
 		if stream, err := leaked[at].grpc.Tail(ctx, &pb.TailRequest{From: c.highest.Load(), Understands: c.understands(viaGRPC)}); err == nil {
 			tails.Go(func() { c.followUntilRevoked(ctx, stream, at) })
 		}

@@ -22,7 +22,7 @@ func (c *cluster) moveLimit() {
 	const hold = 8 * time.Second
 	sleep(c.ctx, hold)
 	for open := 0; c.ctx.Err() == nil; sleep(c.ctx, pick(time.Second, time.Second, time.Second, time.Second, time.Second, hold)) {
-		open = max(open, int(c.endpoints[c.anywhere()].standing().Accounts))
+		open = max(open, int(c.endpoints[c.anyReplica()].standing().Accounts))
 		limit := Limit{Accounts: max(open, firstLimit/2) - 10 + rand.N(40), Start: c.now()}
 		code, _ := c.command(context.Background(), "set", "max-accounts", fmt.Sprint(limit.Accounts), "--timeout", "700ms")
 		limit.End, limit.Exit = c.now(), code

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"strconv"
 	"strings"
 	"time"
 	"unicode"
@@ -179,11 +180,12 @@ func (k *checker) checkCalm(begin, end time.Duration, excused []string) {
 		}
 		offered++
 		switch replica := strings.TrimLeftFunc(c.Via, func(r rune) bool { return !unicode.IsDigit(r) }); {
+		case replica == strconv.Itoa(harmedFront):
 		case c.Error == pb.Reason_REASON_NOT_READY.String() && slices.Contains(excused, replica):
 			redirects[replica] = true
 		case c.Answer != answered:
 			failures[c.Via+": "+cmp.Or(c.Error, c.Answer)]++
-		case c.Kind == write && c.Via != viaCommands: // which chooses its own replica
+		case c.Kind == write && c.Via != viaCommands && !isFront(replica): // those choose their own replicas
 			serves[replica] = true
 		}
 	}

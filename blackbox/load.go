@@ -30,27 +30,28 @@ const (
 // A load is a running workload.
 type load struct {
 	*Record
-	endpoints []endpoint
-	admins    []endpoint            // the same, with the admin role; nil if the checker has no such certificate
-	inUse     atomic.Pointer[[]int] // the endpoints at which there may be a process
-	run       string                // begins the name of each of this run's accounts
-	seed      maphash.Seed
-	first     uint64
-	lanes     [lanes]atomic.Int64
-	batches   atomic.Uint64
-	recent    atomic.Pointer[Op]
-	fresh     atomic.Int64  // when the latest write that has been acknowledged was first sent
-	noSpace   atomic.Int64  // when a write was last refused for lack of space
-	keepsIDs  atomic.Int64  // as Record.KeepsIDs
-	rolled    atomic.Bool   // an upgrade has replaced the earlier build everywhere
-	highest   atomic.Uint64 // a position that an answer gave a moment ago
-	lull      atomic.Bool   // only the command line sends writes
-	ownIDs    sync.Map      // of the operations that may name none of this run's accounts
-	spans     sync.Map      // by the position of the cut that ends each
-	ctx       context.Context
-	stop      context.CancelFunc
-	running   sync.WaitGroup
-	tails     [3]reader // two by Tail, and one by ReadLog
+	endpoints   []endpoint
+	admins      []endpoint            // the same, with the admin role; nil if the checker has no such certificate
+	inUse       atomic.Pointer[[]int] // the endpoints at which there may be a process
+	frontsInUse atomic.Pointer[[]int] // further endpoints, or nil
+	run         string                // begins the name of each of this run's accounts
+	seed        maphash.Seed
+	first       uint64
+	lanes       [lanes]atomic.Int64
+	batches     atomic.Uint64
+	recent      atomic.Pointer[Op]
+	fresh       atomic.Int64  // when the latest write that has been acknowledged was first sent
+	noSpace     atomic.Int64  // when a write was last refused for lack of space
+	keepsIDs    atomic.Int64  // as Record.KeepsIDs
+	rolled      atomic.Bool   // an upgrade has replaced the earlier build everywhere
+	highest     atomic.Uint64 // a position that an answer gave a moment ago
+	lull        atomic.Bool   // only the command line sends writes
+	ownIDs      sync.Map      // of the operations that may name none of this run's accounts
+	spans       sync.Map      // by the position of the cut that ends each
+	ctx         context.Context
+	stop        context.CancelFunc
+	running     sync.WaitGroup
+	tails       [3]reader // two by Tail, and one by ReadLog
 }
 
 func startLoad(r *Record, endpoints, admins []endpoint, inUse []int, alone bool) (*load, error) {
@@ -98,7 +99,13 @@ func startLoad(r *Record, endpoints, admins []endpoint, inUse []int, alone bool)
 
 func (l *load) use(endpoints ...int) { l.inUse.Store(new(slices.Clone(endpoints))) }
 
-func (l *load) anywhere() int { return pick(*l.inUse.Load()...) }
+// entrances returns the endpoints at which calls may be made: replicas, and any fronts.
+func (l *load) entrances() []int {
+	return slices.Concat(*l.inUse.Load(), *cmp.Or(l.frontsInUse.Load(), new([]int)))
+}
+
+func (l *load) anywhere() int   { return pick(l.entrances()...) }
+func (l *load) anyReplica() int { return pick(*l.inUse.Load()...) }
 
 func pick[T any](choices ...T) T { return choices[rand.N(len(choices))] }
 

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -102,6 +103,9 @@ type cluster struct {
 	excuses       [machines]atomic.Pointer[[]string] // why each may exit by itself in this episode
 	exits, bursts sync.WaitGroup
 
+	fronts               sync.WaitGroup
+	harmFront, endFronts func() // nil without fronts
+
 	known             Membership // as last read
 	members, standbys []int      // likewise
 	pending           []int      // about to be added
@@ -146,6 +150,7 @@ func run(name string, args ...string) {
 func local(ctx context.Context) (r *Record, v verdict, err error) {
 	c := &cluster{draw: rand.New(rand.NewPCG(*seed, 0)), shape: shapeOf(*seed)}
 	defer func() {
+		c.stopFronts()
 		c.end(upTo(machines)...)
 		if p := recover(); p != nil {
 			t, ok := p.(trouble)
@@ -165,6 +170,7 @@ func local(ctx context.Context) (r *Record, v verdict, err error) {
 	} else {
 		played = c.nemesis(ctx)
 	}
+	c.stopFronts()
 	if *archived && ctx.Err() == nil {
 		c.destroyAndRestore()
 	}
@@ -219,6 +225,9 @@ func (c *cluster) config() string          { return filepath.Join(c.root, "clust
 func (c *cluster) all() []int              { return slices.Concat(c.members, c.standbys) }
 
 func (c *cluster) found() {
+	if *withFronts && *earlierPath != "" {
+		must(errors.New("-fronts needs a cluster that this build has founded"))
+	}
 	var err error
 	c.root, err = os.MkdirTemp("", fmt.Sprint("blackbox-", *seed, "-"))
 	must(err)
@@ -240,6 +249,9 @@ func (c *cluster) found() {
 		if c.tmpfs {
 			must(syscall.Mount("disk", c.file("disk", p), "tmpfs", 0, fmt.Sprint("size=", diskBytes)))
 		}
+	}
+	for _, at := range frontEndpoints() {
+		addresses = append(addresses, clientAddress(at))
 	}
 	for _, slot := range c.all() {
 		c.earlier[slot] = *earlierPath != ""
@@ -267,6 +279,10 @@ func (c *cluster) found() {
 	must(err)
 	c.load = l
 	record.Archived = *archived
+	if *withFronts {
+		c.startFronts()
+		defer c.harmFront() // once a certificate has been revoked at all of them
+	}
 	c.surge(c.surgers, 2, 8, 200*time.Millisecond, false) // so that there are checkpoints to make, and segments to copy
 	c.running.Go(c.pollStatus)
 	c.running.Go(c.commandLineClient)

@@ -67,6 +67,12 @@ var (
 	// Turn it on in further runs, as the whole check in blackbox/README.md does.
 	// Journal: journal/restore-by-redo.md.
 	archived = flag.Bool("archive", false, "local: archive history, and at the end destroy every replica and restore")
+	// -fronts sends a part of every kind of call through fronts, and harms one of them throughout.
+	// Gain: every rule is held against fronts too, in every episode.
+	// Off because the replicas' own ports then get fewer of the calls.
+	// Turn it on in further runs, as the whole check in blackbox/README.md does.
+	// Journal: journal/fronts-under-a-crowd.md.
+	withFronts = flag.Bool("fronts", false, "local: also call through three fronts, one of which suffers faults")
 	// -move-limit changes max_accounts about once a second.
 	// Gain: the rule `limit` is tested, and catches a checkpoint that forgets the limit.
 	// Off because many openings are then declined, and transfers between their accounts test little.

@@ -127,7 +127,7 @@ func (p *payers) submit(ops ...Op) (first Call) {
 	for attempt := 0; attempt < 3 && first.Answer != answered; attempt++ {
 		from, at := p.endpoints, p.anywhere()
 		if p.admins != nil && (ops[0].message().GetAmend() != nil || rand.N(4) == 0) {
-			from = p.admins
+			from, at = p.admins, p.anyReplica()
 		}
 		first = p.attemptAt(from[at], r, "", at)[0]
 		if first.Answer != answered {

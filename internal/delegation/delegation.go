@@ -7,9 +7,13 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
+
+// Lease is for how long a front may serve after it asked for the revocations and the table that it has.
+const Lease = 3 * time.Second
 
 const (
 	// MaxTableBytes bounds the encoded table, which every checkpoint and every change of settings repeats.

@@ -22,7 +22,7 @@ const (
 	pollPeriod = 100 * time.Millisecond
 	// policyLifetime is a lease: the front serves for this long after it asked for the policy that it has.
 	// So it takes no call of a certificate that was revoked longer ago. It is several times the length of an election.
-	policyLifetime = 3 * time.Second
+	policyLifetime = delegation.Lease
 	// complaintPeriod is the least time between two warnings about failed polls.
 	complaintPeriod = 10 * time.Second
 )
