@@ -133,6 +133,7 @@ func (s *session) relay(r reply, timeout time.Duration) *pb.Failure {
 			}
 			batch.start(c)
 		}
+		s.server.backend.Flush()
 	})
 	return nil
 }
@@ -244,7 +245,7 @@ func (b *relayedBatch) write(c *relayedCall) (f *pb.Failure) {
 		return failf(pb.Reason_REASON_INVALID, "the relayed write has %d operations, not %d", w.Count, c.Count)
 	}
 	b.afterSeen(c, func(left time.Duration) {
-		w.Timeout = left
+		w.Timeout, w.More = left, true
 		s.server.backend.Submit(w, func(receipts []ledger.Receipt, err error) {
 			c.receipts = receipts
 			b.end(c, writeFailure(err))
@@ -263,7 +264,7 @@ func (b *relayedBatch) read(c *relayedCall) (f *pb.Failure) {
 		query = replica.Query{Operations: c.ids, Holds: c.Verb == pb.Verb_VERB_HOLDS}.WithSince(c.Since)
 	}
 	b.afterSeen(c, func(left time.Duration) {
-		query.Tenant, query.Timeout = c.caller.Tenant, left
+		query.Tenant, query.Timeout, query.More = c.caller.Tenant, left, true
 		b.session.server.backend.Read(query, func(answer replica.Answer, err error) {
 			if err == nil {
 				c.answer = &answer
@@ -294,6 +295,7 @@ func (b *relayedBatch) afterSeen(c *relayedCall, start func(left time.Duration))
 		// The front takes this record for evidence, so the time must not come from the caller, whom nothing checks once a record has expired.
 		c.showRecordAt(s, ledger.Position(seen.GetRecordPosition()))
 		start(left)
+		s.backend.Flush()
 	}()
 }
 

@@ -56,6 +56,21 @@ func (l *loop) put(event func()) bool {
 	return true
 }
 
+// putQuietly is like put, but leaves the event for the next turn. The caller must soon call flush.
+func (l *loop) putQuietly(event func()) bool {
+	added := l.lockAndAdd(event)
+	if added {
+		l.mu.Unlock()
+	}
+	return added
+}
+
+// flush runs the waiting events on the caller's goroutine, if the loop is idle.
+func (l *loop) flush() {
+	l.mu.Lock()
+	l.turnAndUnlock()
+}
+
 // putAsync is like put, but never runs the loop on the caller's goroutine.
 func (l *loop) putAsync(event func()) {
 	if l.lockAndAdd(event) {
