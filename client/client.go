@@ -110,7 +110,7 @@ type Options struct {
 	// Gain: a crowd of quiet clients does not notice a replica's failure.
 	// Off because a client that batches many calls is served more cheaply by a replica, and fronts may be out of its reach.
 	// Turn it on in a program of which thousands of copies run.
-	// Journal: journal/fronts-under-a-crowd.md.
+	// Journal: journal/fronts-have-limited-trust.md.
 	UseFronts bool
 
 	// TLS holds the client's certificate and the cluster's certificate authority; see [LoadTLS].
