@@ -37,7 +37,7 @@
 // calls with [ErrRefused] and [ErrOverloaded]. Back off before you make such a call again.
 // A cluster that has paused, and committed nothing for 0.6 s, is given time to catch up: the client
 // then holds refused calls and sends them again, until about a second before their deadlines. It does the same
-// for up to ten seconds of refusals, while no more calls wait than the cluster had lately answered in three seconds.
+// for one to five seconds of refusals, while no more calls wait than the cluster had lately answered in three seconds.
 package client
 
 // For readers of the code: calls.go turns each call into bytes, and hands it to the batcher

@@ -227,23 +227,17 @@ func TestRetriesDoNotFeedAnOverload(t *testing.T) {
 }
 
 func TestInALastingOverloadRefusalsDoNotWaitForRetries(t *testing.T) {
-	t.Run("short timeout", func(t *testing.T) { refusalsArePrompt(t, 1900*time.Millisecond, 0) })
-	t.Run("long timeout, once a slowdown explains nothing", func(t *testing.T) { refusalsArePrompt(t, 10*time.Second, 8) })
-}
-
-// refusalsArePrompt overloads a replica for ten rounds and some more, and looks at the calls from three seconds into the last ten.
-func refusalsArePrompt(t *testing.T, timeout time.Duration, earlierRounds int) {
 	inWorld(t, alone, func(w *world) {
 		c, m := w.connected(client.Options{}), w.machines[0]
 		_, err := c.Transfer(w.Context(), payment())
 		w.must(err)
 		var refused, slowly atomic.Int64
-		began := time.Now().Add(time.Duration(earlierRounds) * 1305 * time.Millisecond)
+		began := time.Now()
 		offer := func(mode apitest.Mode, span time.Duration) {
 			m.Set(mode)
 			for end := time.Now().Add(span); time.Now().Before(end); time.Sleep(time.Millisecond) {
 				start := time.Now()
-				c.SubmitAsync(start.Add(timeout), []client.Op{payment().Op()}, func(_ []client.Receipt, err error) {
+				c.SubmitAsync(time.Time{}, []client.Op{payment().Op()}, func(_ []client.Receipt, err error) {
 					if err != nil && start.Sub(began) > 3*time.Second {
 						refused.Add(1)
 						if time.Since(start) > 10*time.Millisecond {
@@ -254,7 +248,7 @@ func refusalsArePrompt(t *testing.T, timeout time.Duration, earlierRounds int) {
 			}
 		}
 		// The replica answers late whatever it accepts, and each answer adds to the retry budget.
-		for range earlierRounds + 10 {
+		for range 10 {
 			offer(apitest.Hung, 500*time.Millisecond)
 			offer(apitest.Healthy, 5*time.Millisecond)
 			offer(apitest.Overloaded, 800*time.Millisecond)

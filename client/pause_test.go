@@ -152,7 +152,7 @@ func TestCallsThatHaveTheTimeOutlastEachBriefSlowdown(t *testing.T) {
 		for range 2 {
 			w.slowDown(c)
 			var ends tally
-			calls := offer(c, 1500*time.Millisecond, 10*time.Second, &ends)
+			calls := offer(c, time.Second, 10*time.Second, &ends)
 			w.machines[0].Set(apitest.Healthy)
 			time.Sleep(time.Second)
 			if ends.answered.Load() != calls {
@@ -199,7 +199,7 @@ func TestRefusalsThatGoOnAreNoSlowdown(t *testing.T) {
 		ctx, cancel := context.WithTimeout(w.Context(), time.Minute)
 		defer cancel()
 		_, err := c.Transfer(ctx, payment())
-		if took := time.Since(began); !errors.Is(err, client.ErrRefused) || took < 9*time.Second || took > 11*time.Second {
+		if took := time.Since(began); !errors.Is(err, client.ErrRefused) || took < time.Second || took > 1600*time.Millisecond {
 			w.Errorf("after %v the call ended with %v", took, err)
 		}
 	})

@@ -20,15 +20,16 @@ It was patient only after a *pause*, in which nothing commits for 0.6 s. These f
 | Wait for a fixed time after the first refusal | At three times the capacity, every call of that time is refused late. |
 | **Wait while no more calls are pending than the cluster had lately answered in 3 s** | The client knows what the replica cannot: that it asks for no more than it was just getting. A client that triples its load passes the bound in about a second. |
 
-The waiting calls use the send window that a pause's backlog has. Refusals that go on for 10 s are an overload, however little waits, and only time without refusals earns that patience back.
+The waiting calls use the send window that a pause's backlog has. Refusals that go on for 5 s are an overload, however little waits, and so are 1.25 s in which the cluster accepts nothing of the client's. Only time without refusals earns that patience back.
 A call with a timeout under 2 s starts no waiting.
 
 ## The cost
 
-In a true overload that begins slowly, a call with a long timeout may be refused after up to 3 s, and not at once, during the first 10 s.
-`TestInALastingOverloadRefusalsDoNotWaitForRetries` had demanded prompt refusals from the third second. It still does for a timeout under 2 s, and does from the fourteenth second for one of 10 s.
+In a true overload that begins slowly, a call with a long timeout may be refused after up to 3 s, and not at once, during the first 5 s.
 
 ## Wrong first versions
+
+Patience first lasted 10 s, whatever the cluster accepted. That failed `TestInALastingOverloadRefusalsDoNotWaitForRetries`, and we loosened the test. A review objected, and the test is as it was.
 
 A new client had no patience, since it had no answers. `sale` then still failed 30,380 calls, all in the first 0.5 s, when its whole load met an idle cluster.
 A load that has just begun now waits for a second, if the cluster has accepted any of it.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -12,6 +11,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/loopback"
 )
 
 const replicas = 5
@@ -25,11 +26,14 @@ type cluster struct {
 }
 
 func withCluster(ctx context.Context, e entrant, bin string, trial func(context.Context, *cluster) error) error {
+	addresses, err := loopback.Reserve(0, 2*replicas)
+	if err != nil {
+		return err
+	}
 	dir, err := os.MkdirTemp(*scratch, "peers-"+e.name+"-")
 	if err != nil {
 		return err
 	}
-	addresses := freeAddresses(2 * replicas)
 	c := &cluster{system: e.system, bin: bin, dir: dir, peer: addresses[:replicas], client: addresses[replicas:]}
 	if err = e.launch(c); err == nil {
 		err = c.retry(ctx, func(ctx context.Context, conn connection) error { return conn.prepare(ctx) })
@@ -46,17 +50,6 @@ func withCluster(ctx context.Context, e entrant, bin string, trial func(context.
 		return fmt.Errorf("%w (the logs are in %s)", err, dir)
 	}
 	return os.RemoveAll(dir)
-}
-
-// freeAddresses stays below the ports that the kernel gives to outgoing connections.
-func freeAddresses(n int) (addresses []string) {
-	for port := 20_000 + rand.IntN(10_000); len(addresses) < n; port++ {
-		if l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err == nil {
-			addresses = append(addresses, l.Addr().String())
-			_ = l.Close()
-		}
-	}
-	return addresses
 }
 
 func (c *cluster) data(replica int) string { return filepath.Join(c.dir, fmt.Sprint("data-", replica)) }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
@@ -45,4 +47,32 @@ func TestOneCertificatesChecksOfWhatItHasSeenHoldUpNoOthers(t *testing.T) {
 			t.Errorf("the other certificate's write ended after %v, with the error %v", time.Since(began), err)
 		}
 	})
+}
+
+// lagging is a replica that has executed nothing, and whose reads never end.
+type lagging struct {
+	*apitest.Replica
+	knowsIt bool
+}
+
+func (lagging) Read(replica.Query, func(replica.Answer, error)) {}
+func (r lagging) Status() status.Replica                        { return status.Replica{Ready: true, ReadsLate: r.knowsIt} }
+
+func TestAReplicaThatIsBehindItsCallerRefusesBeforeTheDeadline(t *testing.T) {
+	for knowsIt, want := range map[bool]time.Duration{true: 0, false: 500 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			s := New(Options{Backend: lagging{&apitest.Replica{Log: apitest.NewLog(1)}, knowsIt}})
+			defer s.Close(t.Context())
+			began, ended := time.Now(), make(chan error)
+			s.submit(s.quota.open("payer", nil).tenant, &pb.Seen{Position: 9}, replica.Write{Timeout: time.Second}, func(_ []ledger.Receipt, err error) { ended <- err })
+			select {
+			case err := <-ended:
+				if !errors.Is(err, replica.ErrNotReady) || time.Since(began) != want {
+					t.Errorf("the write ended after %v, with the error %v", time.Since(began), err)
+				}
+			case <-time.After(time.Second):
+				t.Fatal("the write was held until its deadline")
+			}
+		})
+	}
 }

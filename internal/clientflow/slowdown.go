@@ -8,7 +8,9 @@ const (
 	// slowdownSpan is how much of its recent traffic a client holds back in a slowdown, and so about how long a call waits.
 	slowdownSpan = 3 * time.Second
 	// maxRefusing is for how long refusals may go on before they count as an overload, however little waits.
-	maxRefusing = 10 * time.Second
+	maxRefusing = 5 * time.Second
+	// starvedWeight is how many times over that time counts while the cluster accepts nothing of this client's, and so shows no sign of recovering.
+	starvedWeight = 4
 	// startUp is how long a load may take to show what the cluster gives it. A cluster that was idle refused for 0.5 s when "sale" began.
 	startUp = time.Second
 )
@@ -17,6 +19,7 @@ const (
 type Refusal struct {
 	Timeout  time.Duration // the longest of the batch's calls
 	Pending  int           // the items of its verb that await an answer, with its own
+	Accepted int           // those of them that are in other requests in flight
 	Overtook bool          // an earlier request has no response yet, so the cluster has probably accepted that one
 }
 
@@ -49,6 +52,9 @@ func (s *slowdown) recentItems(now time.Duration) float64 {
 
 func (s *slowdown) observeRefusal(r Refusal, now time.Duration) {
 	if gap := now - s.refusedAt; gap <= overloadMemory {
+		if r.Accepted == 0 && s.answeredAt < s.refusedAt {
+			gap *= starvedWeight
+		}
 		s.spent = min(s.spent+gap, maxRefusing)
 	} else {
 		s.spent, s.allowedItems = max(s.spent-(gap-overloadMemory), 0), int(s.recentItems(now))
