@@ -122,9 +122,9 @@ func BenchmarkCut(b *testing.B) {
 }
 
 // BenchmarkMix executes a day's payments: half are transfers, a fifth are transactions, and the rest are holds, with up to three legs.
-// Each hold is resolved when 2.4 million more have been made, but one in twenty expires. Run it with -benchtime=4000000x.
+// Each hold is resolved when 1.2 million more have been made, but one in twenty expires. Run it with -benchtime=4000000x.
 func BenchmarkMix(b *testing.B) {
-	const openHolds = 2_400_000
+	const openHolds = 1_200_000
 	n := newBenchAt(b, 7)
 	var open []ledger.ID
 	next := func(body []byte) []byte {
@@ -138,7 +138,7 @@ func BenchmarkMix(b *testing.B) {
 			}
 			return body
 		case draw < 30 || len(open) < openHolds:
-			hold := n.transaction(1+n.rng.IntN(3), n.log.head.Time+int64(12*time.Second)+n.rng.Int64N(5e6))
+			hold := n.transaction(1+n.rng.IntN(3), n.log.head.Time+int64(7*time.Second)+n.rng.Int64N(5e6))
 			open = append(open, hold.ID)
 			return hold.Append(body)
 		case draw < 50:
@@ -148,7 +148,7 @@ func BenchmarkMix(b *testing.B) {
 		op.ID, op.Memo = n.newID(), make([]byte, 32)
 		return op.Append(body)
 	}
-	n.measure(b, 5*openHolds, 1, next)
+	n.measure(b, 7*openHolds, 1, next)
 	b.Run("steady", func(b *testing.B) {
 		pprof.Do(b.Context(), pprof.Labels("phase", "steady"), func(context.Context) { n.measure(b, b.N, 1, next) })
 	})
