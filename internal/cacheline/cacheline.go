@@ -11,3 +11,8 @@ type Address uintptr
 
 // Of returns the address of p.
 func Of[T any](p *T) Address { return Address(unsafe.Pointer(p)) }
+
+// At returns the address of an element, without a check of its index.
+func At[T any](s []T, i uint) Address {
+	return Address(unsafe.Pointer(unsafe.SliceData(s))) + Address(i)*Address(unsafe.Sizeof(s[0]))
+}

@@ -56,7 +56,7 @@ func (a *arena[Page]) grow() {
 	}
 	a.total += len(a.rest)
 	if a.total >= fullBlock {
-		ahead, size := new(blockAhead[Page]), min(max(a.total/8, fullBlock), maxBlockBytes/pageBytes)
+		ahead, size := new(blockAhead[Page]), min(max(a.total/2, fullBlock), maxBlockBytes/pageBytes)
 		work.Scheduler(nil).Start("page faults of a block", &ahead.ready, func() { ahead.pages = prefaultedBlock[Page](size) })
 		a.ahead = ahead
 	}

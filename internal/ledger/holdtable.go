@@ -80,13 +80,13 @@ func (r *holdRows) appendRow(b []byte, s slot) []byte {
 	return b
 }
 
-// touch loads both cache lines of a cell, if there is such a cell.
-func (r *holdRows) touch(s slot) int64 {
+// appendLines appends the addresses of both cache lines of a cell, if there is such a cell.
+func (r *holdRows) appendLines(lines []cacheline.Address, s slot) []cacheline.Address {
 	if !r.cells.has(s) {
-		return 0
+		return lines
 	}
 	c := r.cells.at(s)
-	return int64(c.size) + int64(c.data[len(c.data)-1])
+	return append(lines, cacheline.Of(c), cacheline.Of(&c.data[len(c.data)-1]))
 }
 
 func (t *holdTable) bucket(id *ID) *slot {

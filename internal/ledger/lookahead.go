@@ -35,9 +35,10 @@ const (
 	// WarmStride is how many operations one call of [Accounts.Warm] serves. A longer burst of prefetches stalls the core.
 	WarmStride = 8
 	// rowsAhead and standingsAhead are how many strides ahead of execution those are loaded.
-	rowsAhead, standingsAhead = 3, 1
+	rowsAhead, standingsAhead = 4, 2
 	// warmedLegs is how many legs of each transaction are listed. A longer transaction has enough cache misses of its own to overlap.
-	warmedLegs = 8
+	warmedLegs  = 8
+	linesPerLeg = 6
 )
 
 // Reset empties the list.
@@ -179,16 +180,21 @@ func (l *Lookahead) between(stride, ahead int) (from, to *lookaheadMark) {
 	return &l.marks[min(stride+ahead, last)], &l.marks[min(stride+ahead+1, last)]
 }
 
-// appendRows appends the addresses of some accounts' rows, and of their parents in the hash tree.
+// appendRows appends the addresses of some accounts' rows, and of their nearest two ancestors in the hash tree.
 func (a *Accounts) appendRows(lines []cacheline.Address, parties []Parties) []cacheline.Address {
-	leaves := a.tree.levels[0]
+	count := len(lines)
+	lines = slices.Grow(lines, linesPerLeg*len(parties))[:count+linesPerLeg*len(parties)]
+	leaves, parents, accounts := a.tree.levels[0], a.tree.levels[1], uint(a.directory.count)
 	for _, p := range parties {
-		if a.has(p) {
-			lines = append(lines, cacheline.Of(a.row(p.Debit)), cacheline.Of(a.row(p.Credit)),
-				cacheline.Of(&leaves[(p.Debit-1)>>treeFanoutBits]), cacheline.Of(&leaves[(p.Credit-1)>>treeFanoutBits]))
+		if debit, credit := uint(p.Debit-1), uint(p.Credit-1); max(debit, credit) < accounts {
+			*(*[linesPerLeg]cacheline.Address)(lines[count:]) = [...]cacheline.Address{
+				cacheline.Of(a.row(p.Debit)), cacheline.At(leaves, debit>>treeFanoutBits), cacheline.At(parents, debit>>(2*treeFanoutBits)),
+				cacheline.Of(a.row(p.Credit)), cacheline.At(leaves, credit>>treeFanoutBits), cacheline.At(parents, credit>>(2*treeFanoutBits)),
+			}
+			count += linesPerLeg
 		}
 	}
-	return lines
+	return lines[:count]
 }
 
 // appendStandings reads some accounts' rows, and appends the addresses of their standings. There must be some standing.
@@ -209,7 +215,7 @@ func (a *Accounts) warmLongTransaction(legs []shortLeg) {
 	if len(legs) <= warmedLegs {
 		return
 	}
-	parties, lines := make([]Parties, 0, MaxLegs), make([]cacheline.Address, 0, 4*MaxLegs)
+	parties, lines := make([]Parties, 0, MaxLegs), make([]cacheline.Address, 0, linesPerLeg*MaxLegs)
 	for i := range legs {
 		parties = append(parties, legs[i].Parties)
 	}
@@ -242,10 +248,7 @@ func (t *holdTable) warmChains(lines []cacheline.Address, buckets []*slot, resol
 	for range 3 { // few chains are longer
 		lines = lines[:0]
 		for _, s := range next[:len(buckets)] {
-			if t.cells.has(s) {
-				c := t.cells.at(s)
-				lines = append(lines, cacheline.Of(c), cacheline.Of(&c.data[len(c.data)-1]))
-			}
+			lines = t.appendLines(lines, s)
 		}
 		cacheline.Prefetch(lines)
 		for i, s := range next[:len(buckets)] {

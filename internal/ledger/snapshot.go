@@ -3,9 +3,10 @@ package ledger
 import (
 	"encoding/binary"
 	"iter"
-	"runtime"
 	"slices"
 	"sync/atomic"
+
+	"github.com/ledgerlog/ledgerlog/internal/cacheline"
 )
 
 // A Snapshot is a copy-on-write copy of the accounts. Another goroutine may read it while
@@ -226,14 +227,24 @@ func (s *Snapshot) AppendHolds(b []byte, skip, count int) []byte {
 	return s.appendHoldRows(b, entries)
 }
 
+// appendHoldRows is a software pipeline: it loads a row's first cell two strides ahead, and its second cell one stride ahead.
 func (s *Snapshot) appendHoldRows(b []byte, entries []holdEntry) []byte {
-	for stride := range slices.Chunk(entries, Stride) {
-		touched := int64(0)
-		for _, e := range stride {
-			touched += s.holds.touch(e.first)
+	const stride = 16
+	within := func(from int) []holdEntry {
+		return entries[min(max(from, 0), len(entries)):min(max(from+stride, 0), len(entries))]
+	}
+	for at := -2 * stride; at < len(entries); at += stride {
+		lines := make([]cacheline.Address, 0, 4*stride)
+		for _, e := range within(at + 2*stride) {
+			lines = s.holds.appendLines(lines, e.first)
 		}
-		runtime.KeepAlive(touched)
-		for _, e := range stride {
+		for _, e := range within(at + stride) {
+			if s.holds.cells.has(e.first) {
+				lines = s.holds.appendLines(lines, s.holds.cells.at(e.first).more)
+			}
+		}
+		cacheline.Prefetch(lines)
+		for _, e := range within(at) {
 			start := len(b)
 			b = s.holds.appendRow(b, e.first)
 			if h := (openHold{row: b[start:]}); !h.intact() {
