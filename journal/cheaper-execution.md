@@ -1,6 +1,6 @@
 # Execution overlaps its cache misses with its work, and still binds the cluster's capacity
 
-**Status: current.**
+**Status: replaced** by [an executor that does less](version-7-executes-plans.md), which keeps the prefetching.
 
 ## The problem
 

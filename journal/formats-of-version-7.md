@@ -77,7 +77,7 @@ That choice has these consequences.
 | [The hash of every segment](the-log-holds-every-segments-hash.md), and the dates of forgotten ids | built |
 | A table `owners`, and the remainders of adjusted holds. A table with no rows is not stored. | |
 | A cut's row says whether an admin made it. | |
-| The running hash takes in each block's CRC, so that a record is encoded once and not twice. The prototype gained 9% from that. | |
+| The running hash takes in each block's CRC, so that a record is encoded once and not twice. The prototype gained 9% from that. | built |
 | The hash tree and SHA-256 stay. Dropping the tree gained nothing measurable, and a faster hash of blobs would let clients craft collisions. | |
 
 How an account is laid out in memory is no format, as long as the tables and the tree's sums come out the same.

@@ -1,6 +1,6 @@
 # Each version names its executor, and a transcript pins the frozen versions
 
-**Status: current.** The seam, the transcript and the start of `legacy` are built. Today's stages are still in `statemachine`, and still execute version 7.
+**Status: current.** Since this was written, version 7 has got [its own executor](version-7-executes-plans.md) and the stages have moved to `legacy`. That ended the first two rows of the last table.
 
 ## The problem
 
