@@ -1,6 +1,6 @@
 # Execution overlaps its cache misses with its work, and still binds the cluster's capacity
 
-**Status: replaced** by [an executor that does less](version-7-executes-plans.md), which keeps the prefetching.
+**Status: current.** Version 7 has [an executor that does less](version-7-executes-plans.md), which keeps the prefetching.
 
 ## The problem
 
