@@ -1,6 +1,7 @@
 package idindex
 
 import (
+	"encoding/binary"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -8,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
@@ -536,6 +538,45 @@ func BenchmarkFindAndAdd(b *testing.B) {
 				step()
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*batchIDs), "ns/id")
+		})
+	}
+}
+
+// BenchmarkGrowingIndex is the index's part in the scenario "capacity": large passes of the prefetch, and ids that are all kept.
+// Run it with -benchtime=50000x, which adds 100 million ids.
+func BenchmarkGrowingIndex(b *testing.B) {
+	const batchIDs, segmentIDs = 2048, 1 << 20
+	for _, name := range []string{"random", "ordered"} {
+		b.Run(name, func(b *testing.B) {
+			rng, next, batch := newRand(), uint64(1), make([][16]byte, batchIDs)
+			for i := range batch {
+				batch[i] = map[string][16]byte{"random": v4(rng), "ordered": v7(rng, testEpoch)}[name]
+			}
+			x, reads := open(b, memfs.New(), Options{}), 0
+			var searching, adding, writing time.Duration
+			for b.Loop() {
+				for i := range batch {
+					binary.BigEndian.PutUint32(batch[i][2:], uint32(next/2000)) // the low bits of a date, at two million ids a second
+					binary.BigEndian.PutUint32(batch[i][12:], uint32(next))
+				}
+				began := time.Now()
+				check(b, x.FindInMemory(1, next-1, batch, func(int, uint64) {}, func(int, uint64) { reads++ }))
+				searched := time.Now()
+				x.Add(next, batch)
+				added := time.Now()
+				next += batchIDs
+				if next%segmentIDs == 1 {
+					x.Seal()
+				}
+				for x.Due() {
+					check(b, x.Work())
+				}
+				searching, adding, writing = searching+searched.Sub(began), adding+added.Sub(searched), writing+time.Since(added)
+			}
+			b.ReportMetric(float64(searching)/float64(next), "search-ns/id")
+			b.ReportMetric(float64(adding)/float64(next), "add-ns/id")
+			b.ReportMetric(float64(writing)/float64(next), "write-ns/id")
+			b.ReportMetric(float64(reads)*1e6/float64(next), "reads/million")
 		})
 	}
 }
