@@ -17,7 +17,7 @@ import (
 
 // sum returns the check word of the filter's shape and address.
 func (f *filter) sum() uint64 {
-	return address(f.bytes) + f.blocks + f.blockWords + uint64(f.prefixBits) + f.multiplier
+	return address(f.bytes) + uint64(len(f.bytes)) + f.blocks + f.blockWords + uint64(f.prefixBits) + f.multiplier
 }
 
 func (f *filter) sound() bool { return f.check == f.sum() }

@@ -10,8 +10,9 @@ import (
 
 const (
 	// sharedFilterBitsPerID gives a false positive rate of sharedFilterPassRate when the filter is full.
-	sharedFilterBitsPerID = 8
-	sharedFilterPassRate  = 0.05
+	// Each false positive costs a cache miss for each of up to 48 runs.
+	sharedFilterBitsPerID = 12
+	sharedFilterPassRate  = 0.012
 	// sharedFilterRuns is the most flushes that one sharedFilter is sized for.
 	sharedFilterRuns = 48
 )
@@ -21,7 +22,10 @@ const (
 // one check in all, and need no compaction before they are split. Without it, each random id took
 // nearly twice the processor time (journal/partitioned-id-index.md).
 //
-// Invariant: the filter holds every random id of each run that points to it. It is never saved.
+// It is never saved, so it has a layout of its own: a key sets four bits of one word, and the words are in order
+// of hash. A flush therefore writes it from start to end.
+//
+// Invariant: the filter holds every random id of each run that points to it.
 // After a restart those runs are checked one by one, until tiered compactions have merged them.
 type sharedFilter struct {
 	filter
@@ -62,26 +66,42 @@ func (x *Index) freeSharedFilters() (keptBytes int64) {
 	return keptBytes
 }
 
-// addConcurrently adds entries while searches may be reading the filter. Only Work writes it.
-// An atomic write stalls until its word is in the cache, so the words of each group are prefetched first.
+// locate returns the index of the word for a hash, and the mask of its bits.
+func (sf *sharedFilter) locate(hash key) (index, mask uint64) {
+	index, _ = bits.Mul64(uint64(hash), uint64(len(sf.bytes)/8))
+	mixed := uint64(hash>>16) * sf.multiplier
+	return index, filterBits[mixed>>58] | filterBits[mixed>>52&63] | filterBits[mixed>>46&63] | filterBits[mixed>>40&63]
+}
+
+// addConcurrently adds sorted entries while searches may be reading the filter. Only Work writes it. The stores need no
+// fence, since no search relies on these entries before their run is added under the lock.
+//
+//go:norace
 func (sf *sharedFilter) addConcurrently(entries []entry) {
 	if !sf.sound() {
 		return // no search uses the filter any more
 	}
-	words, shape := asWords[uint64](sf.bytes), sf.filterShape
-	var indexes, masks [groupSize]uint64
-	var lines [groupSize]cacheline.Address
-	for group := range slices.Chunk(entries, groupSize) {
-		for i := range group {
-			indexes[i], masks[i] = shape.locate(group[i].hash)
-			lines[i] = cacheline.Of(&words[indexes[i]])
-		}
-		cacheline.Prefetch(lines[:len(group)])
-		for i := range group {
-			word := &words[indexes[i]]
-			atomic.StoreUint64(word, withBits(*word, masks[i]))
+	words := asWords[uint64](sf.bytes)
+	for i := range entries {
+		index, mask := sf.locate(entries[i].hash)
+		word := words[index]
+		added := mask &^ word
+		words[index] = word ^ added ^ odd(added)<<filterParityBit // a corrupt word stays corrupt
+	}
+}
+
+// rulesOutAny reports whether a search would miss one of some entries. Only Work may call it.
+func (sf *sharedFilter) rulesOutAny(entries []entry) bool {
+	if !sf.sound() {
+		return false
+	}
+	words := asWords[uint64](sf.bytes)
+	for i := range entries {
+		if index, mask := sf.locate(entries[i].hash); mask&^words[index] != 0 && odd(words[index]) == 0 {
+			return true
 		}
 	}
+	return false
 }
 
 // keepMatches appends to passed the lookups that the filter cannot rule out. It overlaps its cache
@@ -90,12 +110,12 @@ func (sf *sharedFilter) keepMatches(passed, lookups []lookup) (_ []lookup, corru
 	if !sf.sound() {
 		return append(passed, lookups...), true
 	}
-	words, shape := asWords[uint64](sf.bytes), sf.filterShape
+	words := asWords[uint64](sf.bytes)
 	var indexes, masks, loaded [groupSize]uint64
 	var lines [groupSize]cacheline.Address
 	for group := range slices.Chunk(lookups, groupSize) {
 		for i := range group {
-			indexes[i], masks[i] = shape.locate(group[i].hash)
+			indexes[i], masks[i] = sf.locate(group[i].hash)
 			lines[i] = cacheline.Of(&words[indexes[i]])
 		}
 		cacheline.Prefetch(lines[:len(group)])

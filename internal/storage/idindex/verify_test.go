@@ -54,6 +54,9 @@ func TestAWrongPlaceInAFilterHidesNoID(t *testing.T) {
 			requireWrongBuildHidesNoID(t, func(b *builder, e entry) {
 				f := choose(b.run)
 				word, _ := f.locate(e.hash)
+				if f == &b.run.shared.filter {
+					word, _ = b.run.shared.locate(e.hash)
+				}
 				asWords[uint64](f.bytes)[word] = 0
 			})
 		})
