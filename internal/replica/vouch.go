@@ -10,11 +10,14 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
+// maxVouching bounds the searches for notes that wait for this replica's disk. Further requests go without a note.
+const maxVouching = 1024
+
 // Vouch has this replica and one peer search for the same claims. Every replica will trust the note, so one member's word would not do.
 // Both search a committed prefix of the log, and the request's entry comes later, so what they find absent stays absent.
 func (h gatewayHost) Vouch(claims []ledger.Claim, done func(note []byte)) {
 	r := h.r
-	if r.machineState.Applied.Roster.Version < statemachine.NotesVersion {
+	if len(claims) == 0 || r.machineState.Applied.Roster.Version < statemachine.NotesVersion || r.vouching == maxVouching {
 		done(nil)
 		return
 	}
@@ -32,9 +35,13 @@ func (h gatewayHost) Vouch(claims []ledger.Claim, done func(note []byte)) {
 	// Each search has its own copy, so that a flipped bit misleads only one.
 	own, peers := slices.Clone(claims), slices.Clone(claims)
 	request := r.requestFor(own)
+	r.vouching++
 	r.background.Go(background.Precheck, work.Precheck, func() func() {
 		reply := integrity.Search(r.machine, &request)
-		return func() { collect(own, reply) }
+		return func() {
+			r.vouching--
+			collect(own, reply)
+		}
 	})
 	r.absence.Ask(r.requestFor(peers), func(reply *integrity.AbsenceReply) { collect(peers, reply) })
 }
