@@ -51,7 +51,8 @@ func FuzzMemo(f *testing.F) {
 	for _, next := range [][]byte{
 		usual, usual[:len(usual)-1], append(slices.Clone(usual), 0xbe), append([]byte{emptyTable}, usual...),
 		callWith(timeoutField, "5S", "te", "trailers"), callWith(timeoutField, "", "te", "trailers"), callWith(timeoutField, "1\n", "te", "trailers"),
-		callWith(timeoutField, "1S", timeoutField, "2S"), callWith(timeoutField, "1S"), callWith(), callWith("Upper", "case"),
+		callWith(timeoutField, "1S", timeoutField, "2S"), callWith(timeoutField, "1S"), callWith("x", "y", timeoutField, "1S"),
+		callWith(), callWith("Upper", "case"),
 		callWith("x", strings.Repeat("long", 100)), slices.Concat(callWith(), []byte("\x00\x0cgrpc-timeout\x021S")),
 	} {
 		f.Add(usual, next)

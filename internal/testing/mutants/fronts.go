@@ -14,3 +14,14 @@ func init() {
 	add("front-writes-for-a-stranger", "AReplicaEnforces", patch{"api/relay.go", `!s.server.options.Credentials.Delegations().Allows(front, caller.Name)`, `false`})
 	add("front-relays-a-corrupt-write", "AWriteThatIsCorrupted", patch{"api/relay.go", `if !intact {`, `if !intact && false {`})
 }
+
+// These mutants let a front pass for somebody else, or keep a right that it should have lost.
+func init() {
+	add := func(name, pkg, test string, change patch) {
+		mutants = append(mutants, mutant{name: name, tests: []string{pkg, "-run=" + test}, patches: []patch{change}})
+	}
+	add("front-answers-at-any-address", "./internal/pki", "OnlyClientsAccept", patch{"pki/credentials.go", `VerifyHostname(state.ServerName); err != nil`, `VerifyHostname(state.ServerName); false`})
+	add("front-passes-for-a-replica", "./internal/pki", "OnlyClientsAccept", patch{"pki/credentials.go", `case !c.identity.Role.isClient():`, `case false:`})
+	add("front-logs-an-admin", "./internal/ledger", "AWriterThroughAFront", patch{"ledger/writers.go", `w.Admin && w.Front == ""`, `w.Admin`})
+	add("memo-matches-by-hash-alone", "./internal/h2", "FuzzMemo", patch{"h2/memo.go", ` || m.before != string(s.before)`, ``})
+}
