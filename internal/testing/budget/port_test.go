@@ -27,7 +27,7 @@ func (c *cluster) connect() (clients []*client.Client) {
 		credentials, err := pki.Load(dir, pki.ReplicaName(int(m.slot)))
 		c.must(err)
 		port := &pipeListener{conns: make(chan net.Conn), closed: make(chan struct{})}
-		server := api.New(api.Options{Backend: backend{m: m, status: m.replica.Status(), log: m.replica.Protocol().Self().Log}, Credentials: credentials})
+		server := api.New(api.Options{Backend: backend{m: m, status: new(m.replica.Status()), log: m.replica.Protocol().Self().Log}, Credentials: credentials})
 		go server.Serve(port) //nolint:errcheck // the calls would fail
 		caller, err := client.New(client.Options{Addresses: []string{"replica:1"}, FixedAddresses: true, InOrder: true, TLS: clientTLS, Dial: port.dial})
 		c.must(err)
@@ -44,7 +44,7 @@ func (c *cluster) connect() (clients []*client.Client) {
 type backend struct {
 	api.Backend
 	m      *machine
-	status status.Replica
+	status *status.Replica
 	log    vsr.LogID
 }
 
@@ -61,7 +61,7 @@ func (b backend) Latest() (ledger.Position, int64)   { return b.m.replica.Store(
 func (b backend) ConfirmedPosition() ledger.Position { return b.m.replica.ConfirmedPosition() }
 func (b backend) Forgets(at ledger.Position) bool    { return b.m.replica.Forgets(at) }
 func (b backend) HasArchive() bool                   { return false }
-func (b backend) Status() status.Replica             { return b.status }
+func (b backend) Status() status.Replica             { return *b.status }
 func (b backend) LogID() vsr.LogID                   { return b.log }
 
 func (b backend) TimeAt(at ledger.Position) (int64, error) {
