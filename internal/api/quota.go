@@ -33,6 +33,8 @@ type quota struct {
 	held   *atomic.Int64 // bytes, over all tenants
 	ticks  atomic.Int64  // a coarse clock that is cheap to read: one tick for each healthPeriod
 
+	traffic trafficByName // which outlasts the tenants
+
 	usageMu sync.Mutex // taken after any other lock
 	bytes   flow.FairQuota[flow.Tenant]
 	inUse   [numResources]flow.FairQuota[flow.Tenant]

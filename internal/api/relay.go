@@ -244,6 +244,7 @@ func (b *relayedBatch) write(c *relayedCall) (f *pb.Failure) {
 	if w.Count != c.Count {
 		return failf(pb.Reason_REASON_INVALID, "the relayed write has %d operations, not %d", w.Count, c.Count)
 	}
+	s.server.quota.traffic.of(c.caller.Name).Operations.Add(int64(w.Count))
 	b.afterSeen(c, func(left time.Duration) {
 		w.Timeout, w.More = left, true
 		s.server.backend.Submit(w, func(receipts []ledger.Receipt, err error) {
@@ -259,6 +260,7 @@ func (b *relayedBatch) read(c *relayedCall) (f *pb.Failure) {
 	if f != nil {
 		return f
 	}
+	b.session.server.quota.traffic.of(c.caller.Name).Reads.Add(int64(len(c.ids)))
 	query := replica.Query{Accounts: c.ids}
 	if c.Verb != pb.Verb_VERB_BALANCES {
 		query = replica.Query{Operations: c.ids, Holds: c.Verb == pb.Verb_VERB_HOLDS}.WithSince(c.Since)

@@ -71,10 +71,12 @@ type source interface {
 // local is the [source] of a replica. Its other methods are the server's, in seen.go, pages.go, cut.go, statement.go and history.go.
 type local struct{ *Server }
 
-func (s local) startWrite(_ *tenant, w replica.Write, done func([]ledger.Receipt, error)) {
+func (s local) startWrite(t *tenant, w replica.Write, done func([]ledger.Receipt, error)) {
+	s.quota.traffic.of(t.caller.Name).Operations.Add(int64(w.Count))
 	s.backend.Submit(w, done)
 }
 
-func (s local) startRead(_ *tenant, query replica.Query, done func(replica.Answer, error)) {
+func (s local) startRead(t *tenant, query replica.Query, done func(replica.Answer, error)) {
+	s.quota.traffic.of(t.caller.Name).Reads.Add(int64(len(query.Accounts) + len(query.Operations)))
 	s.backend.Read(query, done)
 }

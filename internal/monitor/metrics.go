@@ -5,6 +5,7 @@ import (
 	"math"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -12,10 +13,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/ledgerlog/ledgerlog/internal/api"
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 )
 
-func metrics(describe func() status.Replica, usage func() []api.Usage, process Process) http.Handler {
+func metrics(describe func() status.Replica, port *api.Server, process Process) http.Handler {
 	return serveMetrics(func(out chan<- prometheus.Metric) {
 		report := describe()
 		s := scrape{meter{out, prometheus.Labels{"cluster": report.Cluster, "slot": strconv.Itoa(report.Slot), "site": report.Site}}, report}
@@ -26,7 +28,8 @@ func metrics(describe func() status.Replica, usage func() []api.Usage, process P
 		s.clocks()
 		s.clients()
 		s.admission()
-		s.clientPort(usage())
+		s.clientPort(port.Usage())
+		s.traffic(port.Traffic())
 		s.storage()
 		s.disk()
 		s.index()
@@ -106,6 +109,18 @@ func (s scrape) clients() {
 	s.counter("operations_total", writes, s.Counters.Unknown, "result", "unknown")
 	s.counter("reads_total", "Balances and look-ups answered.", s.Counters.Reads)
 	s.histogram("commit_latency_seconds", "From an operation's arrival at this replica to its receipt.", &s.Counters.CommitLatency)
+	s.histogram("read_latency_seconds", "From the arrival of a balance's or a look-up's id at this replica to its answer.", &s.Counters.ReadLatency)
+	for outcome := ledger.Applied + 1; outcome <= ledger.IDInDoubt; outcome++ {
+		s.counter("declined_operations_total", "Committed operations from this replica's clients that were not applied.", s.Counters.Declined[outcome], "outcome", outcome.String())
+	}
+}
+
+func (s scrape) traffic(byName map[string]*api.Traffic) {
+	for name, t := range byName {
+		name = strings.ToValidUTF8(name, "?")
+		s.counter("certificate_operations_total", "Operations that the certificate has sent, also through fronts, and retries included.", t.Operations.Load(), "certificate", name)
+		s.counter("certificate_reads_total", "Balances and look-ups that the certificate has asked for.", t.Reads.Load(), "certificate", name)
+	}
 }
 
 func (s scrape) storage() {

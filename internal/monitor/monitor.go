@@ -31,7 +31,7 @@ func Mount(apiServer *api.Server, describe func() status.Replica, process Proces
 		apiServer.Handle(pattern, role, withDeadlines(handler))
 	}
 	mountHealth(apiServer, func() bool { return describe().Role != status.Stuck }, readiness(apiServer.Ready, describe))
-	handle("GET /metrics", pki.RoleRead, metrics(describe, apiServer.Usage, process))
+	handle("GET /metrics", pki.RoleRead, metrics(describe, apiServer, process))
 	page := Page(func(context.Context) status.Overview { return assess(describe()) })
 	handle("GET /{$}", pki.RoleRead, page)
 	handle("GET /page/", pki.RoleRead, page)
