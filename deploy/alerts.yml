@@ -146,8 +146,12 @@ groups:
         annotations:
           summary: "Replica {{ $labels.slot }} of {{ $labels.cluster }} has damaged files that it has not been able to repair from a peer."
 
+      # increase() alone misses what happened before the first scrape, and between a restart and the next scrape.
       - alert: LedgerlogDiskCorruption
-        expr: increase(ledgerlog_repaired_files_total[1h]) > 0
+        expr: |
+          increase(ledgerlog_repaired_files_total[1h]) > 0
+            or ledgerlog_repaired_files_total > 0 unless ledgerlog_repaired_files_total offset 1h
+            or ledgerlog_repaired_files_total > 0 and on (job, instance) time() - process_start_time_seconds < 3600
         labels: { severity: ticket }
         annotations:
           summary: "Replica {{ $labels.slot }} of {{ $labels.cluster }} has had files repaired. Check its disk."
@@ -166,8 +170,12 @@ groups:
         annotations:
           summary: "The disk of replica {{ $labels.slot }} of {{ $labels.cluster }} has unreadable sectors. Plan to replace it."
 
+      # The three conditions are those of LedgerlogDiskCorruption.
       - alert: LedgerlogStateDiverged
-        expr: increase(ledgerlog_divergences_total[1h]) > 0
+        expr: |
+          increase(ledgerlog_divergences_total[1h]) > 0
+            or ledgerlog_divergences_total > 0 unless ledgerlog_divergences_total offset 1h
+            or ledgerlog_divergences_total > 0 and on (job, instance) time() - process_start_time_seconds < 3600
         labels: { severity: page }
         annotations:
           summary: "Replica {{ $labels.slot }} of {{ $labels.cluster }} has had to repair its state. Check its memory, and its recent answers."

@@ -143,6 +143,22 @@ tests:
           - { labels: '{alertname="LedgerlogStateDiverged"}', value: 1 }
           - { labels: '{alertname="LedgerlogStateUnsettled"}', value: 1 }
 
+  - name: repairs before the first scrape, and again just after a restart
+    interval: 1m
+    input_series:
+      - { series: 'up{job="ledgerlog"}', values: 1x300 }
+      - { series: 'process_start_time_seconds{job="ledgerlog",instance="a"}', values: -86400x179 10800x120 }
+      - { series: 'ledgerlog_divergences_total{job="ledgerlog",instance="a"}', values: 1x300 }
+      - { series: 'ledgerlog_repaired_files_total{job="ledgerlog",instance="a"}', values: 1x300 }
+    promql_expr_test:
+      - <<: *firing
+        exp_samples: &repairs
+          - { labels: '{alertname="LedgerlogDiskCorruption"}', value: 1 }
+          - { labels: '{alertname="LedgerlogStateDiverged"}', value: 1 }
+      - { <<: *firing, eval_time: 170m, exp_samples: [] }
+      - { <<: *firing, eval_time: 190m, exp_samples: *repairs }
+      - { <<: *firing, eval_time: 290m, exp_samples: [] }
+
   - name: wrong clocks
     interval: 1m
     input_series:
