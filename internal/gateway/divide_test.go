@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 )
@@ -113,7 +114,7 @@ func TestARequestThatIsSlowEverywhereWaitsForItsNote(t *testing.T) {
 			t.Fatalf("the claims are %+v, and there are %d batches", f.claims, len(f.batches))
 		}
 		if arrives {
-			f.vouched(ledger.EncodeNote(ledger.Note{Through: 90, Claims: f.claims}, ledger.Note{Through: 90, Claims: f.claims}))
+			f.vouched[0](ledger.EncodeNote(ledger.Note{Through: 90, Claims: f.claims}, ledger.Note{Through: 90, Claims: f.claims}))
 		} else {
 			f.now += 2 * tuning.PrecheckStall
 			f.Tick(f.now, &f.state, Route{})
@@ -138,4 +139,17 @@ func TestAMostlyNewRequestWaitsForNoRunningJob(t *testing.T) {
 	f.lookups[1](receiptsAt(0))
 	f.answer(f.forward(), Committed, 1, 2, 3, 4, 5, 6, 7, 8)
 	f.expect(o, nil, 1, 2, 3, 4, 5, 6, 7, 8)
+}
+
+func TestAFalsePositiveGetsANoteOnlyOnASlowDisk(t *testing.T) {
+	for took, want := range map[time.Duration]int{noteAfter / 10: 0, noteAfter: 1} {
+		f := newFixture(t)
+		f.submit(prepare(1, 0))
+		f.StartPrecheck(f.now)
+		f.now += took
+		f.lookups[0](receiptsAt(0))
+		if len(f.vouched) != want {
+			t.Errorf("after a look-up of %v, %d notes were asked for", took, len(f.vouched))
+		}
+	}
 }
