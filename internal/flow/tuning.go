@@ -58,7 +58,7 @@ type Tuning struct {
 	// ReadLifetime is how long a read may wait to be started.
 	ReadLifetime time.Duration
 
-	// ForwardSpacing and EntrySpacing are the steps of [SpacingElapsed] for a gateway's batches
+	// ForwardSpacing and EntrySpacing are the steps of [Spacing] for a gateway's batches
 	// and for the primary's entries. They were tuned with the lab scenario "steady".
 	ForwardSpacing, EntrySpacing time.Duration
 

@@ -113,8 +113,8 @@ func (c *executionCheck) judge(elapsed time.Duration, tuning Tuning, voter bool,
 // quorumDiskWait returns how long an entry takes to reach the disks of the quickest quorum of peers.
 // The peers measure their waits in ticks, so it is at least one tick.
 func (p *Progress) quorumDiskWait(now time.Duration) time.Duration {
-	var waits []time.Duration
-	for slot := range p.peers.slots() {
+	waits := make([]time.Duration, 0, vsr.MaxSlots)
+	for slot := range p.peers.slots().All {
 		if p.peers.eligible(now, slot) {
 			waits = append(waits, p.peers.Peer(slot).Progress.DiskWait)
 		}
@@ -125,8 +125,8 @@ func (p *Progress) quorumDiskWait(now time.Duration) time.Duration {
 // quorumBusyShare returns the share of the time for which execution is busy on the quickest
 // quorum of peers that have executed what this replica has. It returns 1 if there are too few.
 func (p *Progress) quorumBusyShare(now time.Duration, applied vsr.Index) float64 {
-	var shares []float64
-	for slot := range p.peers.slots() {
+	shares := make([]float64, 0, vsr.MaxSlots)
+	for slot := range p.peers.slots().All {
 		// A beacon is a little old, so a peer whose execution keeps up may seem to be behind.
 		if peer := p.peers.Peer(slot); p.peers.eligible(now, slot) && (peer.Applied > applied || !peer.Progress.ExecutionLate) {
 			shares = append(shares, peer.Progress.BusyShare)

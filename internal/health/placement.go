@@ -80,7 +80,7 @@ func (m *Monitor) compareCandidates(a, b vsr.Slot) int {
 // are clearly nearer to a quorum go first, and lower slots break ties.
 func (m *Monitor) ElectionRank(now time.Duration) (rank int) {
 	ownRTT := m.QuorumRTT(now)
-	for slot := range m.slots() {
+	for slot := range m.slots().All {
 		p := &m.peers[slot]
 		candidate := m.sound(now, slot) && p.Role != status.Primary
 		winsTie := slot < m.config.Slot && !clearlyNearer(ownRTT, p.QuorumRTT)

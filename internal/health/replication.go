@@ -22,6 +22,9 @@ func (m *ReplicationReport) walk(c *wire.Codec) {
 	c.Record(4, func() {
 		for slot := range m.Lags {
 			lag := &m.Lags[slot]
+			if !c.Decoding() && *lag == (status.Lag{}) {
+				continue
+			}
 			c.Record(1+slot, func() {
 				wire.Number(c, 1, &lag.CatchUp)
 				c.Bool(2, &lag.Lagging)

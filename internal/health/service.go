@@ -70,7 +70,7 @@ func (c *serviceCheck) update(now, elapsed time.Duration, tuning Tuning, late ti
 	c.failing = mostUnserved || served != live && (lacksQuorum || lacksSpare)
 	catchingUp := c.quorumIsCatchingUp(now, elapsed, tuning, s, peers)
 	c.verdict.update(c.failing && !catchingUp, elapsed, tuning.Patience)
-	for slot := range peers.gateways() {
+	for slot := range peers.gateways().All {
 		c.followers[slot].blame.update(lateGateways.Has(slot) && !mostUnserved, elapsed, tuning.Patience)
 	}
 

@@ -65,7 +65,7 @@ func (p *Peer) answering() bool { return p.Progress.Answering && !p.stale() }
 // noteLostGateways disregards the waits from while a peer, which has since fallen silent, was still answering writes.
 // A primary sees the writes of every gateway wait, but only the answers to its own.
 func (c *stallCheck) noteLostGateways(now time.Duration, peers *Monitor) {
-	for slot := range peers.gateways() {
+	for slot := range peers.gateways().All {
 		if p := peers.Peer(slot); p.answering() && !peers.Alive(now, slot) {
 			c.operations.excuseUntil(p.heardAt)
 			c.others.excuseUntil(p.heardAt)

@@ -8,15 +8,19 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
-// shortJob is about what it costs to hand a job to another thread and to get the result back.
-// 400 µs measured the same (journal/one-thread-for-the-commit-path.md).
-const shortJob = 150 * time.Microsecond
+const (
+	// shortJob is about what it costs to hand a job to another thread and to get the result back.
+	// 400 µs measured the same (journal/one-thread-for-the-commit-path.md).
+	shortJob = 150 * time.Microsecond
+	// A job that takes longJob has probably waited for the disk. A short one seldom does, even if it was preempted.
+	longJob = time.Millisecond
+)
 
 // A lane is a bounded worker pool. It begins jobs in order, and passes each job's completion to the
 // loop. Adding a job never blocks, so the loop and the lanes can feed each other without deadlock.
 // The producers must bound how much they add.
 //
-// While all of a lane's recent jobs were short, the node's thread runs them, because a hand-off
+// While a lane's recent jobs were short on average, and none was long, the node's thread runs them, because a hand-off
 // would cost more than the job.
 type lane struct {
 	loop     *loop
@@ -30,7 +34,8 @@ type lane struct {
 	mu      sync.Mutex
 	waiting []work.Job
 	running int
-	cost    time.Duration // of the longest recent job; it decays by a sixteenth with each job
+	mean    time.Duration // of the recent jobs, as a moving average
+	longest time.Duration // of the recent jobs; it decays by a sixteenth with each job
 	closed  bool
 }
 
@@ -50,7 +55,7 @@ func (l *lane) put(job work.Job) {
 
 // start hands a job to a goroutine. The caller holds l.mu.
 func (l *lane) start(job work.Job) {
-	if l.onThread == nil || l.cost >= shortJob {
+	if l.onThread == nil || l.mean >= shortJob || l.longest >= longJob {
 		l.onWorker(func() {
 			for job != nil {
 				job = l.run(job)
@@ -82,7 +87,8 @@ func (l *lane) run(job work.Job) (next work.Job) {
 	l.slowJobs.observe(began, took)
 
 	l.mu.Lock()
-	l.cost = max(min(took, 4*shortJob), l.cost-l.cost/16)
+	l.mean += (min(took, longJob) - l.mean) / 16
+	l.longest = max(min(took, 4*longJob), l.longest-l.longest/16)
 	busy := len(l.waiting) > 0
 	l.mu.Unlock()
 	switch {

@@ -61,3 +61,25 @@ func TestAFullLoopIsRunByTheGoroutineThatWaitsForIt(t *testing.T) {
 		}
 	})
 }
+
+func TestADeferrableEventWaitsOnlyWhileAnotherTurnIsPromised(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop := newLoop(func() bool { return true }, func() {}, onGoroutine)
+		loop.deferUntil = time.Now().Add(time.Millisecond)
+		loop.begin()
+		synctest.Wait()
+		ran := 0
+		for _, step := range []struct {
+			put   func(func()) bool
+			pause time.Duration
+			ran   int
+		}{{loop.putDeferrable, 0, 0}, {loop.put, 0, 2}, {loop.putDeferrable, 0, 2}, {loop.putDeferrable, time.Millisecond, 4}} {
+			time.Sleep(step.pause)
+			step.put(func() { ran++ })
+			synctest.Wait()
+			if ran != step.ran {
+				t.Fatalf("%d events have run, and not %d", ran, step.ran)
+			}
+		}
+	})
+}

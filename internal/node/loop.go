@@ -2,6 +2,7 @@ package node
 
 import (
 	"sync"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/stagetrace"
 )
@@ -19,6 +20,9 @@ type loop struct {
 	afterTurn func()      // runs after the loop is released, so it may overlap the next turn
 	schedule  func()      // makes another goroutine call scheduledTurn
 	closed    chan struct{}
+
+	// deferUntil is set by endTurn. Before that time a deferrable event needs no turn of its own, because another turn is sure to come.
+	deferUntil time.Time
 
 	mu        sync.Mutex
 	released  sync.Cond // signalled when running is cleared, or the loop is closed
@@ -69,6 +73,19 @@ func (l *loop) putQuietly(event func()) bool {
 func (l *loop) flush() {
 	l.mu.Lock()
 	l.turnAndUnlock()
+}
+
+// putDeferrable is like put, but leaves the event for the next turn if that comes soon enough.
+func (l *loop) putDeferrable(event func()) bool {
+	if !l.lockAndAdd(event) {
+		return false
+	}
+	if !l.running && time.Until(l.deferUntil) > 0 {
+		l.mu.Unlock()
+	} else {
+		l.turnAndUnlock()
+	}
+	return true
 }
 
 // putAsync is like put, but never runs the loop on the caller's goroutine.

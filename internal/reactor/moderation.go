@@ -11,15 +11,18 @@ const (
 	maxNap       = 500 * time.Microsecond
 )
 
+// forever is the timeout of a sleep that has none.
+const forever time.Duration = -1
+
 // A moderator decides how an idle thread waits.
 type moderator struct {
-	napping bool      // work has been arriving more often than once in a nap
-	wokeAt  time.Time // when the last wait ended
+	napping  bool      // work has been arriving more often than once in a nap
+	wokeAt   time.Time // when the last wait ended
+	calledAt time.Time // when a socket or a task last ended a sleep
 }
 
-// wait returns when there may be work.
-func (m *moderator) wait(t *Thread) {
-	began := time.Now()
+// wait returns when there may be work, or else soon after a timeout, unless the thread has long had no work.
+func (m *moderator) wait(t *Thread, began time.Time, timeout time.Duration) {
 	nap := min(time.Duration(t.kernel.watched())*napPerSocket, maxNap)
 	if m.napping {
 		t.setAsleep(false)
@@ -28,9 +31,15 @@ func (m *moderator) wait(t *Thread) {
 		m.wokeAt, m.napping = time.Now(), t.hasTasks() && nap >= minNap
 		return
 	}
-	t.kernel.sleep(func() { t.setAsleep(false) }) // the tasks that the sockets add need no wake-up
+	if began.Sub(m.calledAt) > dormantAfter {
+		timeout = forever
+	}
+	called := t.kernel.sleep(timeout, func() { t.setAsleep(false) }) // the tasks that the sockets add need no wake-up
 	m.wokeAt = time.Now()
-	m.napping = nap >= minNap && m.wokeAt.Sub(began) < nap/2
+	if called {
+		m.calledAt = m.wokeAt
+	}
+	m.napping = called && nap >= minNap && m.wokeAt.Sub(began) < nap/2
 }
 
 func (t *Thread) setAsleep(asleep bool) {

@@ -28,8 +28,14 @@ type Socket struct {
 	step     func()     // runs the coroutine until it yields or ends
 
 	// Only the reader uses the rest.
-	yield   func(struct{}) bool // nil outside Serve
-	mayRead bool                // the reader has not read since it was resumed
+	yield     func(struct{}) bool // nil outside Serve
+	mayRead   bool                // the reader has not read since it was resumed
+	receiving struct {
+		run func(fd uintptr)
+		p   []byte
+		n   int
+		err error
+	}
 }
 
 // Adopt replaces a TCP connection, which nobody may be using, by a [Socket]. It returns any other
@@ -104,10 +110,7 @@ func (s *Socket) Read(p []byte) (n int, err error) {
 	}
 	for s.mayRead || s.yield(struct{}{}) {
 		s.mayRead = false
-		err := s.control(func(fd int) (err error) {
-			n, _, err = unix.Recvfrom(fd, p, unix.MSG_DONTWAIT)
-			return err
-		})
+		n, err := s.receive(p)
 		switch {
 		case errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR):
 		case err != nil:
@@ -119,6 +122,17 @@ func (s *Socket) Read(p []byte) (n int, err error) {
 		}
 	}
 	return 0, net.ErrClosed
+}
+
+// receive reads what has arrived. Its closure is made once, since a new one would be allocated for each call.
+func (s *Socket) receive(p []byte) (n int, err error) {
+	call := &s.receiving
+	if call.run == nil {
+		call.run = func(fd uintptr) { call.n, _, call.err = unix.Recvfrom(int(fd), call.p, unix.MSG_DONTWAIT) }
+	}
+	call.p = p
+	err = s.raw.Control(call.run)
+	return call.n, cmp.Or(err, call.err)
 }
 
 func (s *Socket) Write(p []byte) (int, error) { return s.file.Write(p) }

@@ -10,9 +10,11 @@ import (
 const (
 	// longTask is how long a task may run before [Thread.Rescue] leaves it behind.
 	longTask = time.Millisecond
-	// yieldInterval keeps Go's monitor thread asleep. That thread takes a goroutine that has not
-	// been rescheduled for 10 ms to be hogging, and then polls every 20 µs for a while.
-	yieldInterval = 8 * time.Millisecond
+	// yieldInterval keeps Go's monitor thread asleep. That thread takes a goroutine that has not been rescheduled
+	// for 10 ms to be hogging, even if it sleeps in the kernel, and then polls every 20 µs for a while.
+	yieldInterval = 7 * time.Millisecond
+	// dormantAfter is how long a thread without work goes on waking up to yield. That costs less than stirring the monitor ten times a second.
+	dormantAfter = 100 * time.Millisecond
 )
 
 // A Thread is a run-to-completion scheduler. One goroutine reads the thread's sockets, and runs
@@ -122,22 +124,22 @@ func (t *Thread) run(runner int) {
 	var waits moderator
 	for yielded := time.Now(); ; {
 		replaced, idle, closed := t.runTasks(runner)
-		if replaced {
+		switch {
+		case replaced:
 			return
-		}
-		if idle && closed {
+		case !idle:
+			t.kernel.poll()
+			continue
+		case closed:
 			t.kernel.close()
 			return
 		}
-		if idle && time.Since(yielded) > yieldInterval {
+		now := time.Now()
+		if now.Sub(yielded) >= yieldInterval {
 			runtime.Gosched()
-			yielded = time.Now()
+			yielded = now
 		}
-		if idle {
-			waits.wait(t)
-		} else {
-			t.kernel.poll()
-		}
+		waits.wait(t, now, yieldInterval-now.Sub(yielded))
 	}
 }
 

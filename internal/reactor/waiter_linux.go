@@ -50,11 +50,16 @@ func (w *waiter) wake() { _, _ = w.bell.Write(binary.NativeEndian.AppendUint64(m
 // poll reports the sockets' events, without waiting.
 func (w *waiter) poll() { w.report(w.collect(0)) }
 
-// sleep is like poll, but first waits for an event or for wake, and then calls woken.
-func (w *waiter) sleep(woken func()) {
-	events := w.collect(-1)
+// sleep is like poll, but first waits for an event or for wake, and then calls woken. It returns false after a timeout.
+func (w *waiter) sleep(timeout time.Duration, woken func()) bool {
+	milliseconds := -1
+	if timeout != forever {
+		milliseconds = int((timeout + time.Millisecond - 1) / time.Millisecond)
+	}
+	events := w.collect(milliseconds)
 	woken()
 	w.report(events)
+	return len(events) > 0
 }
 
 func (w *waiter) collect(timeoutMilliseconds int) []unix.EpollEvent {

@@ -22,10 +22,11 @@ func (w *waiter) wake() {
 	}
 }
 
-func (w *waiter) sleep(woken func()) {
+func (w *waiter) sleep(_ time.Duration, woken func()) bool {
 	<-w.bell
 	woken()
 	w.onBell()
+	return true
 }
 
 func (w *waiter) poll() { w.onBell() }

@@ -10,7 +10,7 @@ type Corruption struct{ cause atomic.Pointer[error] }
 // Report records err, unless err is nil or an earlier error is recorded.
 func (c *Corruption) Report(err error) {
 	if err != nil {
-		c.cause.CompareAndSwap(nil, &err)
+		c.cause.CompareAndSwap(nil, new(err))
 	}
 }
 

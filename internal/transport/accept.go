@@ -58,7 +58,7 @@ func (t *Transport) accept(raw net.Conn, limited *preauth.Conn) {
 		t.acceptStripe(p, c)
 		return
 	}
-	if c.class == protocolClass && t.config.Thread != nil {
+	if c.class != bulkClass && t.config.Thread != nil {
 		socket.moveTo(t.config.Thread)
 	}
 	p.accepted.add(c)

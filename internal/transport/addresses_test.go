@@ -43,7 +43,7 @@ func TestAWrongProcessIsLeftOnlyForOneThatAnswers(t *testing.T) {
 			tryAndSend := func() {
 				a.TryOtherAddress(1)
 				pass(2 * dialTimeout)
-				for _, send := range []func(vsr.Slot, ...[]byte){a.Send, a.SendBulk, a.SendUrgent} {
+				for _, send := range []func(vsr.Slot, ...[]byte){a.Send, a.SendBulk, func(to vsr.Slot, parts ...[]byte) { a.QueueUrgent(to, parts...); a.Push() }} {
 					send(1, []byte("x"))
 				}
 				pass(time.Millisecond)

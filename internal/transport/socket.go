@@ -44,6 +44,7 @@ type socket struct {
 	nonBlocking bool   // writes must not block: what the kernel does not accept stays in pending
 	pending     []byte // ciphertext that has not been written yet
 	pacer       pacer
+	writeOnce   func(fd uintptr) bool // the method writePending, bound once to save an allocation
 
 	moving  sync.Mutex // keeps close from overlapping moveTo, which replaces Conn
 	closing sync.Once
@@ -53,6 +54,7 @@ type socket struct {
 
 func newSocket(raw net.Conn) *socket {
 	s := &socket{Conn: raw, reader: raw, closed: make(chan struct{})}
+	s.writeOnce = s.writePending
 	if tcp, ok := raw.(*net.TCPConn); ok {
 		s.raw, _ = tcp.SyscallConn()
 	}
@@ -153,13 +155,7 @@ func (s *socket) setNonBlocking(on bool) bool {
 
 func (s *socket) flush() error {
 	if s.nonBlocking {
-		// Ignore a failure. The bytes stay pending, so the writer goroutine will get the same
-		// error.
-		return s.raw.Write(func(fd uintptr) bool {
-			n, _ := syscall.Write(int(fd), s.pending)
-			s.pending = s.pending[:copy(s.pending, s.pending[max(n, 0):])]
-			return true
-		})
+		return s.raw.Write(s.writeOnce)
 	}
 	rest := s.pending
 	s.pending = s.pending[:0]
@@ -171,6 +167,13 @@ func (s *socket) flush() error {
 		rest = rest[n:]
 	}
 	return nil
+}
+
+// writePending ignores a failure. The bytes stay pending, so the writer goroutine will get the same error.
+func (s *socket) writePending(fd uintptr) (done bool) {
+	n, _ := syscall.Write(int(fd), s.pending)
+	s.pending = s.pending[:copy(s.pending, s.pending[max(n, 0):])]
+	return true
 }
 
 // close ends the socket, and remembers the first reason given.

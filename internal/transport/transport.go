@@ -56,7 +56,7 @@ type Config struct {
 	// transport is closing. reply sends on the connection by which the frame came. reply never
 	// blocks, and may be kept and called later.
 	Deliver func(from vsr.Slot, frame []byte, reply func(parts ...[]byte))
-	// Thread, if set, reads the connections that carry the peers' protocol frames, and calls Deliver for them.
+	// Thread, if set, reads the connections that carry the peers' protocol frames and urgent frames, and calls Deliver for them.
 	Thread *reactor.Thread
 	// Down, if set, is a hint that a peer is unreachable. It is called when the last protocol
 	// connection with the peer has ended and its frames have been delivered, or when the first
@@ -106,7 +106,8 @@ type Transport struct {
 	log             throttledLog
 	unauthenticated *preauth.Limiter // limits accepted connections until their handshake is complete
 
-	congestionRefused atomic.Bool // the kernel has refused Config.CongestionControl
+	unpushed          [numClasses]atomic.Uint32 // the slots for which frames have been queued since the last Push
+	congestionRefused atomic.Bool               // the kernel has refused Config.CongestionControl
 
 	ctx     context.Context // ends when Close begins
 	stop    context.CancelFunc
@@ -195,39 +196,44 @@ func tune(config *tls.Config) *tls.Config {
 func (t *Transport) Send(to vsr.Slot, parts ...[]byte) { t.send(to, protocolClass, parts) }
 
 // Queue is like [Transport.Send], but the frame may wait until [Transport.Push] is called.
-func (t *Transport) Queue(to vsr.Slot, parts ...[]byte) {
-	if p := t.peer(to); p != nil {
-		if c := p.dialled[protocolClass].Load(); c != nil {
-			c.enqueue(parts)
-		}
+func (t *Transport) Queue(to vsr.Slot, parts ...[]byte) { t.queue(to, protocolClass, parts) }
+
+// QueueUrgent is like [Transport.Queue], for small frames that must not wait behind others. It uses
+// the urgent connection, or the protocol connection while the urgent one is down.
+func (t *Transport) QueueUrgent(to vsr.Slot, parts ...[]byte) {
+	if !t.queue(to, urgentClass, parts) {
+		t.queue(to, protocolClass, parts)
 	}
 }
 
-// Push sends the frames that Queue has queued. It may make system calls, but never waits for a
-// peer.
+func (t *Transport) queue(to vsr.Slot, class trafficClass, parts [][]byte) (connected bool) {
+	var c *connection
+	if p := t.peer(to); p != nil {
+		c = p.dialled[class].Load()
+	}
+	if c != nil {
+		c.enqueue(parts)
+		t.unpushed[class].Or(uint32(vsr.SetOf(to)))
+	}
+	return c != nil
+}
+
+// Push sends the frames that have been queued. It may make system calls, but never waits for a peer.
 func (t *Transport) Push() {
-	for _, p := range t.peers {
-		if p == nil {
+	for _, class := range [...]trafficClass{urgentClass, protocolClass} {
+		if t.unpushed[class].Load() == 0 {
 			continue
 		}
-		if c := p.dialled[protocolClass].Load(); c != nil {
-			c.push()
+		for slot := range vsr.SlotSet(t.unpushed[class].Swap(0)).All {
+			if c := t.peers[slot].dialled[class].Load(); c != nil {
+				c.push()
+			}
 		}
 	}
 }
 
 // SendBulk is like [Transport.Send], but uses the bulk connection.
 func (t *Transport) SendBulk(to vsr.Slot, parts ...[]byte) { t.send(to, bulkClass, parts) }
-
-// SendUrgent is like [Transport.Send], for small frames that must not wait behind others. It uses
-// the urgent connection, or the protocol connection while the urgent one is down.
-func (t *Transport) SendUrgent(to vsr.Slot, parts ...[]byte) {
-	if p := t.peer(to); p != nil && p.dialled[urgentClass].Load() != nil {
-		t.send(to, urgentClass, parts)
-	} else {
-		t.Send(to, parts...)
-	}
-}
 
 func (t *Transport) send(to vsr.Slot, class trafficClass, parts [][]byte) {
 	if p := t.peer(to); p != nil {
