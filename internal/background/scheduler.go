@@ -3,6 +3,7 @@
 package background
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -20,8 +21,11 @@ const (
 	// turnBytes is how far the log grows beyond unfinished work before that work takes one more of the replicas' turns.
 	// That is two seconds at 120,000 transfers a second.
 	turnBytes = 24 << 20
-	// maxBacklogBytes is how far the log may grow beyond unfinished work that holds it, before that work is promoted.
-	maxBacklogBytes = 4 * turnBytes
+	// Work with a deadline aims to end when deadlineShare of its time has elapsed. It takes one more turn for each turnLag of the work
+	// by which it trails that aim. So it is promoted before the deadline.
+	deadlineShare, turnLag = 0.8, 0.05
+	// promotionTurns is how many extra turns work that holds the log may need before that work is promoted.
+	promotionTurns = 4
 )
 
 // A Host is the replica around a [Scheduler].
@@ -77,6 +81,9 @@ type account struct {
 	bucket       timeBucket
 	finishedAt   time.Duration // when the class's last job ended
 	idleLogBytes int64         // the log's length when the class last had nothing to do
+
+	hasDeadline bool    // [Scheduler.SetProgress] has been called since then
+	lag         float64 // the part of the work that should be done by now, and is not
 }
 
 // A laneState is what a lane was last given.
@@ -152,7 +159,7 @@ func (s *Scheduler) Allows(class Class) bool {
 
 // Promoted reports whether a class's work is urgent.
 func (s *Scheduler) Promoted(class Class) bool {
-	behind := policies[class].holdsLog && s.backlogBytes(class) > maxBacklogBytes
+	behind := policies[class].holdsLog && s.extraTurns(class) >= promotionTurns
 	return policies[class].interactive || behind || s.host.Awaits(class)
 }
 
@@ -164,16 +171,19 @@ func (s *Scheduler) hasTokens(class Class, now time.Duration) bool {
 	return s.common.repaidBy(now - time.Duration(class-Lookup)*s.config.Tick)
 }
 
-// backlogBytes returns how far the log has grown since a class last had nothing to do.
-func (s *Scheduler) backlogBytes(class Class) int64 {
-	return s.logBytes - s.classes[class].idleLogBytes
+// extraTurns returns how many turns a class needs besides the replica's own. It is negative for work that is ahead of its deadline.
+func (s *Scheduler) extraTurns(class Class) int64 {
+	if account := &s.classes[class]; account.hasDeadline {
+		return int64(math.Floor(account.lag / turnLag))
+	}
+	return (s.logBytes - s.classes[class].idleLogBytes) / turnBytes
 }
 
 func (s *Scheduler) hasTurn(class Class) bool {
 	if s.host.Now()-s.logGrewAt > logIdle {
 		return true
 	}
-	extraTurns := s.backlogBytes(class) / turnBytes
+	extraTurns := s.extraTurns(class)
 	if extraTurns == 0 && policies[class].heavy && s.runsHeavyJob() {
 		return false
 	}
@@ -186,7 +196,14 @@ func (s *Scheduler) runsHeavyJob() bool {
 }
 
 // Rest notes that a class has nothing to do.
-func (s *Scheduler) Rest(class Class) { s.classes[class].idleLogBytes = s.logBytes }
+func (s *Scheduler) Rest(class Class) {
+	s.classes[class].idleLogBytes, s.classes[class].hasDeadline = s.logBytes, false
+}
+
+// SetProgress spreads a class's work evenly until a deadline. It is given the part of the work that is done, and the part of the time that has elapsed.
+func (s *Scheduler) SetProgress(class Class, done, elapsed float64) {
+	s.classes[class].hasDeadline, s.classes[class].lag = true, elapsed/deadlineShare-min(done, 1)
+}
 
 // Go queues a job on a lane, and charges its time to a class.
 func (s *Scheduler) Go(class Class, lane work.Lane, job work.Job) {

@@ -141,7 +141,7 @@ func TestReplicasTakeTurnsUnlessTheLogIsIdleOrFarAhead(t *testing.T) {
 			t.Errorf("at %v it is the turn of %d replicas", now, n)
 		}
 	}
-	if idle, behind := running(time.Minute, 0), running(time.Second, maxBacklogBytes+1); idle != 5 || behind != 5 {
+	if idle, behind := running(time.Minute, 0), running(time.Second, promotionTurns*turnBytes); idle != 5 || behind != 5 {
 		t.Errorf("%d may run while the log is idle, and %d when it is far ahead", idle, behind)
 	}
 }
@@ -159,7 +159,7 @@ func TestWorkIsIdleUntilSomethingWaitsForIt(t *testing.T) {
 			t.Errorf("%v is awaited, but is still idle or waits for its turn", class)
 		}
 		h.awaited[class] = false
-		s.Tick(1+maxBacklogBytes, 0)
+		s.Tick(1+promotionTurns*turnBytes, 0)
 		if promoted := h.priorities[work.Serve] == work.Normal; promoted != (policies[class].holdsLog || policies[class].interactive) {
 			t.Errorf("far behind the log, %v has priority %d", class, h.priorities[work.Serve])
 		}
@@ -204,6 +204,28 @@ func TestWorkTakesMoreTurnsAsItFallsBehindEvenBesideAHeavyJobThatNeverEnds(t *te
 			if turns != want {
 				t.Errorf("%d bytes behind, %v has %d turns, and not %d", behind*turnBytes, class, turns, want)
 			}
+		}
+	}
+}
+
+func TestWorkIsSpreadEvenlyAndMeetsItsDeadline(t *testing.T) {
+	const deadline, job = 5 * time.Second, 2 * time.Millisecond
+	for _, needed := range []time.Duration{100 * time.Millisecond, time.Second, 2500 * time.Millisecond, 3800 * time.Millisecond} {
+		s, h := newScheduler(2, 5)
+		var worked time.Duration
+		var inSecond [5]time.Duration
+		for ; h.now < deadline && worked < needed; h.now += job {
+			if h.now%tick == 0 {
+				s.Tick(int64(h.now), 0)
+			}
+			s.SetProgress(Thinning, worked.Seconds()/needed.Seconds(), h.now.Seconds()/deadline.Seconds())
+			if s.Allows(Thinning) {
+				worked += job
+				inSecond[h.now/time.Second] += job
+			}
+		}
+		if worked < needed || slices.Max(inSecond[:]) > needed*3/10 {
+			t.Errorf("work of %v took %v in each second", needed, inSecond)
 		}
 	}
 }
