@@ -48,7 +48,7 @@ func (d *Directory) has(o Ordinal) bool { return o != 0 && int(o) <= d.count }
 type Accounts struct {
 	directory Directory
 	rows      []*rowPage
-	shared    []bool                        // for each page of balances, whether a snapshot may be reading it
+	shared    pageSet                       // the pages of balances that a snapshot may be reading
 	snapshots []*Snapshot                   // not yet seen to be released, oldest first
 	spare     []*balancePage                // free pages, for copies
 	spareList []atomic.Pointer[balancePage] // for the next snapshot; allocating megabytes could make execution assist the garbage collector
@@ -101,7 +101,7 @@ func (a *Accounts) add(t attributes) {
 	a.directory.setAttributes(o, t)
 	a.directory.table.expect(a.directory.table.hash(&a.directory.attributes(o).id), o)
 	a.tree.insert(o, t.hash(o)+balanceHash(o, 0))
-	if page, _ := o.locate(); a.shared[page] {
+	if page, _ := o.locate(); a.shared.has(page) {
 		a.preserve(page)
 	}
 	*a.row(o) = newRow(&t, 0)
@@ -115,9 +115,11 @@ func (a *Accounts) grow(count int) {
 	for len(a.rows)*rowPageAccounts < count {
 		a.rows = append(a.rows, a.rowArena.next())
 	}
-	for len(a.shared)*pageAccounts < count {
+	for len(a.directory.pages)*pageAccounts < count {
 		a.directory.pages = append(a.directory.pages, a.attributesArena.next())
-		a.shared = append(a.shared, false)
+		if len(a.directory.pages) > 64*len(a.shared) {
+			a.shared = append(a.shared, 0)
+		}
 		// After a snapshot of all accounts, nearly every page is copied within a moment, and page faults on that
 		// much new memory would stall execution. So each page comes with a pre-faulted spare.
 		spare := a.balanceArena.next()

@@ -102,8 +102,8 @@ func (a *Accounts) pastLimit(o Ordinal, balance int64) bool {
 
 // addToBalance changes the balance in an account's row. No other function does, once the accounts are restored.
 func (a *Accounts) addToBalance(o Ordinal, r *accountRow, amount int64) {
-	if page := (o - 1) / pageAccounts; a.shared[page] {
-		a.preserve(uint32(page))
+	if page, _ := o.locate(); a.shared.has(page) {
+		a.preserve(page)
 	}
 	before, after := r.balance, r.balance+amount
 	r.setBalance(after)

@@ -31,6 +31,13 @@ type Snapshot struct {
 	delta   deltaEncoder
 }
 
+// A pageSet is a bitmap. Every change of a balance reads one, so it must be small enough to stay in the first-level cache.
+type pageSet []uint64
+
+func (s pageSet) has(page uint32) bool { return s[page/64]>>(page%64)&1 != 0 }
+func (s pageSet) add(page uint32)      { s[page/64] |= 1 << (page % 64) }
+func (s pageSet) remove(page uint32)   { s[page/64] &^= 1 << (page % 64) }
+
 // Snapshot freezes the accounts and the holds. Release it to stop the copying of pages.
 func (a *Accounts) Snapshot() *Snapshot { return a.snapshot(a.newVerification(0, 1)) }
 
@@ -48,13 +55,14 @@ func (a *Accounts) Checkpoint(rewritten iter.Seq2[int, int]) *Snapshot {
 // share gives a snapshot the balances of the accounts in (after, through]. Execution will preserve their pages before it changes them.
 func (a *Accounts) share(s *Snapshot, after, through int) {
 	for page := after / pageAccounts; page*pageAccounts < through; page++ {
-		s.preserved[page], a.shared[page] = atomic.Pointer[balancePage]{}, true
+		s.preserved[page] = atomic.Pointer[balancePage]{}
+		a.shared.add(uint32(page))
 	}
 }
 
 func (a *Accounts) snapshot(v verification) *Snapshot {
 	a.reclaim()
-	list := slices.Grow(a.spareList[:0], len(a.shared))[:len(a.shared)]
+	list := slices.Grow(a.spareList[:0], len(a.directory.pages))[:len(a.directory.pages)]
 	a.spareList = nil
 	s := &Snapshot{Directory: a.directory, rows: a.rows, preserved: list, amendments: a.amendments.snapshot()}
 	s.holds = holdRows{a.holds.cells, a.holds.heap.snapshot()}
@@ -73,7 +81,7 @@ func (s *Snapshot) Release() {
 
 // preserve makes a page's rows safe to write. It gives a copy of their balances to each snapshot that has none yet.
 func (a *Accounts) preserve(page uint32) {
-	a.shared[page] = false
+	a.shared.remove(page)
 	a.reclaim()
 	if len(a.snapshots) == 0 {
 		return

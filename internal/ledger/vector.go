@@ -25,7 +25,9 @@ func (v *vector[Row]) snapshot() vector[Row] {
 func (v *vector[Row]) onSnapshotsReleased() { clear(v.shared) }
 
 // at returns a row, which must not be changed.
-func (v *vector[Row]) at(i int) *Row { return &present(v.pages[i/vectorPageRows])[i%vectorPageRows] }
+func (v *vector[Row]) at(i int) *Row {
+	return &present(v.pages[uint(i)/vectorPageRows])[uint(i)%vectorPageRows]
+}
 
 // set changes a row, or appends a row if i is the length.
 func (v *vector[Row]) set(i int, row Row) {
