@@ -5,6 +5,10 @@ type pageCheck struct {
 	lastHash  key     // of the last entry so far
 	firstHome int64   // a search that starts before this page stops at a page that is not full
 	entries   []entry // scratch space
+
+	// Each filter's open block is built a second time, from the pages. That costs less than keeping its parity bits right meanwhile.
+	block uint64
+	twins [maxFilters][]uint64
 }
 
 // verifyPage is a read-after-write check. It decodes the section's newest page, and fails unless a
@@ -13,7 +17,7 @@ type pageCheck struct {
 func (b *builder) verifyPage(p page, s *section) error {
 	c, codec, number := &b.pageCheck, b.run.codec(), s.pages-1
 	if number == 0 {
-		c.lastHash, c.firstHome = 0, 0
+		c.lastHash, c.firstHome, c.block = 0, 0, 0
 	}
 	c.entries = resized(c.entries, codec.count(p))
 	for i := range c.entries {
@@ -31,13 +35,34 @@ func (b *builder) verifyPage(p page, s *section) error {
 	if len(c.entries) < codec.capacity {
 		c.firstHome = number + 1
 	}
-	for i := range s.filterCount {
-		if s.filters[i].rulesOutAny(c.entries) {
+	for entries := c.entries; len(entries) > 0 && s.filterCount > 0; {
+		block, count := s.filters[0].nextBlock(entries)
+		if block != c.block && !c.sealBlock(s) {
 			return errCorruptBuffer
 		}
+		for i := range s.filterCount {
+			addToBlock(c.twin(s, i), s.filters[i].multiplier, entries[:count])
+		}
+		c.block, entries = block, entries[count:]
 	}
 	if shared := b.run.shared; shared != nil && b.class == random && shared.rulesOutAny(c.entries) {
 		return errCorruptBuffer
 	}
 	return nil
+}
+
+func (c *pageCheck) twin(s *section, filter int64) []uint64 {
+	if c.twins[filter] == nil {
+		c.twins[filter] = make([]uint64, s.filters[filter].blockWords-1)
+	}
+	return c.twins[filter]
+}
+
+// sealBlock ends the open block of each of a section's filters, and reports whether each equals its twin.
+func (c *pageCheck) sealBlock(s *section) (same bool) {
+	same = true
+	for i := range s.filterCount {
+		same = c.block < s.filters[i].blocks && s.filters[i].seal(c.block, c.twin(s, i)) && same
+	}
+	return same
 }
