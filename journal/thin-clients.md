@@ -38,6 +38,11 @@ Neither was profiled. At a round trip of 100 ms, one batch of 4,096 in flight al
 - Just after a restore, a replica knew its log's id but not that log's predecessor. It gave the feed a final `WRONG_LOG` with no position to rewind to. Such a replica now answers a reader with `NOT_READY`.
 - Debian's Netty lacks ALPN, and offers TLS 1.3 only if asked. So the client names that protocol, and `build-offline` loads the binding to OpenSSL.
 
+## Through fronts, under faults
+
+In one run, Python sent 400,000 transfers and Java a million, through three fronts. Four times a front and a replica were killed, and once a disk was wiped. The bucket took 100 ms, and failed one request in twenty.
+Both balances were exact. So were those of a restore, after a `backup` of 43 s and an `archive verify`.
+
 ## What is left
 
 `shared_through` is given only to a reader of the previous log. A feed that has slept through two restores stops, and needs an operator.

@@ -55,12 +55,8 @@ func (s *Server) takeStep(ctx context.Context, t *tenant, withArchive bool, step
 	if withArchive {
 		queue = s.archivePages
 	}
-	ctx, cancel := context.WithCancelCause(ctx) // ends the requests of a step that has been given up
-	defer cancel(nil)
-	// A step's chain of requests grows with the archive, so each answer of the bucket renews the wait.
-	idle := time.AfterFunc(queue.wait, func() { cancel(queue.errLate) })
-	defer idle.Stop()
-	ctx = bucket.OnAnswer(ctx, func() { idle.Reset(queue.wait) })
+	ctx, cancel := queue.withIdleTimeout(ctx) // ends the requests of a step that has been given up
+	defer cancel()
 	return takeTurn(ctx, queue, t, messagePages, func() (done bool, records int, err error) {
 		err = s.backend.ReadHistory(ctx, withArchive, func(v *history.View) (err error) {
 			done, records, err = step(v)
@@ -70,15 +66,26 @@ func (s *Server) takeStep(ctx context.Context, t *tenant, withArchive bool, step
 	})
 }
 
+// withIdleTimeout returns a context that ends after the scheduler's wait. A read's chain of requests
+// grows with the archive, so each answer of the bucket begins that wait again.
+func (p *pageScheduler) withIdleTimeout(ctx context.Context) (context.Context, func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	idle := time.AfterFunc(p.wait, func() { cancel(p.errLate) })
+	return bucket.OnAnswer(ctx, func() { idle.Reset(p.wait) }), func() {
+		idle.Stop()
+		cancel(nil)
+	}
+}
+
 // readArchivedPage is [fillPage] from a position that is no longer retained. To fill a page from small segments could take
 // longer than its reader waits, however often that reader tried. So only the first read of the archive must succeed.
 // The page ends where a later one fails or runs out of time, and the next page meets any error that lasts, such as a gap.
 func (s *Server) readArchivedPage(ctx context.Context, t *tenant, q *pageQuery, from, last ledger.Position) (logPage, error) {
-	ctx, cancel := context.WithCancel(ctx) // ends the requests of a page that has been given up
+	ctx, cancel := s.archivePages.withIdleTimeout(ctx) // ends the requests of a page that has been given up
 	defer cancel()
 	filling, stop := context.WithTimeout(ctx, q.spareTime(ctx))
 	defer stop()
-	return inTurn(ctx, s.archivePages, t, q.format, func() (logPage, int, error) {
+	return takeTurn(ctx, s.archivePages, t, q.format, func() (logPage, int, error) {
 		page, err := fillPage(q, from, last, func(account ledger.ID, at ledger.Position, maxBytes int) ([]ledger.Record, ledger.Position, error) {
 			if at == from {
 				return s.scanWithArchive(ctx, account, at, maxBytes)
