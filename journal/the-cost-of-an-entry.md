@@ -29,3 +29,35 @@ The host disturbed the first run. A read pays about 0.6 ms, and is still faster 
 
 After each sync the log checks that its file still has a name. It did so with `fstat`. From Linux 6.13, a file whose times have been read gets a new time at its next write, so every sync also wrote the inode.
 `statx` can ask for the count of names alone. In `BenchmarkWrite/16KiB/direct/reused`, alternating on a busy machine, p50 fell from 390, 299 and 255 µs to 313, 198 and 173.
+
+## Which thread does what
+
+[The prototypes](the-cost-of-an-entry.patch) apply to 77c958f7, and the variable `X` chooses among them. The runs are as above. Each row adds to the one before, until the rows that begin with "or".
+The last six rows ran after the others in each round.
+
+| | The primary's cores | A near follower's | p50 | p99 |
+|---|---|---|---|---|
+| 77c958f7 | 2.47, 2.48, 2.43 | 2.39, 2.44, 2.36 | 6.11, 5.92, 5.98 | 11.6, 12.3, 12.5 |
+| A thread each for the log, execution and prefetching | 2.69, 2.31, 2.33 | 2.41, 2.23, 2.37 | 6.66, 6.14, 6.05 | 12.9, 13.4, 11.5 |
+| A request wakes the loop's thread, and does not run the loop | 2.34, 2.27, 2.51 | 2.25, 2.29, 2.17 | 6.40, 5.89, 6.11 | 12.3, 11.3, 12.7 |
+| **Jobs run on the loop's thread by their mean time** | 2.18, 2.24, 2.09 | 2.03, 1.99, 1.93 | 6.18, 6.24, 5.92 | 13.7, 14.0, 11.6 |
+| Clients on the loop's thread too: the skeleton's shape | 1.86, 1.86, 1.70 | 1.82, 1.66, 1.78 | 6.91, 6.69, 6.14 | 13.3, 13.2, 11.6 |
+| or with only that thread running the loop | 1.73, 1.64, 1.67 | 1.65, 1.56, 1.54 | 7.30, 6.75, 6.82 | 15.2, 12.5, 14.0 |
+| or with time slices of 0.1 ms | 1.87, 1.72, 1.77 | 1.74, 1.68, 1.66 | 7.04, 6.59, 6.69 | 14.7, 12.2, 12.3 |
+| or with reads' messages sent at once | 1.87, 1.97, 1.75 | 1.84, 1.88, 1.93 | 7.01, 6.43, 6.69 | 14.1, 12.0, 13.0 |
+| or with twice the spacing | 2.02, 1.73, 1.77 | 1.80, 1.71, 1.71 | 7.39, 6.50, 6.75 | 14.5, 12.5, 12.9 |
+
+**The wrong guess was that latency would follow processor time.** It went the other way. One thread saves a third of a core, because a busy thread takes larger rounds. But each of a write's six passes then waits for such a round.
+Latency is the main job, so clients keep a thread of their own. What was kept:
+
+- **The log has a thread.** Handing a job to a goroutine woke two or three threads.
+- **A lane goes by its mean.** Before, one preempted job sent the next twenty to a worker, so at the reference load nearly all went there.
+- **A write that would only wait for its spacing takes no turn.** It joins the next turn, which an answer in flight is sure to bring. So the write leaves no later than before.
+- **Urgent frames** are read on the loop's thread, and written by the turn that makes them.
+
+## An idle replica
+
+Go's monitor thread takes a thread that sleeps in the kernel for 10 ms to be hogging, and then polls every 20 µs for a while. A thread with recent work now wakes every 7 ms to yield.
+On a saturated machine, in one profile each, an idle replica went from 73 thousandths of a core to 60, and the monitor from 19 to 3. That leaves out 33 for answering the lab's 20 polls of status a second.
+
+The simulator's profile was flat: ticks took 17%, steps 14%, receiving 10%, and `State` of the protocol and of the store 8% together. We cached a median and skipped empty records in beacons, which that profile had at about 2%.

@@ -83,3 +83,24 @@ func TestADeferrableEventWaitsOnlyWhileAnotherTurnIsPromised(t *testing.T) {
 		}
 	})
 }
+
+func TestALaneGoesByTheMeanOfItsJobs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		onThread := false
+		l := &lane{width: 1, workers: new(sync.WaitGroup), onWorker: onGoroutine, onThread: func(task func()) { onThread = true; go task() }}
+		endsOnThread := func(took ...time.Duration) bool {
+			for _, d := range slices.Concat(slices.Repeat(took, 40), []time.Duration{0}) {
+				onThread = false
+				l.put(func() func() { time.Sleep(d); return nil })
+				l.workers.Wait()
+			}
+			return onThread
+		}
+		if !endsOnThread(0, 0, 0, 0, 2*shortJob) {
+			t.Error("a few jobs that were not short took the lane off the thread")
+		}
+		if endsOnThread(2 * shortJob) {
+			t.Error("the thread runs a lane whose jobs are not short")
+		}
+	})
+}

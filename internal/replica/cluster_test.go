@@ -22,6 +22,8 @@ const ms = time.Millisecond
 // A cluster is five real replicas in virtual time, with no faults. Unlike the simulator, it
 // gives each machine its own distance from the others, and lets a test look inside a replica.
 type cluster struct {
+	channels [256]bool // on which any frame has been sent
+
 	t        *testing.T
 	now      time.Duration
 	events   []event // in order of time, and then of scheduling
@@ -182,7 +184,9 @@ func (m *machine) Send(to vsr.Slot, parts ...[]byte) {
 	if missesHubs || !bridged && m.c.cutOff.Has(m.slot) != m.c.cutOff.Has(to) {
 		return
 	}
+	m.c.channels[parts[0][0]] = true
 	for _, frame := range Unbundle(bytes.Join(parts, nil)) {
+		m.c.channels[frame[0]] = true
 		m.sendMessage(m.c.machines[to], frame)
 	}
 }

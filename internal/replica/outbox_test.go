@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/clock"
+	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -124,6 +125,21 @@ func TestABundleThatIsCutShortEndsInAMalformedMessage(t *testing.T) {
 		frames := Unbundle(whole[:len(whole)-cut])
 		if _, _, err := DecodeFrame(sender.Slot, frames[len(frames)-1]); len(frames) != 2 || err == nil {
 			t.Errorf("without its last %d bytes, a bundle gives %d messages and %v", cut, len(frames), err)
+		}
+	}
+}
+
+// Replicas of 862f73da know neither.
+func TestBundlesAndMarksBeginWithVersion7(t *testing.T) {
+	t.Parallel()
+	rules := statemachine.ThisRelease().Rules
+	for _, version := range []int{6, 7} {
+		c := newClusterOf(t, &statemachine.Release{Rules: rules[:version]}, [5]time.Duration{ms, ms, ms, ms, ms})
+		if _, err := c.machines[1].submitAsAnn(c.primary().openHold(time.Hour)); err != nil {
+			t.Fatal(err)
+		}
+		if bundles, marks := c.channels[bundleChannel], c.channels[markChannel]; bundles != (version == 7) || marks != (version == 7) {
+			t.Errorf("at version %d, bundles are sent: %v, and marks: %v", version, bundles, marks)
 		}
 	}
 }

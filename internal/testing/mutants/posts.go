@@ -14,6 +14,8 @@ func init() {
 	add("writes-wait-with-posts", "TestAPostWaitsOnlyForItsWitness", patch{"gateway/forward.go", `b.HasPost == req.hasPost &&`, ``})
 	add("slow-clock-is-told-no-time", "TestAHalfCutPrimary", patch{"replica/clock.go", `r.clock.ReachedFor(to)`, `0`})
 	add("post-has-no-witness", "TestAPostWaitsOnlyForItsWitness", patch{"replica/hosts.go", `r.showMark(m.Attempt)`, ``})
+	add("marks-at-version-6", "TestBundlesAndMarksBegin", patch{"replica/witness.go", `marksFrom vsr.Version = 7`, `marksFrom vsr.Version = 6`})
+	add("bundles-at-version-6", "TestBundlesAndMarksBegin", patch{"replica/outbox.go", `bundlesFrom vsr.Version = 7`, `bundlesFrom vsr.Version = 6`})
 	mark := func(name, rule string) {
 		mutants = append(mutants, mutant{name: name, tests: []string{"./internal/clock"}, patches: []patch{{"clock/question.go", rule, ``}}})
 	}
