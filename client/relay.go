@@ -19,6 +19,21 @@ type Relay struct {
 	Main *Client
 }
 
+// A front's calls come one by one, and each write to a replica wakes five threads, in two processes. That was a third
+// of a front's work. So while busyRelayBatches are in flight, its writer gathers calls for relayWriteGap between
+// writes. See journal/fronts-under-a-crowd.md.
+const (
+	relayWriteGap    = time.Millisecond // Go's timers are no finer
+	busyRelayBatches = 3
+)
+
+// Moderate makes a busy relay write less often, in larger batches.
+func (r Relay) Moderate() {
+	r.Client.mu.Lock()
+	defer r.Client.mu.Unlock()
+	r.Client.batcher.moderated = true
+}
+
 // Call passes one caller's call on, in a batch with those of others. The batch fails over and is hedged like any other.
 // done follows the rules of [Client.SubmitAsync].
 func (r Relay) Call(deadline time.Time, call *streamcodec.RelayedCall, done func(*streamcodec.RelayedAnswer, error)) {

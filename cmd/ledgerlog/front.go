@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/ledgerlog/ledgerlog/internal/config"
+	"github.com/ledgerlog/ledgerlog/internal/hugepages"
 	"github.com/ledgerlog/ledgerlog/internal/server"
 )
 
@@ -32,5 +33,6 @@ func (v *frontVerb) Run(ctx context.Context) error {
 	if v.Pprof != "" {
 		cluster.Debug.Pprof = v.Pprof
 	}
+	hugepages.ForHeap(1) // each call touches a connection that no cache and no TLB still holds
 	return server.RunFront(ctx, server.FrontOptions{Config: cluster, Name: v.Name, Listen: v.Listen, Replicas: v.Replicas, Threads: v.Threads, Reload: hangups})
 }

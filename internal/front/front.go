@@ -76,6 +76,7 @@ func New(o Options) (*Front, error) {
 		return nil, err
 	}
 	f.main = client.Relay{Client: main}
+	f.main.Moderate()
 	var ctx context.Context
 	ctx, f.stop = context.WithCancel(context.Background())
 	f.stopped.Go(func() { f.follow(ctx, options) })
