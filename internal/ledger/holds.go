@@ -114,7 +114,7 @@ func (a *Accounts) findHold(id *ID, buffer *[]byte, legs *[]shortLeg) (h openHol
 	c := a.holds.cells.at(*link)
 	*buffer = a.holds.appendRow((*buffer)[:0], *link)
 	h = openHold{id: *id, row: *buffer, legsAt: c.legsAt, link: link}
-	if !h.intact() || int(h.legsAt) < idBytes || int(h.legsAt) > len(h.row) || ID(h.row[int(h.legsAt)-idBytes:]) != *id {
+	if !h.intact() || int(h.legsAt) > len(h.row) {
 		a.directory.reportCorruption()
 		return openHold{}, false
 	}

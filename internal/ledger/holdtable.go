@@ -52,13 +52,14 @@ func (k *holdKey) before(other *holdKey) bool {
 	return k.expires < other.expires || k.expires == other.expires && k.position < other.position
 }
 
-// A holdCell fills two cache lines, and has all the row of a hold with one leg and a memo of 32 bytes.
+// A holdCell fills two cache lines, and has all the row of a hold with two legs and a memo of 32 bytes.
+// The cells' data is the row without the hold's id.
 type holdCell struct {
 	// These are set only in a hold's first cell.
 	id        ID
 	chained   slot // the next hold in the same bucket
 	heapIndex uint32
-	legsAt    uint16 // the offset of the legs in the row, for prefetching
+	legsAt    uint16 // the offset of the legs in the row, which directly follow the id
 
 	size uint16 // of the data, in bytes
 	more slot   // the cell in which the row goes on
@@ -71,11 +72,24 @@ func newHoldTable() holdTable {
 	return t
 }
 
+// idAt returns the offset of the id in the row, which is that of the legs in the data.
+func (c *holdCell) idAt() int { return max(int(c.legsAt)-idBytes, 0) }
+
 // appendRow appends the row that begins in a cell.
 func (r *holdRows) appendRow(b []byte, s slot) []byte {
-	for limit := len(b) + MaxRecordBytes; r.cells.has(s) && len(b) < limit; { // a flipped bit may have made a cycle
+	if !r.cells.has(s) {
+		return b
+	}
+	first := r.cells.at(s)
+	for before, limit := first.idAt(), len(b)+MaxRecordBytes; r.cells.has(s) && len(b) < limit; { // a flipped bit may have made a cycle
 		c := r.cells.at(s)
-		b, s = append(b, c.data[:min(int(c.size), len(c.data))]...), c.more
+		data := c.data[:min(int(c.size), len(c.data))]
+		if uint(before) < uint(len(data)) {
+			b = append(appendID(appendShort(b, c.data[:], before), &first.id), data[before:]...)
+		} else {
+			b = append(b, data...)
+		}
+		before, s = before-len(data), c.more
 	}
 	return b
 }
@@ -115,10 +129,12 @@ func (t *holdTable) insert(h *openHold) {
 	first := t.cells.allocate()
 	c := t.cells.at(first)
 	c.id, c.legsAt = h.id, h.legsAt
-	for rest := h.row; ; c = t.cells.at(c.more) {
-		c.size, c.more = uint16(copy(c.data[:], rest)), 0
-		rest = rest[c.size:]
-		if len(rest) == 0 {
+	for before, after := h.row[:c.idAt()], h.row[h.legsAt:]; ; c = t.cells.at(c.more) {
+		head := copy(c.data[:], before)
+		tail := copy(c.data[head:], after)
+		c.size, c.more = uint16(head+tail), 0
+		before, after = before[head:], after[tail:]
+		if len(after) == 0 {
 			break
 		}
 		c.more = t.cells.allocate()

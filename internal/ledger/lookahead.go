@@ -137,8 +137,8 @@ func (a *Accounts) FindHolds(l *Lookahead, notOpen func(op int, hold ID)) {
 
 // listHold lists the first legs of an open hold, and its entry in the heap with that entry's parent and children.
 func (a *Accounts) listHold(l *Lookahead, c *holdCell) {
-	if int(c.legsAt) < len(c.data) {
-		l.legs = decodeShortLegs(l.legs[:0], c.data[c.legsAt:], warmedLegs)
+	if c.idAt() < len(c.data) {
+		l.legs = decodeShortLegs(l.legs[:0], c.data[c.idAt():], warmedLegs)
 		for i := range l.legs {
 			l.held = append(l.held, l.legs[i].Parties)
 		}
