@@ -26,6 +26,13 @@ The first three are arithmetic; only the last was built. Each also has a line of
 - The checks of a row and of attributes have 8 bits, where they had 16 and 32. Each still finds any one flipped bit. Random garbage passes one time in 256, and is then left to the hash tree and the peers.
 - A transfer in short form no longer reads attributes, so it no longer finds a flipped bit there. A read does, and so does the verification every 30 s.
 
+The live heap, in bytes, after opening accounts one by one and then making a quarter as many holds with memos of 32 bytes. A hold's figure includes its accounts' standings.
+
+| | An account | A hold of one leg | Of two legs |
+|---|---|---|---|
+| Ten million accounts: 862f73da, and now | 71.3, 70.2 | 260, 247 | 396, 254 |
+| One million, where the blocks that are allocated ahead show | 78.3, 82.4 | 343, 309 | 544, 376 |
+
 ## Tuning
 
 One process alternated the settings from one batch to the next, since separate runs on a busy machine differ by more than these do. Medians of ns an operation, among ten million accounts with Zipf's law:
@@ -40,10 +47,12 @@ One process alternated the settings from one batch to the next, since separate r
 | **The tree's second level too** | **206** | **821** |
 
 **Wrong guess: "the leaves are only 2.5 MB, so they are cheap."** A leaf that is not prefetched costs 40 ns. Prefetching the free cells for new holds gained nothing.
+Nor did shorter bursts of prefetches: strides of 8, 4, 2 and 1 took 200, 207, 223 and 252 ns for a transfer, and 730, 751, 763 and 800 for the mix.
 
 ## Holds
 
 Ending a hold decoded its whole record, and looked the hold up three times. It now checks the row's CRC, decodes only the legs, and keeps the link.
+A cell had the hold's id twice, and now has room for a second leg instead.
 Due expiries are found by a best-first search of the heap, and loaded 32 at a time. Each had taken about 3.5 µs of serial misses.
 A standing's check word is a parity, and no longer its hash, which took four multiplications at each of up to four reads.
 

@@ -10,7 +10,7 @@ const (
 	hugePageBytes = 2 << 20
 	// Blocks double up to fullBlockBytes, which bounds the pause for their page faults. Later blocks are prepared in the background.
 	fullBlockBytes = 2 * hugePageBytes
-	// A block is not aligned, so one huge page's worth of it has small pages. A large arena therefore has larger blocks, up to this size.
+	// A block is not aligned, so one huge page's worth of it has small pages. A large arena therefore grows by a 32nd, up to this size.
 	maxBlockBytes = 8 * hugePageBytes
 )
 
@@ -56,7 +56,7 @@ func (a *arena[Page]) grow() {
 	}
 	a.total += len(a.rest)
 	if a.total >= fullBlock {
-		ahead, size := new(blockAhead[Page]), min(max(a.total/2, fullBlock), maxBlockBytes/pageBytes)
+		ahead, size := new(blockAhead[Page]), min(max(a.total/32, fullBlock), maxBlockBytes/pageBytes)
 		work.Scheduler(nil).Start("page faults of a block", &ahead.ready, func() { ahead.pages = prefaultedBlock[Page](size) })
 		a.ahead = ahead
 	}

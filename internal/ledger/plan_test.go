@@ -45,7 +45,8 @@ func checkPlan(t *testing.T, body []byte) {
 func plannedBody() []byte {
 	ops := []*Op{
 		opening(9, euro, 5), transaction(), transaction(leg(1, 2, 3), leg(2, 3, 1<<60)), hold(ID{7}, 1e18, leg(1, 2, 5)), resolve(ID{7}, Post),
-		valid(NewAmend(ID{1}, AmendTerms{Account: numbered(1), Close: true})), {Kind: Cut, ID: ID{2}},
+		valid(NewAmend(ID{1}, AmendTerms{Account: numbered(1), Close: true})),
+		{Kind: Cut, ID: ID{2}},
 	}
 	for _, size := range []int{0, 32, 32, 33, 128, 1} {
 		ops = append(ops, &Op{Kind: Transfer, ID: ID{3}, Debit: numbered(1), Credit: numbered(2), Amount: 1 << (size % 63), Memo: bytes.Repeat([]byte{'m'}, size)})
