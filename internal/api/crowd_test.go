@@ -87,7 +87,7 @@ func TestACrowdBorrowsSpareProcessorsAndReturnsThem(t *testing.T) {
 		crowd = append(crowd, conn)
 	}
 	d.expectService() // so all have been accepted, and the port's threads have started
-	threads := max(before/2, 1)
+	threads := d.server.Threads()
 	d.eventually("processors were added", func() bool { return runtime.GOMAXPROCS(0) == before+threads+3 })
 	for _, conn := range crowd {
 		conn.Close()

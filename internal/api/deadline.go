@@ -50,7 +50,26 @@ func (t *tenant) refusalPause(err error, timeLeft time.Duration) time.Duration {
 	}
 	t.refusalsMu.Lock()
 	defer t.refusalsMu.Unlock()
-	return t.refusals.Pause(time.Since(t.since)+time.Hour, timeLeft) // a new tenant has its whole burst
+	return t.refusals.Pause(t.pacerNow(), timeLeft)
+}
+
+// pacerNow reads the pacer's clock, by which a new tenant has its whole burst.
+func (t *tenant) pacerNow() time.Duration { return time.Since(t.since) + time.Hour }
+
+// earnRefusals is told of the number of receipts in the answer to a unary call.
+func (t *tenant) earnRefusals(receipts int) {
+	if receipts > 1 {
+		t.refusalsMu.Lock()
+		defer t.refusalsMu.Unlock()
+		t.refusals.Earn(receipts)
+	}
+}
+
+// overloaded reports whether the tenant has just had a refusal for overload.
+func (t *tenant) overloaded() bool {
+	t.refusalsMu.Lock()
+	defer t.refusalsMu.Unlock()
+	return t.refusals.Refusing(t.pacerNow())
 }
 
 // holdRefusal waits for [tenant.refusalPause], or until the caller has gone.

@@ -19,3 +19,10 @@ func (s *Server) BeforeDecoding(procedure string, before func()) {
 	_, handler := rpc.NewLedgerServiceHandler(ledgerService{s}, connect.WithCodec(&codec{"json", marshalJSON, unmarshal, nil}), connect.WithInterceptors(interceptor{}))
 	s.handleService(procedure, handler)
 }
+
+// Threads returns how many threads the port has started.
+func (s *Server) Threads() int {
+	s.threads.mu.Lock()
+	defer s.threads.mu.Unlock()
+	return len(s.threads.threads)
+}

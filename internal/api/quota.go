@@ -57,6 +57,8 @@ type tenant struct {
 	encodings         sizedTurns                // the same, while it encodes a response
 	reservations      map[*reservation]struct{} // guarded by the quota's lock
 
+	undecoded decodeQueue
+
 	calls callCount // see [saturation]
 
 	since      time.Time // the origin of the pacer's clock

@@ -14,9 +14,14 @@ import (
 // It leaves the replica enough to keep up with its log.
 func portProcessors() int { return max(reactor.Processors()/2, 1) }
 
-// connectionsPerThread is how many connections a thread gets before another thread is started. Fewer threads sleep
-// less often, and leave the processors' queues shorter (journal/patient-client.md).
-const connectionsPerThread = 32
+// These are how many connections a thread gets before another thread is started.
+const (
+	// Fewer threads sleep less often, and leave the processors' queues shorter (journal/patient-client.md).
+	// A busy batch stream sends large requests, and those leave the thread.
+	streamsPerThread = 32
+	// One busy HTTP/2 connection can fill a thread with small calls.
+	http2PerThread = 1
+)
 
 // A threadGroup is the threads that serve small calls. It fills one thread before it uses the next.
 // Once all are full, a connection goes to the thread that has the fewest.
@@ -29,27 +34,36 @@ type threadGroup struct {
 	closed      bool
 }
 
-// threadFor returns the thread for a new connection, and starts that thread if need be. It returns nil if the
+// watcherFor returns the thread that waits for a new connection's first bytes. It returns nil if the
 // connection is not a socket, or there is no thread to be had. The connection then keeps a goroutine.
-// The context must end when the connection is closed.
-func (g *threadGroup) threadFor(open context.Context, conn net.Conn) *reactor.Thread {
+func (g *threadGroup) watcherFor(conn net.Conn) *reactor.Thread {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if _, isSocket := conn.(*net.TCPConn); !isSocket || g.closed {
+	if _, isSocket := conn.(*net.TCPConn); !isSocket || g.closed || len(g.threads) == 0 && !g.grow() {
 		return nil
 	}
-	i := slices.IndexFunc(g.connections, func(count int) bool { return count < connectionsPerThread })
-	switch {
-	case i >= 0:
-	case len(g.threads) == g.size:
-		i = slices.Index(g.connections, slices.Min(g.connections))
-	default:
-		thread, err := reactor.NewThread()
-		if err != nil {
-			return nil
-		}
-		i = len(g.threads)
+	return g.threads[0]
+}
+
+func (g *threadGroup) grow() bool {
+	if len(g.threads) == g.size || g.closed {
+		return false
+	}
+	thread, err := reactor.NewThread()
+	if err == nil {
 		g.threads, g.connections = append(g.threads, thread), append(g.connections, 0)
+	}
+	return err == nil
+}
+
+// threadFor returns the thread that is to serve a connection which has a watcher. The context must end when the connection is closed.
+func (g *threadGroup) threadFor(open context.Context, perThread int) *reactor.Thread {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	i := slices.IndexFunc(g.connections, func(count int) bool { return count < perThread })
+	if i < 0 {
+		g.grow()
+		i = slices.Index(g.connections, slices.Min(g.connections))
 	}
 	g.connections[i]++
 	context.AfterFunc(open, func() {

@@ -13,7 +13,8 @@ func TestAThreadIsFilledBeforeTheNextIsUsed(t *testing.T) {
 	defer g.close()
 	connect := func(ctx context.Context, count int) {
 		for range count {
-			g.threadFor(ctx, new(net.TCPConn))
+			g.watcherFor(new(net.TCPConn))
+			g.threadFor(ctx, streamsPerThread)
 		}
 	}
 	has := func(want ...int) bool {
@@ -21,7 +22,7 @@ func TestAThreadIsFilledBeforeTheNextIsUsed(t *testing.T) {
 		defer g.mu.Unlock()
 		return slices.Equal(g.connections, want)
 	}
-	const full = connectionsPerThread
+	const full = streamsPerThread
 	first, closeFirst := context.WithCancel(t.Context())
 	connect(first, full)
 	if !has(full) {

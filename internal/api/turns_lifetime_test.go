@@ -11,14 +11,12 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/ledgerlog/ledgerlog/internal/api"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
 )
 
 // The replica holds a write for the write's timeout, or for a whole lifetime if that is less.
 func TestTheWaitForATurnCountsAgainstAWritesLifetime(t *testing.T) {
-	knownbug.Open(t, "client-overload-of-stock-batches-times-out-every-call")
 	const lifetime = time.Minute
 	var decodings atomic.Int64
 	finish := make(chan struct{})
@@ -33,7 +31,8 @@ func TestTheWaitForATurnCountsAgainstAWritesLifetime(t *testing.T) {
 	defer calls.Wait()
 	turns := api.DecodingTurns()
 	for range turns { // these are invalid, and so never reach the replica
-		calls.Go(func() { _, _ = c.Transfer(t.Context(), connect.NewRequest(&pb.TransferRequest{Id: "invalid"})) })
+		invalid := &pb.TransferRequest{Id: "t", Debit: "a", Credit: "b", Amount: -1} // of the same class of size as the write below
+		calls.Go(func() { _, _ = c.Transfer(t.Context(), connect.NewRequest(invalid)) })
 	}
 	d.eventually("every turn was taken", func() bool { return decodings.Load() >= int64(turns) })
 	time.AfterFunc(500*time.Millisecond, func() { close(finish) })

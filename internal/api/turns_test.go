@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/ledgerlog/ledgerlog/internal/api"
+	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
 )
@@ -46,4 +48,26 @@ func TestAWriteThatGetsNoTurnAtDecodingIsRefused(t *testing.T) {
 	if err := pay(ctx); connect.CodeOf(err) != connect.CodeResourceExhausted {
 		t.Errorf("the write behind them got %v", err)
 	}
+}
+
+func TestALargeCallIsRefusedBeforeItsBodyIsWholeAndTheConnectionGoesOn(t *testing.T) {
+	d := open(t, api.Options{Plaintext: true})
+	c := d.grpc(nil)
+	submit := func() error {
+		request := new(pb.SubmitRequest)
+		for i := range 2000 {
+			transfer := &pb.TransferRequest{Id: fmt.Sprint("t", i), Debit: "a", Credit: "b", Amount: 1}
+			request.Operations = append(request.Operations, &pb.Operation{Kind: &pb.Operation_Transfer{Transfer: transfer}})
+		}
+		_, err := c.Submit(t.Context(), connect.NewRequest(request))
+		return err
+	}
+	d.replica.Set(apitest.Overloaded)
+	for range 40 { // more than the connection's window
+		if err := submit(); connect.CodeOf(err) != connect.CodeResourceExhausted {
+			t.Fatalf("a full replica answered %v", err)
+		}
+	}
+	d.replica.Set(apitest.Healthy)
+	d.must(submit())
 }

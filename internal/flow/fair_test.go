@@ -123,3 +123,18 @@ func TestAModestTenantIsAdmittedWhileAFloodDrains(t *testing.T) {
 		t.Errorf("the full tenants are %v", s.AppendFull(nil))
 	}
 }
+
+func TestLargeCallsAreRefusedPromptlyAtThreeTimesTheCapacity(t *testing.T) {
+	var p RefusalPacer
+	now := time.Minute
+	for range 20_000 {
+		now += 200 * time.Microsecond
+		p.Earn(50)
+		if pause := p.Pause(now, 0) + p.Pause(now, 0); pause > 0 {
+			t.Fatalf("a refusal was held for %v", pause)
+		}
+	}
+	if !p.Refusing(now+900*ms) || p.Refusing(now+time.Second) {
+		t.Error("refusals are not remembered for a second")
+	}
+}

@@ -38,6 +38,8 @@ type echo struct{}
 
 func (echo) Wants(s *Stream) bool { return s.Header(":path") == "/echo" }
 
+func (echo) Refuse(*Stream) bool { return false }
+
 func (echo) Start(s *Stream, body []byte) bool {
 	if string(body) == "decline" {
 		return false
