@@ -13,7 +13,8 @@ The same trace showed that p99 follows the time for which the server's threads w
 ## The design
 
 - A queue counts as standing only once most responses have queued for 100 ms, as in CoDel. A response that is 50 ms late still holds small batches back at once.
-- A port's thread takes 32 connections before another is started. Once all threads are full, connections are spread evenly, as before.
+- A port's thread takes 32 batch streams before another is started. Once all threads are full, connections are spread evenly, as before.
+  HTTP/2 connections are always spread. The first version packed them too, which would have left a few busy gRPC clients one thread to decode on.
 
 ## What each gains
 
