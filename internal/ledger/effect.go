@@ -11,6 +11,7 @@ type Effect struct {
 type EffectFinder struct {
 	netting
 	effects []Effect
+	opened  Ordinal // by the last record that opened an account
 	// Legs counts the legs of all the records so far. A leg takes about as long as a whole transfer.
 	Legs int
 }
@@ -24,7 +25,7 @@ func (f *EffectFinder) Effects(r *StoredRecord, d *Directory) []Effect {
 	}
 	switch op := &r.Op; op.Kind {
 	case OpenAccount:
-		f.effects = append(f.effects, Effect{Account: d.find(&op.ID), Opened: 1})
+		f.effects = append(f.effects, Effect{Account: f.findOpened(&op.ID, d), Opened: 1})
 	case Amend:
 		f.effects = append(f.effects, Effect{Account: d.Find(op.Amend().Account)})
 	case Transfer:
@@ -54,6 +55,15 @@ func (f *EffectFinder) Effects(r *StoredRecord, d *Directory) []Effect {
 	case Cut, HoldEnd:
 	}
 	return f.effects
+}
+
+// findOpened saves a scan the search's cache misses, because accounts get their ordinals in the order of their records.
+func (f *EffectFinder) findOpened(id *ID, d *Directory) Ordinal {
+	f.opened++
+	if !d.has(f.opened) || d.checked(f.opened).id != *id {
+		f.opened = d.find(id)
+	}
+	return f.opened
 }
 
 // addNets adds the effects of the legs, given how many times they move money, and how many times they reserve it.
