@@ -78,6 +78,7 @@ That choice has these consequences.
 | A table `owners`, and the remainders of adjusted holds. A table with no rows is not stored. | |
 | A cut's row says whether an admin made it. | |
 | The running hash takes in each block's CRC, so that a record is encoded once and not twice. The prototype gained 9% from that. | built |
+| A thinning owes up to four times its bytes, so that it can be [spread over more time](one-background-scheduler.md). | built |
 | The hash tree and SHA-256 stay. Dropping the tree gained nothing measurable, and a faster hash of blobs would let clients craft collisions. | |
 
 How an account is laid out in memory is no format, as long as the tables and the tree's sums come out the same.

@@ -114,13 +114,22 @@ func (s *Space) Tick() {
 	}
 }
 
-// MeasureIfBallastInTheWay measures the disk at once if the entries just accepted may not fit beside the
-// ballast. They could be written out before the next tick.
-func (s *Space) MeasureIfBallastInTheWay() {
+// OnLogWrite counts the entries that have just been accepted. A follower that catches up can take more
+// than the margin between two ticks. If the entries may not fit beside the ballast, the disk is measured at once.
+func (s *Space) OnLogWrite() {
 	report := &s.report
-	if report.BallastBytes > 0 && s.costAfter(report.Through) > report.FreeBytes-report.BallastBytes {
+	pendingBytes := s.updateFull()
+	if report.BallastBytes > 0 && pendingBytes > report.FreeBytes-report.BallastBytes {
 		s.startMeasurement()
 	}
+}
+
+// updateFull decides whether the replica may take more entries. It returns the cost of those that the last measurement does not show.
+func (s *Space) updateFull() (pendingBytes int64) {
+	pendingBytes = s.costAfter(s.report.Through)
+	s.gauge.UpdateFull(pendingBytes)
+	s.protocol.SetDiskFull(s.gauge.Full())
+	return pendingBytes
 }
 
 func (s *Space) startMeasurement() {
@@ -167,8 +176,7 @@ func (s *Space) onMeasurement(got measurement) {
 // updateReport brings this replica's report up to date, and acts on it.
 func (s *Space) updateReport() {
 	was := s.report
-	s.gauge.UpdateFull(s.costAfter(s.report.Through))
-	s.protocol.SetDiskFull(s.gauge.Full())
+	s.updateFull()
 	s.limitPull()
 	s.report.Disk = s.gauge.Disk()
 	if !s.report.Short() {
