@@ -1,7 +1,7 @@
 # The gateway checks for old duplicates before it forwards a batch
 
 **Status: partly superseded.** The condition that the primary checks became [the horizon](horizon-stops-late-duplicates.md). Under
-overload, old retries are now [refused without a read](load-shedding-and-follower-lag-bound.md).
+overload, old retries are now [refused without a read](load-shedding-and-follower-lag-bound.md). A look-up [no longer holds up the batch's other calls](no-payment-waits-for-anothers-read.md).
 
 A retry of an id that is no longer in memory made every replica read its disk, while all later commits waited. Now one replica,
 the gateway that takes the batch, looks up the likely duplicates and forwards only the rest.

@@ -1,7 +1,7 @@
 # Ids and accounts are prefetched while an entry replicates
 
 **Status: partly superseded.** Restarts are now shortened by [bookmarks](bookmarks-shorten-replay.md). The rule of 24 runs was
-replaced by [compaction by need](less-write-amplification.md).
+replaced by [compaction by need](less-write-amplification.md). The prefetch now [leaves its reads to a hedged search](no-payment-waits-for-anothers-read.md).
 
 Execution is serial, so each read of the disk during execution delays every client. A replica now searches for an entry's ids and
 accounts while the entry is still replicating. This entry also has the other changes that brought execution to a million transfers

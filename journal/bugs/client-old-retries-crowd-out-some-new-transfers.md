@@ -18,7 +18,7 @@ A request that also holds a certainly new operation has a quota and a turn apart
 With mixed requests of both sizes queued too, each of the four kinds leads one job in four. There are five quotas of look-ups, where there were three.
 
 **What remains.** A write that looks just like the storm's requests shares their fate: a mixed request in a storm of mixed requests, or a chance match in a storm of single calls.
-The first needs answers to parts of a request, which would change the API. In the second, the gateway has nothing to tell the transfer from the storm by. A lasting storm would fill a reserved share too,
+The first now concerns only the operations of one call, since [a batch of several calls is answered in parts](../no-payment-waits-for-anothers-read.md). In the second, the gateway has nothing to tell the transfer from the storm by. A lasting storm would fill a reserved share too,
 and serving the newest request first would change only which requests are refused. `TestNoNewTransferIsCrowdedOutByItsOwnTenantsOldRetries` shows both, and is expected to fail.
 Replay old transfers with a certificate of their own.
 
