@@ -45,7 +45,10 @@ None of the others was built. Each fell to the argument beside it.
 
 In the budgets, execution's reads for 1,000 operations fell from 0.38 to 0 with dated ids, and from 25.7 to 0 with random ids and a starved index. There 3.7 hedged reads remain, and the gateways' reads fell from 26 to 15, with [the larger shared filter](a-cheaper-id-index.md).
 
-RESULTS
+| `slow-reads`, 1 GB, on 18 cores of a busy machine, one run each | p50 / p99 in the primary's site, ms: steady | With slow reads |
+|---|---|---|
+| Before | 6.1 / 11.7 | 20.7 / 141 |
+| With 1 to 3, where the lab's shared secret defeats the hedge | 5.6 / 13.1 | 9.9 / 38.7 |
 
 ## Wrong guesses
 
@@ -53,6 +56,7 @@ RESULTS
   Hence the notes for false positives on a slow disk. So the lab shows the notes, and only the simulator shows the hedge.
 - **"A mostly new request can always have a job of its own."** On a disk that overlaps nothing, eight such jobs outlasted the stall limit, and new transfers were refused. Further jobs now start only as far as they would end in time one after another.
 - **"With a starved index, every random id is a possible retry."** That put new transfers in the same quota as a storm of old retries. An id that the gateway's filters rule out needs a note and no look-up.
+- **"A starved index should always get notes."** In a trial with 4 MB for nine million ids, the far site's writes all paid 12 ms for the round trip to a peer. A gateway now asks for those notes only if a peer is within 1.5 ms, or its own reads are slow.
 
 ## What still waits
 

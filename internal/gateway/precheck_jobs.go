@@ -66,6 +66,9 @@ func (g *Gateway) startJob(job *precheckJob) {
 	g.host.LookUp(ops, func(receipts []ledger.Receipt) {
 		p.running = slices.DeleteFunc(p.running, func(other *precheckJob) bool { return other == job })
 		took := g.host.Now() - job.startedAt
+		if took >= noteAfter {
+			p.slowAt = g.host.Now()
+		}
 		if job == p.mainJob {
 			p.mainJob = nil
 			if len(ops) > 0 { // the cache may have answered every look-up
@@ -80,6 +83,11 @@ func (g *Gateway) startJob(job *precheckJob) {
 		}
 		g.finishLookups()
 	})
+}
+
+// ReadsAreSlow reports whether a job of look-ups has lately taken long enough for notes to be worth their round trip.
+func (g *Gateway) ReadsAreSlow(now time.Duration) bool {
+	return g.precheck.slowAt != 0 && now-g.precheck.slowAt < g.tuning.OverloadHold
 }
 
 // finishLookups sends on the requests whose look-ups have all ended, or first asks for their notes.

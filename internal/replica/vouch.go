@@ -46,6 +46,12 @@ func (h gatewayHost) Vouch(claims []ledger.Claim, done func(note []byte)) {
 	r.absence.Ask(r.requestFor(peers), func(reply *integrity.AbsenceReply) { collect(peers, reply) })
 }
 
+// tickNotes decides whether a starved index's new ids get notes. A note takes a round trip to the nearest peer. Far
+// from any peer, that is worse than every replica's read of a quick disk, which ends before the entry commits.
+func (r *Replica) tickNotes() {
+	r.notesPay.Store(r.absence.RoundTrip() < farPeer || r.gateway.ReadsAreSlow(r.now))
+}
+
 func (r *Replica) requestFor(claims []ledger.Claim) integrity.AbsenceRequest {
 	request := integrity.AbsenceRequest{Entry: r.machineState.Applied.Point}
 	for i := range claims {

@@ -35,7 +35,7 @@ type deferredOp struct {
 
 // restOfSearch returns the search for the ids that a pass could not decide in memory, and that no note decides. It is nil if there are none.
 func (m *Machine) restOfSearch(pass []*prefetchedEntry, w *entrySearch, snap *snapshot) (d *DeferredSearch) {
-	notesOf, notedThrough := -1, map[int]ledger.Position(nil) // of one plan, by operation
+	notesOf, notedThrough := -1, []ledger.Position(nil) // of one plan, by operation
 	for _, u := range w.undecided() {
 		plan, op := w.locate(u.id)
 		if plan >= len(pass) {
@@ -45,7 +45,7 @@ func (m *Machine) restOfSearch(pass []*prefetchedEntry, w *entrySearch, snap *sn
 		if notesOf != plan {
 			notesOf, notedThrough = plan, notedIDs(e.plan)
 		}
-		if u.last <= notedThrough[op] {
+		if op < len(notedThrough) && u.last <= notedThrough[op] {
 			m.options.Probe("store: a note spares a read of the disk")
 			continue
 		}
@@ -58,11 +58,11 @@ func (m *Machine) restOfSearch(pass []*prefetchedEntry, w *entrySearch, snap *sn
 	return d
 }
 
-// notedIDs returns the position through which two members have searched for each operation that has a note.
-func notedIDs(plan *ledger.Plan) (through map[int]ledger.Position) {
+// notedIDs returns the position through which two members have searched for each operation, or zero. It is nil if there are no notes.
+func notedIDs(plan *ledger.Plan) (through []ledger.Position) {
 	for _, note := range plan.Notes() {
 		if through == nil {
-			through = map[int]ledger.Position{}
+			through = make([]ledger.Position, plan.Len())
 		}
 		for _, claim := range note.Claims {
 			through[claim.Place] = note.Through
