@@ -12,6 +12,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/api"
+	"github.com/ledgerlog/ledgerlog/internal/reactor"
 )
 
 // counting returns a copy of a configuration that counts its handshakes.
@@ -79,18 +80,17 @@ func TestASocketThatWaitsForItsHandshakeHoldsLittleMemory(t *testing.T) {
 
 func TestACrowdBorrowsSpareProcessorsAndReturnsThem(t *testing.T) {
 	d := open(t, api.Options{SpareProcessors: 6})
-	before := runtime.GOMAXPROCS(0)
+	before := reactor.Processors() // an earlier test's port may still have threads
 	var crowd []net.Conn
 	for range 100 {
 		conn, err := net.Dial("tcp", d.address)
 		d.must(err)
 		crowd = append(crowd, conn)
 	}
-	d.expectService() // so all have been accepted, and the port's threads have started
-	threads := d.server.Threads()
-	d.eventually("processors were added", func() bool { return runtime.GOMAXPROCS(0) == before+threads+3 })
+	d.expectService() // so all have been accepted
+	d.eventually("processors were added", func() bool { return runtime.GOMAXPROCS(0) == before+d.server.Threads()+3 })
 	for _, conn := range crowd {
 		conn.Close()
 	}
-	d.eventually("processors were returned", func() bool { return runtime.GOMAXPROCS(0) == before+threads })
+	d.eventually("processors were returned", func() bool { return runtime.GOMAXPROCS(0) == before+d.server.Threads() })
 }

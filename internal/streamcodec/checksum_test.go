@@ -2,6 +2,7 @@ package streamcodec
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -13,8 +14,8 @@ import (
 // fillFields sets every field of a message, and of the messages within it.
 func fillFields(m protoreflect.Message) {
 	for fields, i := m.Descriptor().Fields(), 0; i < fields.Len(); i++ {
-		if field := fields.Get(i); field.Name() == "id_in_doubt" {
-			continue // the stream never has it, since earlier clients' checksums would leave it out
+		if field := fields.Get(i); slices.Contains(neverOnTheStream, field.FullName()) {
+			continue
 		} else if field.IsList() {
 			list := m.Mutable(field).List()
 			list.Append(filled(field, list.NewElement()))
@@ -23,6 +24,9 @@ func fillFields(m protoreflect.Message) {
 		}
 	}
 }
+
+// The stream never has these fields, since earlier clients' checksums would leave them out.
+var neverOnTheStream = []protoreflect.FullName{"ledgerlog.v1.Failure.id_in_doubt", "ledgerlog.v1.Failure.shared_through", "ledgerlog.v1.Failure.log_id"}
 
 func filled(field protoreflect.FieldDescriptor, empty protoreflect.Value) protoreflect.Value {
 	if field.Message() != nil {
