@@ -155,3 +155,38 @@ func TestAPostCostsAnotherSiteNoRoundTrip(t *testing.T) {
 		}
 	}
 }
+
+// Such a follower gets no message for each commit. When the reports stop, one write waits for the primary's tick.
+func TestAFollowerThatCountsQuorumsIsToldOfCommitsOnlyAtTicks(t *testing.T) {
+	t.Parallel()
+	s := newThreeSiteScript(t)
+	write := func() time.Duration {
+		began, r := s.now, s.openAccount("2")
+		for !r.ended {
+			s.runFor(10 * time.Microsecond)
+		}
+		took := s.now - began
+		s.runFor(2 * ms)
+		return took
+	}
+	write()
+	told, losesReports, began := 0, false, s.now
+	s.intercept(func(p *packet) bool {
+		if m, ok := p.message.(vsr.Prepare); ok && p.to == 2 && len(m.Entries) == 0 {
+			told++
+		}
+		return losesReports && p.to == 2 && kindOf(p.message) == "Stored"
+	})
+	for range 100 {
+		write()
+	}
+	if ticks := int((s.now - began) / tick); told > ticks+1 {
+		t.Errorf("in %d ticks the follower got %d messages without entries", ticks, told)
+	}
+	losesReports = true
+	for i, limit := range []time.Duration{5*ms + tick, 5*ms + tick, 5 * ms, 5 * ms, 5 * ms} {
+		if took := write(); took > limit {
+			t.Errorf("write %d without reports takes %v", i, took)
+		}
+	}
+}
