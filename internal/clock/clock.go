@@ -71,6 +71,7 @@ type Clock struct {
 	agreed    int64         // the time that f+1 clocks had reached at updatedAt, in Unix nanoseconds
 	possible  int64         // the latest time that f+1 wall clocks may have reached at updatedAt, or zero if that is unknown
 	updatedAt time.Duration // when agreed was computed, on the monotonic clock
+	current   bool          // f+1 clocks counted at updatedAt
 	outdated  bool          // a peer's clocks have advanced since updatedAt
 	stopwatch stopwatch
 }
@@ -249,7 +250,8 @@ func (c *Clock) update() {
 			ceilings = append(ceilings, c.mostWall(p))
 		}
 	}
-	if len(walls) <= c.faults {
+	c.current = len(walls) > c.faults
+	if !c.current {
 		return // without a quorum the agreed time stands still
 	}
 	c.agreed = max(c.reached(walls), c.reached(holdovers))
@@ -282,6 +284,9 @@ func (c *Clock) Time() int64 {
 	}
 	return min(max(c.own.Wall, c.agreed), limit)
 }
+
+// Current reports whether f+1 clocks count. Otherwise the cluster time stands still.
+func (c *Clock) Current() bool { return c.current }
 
 // Running returns the running time. It never goes back, and only its differences have meaning.
 func (c *Clock) Running() time.Duration { return c.stopwatch.elapsed }

@@ -21,6 +21,12 @@ func init() {
 	}
 	mark("post-takes-an-earlier-mark", ` && shown.Serial >= m.Serial`)
 	mark("post-takes-another-process-mark", ` && shown.Process == m.Process`)
+	date := func(name, rule, instead string) {
+		tests := []string{"./internal/testing/sim", "-run=TestAPrimaryThatOutlasts"}
+		mutants = append(mutants, mutant{name: name, tests: tests, patches: []patch{{"replica/shared.go", rule, instead}}})
+	}
+	date("dates-by-a-time-that-stands-still", `!s.clock.Current() || answered`, `answered`)
+	date("dates-by-the-first-reading-after-a-gap", `s.state.Leading && !wasCurrent`, `false && !wasCurrent`)
 	mutants = append(mutants, mutant{
 		name: "delay-counts-as-skew", tests: []string{"./internal/testing/sim", "-run=TestAPrimaryWhoseReadingsAllWait"},
 		patches: []patch{{"clock/clock.go", `limit = max(limit, c.possible)`, ``}},

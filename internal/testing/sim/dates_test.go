@@ -19,6 +19,32 @@ func TestAPrimaryThatWasPausedDatesEntriesCorrectly(t *testing.T) {
 	c.requireCurrentDates(t)
 }
 
+// Jitter stretches the election timeout, so the primary keeps its place for longer than its peers' last readings count.
+// A paused follower may also have read its clock just before the pause, and send that reading only afterwards.
+func TestAPrimaryThatOutlastsItsQuorumsReadingsDatesEntriesCorrectly(t *testing.T) {
+	t.Parallel()
+	for _, oldReading := range []bool{false, true} {
+		c := newCreditCluster(t, 5, flow.DefaultMaxFollowerLag)
+		c.net.jitter = 20 * time.Millisecond
+		c.offer(100, 3*time.Second)
+		primary, view := c.primary(), c.oracle.committed.View
+		unsent := c.intercept(func(p *packet) bool { return oldReading && p.from.machine == c.follower(2) && p.to == primary.slot })
+		c.runFor(60 * time.Millisecond)
+		c.removeRule(unsent)
+		for k := 2; k < 5; k++ {
+			c.after(1050*time.Millisecond, c.follower(k).process.pause())
+		}
+		c.runFor(time.Second)
+		write := c.write(primary, c.next())
+		c.release(unsent, nil)
+		c.runFor(time.Second)
+		if c.oracle.committed.View != view || !write.ended || write.err != nil {
+			t.Fatalf("the view went from %d to %d, and the write ended with %v", view, c.oracle.committed.View, write.err)
+		}
+		c.requireCurrentDates(t)
+	}
+}
+
 // Every clock is right, but every reading is late for longer than any earlier one stays in use. This is the
 // cause that a slow processor brings about only now and then. The delay begins at each phase of a heartbeat.
 func TestAPrimaryWhoseReadingsAllWaitDatesEntriesCorrectly(t *testing.T) {
