@@ -55,6 +55,23 @@ Latency is the main job, so clients keep a thread of their own. What was kept:
 - **A write that would only wait for its spacing takes no turn.** It joins the next turn, which an answer in flight is sure to bring. So the write leaves no later than before.
 - **Urgent frames** are read on the loop's thread, and written by the turn that makes them.
 
+## Frames, hand-offs and objects
+
+These are the budgets' counts at the primary, for one entry that has the cluster to itself.
+
+| | Frames | Objects, for an entry of one transfer |
+|---|---|---|
+| 0b742ac9 | 25.9 | 151 |
+| Bundles, from a slab of memory | 20.6 | 107 |
+| Messages are encoded and decoded without a copy on the heap, and ticks allocate nothing. Version 7's executor has a share in this. | 20.6 | 58 |
+| A follower that counts quorums itself is told of a commit only at the next tick | 16.7 | 55 |
+| The aim | 15 | 50 |
+
+Of the 16.7 frames, twelve are the entry, its acknowledgements and the primary's own reports, three are hashes, and the rest are the forward and the ticks' share. Each is some answer's quickest way.
+If a follower's reports stop, one write there now waits up to a tick. Dropping the primary's reports as well would have met the aim, but then any one slow sync would cost that tick.
+
+The budgets still count 5.6 hand-offs, since a job counts whether or not a thread wakes for it. Two are the log's. The others are prefetching and execution, which at the reference load now run on the loop's thread.
+
 ## An idle replica
 
 Go's monitor thread takes a thread that sleeps in the kernel for 10 ms to be hogging, and then polls every 20 µs for a while. A thread with recent work now wakes every 7 ms to yield.
