@@ -165,13 +165,15 @@ type Client struct {
 
 // New returns a client, which connects in the background. New fails only if the options are
 // invalid. Call [Client.Close] when the client is no longer needed.
-func New(options Options) (*Client, error) { return newClient(options, new(pki.Watchlist)) }
+func New(options Options) (*Client, error) { return newClient(options, new(pki.Watchlist), nil) }
 
 // Sibling is [New] for another client of the same cluster. Each of the two refuses the replicas
 // that the other has heard to be revoked.
-func (c *Client) Sibling(options Options) (*Client, error) { return newClient(options, c.watchlist) }
+func (c *Client) Sibling(options Options) (*Client, error) {
+	return newClient(options, c.watchlist, nil)
+}
 
-func newClient(options Options, watchlist *pki.Watchlist) (*Client, error) {
+func newClient(options Options, watchlist *pki.Watchlist, thread RelayThread) (*Client, error) {
 	if err := options.check(); err != nil {
 		return nil, err
 	}
@@ -183,6 +185,7 @@ func newClient(options Options, watchlist *pki.Watchlist) (*Client, error) {
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.http = sync.OnceValue(c.newHTTPClient)
 	c.batcher = newBatcher(c.ctx, &c.mu, c.clock, options.MaxPending)
+	c.batcher.thread = thread
 	c.balancer = balancer.New(c.ctx, balancer.Config{
 		Addresses: options.Addresses,
 		InOrder:   options.InOrder,

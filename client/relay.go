@@ -3,10 +3,13 @@ package client
 import (
 	"encoding/binary"
 	"errors"
+	"net"
 	"slices"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/client/internal/timing"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/pki"
 	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
@@ -19,19 +22,34 @@ type Relay struct {
 	Main *Client
 }
 
-// A front's calls come one by one, and each write to a replica wakes five threads, in two processes. That was a third
-// of a front's work. So while busyRelayBatches are in flight, its writer gathers calls for relayWriteGap between
-// writes. See journal/fronts-under-a-crowd.md.
+// A RelayThread runs a relay's readers and writers in place of goroutines. It is the thread on which the front's
+// calls arrive, so passing a call on wakes nothing. That was a third of a front's work (journal/fronts.md).
+type RelayThread interface {
+	// Go runs a writer, which may block if its socket is full.
+	Go(writer func())
+	// Serve runs the reader of a socket from [Options.Dial], and returns when the reader does.
+	Serve(socket net.Conn, reader func())
+}
+
+// NewRelay is [New] for the client that carries a front's small calls.
+func NewRelay(options Options, thread RelayThread) (Relay, error) {
+	c, err := newClient(options, new(pki.Watchlist), thread)
+	return Relay{Client: c}, err
+}
+
+// A front's calls come one by one, and a write costs it as much as a call does. So while busyRelayBatches are in flight,
+// it gathers calls for relayWriteGap between writes. That needs no timer: the next call or response ends the wait.
 const (
-	relayWriteGap    = time.Millisecond // Go's timers are no finer
+	relayWriteGap    = 900 * time.Microsecond // every second round of a thread that naps
 	busyRelayBatches = 3
 )
 
-// Moderate makes a busy relay write less often, in larger batches.
-func (r Relay) Moderate() {
-	r.Client.mu.Lock()
-	defer r.Client.mu.Unlock()
-	r.Client.batcher.moderated = true
+func (q *batcher) isGathering(s *stream, b *batch, now timing.Instant) bool {
+	if q.thread == nil || q.open[b.verb] != b {
+		return false
+	}
+	sinceWrite := now.Since(s.wroteAt) // zero during a write, which takes every batch that is due
+	return s.link.InFlight(b.verb).Batches >= busyRelayBatches && sinceWrite > 0 && sinceWrite < relayWriteGap
 }
 
 // Call passes one caller's call on, in a batch with those of others. The batch fails over and is hedged like any other.

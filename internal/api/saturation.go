@@ -12,9 +12,10 @@ import (
 const (
 	// As in CoDel, a front is saturated once its threads have lagged by over lagTarget for latePeriods in a row.
 	// A collection, or the handshakes of a dead neighbour's clients, make them lag for less long.
-	saturationPeriod = 5 * healthPeriod
-	lagTarget        = 50 * time.Millisecond
-	latePeriods      = 10
+	saturationPeriod  = 5 * healthPeriod
+	lagTarget         = 100 * time.Millisecond
+	latePeriods       = 10
+	answersPerRefusal = 3 // at least, roughly
 	// calmPeriods without a refusal end the limit.
 	calmPeriods = 20
 )
@@ -81,9 +82,13 @@ func (s *saturation) follow(lag time.Duration) {
 		s.late++
 		s.calm, allowance = 0, math.Inf(1)
 	case lag > lagTarget:
-		// A refusal costs over half as much as an answer, so refusing nearly everything would gain no more time.
-		if admitted*9 > refused {
-			s.calm, allowance = 0, 0.8*min(allowance, float64(busiest))
+		// A refusal costs a front nearly as much as an answer, and helps only by making its caller pause or leave. If callers
+		// do neither, refusing more would only trade answers for refusals (journal/fronts.md).
+		s.calm = 0
+		if refused*answersPerRefusal < admitted {
+			allowance = 0.9 * min(allowance, float64(busiest))
+		} else {
+			allowance *= 1.05
 		}
 	case limiting && s.calm < calmPeriods:
 		allowance *= 1.1

@@ -5,46 +5,81 @@ import (
 	"time"
 )
 
-// A front has time for 1,000 answers in a period, and a refusal costs half as much. What it has no time for waits.
+// A busyFront has time for 1,000 answers in a period, and a refusal costs four fifths as much. What it has no time for waits.
+type busyFront struct {
+	saturation
+	backlog           float64 // in answers
+	answered, refused int
+}
+
+func (f *busyFront) call(tenant *callCount) (admitted bool) {
+	if f.admit(tenant) != nil {
+		f.backlog += 0.8
+		f.refused++
+		return false
+	}
+	f.backlog++
+	f.answered++
+	return true
+}
+
+func (f *busyFront) endPeriod() (lag time.Duration) {
+	f.backlog = max(f.backlog-1000, 0)
+	lag = time.Duration(f.backlog / 1000 * float64(saturationPeriod))
+	f.follow(lag)
+	return lag
+}
+
 func TestASaturatedFrontRefusesItsBusiestTenantsUntilItKeepsUp(t *testing.T) {
-	for name, test := range map[string]struct{ tenants, each int }{"one noisy tenant": {1, 1400}, "a crowd of tenants": {1400, 1}} {
-		var s saturation
-		noisy, modest := make([]callCount, test.tenants), new(callCount)
-		backlog, answered, modestRefusals := 0.0, 0, 0
-		run := func(periods, each int) (worstLag time.Duration) {
-			answered = 0
+	for name, tenants := range map[string]int{"one noisy tenant": 1, "a crowd of tenants": 1400} {
+		var f busyFront
+		noisy, modest, modestRefusals := make([]callCount, tenants), new(callCount), 0
+		backsOffFor := make([]int, 1400) // periods, for each session
+		run := func(periods int) (worstLag time.Duration) {
+			f.answered = 0
 			for range periods {
-				for i := range each * test.tenants {
-					backlog += 0.5
-					if s.admit(&noisy[i%test.tenants]) == nil {
-						backlog += 0.5
-						answered++
+				for i := range backsOffFor {
+					backsOffFor[i]--
+					if backsOffFor[i] < 0 && !f.call(&noisy[i%tenants]) {
+						backsOffFor[i] = 3 + i%5
 					}
 				}
-				if s.admit(modest) != nil {
+				if !f.call(modest) {
 					modestRefusals++
 				}
-				backlog = max(backlog-1000, 0)
-				lag := time.Duration(backlog / 1000 * float64(saturationPeriod))
-				worstLag = max(worstLag, lag)
-				s.follow(lag)
+				worstLag = max(worstLag, f.endPeriod())
 			}
 			return worstLag
 		}
-		run(latePeriods, test.each)
-		if s.refusals.Load() > 0 {
+		run(latePeriods)
+		if f.refused > 0 {
 			t.Errorf("%s: a short lag has caused refusals", name)
 		}
-		run(60, test.each)
-		if lag := run(100, test.each); lag > 3*lagTarget || answered < 100*500 {
-			t.Errorf("%s: the lag is %v, with %d answers in a period", name, lag, answered/100)
+		run(100)
+		if lag := run(200); lag > 3*lagTarget || f.answered < 200*750 {
+			t.Errorf("%s: the lag is %v, with %d answers in a period", name, lag, f.answered/200)
 		}
-		if test.tenants == 1 && modestRefusals > 0 {
+		if tenants == 1 && modestRefusals > 0 {
 			t.Errorf("%s: the modest tenant was refused %d times", name, modestRefusals)
 		}
-		run(3*calmPeriods, 0)
-		if s.allowance.Load() != 0 {
+		backsOffFor = nil
+		run(3 * calmPeriods)
+		if f.allowance.Load() != 0 {
 			t.Errorf("%s: the limit outlasts the overload", name)
 		}
+	}
+}
+
+func TestASaturatedFrontGoesOnAnsweringCallersThatNeverBackOff(t *testing.T) {
+	var f busyFront
+	tenant := new(callCount)
+	for range 200 {
+		for range 2000 {
+			f.call(tenant)
+		}
+		f.endPeriod()
+	}
+	if f.refused == 0 || f.answered < 2*f.refused {
+		t.Errorf("%d calls were answered, and %d refused", f.answered, f.refused)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/flow"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/reactor"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
@@ -35,6 +36,8 @@ type State interface {
 // Submit and Read follow the rules of [Backend]. An error from [ErrorOf] reaches the caller as that failure.
 type Upstream interface {
 	State
+	// Thread returns the thread on which Submit and Read cost the least. The port makes it its first.
+	Thread() *reactor.Thread
 	Submit(caller *Caller, w replica.Write, done func([]ledger.Receipt, error))
 	// Read first checks that the log holds what the caller has seen, unless that is nil.
 	Read(caller *Caller, seen *pb.Seen, query replica.Query, done func(replica.Answer, error))

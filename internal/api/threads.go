@@ -31,6 +31,7 @@ type threadGroup struct {
 	mu          sync.Mutex
 	threads     []*reactor.Thread
 	connections []int // that are open, for each thread
+	borrowed    int   // the first so many threads are not the group's to close
 	closed      bool
 }
 
@@ -74,6 +75,11 @@ func (g *threadGroup) threadFor(open context.Context, perThread int) *reactor.Th
 	return g.threads[i]
 }
 
+// borrow makes another's thread the group's first. It must precede any connection.
+func (g *threadGroup) borrow(thread *reactor.Thread) {
+	g.threads, g.connections, g.borrowed = []*reactor.Thread{thread}, []int{0}, 1
+}
+
 // rescue must be called regularly. It bounds the harm of a task that waits without having left its thread.
 func (g *threadGroup) rescue() {
 	g.mu.Lock()
@@ -98,7 +104,7 @@ func (g *threadGroup) close() {
 	defer g.mu.Unlock()
 	if !g.closed {
 		g.closed = true
-		for _, thread := range g.threads {
+		for _, thread := range g.threads[g.borrowed:] {
 			thread.Close()
 		}
 	}

@@ -59,12 +59,13 @@ func BenchmarkColdCalls(b *testing.B) {
 	before := liveBytes()
 	ask(r.openPort())
 	ask(2 * benchConnections)
-	perConnection, began := (liveBytes()-before)/benchConnections, processorTime()
+	perConnection, began, switches := (liveBytes()-before)/benchConnections, processorTime(), contextSwitches()
 	b.ReportAllocs()
 	b.ResetTimer()
 	ask(b.N)
 	b.StopTimer()
 	b.ReportMetric(float64(processorTime()-began)/float64(b.N), "cpu-ns/call")
+	b.ReportMetric(float64(contextSwitches()-switches)/float64(b.N), "switches/call")
 	b.ReportMetric(float64(perConnection), "live-B/connection")
 	if stats := r.Stats().Writes; stats.Answered != int64(b.N+2*benchConnections) {
 		b.Errorf("not every call was answered: %+v", stats)
@@ -192,4 +193,10 @@ func (c *blindConn) transfer() error {
 	_, err := c.Write(frame(frame(nil, http2.FrameHeaders, http2.FlagHeadersEndHeaders, benchHeaders), http2.FrameData, http2.FlagDataEndStream, body))
 	c.stream += 2
 	return err
+}
+
+func contextSwitches() int64 {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // as above
+	return usage.Nvcsw
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/reactor"
 	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -44,6 +45,7 @@ type Front struct {
 
 	// Pages are large, so they have a connection of their own.
 	main, pages client.Relay
+	thread      *reactor.Thread // reads and writes the main connection
 
 	writes, balances, lookups admission
 	merger                    merger
@@ -71,12 +73,16 @@ func New(o Options) (*Front, error) {
 
 	options := o.Replicas
 	options.TLS, options.KeepSpare, options.MaxPending = o.Credentials.ClientConfig(), true, maxPendingItems
-	main, err := client.New(options)
-	if err != nil {
+	var err error
+	if f.thread, err = reactor.NewThread(); err != nil {
 		return nil, err
 	}
-	f.main = client.Relay{Client: main}
-	f.main.Moderate()
+	onThread := options
+	onThread.Dial = relayThread{f.thread}.dialer(options.Dial)
+	if f.main, err = client.NewRelay(onThread, relayThread{f.thread}); err != nil {
+		f.thread.Close()
+		return nil, err
+	}
 	var ctx context.Context
 	ctx, f.stop = context.WithCancel(context.Background())
 	f.stopped.Go(func() { f.follow(ctx, options) })
@@ -100,7 +106,11 @@ func (f *Front) Close() {
 	if f.pages.Client != nil {
 		f.pages.Client.Close()
 	}
+	f.thread.Close()
 }
+
+// Thread returns the thread that talks to the replica. The port should serve its clients there, and must rescue it regularly.
+func (f *Front) Thread() *reactor.Thread { return f.thread }
 
 // now reads a monotonic clock that is far above zero.
 func (f *Front) now() time.Duration { return time.Since(f.started) + time.Hour }

@@ -22,7 +22,7 @@ func MountFront(apiServer *api.Server, cluster string, describe func() front.Sta
 		}
 		m.counter("front_merged_retries_total", "Retries that an earlier attempt of the same write has answered.", stats.Merged)
 		lag, refusals := apiServer.Saturation()
-		m.gauge("front_thread_lag_seconds", "How long a call waits before the front reads it. The front is saturated while this stays over 0.05.", lag.Seconds())
+		m.gauge("front_thread_lag_seconds", "How long a call waits before the front reads it. The front is saturated while this stays over 0.1.", lag.Seconds())
 		m.counter("front_saturated_calls_total", "Calls refused because the front's processors were saturated.", refusals)
 		m.class("writes", &stats.Writes)
 		m.class("balances", &stats.Balances)

@@ -187,3 +187,24 @@ func TestABlockedJobDelaysNoOther(t *testing.T) {
 		<-started
 	}
 }
+
+func TestAFullUrgentSocketHoldsUpNoOtherTask(t *testing.T) {
+	thread := startThread(t)
+	near, far := adoptedPair(t, thread)
+	near.(*Socket).urgent = true
+	sent, written := make([]byte, 32<<20), make(chan error, 1)
+	for i := range sent {
+		sent[i] = byte(i / 251)
+	}
+	thread.Go(func() {
+		_, err := near.Write(sent)
+		written <- err
+	})
+	ran := make(chan struct{})
+	thread.Go(func() { close(ran) })
+	<-ran
+	got := make([]byte, len(sent))
+	if _, err := io.ReadFull(far, got); err != nil || <-written != nil || !bytes.Equal(got, sent) {
+		t.Errorf("the bytes differ: %v", err)
+	}
+}

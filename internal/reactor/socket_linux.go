@@ -21,6 +21,7 @@ type Socket struct {
 	thread   *Thread
 	file     *os.File // in blocking mode
 	raw      syscall.RawConn
+	urgent   bool // see [Thread.AdoptUrgent]
 	closing  sync.Once
 	closed   chan struct{}
 
@@ -65,6 +66,16 @@ func (t *Thread) Adopt(conn net.Conn) (net.Conn, error) {
 	return s, nil
 }
 
+// AdoptUrgent is Adopt for a socket that shares its thread with thousands. While those are waiting to be read, the
+// thread tries this socket in every round. The thread's tasks may write to the socket, and leave the thread if it is full.
+func (t *Thread) AdoptUrgent(conn net.Conn) (net.Conn, error) {
+	adopted, err := t.Adopt(conn)
+	if s, ok := adopted.(*Socket); ok {
+		s.urgent = true
+	}
+	return adopted, err
+}
+
 // Serve runs a connection's reader, and returns when the reader does. A [Socket]'s reader runs on
 // its thread, and so delays the thread whenever it waits for anything but that socket.
 func Serve(conn net.Conn, reader func()) {
@@ -80,6 +91,9 @@ func Serve(conn net.Conn, reader func()) {
 		defer unwatch()
 		if err != nil {
 			s.Close()
+		}
+		if s.urgent {
+			defer s.thread.kernel.favor(s)()
 		}
 		s.yield = yield
 		reader()
@@ -135,7 +149,20 @@ func (s *Socket) receive(p []byte) (n int, err error) {
 	return call.n, cmp.Or(err, call.err)
 }
 
-func (s *Socket) Write(p []byte) (int, error) { return s.file.Write(p) }
+func (s *Socket) Write(p []byte) (n int, err error) {
+	if s.urgent {
+		_ = s.control(func(fd int) (err error) { // the write below meets any error again
+			n, err = unix.SendmsgN(fd, p, nil, nil, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
+			return err
+		})
+		if n == len(p) {
+			return n, nil
+		}
+		s.thread.Leave()
+	}
+	rest, err := s.file.Write(p[n:])
+	return n + rest, err
+}
 
 // Close ends the connection, and any read or write that is waiting.
 func (s *Socket) Close() error {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -24,7 +25,8 @@ type waiter struct {
 	mu        sync.Mutex
 	epoll     int // -1 once closed
 	sockets   map[int32]func(events uint32)
-	lastToken int32 // the bell's token is zero
+	urgent    []*Socket // copied on each change
+	lastToken int32     // the bell's token is zero
 }
 
 func newWaiter() (*waiter, error) {
@@ -79,6 +81,26 @@ func (w *waiter) report(events []unix.EpollEvent) {
 		if report != nil {
 			report(event.Events)
 		}
+	}
+	if len(events) == eventsPerPoll { // more may be waiting
+		w.mu.Lock()
+		urgent := w.urgent
+		w.mu.Unlock()
+		for _, s := range urgent {
+			s.resume()
+		}
+	}
+}
+
+// favor makes each full poll try a socket too, until undo is called.
+func (w *waiter) favor(s *Socket) (undo func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.urgent = append(slices.Clip(w.urgent), s)
+	return func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.urgent = slices.DeleteFunc(slices.Clone(w.urgent), func(other *Socket) bool { return other == s })
 	}
 }
 

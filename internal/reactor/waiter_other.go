@@ -35,6 +35,9 @@ func (*waiter) close()  {}
 // Adopt returns the connection as it is.
 func (*Thread) Adopt(conn net.Conn) (net.Conn, error) { return conn, nil }
 
+// AdoptUrgent returns the connection as it is.
+func (*Thread) AdoptUrgent(conn net.Conn) (net.Conn, error) { return conn, nil }
+
 // Serve runs a connection's reader.
 func Serve(_ net.Conn, reader func()) { reader() }
 
