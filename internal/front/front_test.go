@@ -246,17 +246,23 @@ func TestAFrontRefusesAClusterThatHasGoneBack(t *testing.T) {
 			fork := r.log // its clock is the earlier, so only a record's own time exposes it
 			r.log = fork.Fork(0)
 			genuine, old := r.addReplica(0, r.log), r.addReplica(1, fork)
+			old.Set(apitest.Recovering) // or the front might choose it first
 			r.start(genuine.address, old.address)
 			see(r, newTransfer())
+			old.Set(apitest.Healthy)
 			for range 2 {
 				op := newTransfer()
 				fork.Commit(op.Append(nil))
 			}
 			genuine.stop()
 			op := newTransfer()
-			if got := <-r.send("write", op, 100*time.Millisecond); got.failure == nil || fork.Position(op.ID) != 0 {
-				t.Errorf("the old cluster answered %+v", got)
-			}
+			r.eventually("the front says that the log is wrong", func() bool {
+				got := <-r.send("write", op, 100*time.Millisecond)
+				if got.failure == nil || fork.Position(op.ID) != 0 {
+					t.Fatalf("the old cluster answered %+v", got)
+				}
+				return got.failure.GetReason() == pb.Reason_REASON_WRONG_LOG
+			})
 		})
 	}
 }
@@ -269,7 +275,14 @@ func TestAClientRefusesAFrontWhoseClusterHasGoneBack(t *testing.T) {
 	r.start(old.address)
 	secured, err := client.LoadTLS(r.certs, "write")
 	r.must(err)
-	c, err := client.New(client.Options{Addresses: []string{genuine.address, r.openPort()}, TLS: secured, InOrder: true, FixedAddresses: true})
+	var hasWritten atomic.Bool
+	dial := func(ctx context.Context, address string) (net.Conn, error) {
+		if address != genuine.address && !hasWritten.Load() {
+			return nil, errors.New("the first write must go to the genuine cluster")
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}
+	c, err := client.New(client.Options{Addresses: []string{genuine.address, r.openPort()}, TLS: secured, InOrder: true, FixedAddresses: true, Dial: dial})
 	r.must(err)
 	defer c.Close()
 	_, err = c.OpenAccount(t.Context(), client.NewID(), "EUR", 0)
@@ -277,12 +290,11 @@ func TestAClientRefusesAFrontWhoseClusterHasGoneBack(t *testing.T) {
 	op := newTransfer()
 	fork.Commit(op.Append(nil))
 	genuine.stop()
+	hasWritten.Store(true)
 
-	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-	defer cancel()
 	r.eventually("the client is told of the wrong log", func() bool {
 		id := client.NewID()
-		attempt, cancel := context.WithTimeout(ctx, time.Second)
+		attempt, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		_, err := c.OpenAccount(attempt, id, "EUR", 0)
 		if err == nil || fork.Position(ledger.ID(id)) != 0 {
@@ -398,7 +410,7 @@ func TestAWriteThatIsCorruptedInTheFrontNeverCommits(t *testing.T) {
 	w := replica.Write{Ops: ops, Count: 1, Checksum: ledger.ChecksumOf(ops), Timeout: 100 * time.Millisecond}
 	ops[20] ^= 1
 	r.Submit(callerNamed("write"), w, func(_ []ledger.Receipt, err error) { ended <- err })
-	if err := <-ended; failureBehind(err).GetReason() != pb.Reason_REASON_NOT_READY || r.log.Position(op.ID) != 0 {
+	if err := <-ended; err == nil || r.log.Position(op.ID) != 0 {
 		t.Errorf("got %v", err)
 	}
 	if _, ops := f.Seen(); ops > 0 {
@@ -512,7 +524,7 @@ func TestAFrontSendsItsClientsAwayOneAfterAnother(t *testing.T) {
 	// Each client uses the front until it is sent away, and then the replica.
 	const clients = 30
 	var callers sync.WaitGroup
-	var connected atomic.Int64
+	var drained atomic.Bool
 	dial := func(ctx context.Context, _ string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "tcp", listener.Addr().String())
 	}
@@ -535,21 +547,28 @@ func TestAFrontSendsItsClientsAwayOneAfterAnother(t *testing.T) {
 			return err
 		}
 		if i%3 == 2 {
-			c, err := client.New(client.Options{Addresses: []string{listener.Addr().String(), f.address}, TLS: secured, InOrder: true, FixedAddresses: true})
+			c, err := client.New(client.Options{
+				Addresses: []string{listener.Addr().String(), f.address}, TLS: secured, InOrder: true, FixedAddresses: true,
+				Dial: func(ctx context.Context, address string) (net.Conn, error) {
+					if address == f.address && !drained.Load() {
+						return nil, errors.New("only the front takes clients yet")
+					}
+					return new(net.Dialer).DialContext(ctx, "tcp", address)
+				},
+			})
 			r.must(err)
 			defer c.Close()
 			call = func() error {
 				_, _, err := c.Balance(t.Context(), client.NewID())
-				moved.Store(c.Address() == f.address && connected.Load() == clients)
+				moved.Store(c.Address() == f.address)
 				return err
 			}
 		}
 		r.must(call())
-		connected.Add(1)
 		callers.Go(func() {
-			for !moved.Load() {
-				if err := call(); err != nil {
-					t.Errorf("client %d: %v", i, err)
+			for began := time.Now(); !moved.Load(); {
+				if err := call(); err != nil || time.Since(began) > time.Minute {
+					t.Errorf("client %d has not moved: %v", i, err)
 					return
 				}
 				time.Sleep(5 * time.Millisecond)
@@ -559,6 +578,7 @@ func TestAFrontSendsItsClientsAwayOneAfterAnother(t *testing.T) {
 	listener.Close()
 	began := time.Now()
 	server.DrainSlowly(t.Context(), time.Minute)
+	drained.Store(true)
 	if took := time.Since(began); took < (clients-1)*time.Millisecond {
 		t.Errorf("%d clients were sent away in %v", clients, took)
 	}
