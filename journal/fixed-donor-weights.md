@@ -1,6 +1,6 @@
 # Donors share a copy by fixed weights, and retransmissions are not taken for a queue
 
-**Status: current.**
+**Status: current.** The weight outside the quorum is [now 64](one-background-scheduler.md#what-matters-is-the-rate-of-the-work).
 
 **The problem.** Three rules chose among a rebuild's donors, and two of them were opposites. A near donor went first, and the others yielded to it, unless it
 was busy. A donor outside the quorum got eight shares. And rates were levelled by their jitter. [An earlier entry](prefer-donors-outside-the-quorum.md) had found

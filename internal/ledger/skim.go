@@ -6,7 +6,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/cacheline"
 )
 
-// A SkimmedRecord is the little that a scan of history needs of most records. It is a sixth of the size of a [StoredRecord], and has no pointer.
+// A SkimmedRecord is the little that a scan of history needs of most records. Unlike a [StoredRecord], it is small and has no pointer.
 type SkimmedRecord struct {
 	ID      ID
 	Time    int64
