@@ -18,3 +18,72 @@ Everything above that seam is the replica's own code.
 - **A page is a request of the batch stream, run on a session of the caller's own.** So a replica has no second copy of the rules for pages.
   A reverse proxy for the paged calls was considered. It would have had no failover, no check for a cluster that has gone back, and no way to serve the batch stream.
 - **The Go client carries the batches.** A front's own connection pool would answer calls one by one, but would repeat the client's failure detector and hedging.
+
+## A slow call must not hold up its batch
+
+A batch has the calls of many certificates, and one certificate's call may wait for the disk or for its own send window.
+Both designs ran `fronts-noisy-neighbour` once, unchecked, on 18 cores:
+
+| Design | Transfers that the modest certificates lost: onset, bulk, old retries | Their p99 in the bulk, ms |
+|---|---|---|
+| One response a batch. A certificate that was slow or refused moves to a second connection for 5 s ([patch](fronts-slow-lane.patch), against 24ce4dc6) | 1,144, 236, 0 | 651 |
+| **Partial responses,** on one connection | 0, 0, 0 | 610 |
+
+The slow lane needs a first victim before it acts, and its second client must share its evidence with the first on every call.
+Partial responses need no timer. Once a call has succeeded, each call that ends puts a reply in the session's outbox unless one is there, and the writer sends whatever has ended.
+
+A first version failed the whole batch if every call was refused with `try_another`. The client answers that by limiting all its calls, so one noisy certificate could have locked out the rest.
+No overload fails a batch now.
+
+## Admission, retries and revocation
+
+- Replicas decide the shares. The front only keeps a refused certificate's further calls off the link, by AIMD, and shares the link when a queue has stood on it for half a second.
+- An attempt outlives its caller by 2 s, and identical retries wait for it. With this, `fronts-retry-storm` drained its backlog at 18,363 receipts a second, against a capacity of 18,334.
+- The log's list of revocations has at most 64 KB, so one response carries all of it. The prototype's limit came from reusing the form that must fit in a TLS extension.
+  The poll is a linearizable read, and the lease counts from when it was sent. Neither a replica that is cut off nor a late answer can then extend it.
+- `seen` is checked by a relayed read, whose answer becomes the front's own evidence. The time of a record comes from the replica and never from the caller.
+  Nothing checks a caller's claim about an expired record, so one caller could otherwise have made the front refuse every replica.
+
+## A saturated front
+
+Calls that a front has no time for wait in the kernel's buffers. A ring of the thread's eventfd waits in the same queue, so its delay is the lag.
+While the lag stands, every certificate gets the same allowance of calls.
+
+**Wrong guess: that refusing would let a front catch up.** The first version refused up to nine calls in ten. In four runs in which the host took processors away from
+the machine, it refused between 0.7 and 1.6 million of about 2 million calls, p50 was still 0.1 to 1.2 s, and a call cost 62 to 71 µs, as an answered one did.
+Reading, decrypting and writing are most of either. A refusal helps only if its caller pauses or leaves. So a front now refuses about a quarter at most, after half a second of lag over 100 ms.
+Callers that never back off can still make it late. Closing their connections was not tried, since each would return with a handshake that costs ten calls.
+
+## The cost of a call
+
+`BenchmarkColdCalls` has one front, 8,000 connections and 12,000 gRPC transfers a second. It ran on shared processors, once for each row, so only rows of one group can be compared.
+
+| Change | µs a call | Allocations | Live bytes a connection |
+|---|---|---|---|
+| 01fd7918 | 71.8 | 57 | 14,800 |
+| A transfer goes from bytes to bytes without messages, and a socket's calls allocate nothing | 64.4 | 28 | 15,000 |
+| 613f4b52, with memoized headers, and a writer that sleeps 1 ms between writes | 53.9 | 10 | 11,500 |
+| The connection to the replica is read and written on the port's thread | 47.3 | 10 | 11,500 |
+
+The last change took context switches from 0.30 a call to 0.12. Before it, the upstream's goroutines, their wake-ups and their system calls were 37% of the profile.
+A thread that is behind reads its sockets in turn, so it would have read the replica's answers once in 8,000 sockets. It tries that socket in every full round instead.
+
+[These variants](fronts-variants.patch), against 8899b13d, ran the steady phase of `targets/fronts` on a machine of 32 hardware threads, three times each. That machine was 77% busy.
+The figures leave out the first round, in which the host took processors away.
+
+| Variant | µs a call | p99, ms |
+|---|---|---|
+| None | 66.6, 67.0 | 60, 42 |
+| Naps of 1 ms | 66.7, 66.6 | 55, 45 |
+| `GOGC=300`, which takes a front from 290 MB to 520 | 67.7, 67.9 | 46, 63 |
+| Huge pages | 63.4, 63.9 | 35, 42 |
+| Only the writer on the port's thread | 60.8, 62.2 | 36, 57 |
+| All four | 57.4, 55.3 | 36, 36 |
+
+I expected most from the collector and the naps, and they gave nothing.
+
+Separately, a replica ran one turn of its loop for each relayed call, which was 18% of its profile. A batch now takes one turn.
+
+**The roofline.** In the benchmark's last profile, of 44 µs, the kernel's write takes 11.5, which on loopback includes delivery. Its read takes 2.4, its polls and naps 2.5, and TLS 5.5.
+So 22 µs are not ours. HTTP/2 takes about 7, the collector 3, decoding twice 2, the front's own bookkeeping 2.5 and the way to the replica 3. Almost all of that is misses of the cache,
+since each connection has been idle for most of a second. What is left to gain is to keep a connection's state in fewer lines, which `crypto/tls` does not allow.
