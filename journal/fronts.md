@@ -50,7 +50,7 @@ Calls that a front has no time for wait in the kernel's buffers. A ring of the t
 While the lag stands, every certificate gets the same allowance of calls.
 
 **Wrong guess: that refusing would let a front catch up.** The first version refused up to nine calls in ten. In four runs in which the host took processors away from
-the machine, it refused between 0.7 and 1.6 million of about 2 million calls, p50 was still 0.1 to 1.2 s, and a call cost 62 to 71 µs, as an answered one did.
+the machine, between 0.7 and 1.6 million of about 2 million calls failed and the replicas' load fell to match. p50 was still 0.1 to 1.2 s, and a call cost 62 to 71 µs, as an answered one did.
 Reading, decrypting and writing are most of either. A refusal helps only if its caller pauses or leaves. So a front now refuses about a quarter at most, after half a second of lag over 100 ms.
 Callers that never back off can still make it late. Closing their connections was not tried, since each would return with a handshake that costs ten calls.
 
@@ -82,7 +82,7 @@ The figures leave out the first round, in which the host took processors away.
 
 I expected most from the collector and the naps, and they gave nothing.
 
-Separately, a replica ran one turn of its loop for each relayed call, which was 18% of its profile. A batch now takes one turn.
+Separately, a replica ran one turn of its loop for each relayed call, and those turns were 18% of its profile. A batch now takes one turn.
 
 **The roofline.** In the benchmark's last profile, of 44 µs, the kernel's write takes 11.5, which on loopback includes delivery. Its read takes 2.4, its polls and naps 2.5, and TLS 5.5.
 So 22 µs are not ours. HTTP/2 takes about 7, the collector 3, decoding twice 2, the front's own bookkeeping 2.5 and the way to the replica 3. Almost all of that is misses of the cache,
