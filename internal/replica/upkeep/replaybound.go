@@ -3,6 +3,7 @@ package upkeep
 import (
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/background"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
@@ -38,7 +39,7 @@ func NewReplayBound(host Host, bookmark func()) *ReplayBound {
 // asks for no checkpoint, since the requests would only pile up.
 //
 // A checkpoint may end a thinning, and every replica would wait there for the rest of that work.
-// So the time during a thinning does not count toward a checkpoint.
+// So the time during an urgent thinning does not count toward a checkpoint. A thinning that is on schedule is done before any checkpoint can end it.
 func (b *ReplayBound) AddBusyTime(busy time.Duration, stalled bool) {
 	b.sinceBookmark += busy
 	if b.sinceBookmark > bookmarkInterval {
@@ -49,7 +50,7 @@ func (b *ReplayBound) AddBusyTime(busy time.Duration, stalled bool) {
 		b.checkpoint = newest
 		b.sinceCheckpoint = 0
 	}
-	if b.host.Stored().ThinDue {
+	if b.host.Stored().ThinDue && b.host.Background().Promoted(background.Thinning) {
 		return
 	}
 	b.sinceCheckpoint += busy

@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/background"
 	"github.com/ledgerlog/ledgerlog/internal/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
 // A thinningPrimary counts the checkpoints that it is told to ask for.
@@ -14,6 +16,7 @@ type thinningPrimary struct {
 	now         time.Duration
 	stored      statemachine.State
 	checkpoints int
+	onSchedule  bool
 }
 
 func (p *thinningPrimary) Now() time.Duration          { return p.now }
@@ -22,7 +25,22 @@ func (p *thinningPrimary) Stored() *statemachine.State { return &p.stored }
 func (*thinningPrimary) Probe(string)                  {}
 func (p *thinningPrimary) AskForCheckpoint()           { p.checkpoints++ }
 
-func TestBusyTimeDuringAThinningBringsNoCheckpointForward(t *testing.T) {
+func (*thinningPrimary) Prioritize(work.Lane, work.Priority) {}
+func (p *thinningPrimary) Awaits(background.Class) bool      { return !p.onSchedule }
+
+func (p *thinningPrimary) Background() *background.Scheduler {
+	return background.NewScheduler(p, background.Config{}, 0, 1)
+}
+
+func TestAThinningThatIsOnScheduleDelaysNoCheckpoint(t *testing.T) {
+	p := &thinningPrimary{stored: statemachine.State{ThinDue: true}, onSchedule: true}
+	NewReplayBound(p, func() {}).AddBusyTime(2*checkpointInterval, false)
+	if p.checkpoints != 1 {
+		t.Errorf("%d checkpoints were asked for", p.checkpoints)
+	}
+}
+
+func TestBusyTimeDuringAnUrgentThinningBringsNoCheckpointForward(t *testing.T) {
 	p, bookmarks := &thinningPrimary{stored: statemachine.State{ThinDue: true}}, 0
 	bound := NewReplayBound(p, func() { bookmarks++ })
 	bound.AddBusyTime(2*checkpointInterval, false)
