@@ -82,6 +82,8 @@ The figures leave out the first round, in which the host took processors away.
 
 I expected most from the collector and the naps, and they gave nothing.
 
+A single `GetBalance` costs 50.7 µs in the same benchmark. Its messages are about 4 µs of that, which did not pay for a second path of its own.
+
 Separately, a replica ran one turn of its loop for each relayed call, and those turns were 18% of its profile. A batch now takes one turn.
 
 **The roofline.** In the benchmark's last profile, of 44 µs, the kernel's write takes 11.5, which on loopback includes delivery. Its read takes 2.4, its polls and naps 2.5, and TLS 5.5.

@@ -38,9 +38,15 @@ const (
 	surroundingsEnv  = "LEDGERLOG_FRONT_BENCH_CERTS"
 )
 
-// BenchmarkColdCalls measures a front's processor time for a gRPC transfer on a connection that has been idle for long.
+// BenchmarkColdCalls measures a front's processor time for a gRPC call on a connection that has been idle for long.
 // The clients and a replica that does no work run in a second process. Give it a count, such as -benchtime 200000x.
 func BenchmarkColdCalls(b *testing.B) {
+	for _, method := range []string{"Transfer", "GetBalance"} {
+		b.Run(method, func(b *testing.B) { benchmarkColdCalls(b, method) })
+	}
+}
+
+func benchmarkColdCalls(b *testing.B, method string) {
 	r := newRig(b)
 	child := exec.Command(os.Args[0], "-test.run=^TestSurroundings$")
 	child.Env, child.Stderr = append(os.Environ(), surroundingsEnv+"="+r.certs, "GOMAXPROCS=2"), os.Stderr
@@ -55,7 +61,7 @@ func BenchmarkColdCalls(b *testing.B) {
 		r.must(err)
 		return report
 	}
-	r.start(ask("replica"))
+	r.start(ask(method))
 	before := liveBytes()
 	ask(r.openPort())
 	ask(2 * benchConnections)
@@ -67,7 +73,7 @@ func BenchmarkColdCalls(b *testing.B) {
 	b.ReportMetric(float64(processorTime()-began)/float64(b.N), "cpu-ns/call")
 	b.ReportMetric(float64(contextSwitches()-switches)/float64(b.N), "switches/call")
 	b.ReportMetric(float64(perConnection), "live-B/connection")
-	if stats := r.Stats().Writes; stats.Answered != int64(b.N+2*benchConnections) {
+	if stats := r.Stats(); stats.Writes.Answered+stats.Balances.Answered != int64(b.N+2*benchConnections) {
 		b.Errorf("not every call was answered: %+v", stats)
 	}
 }
@@ -95,7 +101,12 @@ func TestSurroundings(t *testing.T) {
 	var answered atomic.Int64
 	f := r.addReplica(0, apitest.NewLog(1))
 	f.onWrite(commitInRounds(&answered))
+	f.AfterRead = func() { answered.Add(1) }
+	opening := ledger.Op{Kind: ledger.OpenAccount, ID: benchAccount, Currency: [3]byte{'E', 'U', 'R'}}
+	f.Log.Commit(opening.Append(nil))
 	orders.Scan()
+	method := orders.Text()
+	headers := headersOf("/" + rpc.LedgerServiceName + "/" + method)
 	fmt.Println(f.address)
 	orders.Scan()
 	conns := r.dialAll(orders.Text())
@@ -105,7 +116,7 @@ func TestSurroundings(t *testing.T) {
 		fmt.Sscan(orders.Text(), &count) //nolint:errcheck // the parent wrote it
 		for began, i := time.Now(), 0; i < count; i++ {
 			time.Sleep(time.Until(began.Add(time.Duration(i) * time.Second / benchRate)))
-			r.must(conns[rand.N(len(conns))].transfer()) //nolint:gosec // no secret
+			r.must(conns[rand.N(len(conns))].call(headers, method)) //nolint:gosec // no secret
 		}
 		sent += int64(count)
 		r.eventually("every call is answered", func() bool { return answered.Load() == sent })
@@ -160,7 +171,9 @@ func (r *rig) dialAll(address string) []*blindConn {
 	return conns
 }
 
-var benchHeaders = func() []byte {
+var benchAccount = ledger.ID(client.NewID())
+
+func headersOf(procedure string) []byte {
 	var block bytes.Buffer
 	encoder := hpack.NewEncoder(&block)
 	encoder.SetMaxDynamicTableSize(0)
@@ -168,7 +181,7 @@ var benchHeaders = func() []byte {
 		{":method", "POST"}, // is dropped, with the update of the table's size
 		{":method", "POST"},
 		{":scheme", "https"},
-		{":path", rpc.LedgerServiceTransferProcedure},
+		{":path", procedure},
 		{":authority", "ledgerlog"},
 		{"content-type", "application/grpc"},
 		{"user-agent", "grpc-go/1.80.0"},
@@ -181,16 +194,19 @@ var benchHeaders = func() []byte {
 		}
 	}
 	return block.Bytes()
-}()
+}
 
-func (c *blindConn) transfer() error {
+func (c *blindConn) call(headers []byte, method string) error {
 	id := func() string { return ledger.ID(client.NewID()).String() }
 	body := streamcodec.AppendFrame(nil, &pb.TransferRequest{Id: id(), Debit: id(), Credit: id(), Amount: 100, Note: &pb.TransferRequest_MemoData{MemoData: make([]byte, 32)}})
+	if method == "GetBalance" {
+		body = streamcodec.AppendFrame(nil, &pb.GetBalanceRequest{Id: benchAccount.String()})
+	}
 	frame := func(b []byte, kind http2.FrameType, flags http2.Flags, payload []byte) []byte {
 		b = append(binary.BigEndian.AppendUint32(b, uint32(len(payload))<<8|uint32(kind)), byte(flags))
 		return append(binary.BigEndian.AppendUint32(b, c.stream), payload...)
 	}
-	_, err := c.Write(frame(frame(nil, http2.FrameHeaders, http2.FlagHeadersEndHeaders, benchHeaders), http2.FrameData, http2.FlagDataEndStream, body))
+	_, err := c.Write(frame(frame(nil, http2.FrameHeaders, http2.FlagHeadersEndHeaders, headers), http2.FrameData, http2.FlagDataEndStream, body))
 	c.stream += 2
 	return err
 }
