@@ -75,6 +75,7 @@ The budgets still count 5.6 hand-offs, since a job counts whether or not a threa
 ## An idle replica
 
 Go's monitor thread takes a thread that sleeps in the kernel for 10 ms to be hogging, and then polls every 20 µs for a while. A thread with recent work now wakes every 7 ms to yield.
-On a saturated machine, in one profile each, an idle replica went from 73 thousandths of a core to 60, and the monitor from 19 to 3. That leaves out 33 for answering the lab's 20 polls of status a second.
+That took the monitor from 19 thousandths of a core to 3, in one profile each. With nobody polling its status, an idle replica used 0.107, 0.118 and 0.106 cores at 0b742ac9, and 0.071, 0.066 and 0.062 at d02c048c.
+Those runs alternated, for 4 s each, on a busy machine. A wake-up costs more on an idle one. What is left is mostly the wake-ups of timers.
 
 The simulator's profile was flat: ticks took 17%, steps 14%, receiving 10%, and `State` of the protocol and of the store 8% together. We cached a median and skipped empty records in beacons, which that profile had at about 2%.
