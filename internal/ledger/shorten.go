@@ -24,12 +24,12 @@ type Shortened struct {
 
 // A shortener is the memory that shortening one request needs.
 type shortener struct {
-	directory Directory
-	hashes    []uint64
+	directory Directory // set only while accounts are being found
 	ids       []ID      // the debit and credit account of each transfer and leg
-	ordinals  []Ordinal // of those; zero if the directory lacks the account
-	short     []byte
-	long      []byte // a chunk of the long form, as it is computed back
+	hashes    []uint64  // of the ids
+	ordinals  []Ordinal // of the ids; zero if the directory lacks the account
+	short     []byte    // the result, before it is copied to memory of its own size
+	long      []byte    // a chunk of the long form, as it is computed back
 }
 
 var shorteners = sync.Pool{New: func() any { return new(shortener) }}
@@ -52,6 +52,7 @@ func (d Directory) ShortenRequest(r Request, writer WriterRef) Shortened {
 	defer shorteners.Put(s)
 	s.directory = d
 	s.findAccounts(&r)
+	s.directory = Directory{} // the pool must not keep the accounts of a state that has been replaced
 	s.splice(&d, &r, writer)
 	short := slices.Clone(s.short)
 	shortSum := ChecksumOf(short)
