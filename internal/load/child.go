@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/hugepages"
 	"github.com/ledgerlog/ledgerlog/internal/recording"
 	"github.com/ledgerlog/ledgerlog/internal/stagetrace"
 )
@@ -52,6 +53,9 @@ func Child(in io.Reader, out io.Writer) error {
 	first.Clock.Adopt()
 	if stagetrace.On {
 		stagetrace.Open(stagetrace.Generator)
+	}
+	if first.Plan.Workload.Thin {
+		hugepages.ForHeap(1) // as a front does
 	}
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), processorsFor(first.Plan.pacers(first.Parts))))
 	g, err := newGenerator(context.Background(), *first.Plan, first.Part, first.Parts)
