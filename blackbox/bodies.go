@@ -61,10 +61,10 @@ func (op Op) opens() bool     { return op.Debit == "" && op.Body == "" }
 
 type noted interface {
 	GetMemo() string
-	GetMemoBytes() []byte
+	GetMemoData() []byte
 }
 
-func memoOf(m noted) string { return m.GetMemo() + string(m.GetMemoBytes()) }
+func memoOf(m noted) string { return m.GetMemo() + string(m.GetMemoData()) }
 
 func legsText(legs []*pb.Leg) string {
 	if len(legs) == 0 {

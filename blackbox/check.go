@@ -28,6 +28,7 @@ type sending struct {
 	receipt  *Call    // the earliest
 	doubtful *Call    // the earliest attempt that was not refused
 	callers  []string // of the attempts that were not refused
+	fronts   []string // likewise; "" for a replica
 	firsts   int      // receipts that were not marked as duplicates
 }
 
@@ -77,6 +78,7 @@ func check(r *Record) verdict {
 	k.collect()
 	k.compareLogs()
 	k.checkRealTime()
+	k.checkEntrances()
 	k.checkNotes()
 	k.checkStatuses()
 	k.checkChanges()
@@ -177,9 +179,8 @@ func (k *checker) collect() {
 			k.failAt(c.End, "batch", "the response did not have one result for each operation: %+v", *c)
 		}
 		if c.Answer == answered {
-			via := strings.TrimRight(c.Via, "0123456789")
-			k.tested["answers by "+via]++
-			if isFront(c.Via[len(via):]) {
+			k.tested["answers by "+strings.TrimRight(c.Via, "0123456789")]++
+			if frontOf(c.Via) != "" {
 				k.tested["answers through fronts"]++
 			}
 		}
@@ -196,6 +197,9 @@ func (k *checker) collect() {
 		}
 		if c.Answer != refused && !slices.Contains(w.callers, c.Caller) {
 			w.callers = append(w.callers, c.Caller)
+		}
+		if front := frontOf(c.Via); c.Answer != refused && !slices.Contains(w.fronts, front) {
+			w.fronts = append(w.fronts, front)
 		}
 		if c.Answer == answered && w.receipt == nil {
 			w.receipt = c

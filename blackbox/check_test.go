@@ -306,6 +306,7 @@ func plants() []plant {
 		{"member", func(r *Record) { r.Changes[0].Attempts[1].After.Epoch = 2 }},
 		{"member", func(r *Record) { slices.Reverse(r.Memberships) }},
 		{"site-majority", func(r *Record) { r.Memberships[1] = membership(1, []int{0, 1, 2, 3, 5}, nil) }},
+		{"front", func(r *Record) { r.Entrances = []Entrance{{r.Calls[0].Op.ID, frontName(harmedFront)}} }},
 		{"crash", func(r *Record) { r.Exits[0].Code = 2 }},
 		{"crash", func(r *Record) { r.Exits[0].Excuses = nil }},
 	}

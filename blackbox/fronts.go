@@ -8,10 +8,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
 	"time"
+	"unicode"
 )
 
 // With -fronts, three fronts take a part of every kind of call, during every episode. Two are left in peace, and are held to every
@@ -27,9 +29,24 @@ func frontEndpoints() []int {
 	return []int{machines, machines + 1, harmedFront}
 }
 
-func isFront(endpoint string) bool {
-	at, _ := strconv.Atoi(endpoint) // zero if there is no number
-	return at >= machines
+// frontOf returns the name of the front at which a call was made, or "".
+func frontOf(via string) string {
+	if at, _ := strconv.Atoi(strings.TrimLeftFunc(via, unicode.IsLetter)); at >= machines {
+		return frontName(at)
+	}
+	return ""
+}
+
+// checkEntrances checks that each record names a front, or none, as some attempt that was not refused had it.
+func (k *checker) checkEntrances() {
+	for _, e := range k.Entrances {
+		if w := k.writes[e.ID]; w != nil {
+			k.tested["front"]++
+			if !slices.Contains(w.fronts, e.Front) {
+				k.fail("front", "%s is recorded with the front %q, and can have come only through %q", e.ID, e.Front, w.fronts)
+			}
+		}
+	}
 }
 
 func frontName(at int) string { return fmt.Sprint("front-", at) }

@@ -185,7 +185,7 @@ func (k *checker) checkCalm(begin, end time.Duration, excused []string) {
 			redirects[replica] = true
 		case c.Answer != answered:
 			failures[c.Via+": "+cmp.Or(c.Error, c.Answer)]++
-		case c.Kind == write && c.Via != viaCommands && !isFront(replica): // those choose their own replicas
+		case c.Kind == write && c.Via != viaCommands && frontOf(c.Via) == "": // those choose their own replicas
 			serves[replica] = true
 		}
 	}

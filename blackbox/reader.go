@@ -81,7 +81,7 @@ func (l *load) tail(ctx context.Context, r *reader, client pb.LedgerServiceClien
 
 // poll reads pages until it has one that is not full.
 func (l *load) poll(ctx context.Context, r *reader, client pb.LedgerServiceClient, via string, last uint64) error {
-	const fullPageBytes, recordBytes = 60 << 10, 64 // a page is full at about 64 KiB, and no transfer takes more than this beside its memo and writer
+	const fullPageBytes, recordBytes = 60 << 10, 64 // a page is full at about 64 KiB, and no transfer takes more than this beside its memo, writer and front
 	const legBytes = 16                             // that a leg may take beyond its size in protobuf, where names are short
 	for full := true; full && r.next <= last; {
 		c := Call{Kind: page, Via: via, Start: l.now(), From: r.next, Answer: answered}
@@ -93,9 +93,13 @@ func (l *load) poll(ctx context.Context, r *reader, client pb.LedgerServiceClien
 		c.End = l.now()
 		bytes := 0
 		for _, record := range resp.Records {
-			bytes, c.Position = bytes+recordBytes+len(record.Writer)+len(record.Operation.GetTransfer().GetMemo()), record.Position
+			names := len(record.Writer) + len(record.GetFront())
+			bytes, c.Position = bytes+recordBytes+names+len(record.Operation.GetTransfer().GetMemo()), record.Position
+			if *withFronts && record.Writer != "" {
+				add(l.Record, &l.Entrances, Entrance{entryOf(record).Op.ID, record.GetFront()})
+			}
 			if record.Operation.GetTransfer() == nil && record.Operation.GetOpenAccount() == nil {
-				bytes += proto.Size(record) - len(record.Writer) + legBytes*(len(record.Operation.GetTransaction().GetLegs())+len(record.HoldLegs))
+				bytes += proto.Size(record) - names + legBytes*(len(record.Operation.GetTransaction().GetLegs())+len(record.HoldLegs))
 			}
 		}
 		full = bytes >= fullPageBytes

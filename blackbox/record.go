@@ -34,9 +34,13 @@ type Record struct {
 	Observations []Observation
 	Steps        []Step
 	Versions     []VersionSpell
+	Entrances    []Entrance `json:",omitempty"`
 
 	mu sync.Mutex
 }
+
+// An Entrance is the front that a record named, or "" if it named none.
+type Entrance struct{ ID, Front string }
 
 // A VersionSpell is a time throughout which the cluster's version is known.
 type VersionSpell struct {
