@@ -33,6 +33,7 @@ func (c *cluster) announceFront(name, site string, writers ...string) *testFront
 
 // frontUsedBy writes through a client, and returns the front that the record names.
 func (c *cluster) frontUsedBy(writer *client.Client) string {
+	c.Helper()
 	id := client.NewID()
 	_, err := writer.OpenAccount(c.Context(), id, "EUR", 0)
 	c.must(err)
