@@ -43,12 +43,12 @@ func (s *Server) refuseAdministration(w http.ResponseWriter, r *http.Request) {
 	})
 }
 
-func (r remote) startWrite(t *tenant, w replica.Write, done func([]ledger.Receipt, error)) {
+func (r remote) startWrite(t *tenant, from Connection, w replica.Write, done func([]ledger.Receipt, error)) {
 	if err := r.server.saturation.admit(&t.calls); err != nil {
 		done(nil, err)
 		return
 	}
-	r.upstream.Submit(&t.caller, w, done)
+	r.upstream.Submit(&t.caller, from, w, done)
 }
 
 func (r remote) startRead(t *tenant, query replica.Query, done func(replica.Answer, error)) {

@@ -38,7 +38,7 @@ type Upstream interface {
 	State
 	// Thread returns the thread on which Submit and Read cost the least. The port makes it its first.
 	Thread() *reactor.Thread
-	Submit(caller *Caller, w replica.Write, done func([]ledger.Receipt, error))
+	Submit(caller *Caller, from Connection, w replica.Write, done func([]ledger.Receipt, error))
 	// Read first checks that the log holds what the caller has seen, unless that is nil.
 	Read(caller *Caller, seen *pb.Seen, query replica.Query, done func(replica.Answer, error))
 	// Page sends a request for a page of history, of a cut or of a statement, and returns the response.
@@ -51,6 +51,12 @@ type Caller struct {
 	Tenant flow.Tenant
 }
 
+// A Connection is the socket on which a write has arrived.
+type Connection interface {
+	// Revoked reports whether the connection's certificate has been revoked or has expired. It never waits.
+	Revoked() bool
+}
+
 // A PageRequest is a request of the batch stream for one page.
 type PageRequest struct {
 	*pb.StreamRequest
@@ -60,7 +66,7 @@ type PageRequest struct {
 
 // A source serves a tenant's validated calls: [local] from this replica, and [remote] from an [Upstream].
 type source interface {
-	startWrite(t *tenant, w replica.Write, done func([]ledger.Receipt, error))
+	startWrite(t *tenant, from Connection, w replica.Write, done func([]ledger.Receipt, error))
 	startRead(t *tenant, query replica.Query, done func(replica.Answer, error))
 	checkSeen(ctx context.Context, seen *pb.Seen, t *tenant) error
 
@@ -74,7 +80,7 @@ type source interface {
 // local is the [source] of a replica. Its other methods are the server's, in seen.go, pages.go, cut.go, statement.go and history.go.
 type local struct{ *Server }
 
-func (s local) startWrite(t *tenant, w replica.Write, done func([]ledger.Receipt, error)) {
+func (s local) startWrite(t *tenant, _ Connection, w replica.Write, done func([]ledger.Receipt, error)) {
 	s.quota.traffic.of(t.caller.Name).Operations.Add(int64(w.Count))
 	s.backend.Submit(w, done)
 }

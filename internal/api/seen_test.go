@@ -42,7 +42,7 @@ func TestOneCertificatesChecksOfWhatItHasSeenHoldUpNoOthers(t *testing.T) {
 		synctest.Wait()
 
 		began, ended := time.Now(), make(chan error)
-		s.submit(s.quota.open("payer", nil).tenant, seen, replica.Write{}, func(_ []ledger.Receipt, err error) { ended <- err })
+		s.submit(s.quota.open("payer", nil).tenant, nil, seen, replica.Write{}, func(_ []ledger.Receipt, err error) { ended <- err })
 		if err := <-ended; err != nil || time.Since(began) > 50*time.Millisecond {
 			t.Errorf("the other certificate's write ended after %v, with the error %v", time.Since(began), err)
 		}
@@ -64,7 +64,7 @@ func TestAReplicaThatIsBehindItsCallerRefusesBeforeTheDeadline(t *testing.T) {
 			s := New(Options{Backend: lagging{&apitest.Replica{Log: apitest.NewLog(1)}, knowsIt}})
 			defer s.Close(t.Context())
 			began, ended := time.Now(), make(chan error)
-			s.submit(s.quota.open("payer", nil).tenant, &pb.Seen{Position: 9}, replica.Write{Timeout: time.Second}, func(_ []ledger.Receipt, err error) { ended <- err })
+			s.submit(s.quota.open("payer", nil).tenant, nil, &pb.Seen{Position: 9}, replica.Write{Timeout: time.Second}, func(_ []ledger.Receipt, err error) { ended <- err })
 			select {
 			case err := <-ended:
 				if !errors.Is(err, replica.ErrNotReady) || time.Since(began) != want {

@@ -49,7 +49,7 @@ func startTransfer(call unaryCall, stream *h2.Stream, body []byte) bool {
 		return false
 	}
 	t.since = w.Since
-	call.server.submit(call.tenant, seen, w, t.end)
+	call.server.submit(call.tenant, call.socket, seen, w, t.end)
 	return true
 }
 

@@ -154,6 +154,10 @@ func callerNamed(name string) *api.Caller {
 	return &api.Caller{Caller: streamcodec.Caller{Role: string(pki.RoleWrite), Name: name}, Tenant: flow.TenantOf(name)}
 }
 
+type soundConnection struct{}
+
+func (soundConnection) Revoked() bool { return false }
+
 func newTransfer() ledger.Op {
 	return ledger.Op{Kind: ledger.Transfer, ID: ledger.ID(client.NewID()), Debit: ledger.ID{1}, Credit: ledger.ID{2}, Amount: 1}
 }
@@ -168,7 +172,7 @@ type written struct {
 func (r *rig) send(writer string, op ledger.Op, timeout time.Duration) <-chan written {
 	ops, ended := op.Append(nil), make(chan written, 1)
 	w := replica.Write{Ops: ops, Count: 1, Checksum: ledger.ChecksumOf(ops), Timeout: timeout}
-	r.Submit(callerNamed(writer), w, func(receipts []ledger.Receipt, err error) { ended <- written{receipts, failureBehind(err)} })
+	r.Submit(callerNamed(writer), soundConnection{}, w, func(receipts []ledger.Receipt, err error) { ended <- written{receipts, failureBehind(err)} })
 	return ended
 }
 

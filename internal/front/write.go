@@ -30,12 +30,14 @@ func (f *Front) RefuseEarly(tenant flow.Tenant, count int) error {
 }
 
 // Submit implements [api.Upstream].
-func (f *Front) Submit(caller *api.Caller, w replica.Write, done func([]ledger.Receipt, error)) {
+func (f *Front) Submit(caller *api.Caller, from api.Connection, w replica.Write, done func([]ledger.Receipt, error)) {
 	now := f.now()
 	refusal := f.unready(now)
 	switch role := pki.Role(caller.Role); { // replicas check the same
 	case role != pki.RoleWrite:
 		refusal = api.NotThroughFront(role)
+	case from.Revoked(): // after the lease, which a poll may have renewed since the port read this write
+		refusal = revokedCaller
 	case refusal == nil && !f.credentials.Delegations().Allows(f.name, caller.Name):
 		refusal = api.NotDelegated(f.name, caller.Name)
 	}
@@ -53,7 +55,10 @@ func (f *Front) Submit(caller *api.Caller, w replica.Write, done func([]ledger.R
 	c.begin(now)
 }
 
-var corruptRequest = failure(pb.Reason_REASON_NOT_READY, "the request was corrupted in this front's memory: try another front, and tell an operator")
+var (
+	corruptRequest = failure(pb.Reason_REASON_NOT_READY, "the request was corrupted in this front's memory: try another front, and tell an operator")
+	revokedCaller  = failure(pb.Reason_REASON_DENIED, "this certificate has been revoked or has expired")
+)
 
 // begin starts the write, unless an earlier attempt of the same write will answer it.
 func (c *write) begin(now time.Duration) {
