@@ -7,3 +7,9 @@ func Prefetch([]Address) {}
 
 // PrefetchBytes does nothing on this processor.
 func PrefetchBytes([]byte) {}
+
+// PrefetchForWrite does nothing on this processor.
+func PrefetchForWrite([]Address) {}
+
+// PrefetchBytesForWrite does nothing on this processor.
+func PrefetchBytesForWrite([]byte) {}

@@ -167,12 +167,16 @@ func (b bars) with(bar bars, value *bool) bars {
 
 func (a *Accounts) amend(next amendment) {
 	r := a.checkedRow(next.account)
-	s, before := a.editStanding(next.account, r)
+	s, existed := a.editStanding(next.account, r)
+	var before uint64
+	if existed {
+		before = s.hash(next.account)
+	}
 	next.row = s.row
 	if s.version == 0 {
 		next.row = uint32(a.amendments.length)
 	}
 	s.controls = next.controls
-	a.endEdit(next.account, r, s, before)
+	a.endEdit(next.account, r, s, before, s.hash(next.account))
 	a.amendments.set(int(next.row), next)
 }

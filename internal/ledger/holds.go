@@ -94,14 +94,19 @@ func (a *Accounts) changeHolds(d *Decision) {
 	for i := range d.nets {
 		n := &d.nets[i]
 		r := a.checkedRow(n.account)
-		s, before := a.editStanding(n.account, r)
+		s, existed := a.editStanding(n.account, r)
+		controls := s.controls.hash(n.account)
+		var before uint64
+		if existed {
+			before = s.finishHash(controls)
+		}
 		s.holds += uint32(sign)
 		if n.change.negative() {
 			s.held -= sign * int64(n.change.low)
 		} else {
 			s.incoming += uint64(sign) * n.change.low
 		}
-		a.endEdit(n.account, r, s, before)
+		a.endEdit(n.account, r, s, before, s.finishHash(controls))
 	}
 }
 

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"encoding/binary"
 	"hash/maphash"
 	"math/bits"
 	"slices"
@@ -20,7 +21,7 @@ type holdTable struct {
 	holdRows
 	// buckets are a table with linear hashing: it grows by splitting one bucket at a time. Each is the first slot of a chain.
 	buckets pool[slot]
-	seed    maphash.Seed // secret, as in [table]
+	seeds   [2]uint64 // secret, as in [table]
 }
 
 // holdRows is the part of a [holdTable] that a snapshot has.
@@ -67,7 +68,7 @@ type holdCell struct {
 }
 
 func newHoldTable() holdTable {
-	t := holdTable{seed: maphash.MakeSeed()}
+	t := holdTable{seeds: [2]uint64{maphash.String(maphash.MakeSeed(), "seed"), maphash.String(maphash.MakeSeed(), "seed")}}
 	t.buckets.allocate()
 	return t
 }
@@ -105,7 +106,9 @@ func (r *holdRows) appendLines(lines []cacheline.Address, s slot) []cacheline.Ad
 
 func (t *holdTable) bucket(id *ID) *slot {
 	mask := slot(1)<<bits.Len32(uint32(t.buckets.last)) - 1
-	i := slot(maphash.Bytes(t.seed, id[:])) & mask
+	// This is the folded multiplication of wyhash. The library's hash takes any length, and three times as long.
+	high, low := bits.Mul64(binary.LittleEndian.Uint64(id[:])^t.seeds[0], binary.LittleEndian.Uint64(id[8:])^t.seeds[1])
+	i := slot(mix(high^low)) & mask
 	if i >= t.buckets.last {
 		i &= mask >> 1 // that bucket has not been split off yet
 	}

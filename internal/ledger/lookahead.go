@@ -162,7 +162,7 @@ func (a *Accounts) Warm(l *Lookahead, op int) {
 	from, to := l.between(stride, rowsAhead)
 	lines := a.appendRows(a.appendRows(l.scratch[:0], l.parties[from.parties:to.parties]), l.held[from.held:to.held])
 	lines = append(append(lines, l.lines[from.lines:to.lines]...), l.entries[from.entries:to.entries]...)
-	cacheline.Prefetch(lines)
+	cacheline.PrefetchForWrite(lines)
 	if !a.standings.empty() {
 		from, to = l.between(stride, standingsAhead)
 		lines = a.appendStandings(a.appendStandings(lines[:0], l.parties[from.parties:to.parties]), l.held[from.held:to.held])

@@ -52,11 +52,16 @@ func (c controls) overdraftOr(opened int64) int64 {
 }
 
 // hash is a standing's share of its account's leaf in the hash tree.
-func (s *standing) hash(o Ordinal) uint64 {
+func (s *standing) hash(o Ordinal) uint64 { return s.finishHash(s.controls.hash(o)) }
+
+// hash is the first step of a standing's hash, which no hold changes.
+func (c *controls) hash(o Ordinal) uint64 {
 	const factor = 0x9e3779b97f4a7c15
-	sum := mix(uint64(s.overdraft) + (uint64(o)|uint64(s.row)<<32)*factor)
-	sum = mix(sum + s.version*factor + uint64(s.holds)<<8 + uint64(s.bars))
-	return mix(mix(sum+uint64(s.held)) + s.incoming)
+	return mix(uint64(c.overdraft)+(uint64(o)|uint64(c.row)<<32)*factor) + c.version*factor + uint64(c.bars)
+}
+
+func (s *standing) finishHash(controls uint64) uint64 {
+	return mix(mix(mix(controls+uint64(s.holds)<<8)+uint64(s.held)) + s.incoming)
 }
 
 // checkWord is a longitudinal parity. It covers the account's ordinal, so another account's standing fails it.
@@ -86,20 +91,20 @@ func (a *Accounts) standingAt(o Ordinal, r *accountRow) *standing {
 	return &noStanding
 }
 
-// editStanding returns an account's standing, which it makes if need be, and its hash. The caller changes the standing, and then calls endEdit.
-func (a *Accounts) editStanding(o Ordinal, r *accountRow) (s *standing, hash uint64) {
+// editStanding returns an account's standing, which it makes if need be, and whether it was there. The caller changes the standing, and then calls endEdit.
+func (a *Accounts) editStanding(o Ordinal, r *accountRow) (s *standing, existed bool) {
 	s = a.standingAt(o, r)
 	if s != &noStanding {
-		return s, s.hash(o)
+		return s, true
 	}
 	r.setStanding(a.standings.allocate())
 	s = a.standings.at(r.standing())
 	*s = standing{}
-	return s, 0
+	return s, false
 }
 
-// endEdit keeps a standing's check word and the hash tree in step with a change. It frees a standing that says nothing.
-func (a *Accounts) endEdit(o Ordinal, r *accountRow, s *standing, before uint64) {
+// endEdit keeps a standing's check word and the hash tree in step with a change, given the hashes before and after. It frees a standing that says nothing.
+func (a *Accounts) endEdit(o Ordinal, r *accountRow, s *standing, before, after uint64) {
 	if s.holds == 0 && s.version == 0 {
 		a.standings.free = append(a.standings.free, r.standing())
 		r.setStanding(0)
@@ -107,7 +112,7 @@ func (a *Accounts) endEdit(o Ordinal, r *accountRow, s *standing, before uint64)
 		return
 	}
 	s.check = s.checkWord(o)
-	a.tree.addToStanding(o, s.hash(o)-before)
+	a.tree.addToStanding(o, after-before)
 }
 
 func accountOf(t *attributes, balance, held int64, c controls) Account {

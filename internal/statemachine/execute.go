@@ -126,7 +126,7 @@ func (x *planExecutor) run(i int, receipt *ledger.Receipt) {
 	s, op, c, d := x.state, &x.op, &x.context, &x.state.decision
 	x.entry.plan.Decidable(i, op, &x.resolved, &x.known)
 	s.accounts.Decide(d, op, &x.resolved, c)
-	if op.Kind == ledger.Resolve && d.Outcome != ledger.Applied && x.indexEndings() {
+	if op.Kind == ledger.Resolve && d.Outcome != ledger.Applied && x.noteEnding(op.Resolve().Hold) {
 		s.accounts.Decide(d, op, &x.resolved, c)
 	}
 	if decline := s.rules().Decline; decline != nil && d.Outcome == ledger.Applied && op.Kind != ledger.Transfer {
@@ -156,12 +156,21 @@ func (x *planExecutor) recordEnding(op *ledger.Op, ending ledger.Outcome, detail
 	x.ended = append(x.ended, endedHold{op.ID, ending})
 }
 
-// indexEndings tells the context of the holds that the group has ended, and reports whether any was news.
-func (x *planExecutor) indexEndings() (changed bool) {
-	for _, hold := range x.ended {
-		x.endings[hold.id] = hold.ending
+// maxEndedScans is how many resolves of a group may each scan the holds that the group has ended. That costs less than putting them all in a map.
+const maxEndedScans = 16
+
+// noteEnding tells the context if the group has ended a hold, and reports whether the context has changed.
+func (x *planExecutor) noteEnding(id ledger.ID) (changed bool) {
+	x.endedScans++
+	for i := range x.ended {
+		if hold := &x.ended[i]; hold.id == id || x.endedScans > maxEndedScans {
+			x.endings[hold.id] = hold.ending
+			changed = true
+		}
 	}
-	changed, x.ended = len(x.ended) > 0, x.ended[:0]
+	if x.endedScans > maxEndedScans {
+		x.ended = x.ended[:0]
+	}
 	return changed
 }
 

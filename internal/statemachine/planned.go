@@ -21,9 +21,10 @@ type planExecutor struct {
 	endingKeys    []endingKey   // of the records that the group's resolves will write
 	warmedEndings int           // how many of those keys have been prefetched
 
-	inserter  idindex.Inserter // searches all the positions that the entries' hits do not cover
-	lookahead ledger.Lookahead
-	ended     []endedHold // by the group. Few resolves ask, so these join the group's endings only when one does.
+	inserter   idindex.Inserter // searches all the positions that the entries' hits do not cover
+	lookahead  ledger.Lookahead
+	ended      []endedHold // by the group. Few resolves ask, so these join the group's endings only when one does.
+	endedScans int         // how many have asked
 
 	notOpen []ledger.ID // working memory
 	recent  recentSearch
@@ -94,5 +95,6 @@ func (x *planExecutor) listKeysAndAccounts(index *idindex.Index) {
 
 func (x *planExecutor) release() {
 	x.group.release()
+	x.endedScans = 0
 	x.ended, x.entryRun = x.ended[:0], entryRun{details: x.details[:0]}
 }

@@ -91,6 +91,11 @@ func (x *planExecutor) answerFromOpenSegment(i int, receipt *ledger.Receipt) {
 		if r.first.Op.ID != *id || r.first.Op.Kind.EndsHold() {
 			continue
 		}
+		named := x.entry.plan.Op(i, &x.op)
+		if x.op.Kind == ledger.Transfer && named.Known() && named == r.first.Parties && x.known.Holds(named) {
+			*receipt = r.first.answer(&x.op) // the same ordinals need no ids, each of which is a cache miss
+			continue
+		}
 		if !r.first.Expand(s.accounts.Directory()) {
 			s.history.Corruption().Report(errors.New("a record of the open segment in memory names an account that does not exist"))
 		}

@@ -18,11 +18,15 @@ type Inserter struct {
 	next uint64 // the position of the next id
 
 	// These are set while the lock is held.
-	t      *memtable   // the newest
-	older  []*memtable // the others that have positions to search
-	start  int         // how many ids t had when the lock was taken
-	left   int         // how many more ids may be added before a Flush
-	period int         // of the last time-ordered id; see [timeline.addNear]
+	t     *memtable   // the newest
+	older []*memtable // the others that have positions to search
+	start int         // how many ids t had when the lock was taken
+	// added and sum stand in for the memtable's own fields, which share cache lines with those that other cores read.
+	added  int    // how many ids t has now
+	sum    uint64 // of the added entries' checksums
+	seed   uint64 // for the second computation of each key
+	left   int    // how many more ids may be added before a Flush
+	period int    // of the last time-ordered id; see [timeline.addNear]
 }
 
 // insertedPerLock bounds how long an Inserter keeps out those who need the lock for writing.
@@ -64,7 +68,7 @@ func (in *Inserter) lock() bool {
 		}
 	}
 	in.t, in.start, in.left = t, len(t.keys), min(t.room(), insertedPerLock)
-	t.idList.sum -= t.times.sum()
+	in.added, in.sum, in.seed = in.start, -t.times.sum(), x.disk.hasher.seeds[1]
 	return true
 }
 
@@ -74,8 +78,9 @@ func (in *Inserter) Flush() {
 	if t == nil {
 		return
 	}
-	added := span{in.next - uint64(len(t.keys)-in.start), in.next}
-	t.idList.sum += t.times.sum()
+	added := span{in.next - uint64(in.added-in.start), in.next}
+	t.keys = t.keys[:in.added]
+	t.idList.sum += in.sum + t.times.sum()
 	t.publish(&x.disk.hasher, in.start)
 	if added.size() > 0 {
 		x.addedEnd.Store(added.end) // before any run is retired, so that no copied run slips in between
@@ -111,16 +116,16 @@ func (in *Inserter) Warm(keys []Key) {
 	if in.t == nil && !in.lock() {
 		return
 	}
-	in.t.warm(keys)
+	in.t.warm(keys, true)
 	for _, t := range in.older {
-		t.warm(keys)
+		t.warm(keys, false)
 	}
 }
 
 // AddIfNew gives an id the next position if the id is surely at none of the searched positions, and reports whether it has.
 // Otherwise [Inserter.Candidates] can tell.
 func (in *Inserter) AddIfNew(k Key, id *[16]byte) bool {
-	if in.left == 0 && !in.lock() || k != keyOf(in.x.disk.hasher.seeds[1], id) {
+	if in.left == 0 && !in.lock() || k != keyOf(in.seed, id) {
 		return false
 	}
 	for _, t := range in.older {
@@ -180,11 +185,10 @@ func (x *Index) makeRoom(position uint64) {
 
 func (in *Inserter) put(k key, id *[16]byte, slot int) {
 	t := in.t
-	offset := len(t.keys)
-	t.idList.sum += entry{k.hash(), in.next}.checksum(k.class())
-	t.keys = t.keys[:offset+1]
-	t.keys[offset] = k
-	storeRelaxed(&t.slots[slot], slotWord(k, offset))
+	in.sum += entry{k.hash(), in.next}.checksum(k.class())
+	t.all[in.added] = k
+	storeRelaxed(&t.slots[slot], slotWord(k, in.added))
+	in.added++
 	if k.class() == timeOrdered {
 		in.period = t.times.addNear(in.period, timeBucketOf(id))
 	}

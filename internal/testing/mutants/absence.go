@@ -31,7 +31,7 @@ func init() {
 		},
 		mutant{
 			name: "key-is-computed-once", tests: []string{"./internal/statemachine", "-run=AFlippedKey"},
-			patches: []patch{{"storage/idindex/inserter.go", ` || k != keyOf(in.x.disk.hasher.seeds[1], id)`, ``}},
+			patches: []patch{{"storage/idindex/inserter.go", ` || k != keyOf(in.seed, id)`, ``}},
 		},
 	)
 }
