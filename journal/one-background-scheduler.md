@@ -59,7 +59,7 @@ The virtual disk serves one request at a time. In one trace a small request took
 | A replica runs one heavy job at a time, and a thinning uses one worker unless it is promoted. | A checkpoint, its thinning and a flush of the index all begin at the same entry. |
 | A thinning is paced to end at 80% of the time that the state hash allows it. | **The first two changes were wrong by themselves.** They stretched a thinning beyond that time, and an operator's checkpoint would then have stopped every replica. |
 | From version 7 that time is up to four times as long, but ends by the next regular checkpoint. | The allowed pace was 52 MB/s for history that grows by 7. A backlog is thinned as fast as before. |
-| Only a promoted thinning delays a checkpoint that a rebuild or the bound on replay asks for. | A thinning now lasts for a third of the interval, and one that is on schedule cannot stop execution. |
+| Only a thinning that is promoted, or under overload, delays a checkpoint that a rebuild or the bound on replay asks for. | A thinning now lasts for a third of the interval, and one that is on schedule cannot stop execution. |
 | A leaf of the posting lists is made in steps of about 2 ms. | A step of 20 to 40 ms ran on through the other replicas' turns. |
 | Lists keep to one turn while they gain on the log as fast as the log grows. | With more turns, a backlog of ten million new accounts took 0.44 cores. A rebuilt replica now needs longer before it answers old statements. |
 | A donor outside the quorum has 64 times the weight, and not 8. | Its share of the copy rose from 66% to 91%, in three runs each on 32 cores. The time until the vote was 24.7 s and 25.2 s, in the medians, against a limit of 20.5: those wipes came 15 s later than in `floor`, and met two checkpoints. |

@@ -163,6 +163,9 @@ func (s *Scheduler) Promoted(class Class) bool {
 	return policies[class].interactive || behind || s.host.Awaits(class)
 }
 
+// OnSchedule reports whether a class keeps up with ease: its work is not promoted, and there is no overload.
+func (s *Scheduler) OnSchedule(class Class) bool { return !s.Promoted(class) && !s.Overloaded() }
+
 func (s *Scheduler) hasTokens(class Class, now time.Duration) bool {
 	if !s.Overloaded() || policies[class].assuredShare == 1 || s.classes[class].bucket.repaidBy(now) {
 		return true

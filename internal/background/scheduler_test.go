@@ -181,6 +181,9 @@ func TestOnlyRefusalsThatGoOnAreOverload(t *testing.T) {
 		if got := overloadedAfter(900 * time.Millisecond); got != refusal.lasting || overloadedAfter(time.Second) {
 			t.Errorf("after the refusal at %v, Overloaded is %v", at, got)
 		}
+		if overloadedAfter(0) == s.OnSchedule(Thinning) {
+			t.Errorf("at %v, work counts as on schedule under overload, or not without", at)
+		}
 	}
 }
 

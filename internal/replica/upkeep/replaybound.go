@@ -50,7 +50,7 @@ func (b *ReplayBound) AddBusyTime(busy time.Duration, stalled bool) {
 		b.checkpoint = newest
 		b.sinceCheckpoint = 0
 	}
-	if b.host.Stored().ThinDue && b.host.Background().Promoted(background.Thinning) {
+	if b.host.Stored().ThinDue && !b.host.Background().OnSchedule(background.Thinning) {
 		return
 	}
 	b.sinceCheckpoint += busy
