@@ -225,3 +225,24 @@ func TestAFastClockPutsNoSecondInDoubtWhileItsReceiptIsKept(t *testing.T) {
 	l.checkpointAfter(MinRetainIDs / 2)
 	expectDoubted(true, append(later, first)...)
 }
+
+// The openings leave receipts and the later transfers leave none, but one file stands for the positions of both.
+func TestAnAfterThatIsYoungerThanRetainIDsProvesAnIDNew(t *testing.T) {
+	l := newDatedLog(t, 7, Settings{RetainAge: time.Hour, RetainIDs: MinRetainIDs})
+	l.checkpointAfter(time.Second)
+	l.submit(l.transfers(20)...)
+	l.checkpointAfter(10 * time.Minute)
+	l.submit(l.transfers(20)...)
+	after := l.Last()
+	l.submit(l.transfers(20)...)
+	l.checkpointAfter(2 * time.Hour)
+	l.thinAll()
+	l.checkpointAfter(MinRetainIDs - 2*time.Hour - 8*time.Minute)
+	if got := l.submitAfter(after, transfer(9, 0, 1)); got.Outcome != ledger.Applied {
+		t.Errorf("five minutes before its position is a day old, a new id is %v", got.Outcome)
+	}
+	l.checkpointAfter(time.Hour)
+	if got := l.submitAfter(after, transfer(10, 0, 1)); got.Outcome != ledger.IDInDoubt {
+		t.Errorf("after that day, a new id is %v", got.Outcome)
+	}
+}

@@ -108,13 +108,19 @@ func (a *Appender) resumeThinning(plan checkpoint.Thinning) {
 
 // EndThinning puts the outputs of the thinning in the place of its inputs. [Store.ThinningDone] must hold.
 // The inputs' files are deleted only after a later checkpoint has been committed.
-func (a *Appender) EndThinning() {
+//
+// With agesByPositions, a file gets the age of the last position that it stands for, and not that of its last receipt.
+// [Appender.DropKept] then reports no position that is younger than its limit.
+func (a *Appender) EndThinning(agesByPositions bool) {
 	t := a.thinning
 	first, end := countBefore(a.held, t.plan.First), countBefore(a.held, t.plan.End)
 	thinned := slices.Concat(a.held[:first], t.outputs)
 	if last := len(thinned) - 1; last >= 0 { // it also stands for the later positions, which have left no receipt
 		longer := thinned[last].listing()
 		longer.Count = int(t.plan.End - longer.First)
+		if agesByPositions {
+			longer.LastAge = a.held[end-1].LastAge
+		}
 		thinned[last] = writtenSegment(longer)
 	}
 	a.expired += len(thinned) - end
