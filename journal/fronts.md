@@ -89,3 +89,20 @@ Separately, a replica ran one turn of its loop for each relayed call, and those 
 **The roofline.** In the benchmark's last profile, of 44 µs, the kernel's write takes 11.5, which on loopback includes delivery. Its read takes 2.4, its polls and naps 2.5, and TLS 5.5.
 So 22 µs are not ours. HTTP/2 takes about 7, the collector 3, decoding twice 2, the front's own bookkeeping 2.5 and the way to the replica 3. Almost all of that is misses of the cache,
 since each connection has been idle for most of a second. What is left to gain is to keep a connection's state in fewer lines, which `crypto/tls` does not allow.
+
+## Where it stands
+
+`targets/fronts` at 9f6ff7cb, unchecked, with a million accounts and 300 MB of history, on the same machine of 32 hardware threads, which ran everything and was 74% busy.
+The two layouts alternated. No call failed in any run, and a connection took 14.6 KB.
+
+| Each front has | µs a call | Steady p99, ms | Worst second: wipe | Hung follower | Killed front | Killed primary |
+|---|---|---|---|---|---|---|
+| **One port thread** | 54, 54, 55 | 33, 31, 33 | 41, 36, 51 | 205, 38, 42 | 152, 121, 174 | 117, 123, 150 |
+| Two | 64, 64, 64 | 63, 31, 31 | 104, 56, 55 | 44, 37, 40 | 200, 164, 202 | 152, 131, 144 |
+| The target | 35 | 5 above about 21 | 100 | 100 | 250 | 100 |
+
+A second thread must pass its calls to the first, and both then wake for fewer calls each. So several small fronts cost less than one large front.
+
+- **A killed primary misses.** The election alone leaves direct clients a gap of 65 to 100 ms, and a front then needs about 20 ms to write the answers that have piled up.
+- **One hung follower in six took 205 ms.** That is about when the client's ping gives up, so a hedge probably did not happen. The cause was not found.
+- **The steady p99 and the cost miss.** The generator, which does little but write and read, took 59 µs a call in the same runs, and was itself 6 ms late at p99. Only separate machines can show how much of the excess is the front's.
