@@ -40,3 +40,46 @@ A restart and a restore still encode twice, since no peer compares their checksu
 Both use one parser, one search and one set of the ledger's rules, so that test cannot find a fault in those. The transcript of 862f73da can.
 
 The schedule that ends each entry is still shared, and still asks the table of rules: for the form of a manifest, for thinning, and for the pause between cuts. Those answers are constant from version 6 on.
+
+## Figures
+
+**The serial lane,** in ns an operation. Three alternating runs on a busy Intel machine, with ten million accounts. The benchmarks ran at version 6 for 862f73da.
+
+| | 862f73da | 97d03095 |
+|---|---|---|
+| `BenchmarkApply`, entries of 4,000 | 534, 510, 419 | 308, 274, 291 |
+| The same, entries of 10 | 687, 813, 852 | 641, 527, 502 |
+| `BenchmarkMix`, the payments of `day.toml` | 1,723, 1,640, 1,657 | 837, 888, 857 |
+| The prefetch's lane, entries of 4,000 | 253, 254, 272 | 151, 167, 182 |
+
+Plans, the single probe, the single encoding and the rows were built together, so we have no figure for each alone. In the prototype the first three gained 24%, 12% and 9% of capacity.
+
+**The cluster,** on a quiet machine of 32 AMD cores, in memory and unchecked. Each cell is one run, and the two builds alternated. The second column has all other work up to that commit too.
+Each search began nearer its peak than the scenario says, and the approach of `capacity-payments` took 45 s.
+
+| | 862f73da | 4ce5ea63 | Ratio | Needed | Serial ns, before and after | That lane was busy | The machine was busy |
+|---|---|---|---|---|---|---|---|
+| `capacity` | 1.32 million | 2.08 million | **1.57** | 1.8 | 680, 380 | 79% | 77% |
+| `capacity-random` | 1.21 million | 1.73 million | **1.43** | 1.6 | 630, 380 | 66% | 85% |
+| `capacity-payments` | 372,000 | 619,000 | **1.66** | 2 | 2,580, 1,510 | 93% | 63% |
+
+**All three miss.** The serial figures divide one follower's profile of 10 s by the mean rate of 30 s.
+
+That profile led to 97d03095, which we could not measure on that machine. Retries in the open segment took 27 ns of each transfer, and preparing took 55.
+So the prefetch now runs 4 MiB ahead, and not 16. Slots, rows and buffers that another core has read are prefetched for writing.
+
+## What binds now
+
+- **Payments: the serial lane.** In ns: deciding, applying and recording the kinds other than transfers 680, prefetches 250, preparing 190, transfers 110, the index 75. No function but the prefetch has more than a twentieth.
+- **Random ids: the machine.** Of a follower's 43 s of processor time, the index's files took 6.2, thinning about 7, and execution 6.6.
+- **Dated ids: not shown.** Neither the lane nor the machine was full, and the generator was 35 ms late at p99. The lane's 380 ns are accounts 77, prefetches 76, preparing 55, the index 45, retries 27, and about 100 for records, receipts and their hashes.
+
+The roofline that we had assumed, 34 ns, takes 4 ns for an overlapped miss. On the Intel machine a loop of nothing but prefetches took 12.5 ns for each line of 160 MB in huge pages, 25 in small pages, and 4.7 for 16 MB.
+So a transfer's five random lines cost about 40 ns there before any work, and we estimate 13 such lines for an operation of the mix.
+
+## Not done
+
+- **The heap of deadlines** is kept exact at every resolve, because its order is in version 6's checkpoints. A checkpoint also copies nearly all its pages. We estimate a fourteenth of the mix for both.
+- **Every checkpoint writes every open hold,** which took 6% of a follower's time in `capacity-payments`.
+- **Receipts** are 40 bytes of new memory for each operation, also on a replica that answers for only a fifth of them.
+- **A linear hash of balances and standings** would save most of the tree's multiplications, but the upgrade would have to hash every account again.
