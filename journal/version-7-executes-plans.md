@@ -71,7 +71,7 @@ So the prefetch now runs 4 MiB ahead, and not 16. Slots, rows and buffers that a
 ## What binds now
 
 - **Payments: the serial lane.** In ns: deciding, applying and recording the kinds other than transfers 680, prefetches 250, preparing 190, transfers 110, the index 75. No function but the prefetch has more than a twentieth.
-- **Random ids: the machine.** Of a follower's 43 s of processor time, the index's files took 6.2, thinning about 7, and execution 6.6.
+- **Random ids: the machine.** Of a follower's 43 s of processor time, the index's files took 6.2, thinning 5 to 7, and execution 6.6.
 - **Dated ids: not shown.** Neither the lane nor the machine was full, and the generator was 35 ms late at p99. The lane's 380 ns are accounts 77, prefetches 76, preparing 55, the index 45, retries 27, and about 100 for records, receipts and their hashes.
 
 The roofline that we had assumed, 34 ns, takes 4 ns for an overlapped miss. On the Intel machine a loop of nothing but prefetches took 12.5 ns for each line of 160 MB in huge pages, 25 in small pages, and 4.7 for 16 MB.
@@ -80,6 +80,6 @@ So a transfer's five random lines cost about 40 ns there before any work, and we
 ## Not done
 
 - **The heap of deadlines** is kept exact at every resolve, because its order is in version 6's checkpoints. A checkpoint also copies nearly all its pages. We estimate a fourteenth of the mix for both.
-- **Every checkpoint writes every open hold,** which took 6% of a follower's time in `capacity-payments`.
+- **Every checkpoint writes every open hold.** Checkpoints took 6% of a follower's time in `capacity-payments`.
 - **Receipts** are 40 bytes of new memory for each operation, also on a replica that answers for only a fifth of them.
 - **A linear hash of balances and standings** would save most of the tree's multiplications, but the upgrade would have to hash every account again.

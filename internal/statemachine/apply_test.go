@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
@@ -48,6 +49,25 @@ func TestEachVersionsExecutorSeesOnlyItsOwnEntries(t *testing.T) {
 			if got := slices.Compact(slices.Sorted(slices.Values(shown[i]))); !slices.Equal(got, want[i]) {
 				t.Errorf("the executor of version %d was shown the entries %v, want %v", 6+i, got, want[i])
 			}
+		}
+	}
+}
+
+// The first few such resolves scan a list, and the others use a map.
+func TestEveryResolveLearnsHowItsOwnEntryEndedItsHold(t *testing.T) {
+	m, log := open(t, memfs.New(), tiny), &chain{version: 7}
+	applyAll(t, m, log.next(vsr.KindFounding, DefaultSettings().Encode()), log.operations(opening(0), opening(1)))
+	var ops []ledger.Op
+	var want []ledger.Outcome
+	for n := range uint64(3 * maxEndedScans) {
+		hold := must(ledger.NewTransaction(numbered(100+n), ledger.TransactionTerms{Expires: 1e18}))
+		first := must(ledger.NewResolve(numbered(200+n), ledger.ResolveTerms{Hold: hold.ID, Action: ledger.Post + ledger.Action(n%2)}))
+		late := must(ledger.NewResolve(numbered(300+n), ledger.ResolveTerms{Hold: numbered(100 + n/2), Action: ledger.Post}))
+		ops, want = append(ops, hold, first, late), append(want, ledger.Applied, ledger.Applied, ledger.HoldPosted+ledger.Outcome(n/2%2))
+	}
+	for i, receipt := range applyAll(t, m, log.operations(ops...)) {
+		if receipt.Outcome != want[i] {
+			t.Fatalf("operation %d is %v, want %v", i, receipt.Outcome, want[i])
 		}
 	}
 }
