@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/flow"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 )
 
@@ -56,9 +57,9 @@ func (t *tenant) refusalPause(err error, timeLeft time.Duration) time.Duration {
 // pacerNow reads the pacer's clock, by which a new tenant has its whole burst.
 func (t *tenant) pacerNow() time.Duration { return time.Since(t.since) + time.Hour }
 
-// earnRefusals is told of the number of receipts in the answer to a unary call.
+// earnRefusals is told of the number of receipts in an answer.
 func (t *tenant) earnRefusals(receipts int) {
-	if receipts > 1 {
+	if receipts >= flow.OpsPerRefusal {
 		t.refusalsMu.Lock()
 		defer t.refusalsMu.Unlock()
 		t.refusals.Earn(receipts)
@@ -108,6 +109,7 @@ func (s *session) postPaced(r reply, arrivedAt time.Time, timeout time.Duration)
 	if r.err != nil {
 		timeout = timeLeft(arrivedAt, timeout)
 	}
+	s.memory.tenant.earnRefusals(len(r.receipts))
 	if pause := s.memory.tenant.refusalPause(r.err, timeout); pause > 0 {
 		held := r // so that only a refusal is copied to the heap
 		time.AfterFunc(pause, func() { s.post(held) })

@@ -6,9 +6,9 @@ const (
 	// refusalGap allows a tenant 2,000 prompt refusals a second. A refused gRPC call takes about
 	// 50 µs of a processor, so that is a tenth of one processor.
 	refusalGap = 500 * time.Microsecond
-	// opsPerRefusal is how many answered operations of large calls earn one more prompt refusal, which costs about a quarter as much.
+	// OpsPerRefusal is how many answered operations of large calls earn one more prompt refusal, which costs about a quarter as much.
 	// So calls of fifty operations are refused promptly at up to four times the capacity.
-	opsPerRefusal = 16
+	OpsPerRefusal = 16
 	// refusalBurst is how much of that rate may be saved up.
 	refusalBurst = 250 * time.Millisecond
 	// maxRefusalPause leaves most of the five seconds in which service must resume after an overload.
@@ -29,7 +29,7 @@ type RefusalPacer struct {
 }
 
 // Earn allows more prompt refusals, for a call of so many operations that was answered.
-func (p *RefusalPacer) Earn(ops int) { p.nextAt -= time.Duration(ops/opsPerRefusal) * refusalGap }
+func (p *RefusalPacer) Earn(ops int) { p.nextAt -= time.Duration(ops/OpsPerRefusal) * refusalGap }
 
 // Refusing reports whether there has been a refusal in the last second.
 func (p *RefusalPacer) Refusing(now time.Duration) bool { return now-p.refusedAt < time.Second }

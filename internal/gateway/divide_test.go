@@ -153,3 +153,23 @@ func TestAFalsePositiveGetsANoteOnlyOnASlowDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestAFullPrecheckRefusesAFloodsWriteWholeAndAtOnce(t *testing.T) {
+	for _, saturated := range []bool{false, true} {
+		f := newFixture(t)
+		for class := range f.precheck.quotas {
+			f.precheck.quotas[class].Add(0, maxLookups)
+		}
+		if saturated {
+			f.admission.StillSaturated(f.now)
+		}
+		o, partials := f.submitCalls()
+		if saturated {
+			f.expectPartials(partials)
+		} else {
+			f.answer(f.forward(), Committed, 101, 102)
+			f.expectPartials(partials, []ledger.Position{101, 0, 0, 102})
+		}
+		f.expect(o, errPrecheckFull)
+	}
+}
