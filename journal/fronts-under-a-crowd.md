@@ -1,3 +1,56 @@
 # Fronts under a crowd of 40,000 sessions
 
-**Status: current.**
+**Status: current.** [Fronts](fronts.md) has the design, and the roofline of a call.
+
+## The instrument
+
+`scenarios/targets/fronts.toml` connects each of 40,000 sessions to two of ten fronts, and offers 120,000 transfers a second over the reference links.
+grpc-go's generators would fill a machine by themselves, so a thin client sends the same frames. It shares all but its transport with the stock client.
+The prototype's thin client sent one timeout with every call, which would have flattered a cache of headers. This one sends the time that is left, as grpc-go does.
+
+**One machine is too small for the scenario.** The thin client still costs about 55 µs a call, since its 80,000 connections miss the cache as the fronts' do.
+On 18 cores the full rate saturated everything, and p50 was 350 ms. On 32 hardware threads the machine was 75% busy, and the generator alone was 10 to 18 ms late at p99.
+
+## What each change gains
+
+Half the rate on 18 cores, on a machine whose other cores were full. Only the rows of one group can be compared.
+
+| Change | µs a call | Live KB a connection |
+|---|---|---|
+| Before, one run | 82.4 | 18.3 |
+| Memoized request headers, responses without a header table, pooled input buffers, a sorted slice of streams (b63745a1), and socket calls that allocate nothing, one run | 75.6 | 14.6 |
+| | | |
+| 8899b13d, two runs | 74.7, 73.3 | 14.3 |
+| Huge pages for the heap, two runs | 66.4, 67.9 | 14.4 |
+| Those and `GOGC=300`, which takes a front from 290 MB to 400, one run | 67.7 | 14.3 |
+
+The changes in that second row were not measured apart. In the profile, decoding headers had been 11% and encoding them 4%.
+
+- **The memo is keyed by the whole block, less the timeout's value.** So the library has accepted every block that it serves, and `FuzzMemo` compares the two under colliding hashes.
+  The prototype's list of 32 would have filled for good with the first calls that carried a trace id. This cache is direct-mapped, and a miss evicts one time in sixteen.
+- **Responses use no header table.** That costs about 30 bytes each, and deletes the encoder of every connection. The prototype kept the encoder, and had a second path for canned responses.
+- **Huge pages are asked for in regions of 8 MiB.** Go clears a whole allocation if any part of it has been used before, so one region of 1 GiB could have been made resident at once.
+
+**Wrong guess: that a call has a cost.** A front spent 75 µs a call at 6,000 a second, and 49 at 12,000. So about 0.3 of a core was fixed.
+A trace of system calls showed why: 2,400 writes a second to the replica, with five calls each, and 3,300 threads put to sleep.
+A pause of 1 ms between those writes halved the context switches (613f4b52). [The port's thread](fronts.md#the-cost-of-a-call) has since taken over that connection.
+It follows that a few busy fronts cost less than many idle ones.
+
+## The target, at the full rate
+
+A machine of 32 hardware threads (AMD EPYC) held all the processes, and each front had one port thread. The runs alternated, and were not checked. Latencies are in ms.
+
+| | Target | 43db2f84 | 613f4b52 |
+|---|---|---|---|
+| Steady p99 | within 5 of 40 connections, which had 20 to 22 | 1,212, 1,253, 1,122 | 1,475¹, 42, 64 |
+| Worst second after a wipe | 100 | | 1,745¹, 88, 131 |
+| After a follower hangs | 100 | | 2,277¹, 221, 70 |
+| After the primary is killed | 100 | | 1,556¹, 152, 153 |
+| After a front is killed | 250 | | 1,663¹, 164, 213 |
+| Failed calls | 0 | 999,475, 756,608, 241,515, with no fault | 4.2 million¹, 7,627, 3,170 |
+| µs a call | 35 | 75, 75, 70 | 61, 58, 58 |
+| Live KB a connection | 20 | 21.3, 21.0, 19.4 | 16.1, 14.7, 14.7 |
+
+¹ The host took processors away: its guests waited 447 s for them, against about 50 in the other runs.
+
+The failed calls were refusals. Each front was 75% busy, and the manual asks for under half. With 2,000 certificates in place of one, a call cost the same, and the replicas took 0.8 cores more.
