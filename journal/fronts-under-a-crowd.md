@@ -54,3 +54,23 @@ A machine of 32 hardware threads (AMD EPYC) held all the processes, and each fro
 ¹ The host took processors away: its guests waited 447 s for them, against about 50 in the other runs.
 
 The failed calls were refusals. Each front was 75% busy, and the manual asks for under half. With 2,000 certificates in place of one, a call cost the same, and the replicas took 0.8 cores more.
+
+[Later runs](fronts.md#where-it-stands) failed no call. The manual's sizing takes its cost from those with two port threads.
+
+**Wrong guess: that a front is slow to find a new primary.** In one run at 10,000 a second, with 2,000 sessions and six fronts, the primary was killed three times.
+The worst seconds had a p99 of 38, 54 and 38 ms, against 31 when steady. So the miss at the full rate is probably the time that a busy machine takes to drain the backlog.
+
+## Checked from outside
+
+With `-fronts`, the outside checker sends its calls through fronts and harms fronts too. One run of 60 s passed.
+
+- **The run of every fault failed, and was not repeated.** Its machine had a load of 88. Its 71 episodes lost no write and returned no wrong read.
+  But with three replicas frozen, eight entries were dated 125 to 155 ms before their calls were sent, which may be a real fault.
+  Writes once stopped for 10.5 s, when the checker raced a replica that was shutting down. `status` failed, probably for want of a processor, and so did the known `replaced-awaited`.
+- **The drills first failed `short-page`.** The checker's bound on a page's size left out the front's name, which a record now carries. They passed once it was counted.
+
+## Not run
+
+- grpc-go's generators at this scale, separate machines, and a million sessions.
+- A client built from 862f73da against replicas that announce fronts.
+- The front's unit under systemd.
