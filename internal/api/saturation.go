@@ -87,7 +87,7 @@ func (s *saturation) follow(lag time.Duration) {
 		s.calm = 0
 		if refused*answersPerRefusal < admitted {
 			allowance = 0.9 * min(allowance, float64(busiest))
-		} else {
+		} else if refused > 0 {
 			allowance *= 1.05
 		}
 	case limiting && s.calm < calmPeriods:

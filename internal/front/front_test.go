@@ -584,3 +584,41 @@ func TestAFrontSendsItsClientsAwayOneAfterAnother(t *testing.T) {
 	}
 	callers.Wait()
 }
+
+func TestAFrontWhoseThreadLagsSaysSo(t *testing.T) {
+	r, _ := startOne(t)
+	stub := r.grpcClient("read", r.openPort())
+	read := func() error {
+		_, err := stub.GetBalance(t.Context(), connect.NewRequest(&pb.GetBalanceRequest{Id: "alice"}))
+		return err
+	}
+	r.must(read())
+	var relieved atomic.Bool
+	defer relieved.Store(true)
+	var hog func()
+	hog = func() {
+		for began := time.Now(); time.Since(began) < 200*time.Microsecond; { // too short to be left behind
+		}
+		if !relieved.Load() {
+			r.Thread().Go(hog)
+		}
+	}
+	var refused atomic.Bool
+	for range 750 { // so a round of the thread takes 150 ms
+		r.Thread().Go(hog)
+	}
+	r.eventually("a call is refused", func() bool {
+		var callers sync.WaitGroup
+		for range 50 {
+			callers.Go(func() {
+				if err := read(); connect.CodeOf(err) == connect.CodeResourceExhausted && strings.Contains(err.Error(), "saturated") {
+					refused.Store(true)
+				}
+			})
+		}
+		callers.Wait()
+		return refused.Load()
+	})
+	relieved.Store(true)
+	r.eventually("the front answers again", func() bool { return read() == nil })
+}
