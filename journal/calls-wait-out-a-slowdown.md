@@ -23,6 +23,18 @@ It was patient only after a *pause*, in which nothing commits for 0.6 s. These f
 The waiting calls use the send window that a pause's backlog has. Refusals that go on for 5 s are an overload, however little waits, and so are 1.25 s in which the cluster accepts nothing of the client's. Only time without refusals earns that patience back.
 A call with a timeout under 2 s starts no waiting.
 
+## What it gains
+
+These are single runs on 18 cores. `sale` had 1 GB of history, and its later runs had other changes too.
+
+| Failed calls | Before | With the first version below | Now |
+|---|---|---|---|
+| `rebuild-distant-late-faults` | 505 | 0, checked | |
+| `sale` | 442,056 | 30,380 | 0 |
+
+In the distant case the gateways still refused 3,160 writes for their share, and the clients sent those again. A stock client sees such refusals, and must retry them.
+The case refused far fewer than the 12,500 writes of the trial that prompted it, whose conditions we did not have.
+
 ## The cost
 
 In a true overload that begins slowly, a call with a long timeout may be refused after up to 3 s, and not at once, during the first 5 s.

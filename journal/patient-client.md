@@ -26,3 +26,12 @@ These are a prototype's figures, on 18 cores of a busy machine, in milliseconds.
 | One thread: steady p99, with data in memory | 8.0, 8.3 | 7.3, 7.8 |
 
 One thread also took 0.2 fewer cores, and cut the wait in the run queue by 40%.
+
+## What they cost under load
+
+The rule that was relaxed had been made for `sale`, so both changes were taken out again for a comparison. These are alternating runs of steady phases, unchecked and in memory, on 18 cores. No call failed.
+
+| p50 / p99 | Without both | With both |
+|---|---|---|
+| `sale` | 17.0 / 43.0, 15.8 / 75.8 | 16.6 / 42.0, 17.0 / 42.2 |
+| `crowd`, with 16,000 connections and 80,000 a second | 3.5 / 11.5 | 3.4 / 10.6 |

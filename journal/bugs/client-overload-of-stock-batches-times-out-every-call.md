@@ -1,6 +1,6 @@
 # Under an overload of stock `Submit` batches, nearly every call times out, and none is refused
 
-**Status: partly fixed.** Found by an independent check of the API.
+**Status: fixed.** Found by an independent check of the API.
 
 **How it showed.** One replica was sent batches of 200 transfers at three times what it could decode, with deadlines of 1 s. Only 2 to 4% of its capacity got receipts, and the other calls ended in doubt.
 Release e27a0155 collapses too, but refused some calls before there were [turns at decoding](ports-one-certificate-takes-the-processors.md).
@@ -18,12 +18,12 @@ A bound of `queue_delay_target` was not tried, since it would refuse short burst
 | Binary, before | 476 | 18 |
 | Binary, after, six times | 394; 560; 566; 474; 504; 521 | 256; 503; 261; 317; 294; 230 |
 
-**What is left.** With binary bodies, only one run of six kept 80% of the capacity. In four, 30 to 60% of the calls still timed out, and the load generator took about 4 s to end some calls that had deadlines of 1 s.
-A saturated generator was the first guess, but it used only a third of its core. The next guess is that requests queue in the sockets, where the replica cannot see their age. That was not traced, and no test shows it yet.
+With binary bodies, only one run of six kept 80% of the capacity, on two cores that the generator shared. The scenario `overload-of-stock-batches` gives the replica its processors, and there it keeps 90% or more, and no call times out.
+[Later changes](../overload-on-full-links-and-in-batches.md) made its refusals cheaper and sooner.
 
-**Test.** `TestAWriteThatGetsNoTurnAtDecodingIsRefused`, in `internal/api`, fails without the fix.
-`TestTheWaitForATurnCountsAgainstAWritesLifetime` is expected to fail. It shows only the last of the limits below.
+**Test.** `TestAWriteThatGetsNoTurnAtDecodingIsRefused` and `TestTheWaitForATurnCountsAgainstAWritesLifetime`, in `internal/api`.
 
-**Cost.** A burst that takes over 0.67 s to decode is now partly refused, whatever its deadlines. A larger `queue_delay_target` raises that bound.
+**Cost.** A burst that takes over 0.5 s to decode is now partly refused, whatever its deadlines. A larger `queue_delay_target` raises that bound.
 
-**Limits.** Reads still wait for a turn until their callers leave. The replica's count of refused operations leaves out these refusals. A write with a long timeout may wait for its turn and then for the replica's whole 2 s.
+**Limits.** Reads still wait for a turn until their callers leave. The replica's count of refused operations leaves out these refusals.
+A write that has waited for its turn, and is then sent to the primary, may still be held for 2 s from then.

@@ -1,0 +1,58 @@
+# Overload on full links, and in stock batches
+
+**Status: current.**
+
+## The problem
+
+An overload should keep 90% of the capacity, refuse within 100 ms, and leave few outcomes unknown. A faster executor moves the bottleneck to the links, where a prototype had left a million writes unknown.
+Large calls of the stock gRPC library move it to decoding. `overload-of-links` and `overload-of-stock-batches` are those two cases.
+
+Unless a table says otherwise, each figure is from one unchecked run on 18 cores of a busy machine.
+
+## Full links
+
+We had guessed that admission lets in more than a link carries. It does not: the gateways held 0.3 s of work throughout. A log of each late reply, by its cause, showed [the wait for what a client has seen](bugs/client-overload-holds-moved-writes-past-their-deadlines.md).
+
+These runs had links of 20 Mbit/s, a tenth of the usual flight window, and 70,000 writes a second, on 14 shared cores.
+
+| Writes of unknown outcome | In the first 6 s | In the next 6 s | p99 of a failure then, ms |
+|---|---|---|---|
+| Before | 35,847 | 6,487 | 1,004 |
+| A margin at the primary, alone | 37,899, 34,696 | 3,961, 10,660 | 999, 1,004 |
+| **The check has a deadline** | 1,810, 1,254, 531, 1,865 | 652, 193, 380, 492 | 42, 38, 29, 30 |
+| … with that margin | 392, 1,140, 1,171 | 66, 704, 0 | 31, 40, 41 |
+| … with a spare held four times as close | 989, 3,235 | 0, 8,429 | 52, 1,004 |
+
+- **The margin** counted a batch's time in the primary's queue for half as much again, in `wouldBeLate`. It gained little, and made a simulated overload of every processor depose its primary. It was dropped.
+- **The closer spare** divided `maxLag` by four in `boundingRate`. It was to let the far replicas go on serving reads, and gained nothing clear.
+- What is left are writes that were in flight when their client dropped a link, and were then refused until their deadlines.
+
+**The link binds.** The primary sends a site of two followers every entry twice, at about 60 bytes a transfer. So 1 Gbit/s carries 1.04 million a second, less the answers to that site's clients.
+A climb reports up to a sixth more, because a quorum runs ahead of that site for the first seconds: 243,000 on links whose limit is 208,000. Only [a relay](replicate-without-a-relay.md) would raise the limit.
+
+## Late refusals
+
+`overload` kept 91% of a capacity of 1.13 million, with 642 unknown among 58 million refused. But a refusal's p99 was 246 ms.
+A batch with an old retry is divided, and the refusal of its slow part travels with the answer to its fast part, which waits in the overload's queue. The batch of the tenant that causes the overload is now refused whole.
+In a shorter run with that change, p99 was 103 ms. The replicas then took over 60 ms for 0.15% of the refusals. We did not trace the rest: the cores were full, and the generator sent late.
+
+## Stock batches
+
+One replica with one processor gets calls of about 47 transfers, at three times what it can decode.
+
+| | Commits, of capacity | p99 of a refusal, ms | Unknown |
+|---|---|---|---|
+| Before | 91% | 553 | 0 |
+| Answers earn prompt refusals, and the queue for decoding is short once calls are refused | 90% | 449 | 0 |
+| … a write whose wait can be foreseen is refused at once, and on the port's thread | 98% | 194 | 0 |
+
+The last row is from a later build, whose replica was faster in other ways too. **It still misses 100 ms.** The replica's three threads are then always busy, and a refusal probably waits for one of them. That was not traced.
+
+- A replica delays refusals beyond 2,000 a second, to pace clients that resend at once. That also delayed those of an open load of large calls, by 750 ms. Now 16 answered operations earn one more.
+- The second row gained little. Our guess is that its slow refusals came in the first half second, when the queue filled and then timed out.
+- With all five replicas taking such calls, before these changes, commits fell to 42% and 795,000 writes ended unknown. The generator took half of the machine in that run, and it was not repeated.
+
+## The comparison with Dragonboat
+
+With data in memory, `bench/peers` gave ledgerlog 2.5 million transfers a second, and Dragonboat 3.6. On one disk they had given 1.67 and 1.47, so there the disk presumably binds both.
+A replica writes about 138 bytes for a transfer, which is 1.15 GB/s for five at that rate. Twice Dragonboat's rate needs about 80 bytes, and so history that is written only once. No change on the way from the client can give that.
