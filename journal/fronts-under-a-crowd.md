@@ -69,8 +69,12 @@ With `-fronts`, the outside checker sends its calls through fronts and harms fro
   Writes once stopped for 10.5 s, when the checker raced a replica that was shutting down. `status` failed, probably for want of a processor, and so did the known `replaced-awaited`.
 - **The drills first failed `short-page`.** The checker's bound on a page's size left out the front's name, which a record now carries. They passed once it was counted.
 
+## Earlier clients
+
+The command built from 862f73da wrote, repeated a write and read, before and after a wipe, against the replicas of `dev --fronts 2`. That was tried once, by hand.
+It refuses a cluster file that has a `[[front]]` table, so it must keep its old file. It also refuses a front's certificate, so it can call only replicas.
+
 ## Not run
 
 - grpc-go's generators at this scale, separate machines, and a million sessions.
-- A client built from 862f73da against replicas that announce fronts.
 - The front's unit under systemd.
