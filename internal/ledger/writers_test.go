@@ -7,13 +7,13 @@ import (
 )
 
 func writersOf(t *testing.T, d Directory, body []byte) (writers []Writer) {
-	var decoder LogDecoder
-	for len(body) > 0 {
-		var err error
-		if _, body, err = decoder.Decode(body, new(Op)); err != nil {
-			t.Fatal(err)
-		}
-		writers = append(writers, d.writer(decoder.Writer()))
+	checkPlan(t, body)
+	var plan Plan
+	if err := plan.Parse(body); err != nil {
+		t.Fatal(err)
+	}
+	for i := range plan.Len() {
+		writers = append(writers, d.writer(plan.Writer(i)))
 	}
 	return writers
 }
