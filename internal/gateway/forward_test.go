@@ -55,3 +55,23 @@ func TestResendingALostBatchDoesNotHideItsWait(t *testing.T) {
 		t.Errorf("a new primary is blamed for a wait of %v", wait)
 	}
 }
+
+// The primary proposes a batch whatever its window, so no pause of a gateway may make one large.
+func TestRequestsThatArriveTogetherMakeSmallBatches(t *testing.T) {
+	f := newFixture(t)
+	const requests, each = 20, 100
+	for range requests {
+		f.submit(prepare(each))
+	}
+	f.SendDue(f.now, &f.state, true)
+	count := 0
+	for _, m := range f.sent {
+		count += m.Count
+		if len(m.Body) > 32<<10 || m.Count <= each && count < requests*each {
+			t.Errorf("a batch has %d operations in %d bytes", m.Count, len(m.Body))
+		}
+	}
+	if count != requests*each || len(f.sent) < 2 {
+		t.Errorf("%d batches have %d operations", len(f.sent), count)
+	}
+}

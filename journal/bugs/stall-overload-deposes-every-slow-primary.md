@@ -30,3 +30,14 @@ At 2.7 Mbit/s primaries still change, and one gap of four was 5.3 s. Merely rece
 
 **Review, before the fix.** At 18 Mbit/s the gap is chaotic. An independent review saw over 5 s after a small change in the timing of probes, with three new primaries in a row stepping down before their first commit.
 A new primary now has the longest timeout from a quorum's first answer until that commit. Over 16 timings, the longest gap was then 1.7 to 4.4 s, so the margin is still small.
+
+**The rest of the cause.** Another change of timing gave a gap of 8.6 s. The first window looked guilty, but a trace showed one batch of 222 KiB, which a gateway had joined from many requests during one long turn.
+A batch cannot be divided, so it passes any window. Sending it to four followers took 1.7 s, and the gateway offered the same batch to each new primary. A gateway now joins requests only up to 32 KiB.
+
+| The limit, at 4.5 Mbit/s | Timings | Longest gap | Timings with an election beyond the one for the kill |
+|---|---|---|---|
+| 256 KiB | 32 | 8.6 s | 16 |
+| **32 KiB** | 64 | 2.2 s | 0 |
+| 16 KiB | 64 | 1.1 s | 0 |
+
+We took the larger of the two, because each batch costs the primary a little at the peak. One request of that size still has the old effect.
