@@ -67,6 +67,9 @@ The rule needs f+1 readings from after the post reached *the cluster*. It does n
 In the simulator's reference deployment, a post at the near or the far site now takes under 0.25 ms longer than another write, where it took the primary's round trip of 2 ms. In the table's cluster, which has no neighbours, it takes 48 ms.
 A gateway at the primary's site still waits for a round trip to the next site, unless f+1 members share that site. Both of that site's machines may have been suspended, so no rule that asks first can do better.
 
+With `day`'s payments, resolved after 2 s, p50 in the primary's, the near and the far site was 12.4, 15.7 and 22.3 ms at 0b742ac9, and 8.1, 7.0 and 17.9 at 0ae016fd. A second pair gave 11.3, 14.7, 21.8 and 8.2, 6.9, 18.3.
+Those runs had 7 s, unchecked, in memory on 18 cores of a busy machine, and the later build also has a faster executor. **The primary's site is now slower than the near one.**
+
 | Option | Why not |
 |---|---|
 | Show the mark to every member | Six more messages for each batch, to save a tick when a witness has just failed. |

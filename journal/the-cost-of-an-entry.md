@@ -79,3 +79,22 @@ That took the monitor from 19 thousandths of a core to 3, in one profile each. W
 Those runs alternated, for 4 s each, on a busy machine. A wake-up costs more on an idle one. What is left is mostly the wake-ups of timers.
 
 The simulator's profile was flat: ticks took 17%, steps 14%, receiving 10%, and `State` of the protocol and of the store 8% together. We cached a median and skipped empty records in beacons, which that profile had at about 2%.
+
+## Together, and what binds now
+
+These runs have all the work between the two commits, including the executor's and the background scheduler's. They alternated, for 7 s each, unchecked, with data in memory, on 18 cores of a busy machine.
+
+| `floor`'s steady load | 0b742ac9 | 0ae016fd | The skeleton, one earlier run |
+|---|---|---|---|
+| p50 in the primary's site, ms | 5.50, 5.12, 5.73 | 4.48, 4.13, 4.48 | 2.80 |
+| p99 | 14.2, 13.8, 13.7 | 8.8, 7.7, 11.3 | 3.7 |
+| The primary's cores | 2.42, 2.36, 2.35 | 1.74, 1.74, 1.70 | 0.98 |
+| Its wait for a processor, s/s | 2.04, 1.88, 2.27 | 0.60, 0.41, 0.58 | |
+
+In one heap profile the primary allocated about three objects a transfer, of which a quarter answered the lab's polls of status.
+
+No stage binds alone. A traced run of the prototypes put the fastest 90% of writes 2.6 ms above the links: 0.3 in the generator and client, 0.4 in the port, 0.65 waiting to be forwarded and proposed, 0.7 in two crossings, 0.1 in the write, and 0.45 in execution and its confirmation.
+The slowest 1% had 1 to 2 ms more in most of those stages, in the same run in which the generator itself was 1.5 ms late. That is the wait for a processor.
+In the last profile, 0.65 of the primary's two cores were background work, mostly posting lists. Of the rest, about a third is system calls.
+
+On one shared disk, p50 was about 6 ms in the runs further up, on another machine. We did not trace the disk's part there.
