@@ -62,3 +62,9 @@ The other rows come from `/proc`, read once a second.
 
 **What follows.** The time until the vote is within 15% of its limit, and the link binds it. Latency is six to eight times its limit, and no single stage holds that: every hop costs about half a millisecond of waking up, and threads wait for a processor about as long as they run.
 So the machines need less to do for each entry, and background work must yield. The tail needs a disk and an executor that never make a new payment wait. The connections must leave the voters.
+
+## The second question for separate machines
+
+The new executor, the hedged searches, bundled frames and the background scheduler have landed, and so have fronts. On one machine, real grpc-go clients fill the processors before fronts can be judged.
+So: **at the same size, where does the time go now? Do 40,000 grpc-go sessions notice a wipe, when generators, fronts and replicas share no cores? And how long do they take to leave a front that falls silent?**
+That needs the same eight machines, two more for generators, and five for fronts.
