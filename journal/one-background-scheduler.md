@@ -68,6 +68,17 @@ The virtual disk serves one request at a time. In one trace a small request took
 The first two changes and the weight were timed together, on 32 cores. p99 in the rebuild was 14.3, 13.7 and 16.2 ms before, and 14.9, 14.0 and 13.2 after. The host stole 3 to 4.5% of the cores in the first two runs after, and under 1% in the others.
 So they showed no gain. Steady p99 was 13.6 and 13.4, and its tail was then in the client port.
 
+The whole policy was timed once, at 1aa94ff9, against [a patch that restores the old one](one-background-scheduler-old-policy.patch). This is `floor` on 18 cores, in memory, in the primary's site.
+
+| | Old | New |
+|---|---|---|
+| Steady p99, and its worst second, ms | 8.6, 27.8 | 8.3, 9.7 |
+| p99 in the rebuild, and its worst second | 11.5, 16.6 | 10.8, 14.5 |
+| p50, steady and in the rebuild | 4.7, 4.9 | 4.9, 5.5 |
+| Seconds until the vote, against a limit of 20.5 | 21.7 | 22.1 |
+
+One pair proves no gain, and p50 was worse. The cores were 70% busy, and the generator 1.1 ms late at p99 in both rebuilds. The later changes have not been timed on a disk, where the slower thinning should matter most.
+
 ## What the scheduler does not replace
 
 It replaced the I/O budget and the signal of overload. We meant it to replace three more, and kept those. These are arguments, and not measurements.
