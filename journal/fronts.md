@@ -106,3 +106,6 @@ A second thread must pass its calls to the first, and both then wake for fewer c
 - **A killed primary misses.** The election alone leaves direct clients a gap of 65 to 100 ms, and a front then needs about 20 ms to write the answers that have piled up.
 - **One hung follower in six took 205 ms.** That is about when the client's ping gives up, so a hedge probably did not happen. The cause was not found.
 - **The steady p99 and the cost miss.** The generator, which does little but write and read, took 59 µs a call in the same runs, and was itself 6 ms late at p99. Only separate machines can show how much of the excess is the front's.
+
+At e20f7468, `fronts-faults`, `fronts-noisy-neighbour` and `fronts-retry-storm` each passed one checked run on 18 cores, with all their targets.
+The modest certificates' p99 was 582 ms, against a limit of 600 that the earlier run had missed.
