@@ -21,6 +21,7 @@ func TenantOf(name string) Tenant {
 type Usage struct {
 	Busy     bool      // it has lately refused a write as overloaded, or seen a standing queue
 	Holdings []Holding // largest first
+	Writers  []Tenant  // some that have lately written, however little; most reports have none
 }
 
 // A Holding is the most that a tenant has had unanswered at a gateway since the last report.

@@ -161,8 +161,8 @@ func (g *Gateway) tickShares(now time.Duration, replicas int) {
 
 	if now-g.reportedAt >= g.tuning.UsagePeriod {
 		g.reportedAt = now
-		m := Usage{Busy: shedding || g.admission.Saturated(now), Holdings: g.shares.TakeHoldings()}
-		if m.Busy || len(m.Holdings) > 0 {
+		m := Usage{Busy: shedding || g.admission.Saturated(now), Holdings: g.shares.TakeHoldings(), Writers: g.writers.take(now)}
+		if m.Busy || len(m.Holdings)+len(m.Writers) > 0 {
 			g.host.Report(m)
 		}
 	}
@@ -171,6 +171,7 @@ func (g *Gateway) tickShares(now time.Duration, replicas int) {
 // OnUsage takes in the report of another replica's gateway.
 func (g *Gateway) OnUsage(now time.Duration, from vsr.Slot, m Usage) {
 	g.shares.Observe(now, int(from), flow.Usage(m))
+	g.writers.observe(now, from, m.Writers)
 }
 
 // charge counts a batch against its tenants' shares, or ceases to.

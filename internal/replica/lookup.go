@@ -80,7 +80,7 @@ func (s *reader) searchJob(job *lookupJob) work.Job {
 		through, took := s.machine.State().Applied.Point, s.env.Now()-began
 		return func() {
 			s.readClock()
-			s.queue.done(job, took)
+			s.queue.done(job, s.now, took)
 			for _, result := range append(plain, others...) {
 				s.onSearched(&result, through)
 			}

@@ -31,6 +31,7 @@ type lookupQueue struct {
 	turns   []*tenantQueue      // the heavy queues, next first
 	ids     map[flow.Tenant]int // queued or being searched for
 	running struct{ light, heavy int }
+	guard   lookupGuard
 }
 
 // A tenantQueue is the reads that wait for a search, oldest first.
@@ -88,7 +89,7 @@ func (l *lookupQueue) next(now time.Duration) *lookupJob {
 		l.running.light++
 		return l.light.take()
 	}
-	if len(l.turns) == 0 || !l.turns[0].due(now, l.running.heavy, heavyJobs) {
+	if len(l.turns) == 0 || !l.turns[0].due(now, l.running.heavy, l.guard.jobs(now)) {
 		return nil
 	}
 	l.running.heavy++
@@ -101,7 +102,7 @@ func (l *lookupQueue) next(now time.Duration) *lookupJob {
 }
 
 func (t *tenantQueue) due(now time.Duration, running, most int) bool {
-	if t.ids == 0 || running == most {
+	if t.ids == 0 || running >= most {
 		return false
 	}
 	return running == 0 || t.ids >= minJobIDs || now-t.reads[0].queuedAt >= jobDelay
@@ -127,11 +128,12 @@ func (t *tenantQueue) take() *lookupJob {
 }
 
 // done notes the end of a job.
-func (l *lookupQueue) done(job *lookupJob, took time.Duration) {
+func (l *lookupQueue) done(job *lookupJob, now, took time.Duration) {
 	if job.queue == &l.light {
 		l.running.light--
 	} else {
 		l.running.heavy--
+		l.guard.done(job.queue.tenant, now, took)
 	}
 	job.queue.jobIDs = min(int(time.Duration(job.ids)*jobTime/max(took, jobTime/8)), maxJobIDs)
 	for _, part := range job.parts {

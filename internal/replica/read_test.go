@@ -92,7 +92,7 @@ func TestAStormOfLookUpsDelaysNoLightTenantAndSharesWithAHeavyOne(t *testing.T) 
 	if job == nil || job.ids != 1 {
 		t.Fatalf("the light tenant's job is %+v", job)
 	}
-	queue.done(job, jobTime)
+	queue.done(job, 0, jobTime)
 
 	push(heavy, 1000)
 	served := map[flow.Tenant]int{}
@@ -101,7 +101,7 @@ func TestAStormOfLookUpsDelaysNoLightTenantAndSharesWithAHeavyOne(t *testing.T) 
 		if served[heavy] < 1000 && served[storm] > served[heavy]+4*minJobIDs {
 			t.Fatalf("the tenants have had %v ids", served)
 		}
-		queue.done(running[0], jobTime)
+		queue.done(running[0], 0, jobTime)
 		if job := queue.next(time.Second); job != nil {
 			running = append(running, job)
 		}
