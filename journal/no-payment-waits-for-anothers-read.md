@@ -49,6 +49,9 @@ In the budgets, execution's reads for 1,000 operations fell from 0.38 to 0 with 
 |---|---|---|
 | Before | 6.1 / 11.7 | 20.7 / 141 |
 | With 1 to 3, where the lab's shared secret defeats the hedge | 5.6 / 13.1 | 9.9 / 38.7 |
+| With all five, checked, with the data in memory | 4.8 / 7.9 | 4.8 / 21.2 |
+
+The last p99 is one read. In that run the generator joined writes that were due together into one ordered call, so some followed an old retry. It now sends each by itself.
 
 ## Wrong guesses
 

@@ -69,6 +69,17 @@ In `rebuild-surge`, 65% of the surge committed before, and 99.2% after, with not
 
 `rebuild-distant`, `rebuild-surge` and `rebuild-peak-donor-dies` kill a donor midway. Those and `rebuild-slow-donor` each ran once, checked, with 1 GB, and kept every promise. The slow donor sent 5% of the copy, and no call failed.
 
+## `wide` and `sale`
+
+One unchecked run each, at 2f5fd85c or soon after, with the data in memory. The 18 cores were over 90% busy, so these understate a larger machine.
+
+| | Failed calls | Result | The receiver's profile |
+|---|---|---|---|
+| `wide` | 0 | A restart voted after 13.6 s: 5.9 to open, and 7.7 to catch up. A wipe took 17.9 s for 6.5 GB. | Loading accounts 38%, the index 26%, SHA-256 11% |
+| `sale` | 0 | The copy ran at 268 MB/s, against a target of 400. | Writing files 35% |
+
+A donor spends 0.9 s on compressing each gigabyte. An earlier run of `wide`, on a disk, had four million failed calls before any fault. They did not recur in memory, and their cause is not known.
+
 ## What failed
 
 - **One rule for pacing.** We let a receiver that is behind merely stop asking, so that only delay to commits would set the rate. The rate ran to 1.5 GB/s while the disk took 0.6. When commits then slowed,
