@@ -52,6 +52,8 @@ In the budgets, execution's reads for 1,000 operations fell from 0.38 to 0 with 
 | With all five, checked, with the data in memory | 4.8 / 7.9 | 4.8 / 21.2 |
 
 The last p99 is one read. In that run the generator joined writes that were due together into one ordered call, so some followed an old retry. It now sends each by itself.
+So, in three unchecked runs on 32 cores, on a disk, the same figures were 7.9 / 20.6, 5.8 / 10.4 and 7.7 / 42 when steady, and **7.3 / 16.6, 6.2 / 15.9 and 8.3 / 22.1** with slow reads. The host took processors from the first and third.
+Those count the old retries themselves, and p99.9 was 105 ms in each. We did not measure new payments alone.
 
 ## Wrong guesses
 
