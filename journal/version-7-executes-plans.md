@@ -68,6 +68,9 @@ Each search began nearer its peak than the scenario says, and the approach of `c
 That profile led to 97d03095, which we could not measure on that machine. Retries in the open segment took 27 ns of each transfer, and preparing took 55.
 So the prefetch now runs 4 MiB ahead, and not 16. Slots, rows and buffers that another core has read are prefetched for writing.
 
+A shortened `capacity-payments` of 97d03095 was checked at 671,000 a second, on 18 Intel cores that were 89% busy. It kept every promise, over 21 million writes.
+The serial lane took about 1,160 ns there, against 1,190 before that commit and 2,000 before the new executor. Those are single runs, so they show no gain from 97d03095.
+
 ## What binds now
 
 - **Payments: the serial lane.** In ns: deciding, applying and recording the kinds other than transfers 680, prefetches 250, preparing 190, transfers 110, the index 75. No function but the prefetch has more than a twentieth.
