@@ -55,7 +55,7 @@ The first run with them ended without a report. Its output was not kept, so we d
 ## A storm that fills the disk
 
 Flow queueing is fair among look-ups, but the log is in no such queue. In `lookup-flood` one certificate asks for more than the disk can find, and then a replica is wiped.
-The processors grew idler and commits slower, at about 95,000 reads a second. The rebuild took the blame for the latency, and backed off.
+The processors grew idler and commits slower, at about 95,000 reads a second.
 
 `replica/lookupguard.go` now cuts the heavy certificates' jobs, down to an eighth of one, while commits take over 1.25 times their usual latency and 1 ms.
 It does so only if another certificate is writing, which gateways tell each other. The storm pays, in look-ups that wait or are refused. We did not count them.
@@ -70,6 +70,8 @@ These runs alternated, unchecked, on 32 cores, with two million accounts. The ho
 | Its p99 for look-ups then | 52, 35, 49 | 16, 16, 18 |
 | Seconds until the wiped replica votes | 19.6, 17.4, 24.1 | 7.9, 8.8, 8.4 |
 
+On 18 cores of a busy machine, one run each, the guard did less: the first three rows were 13, 46 and 71 without it, and 10, 22 and 44 with it.
+
 ## What failed, and what was not built
 
 - **The rebuild's latency guard, for storms.** It changed nothing: 62 and 68 ms, against 46 and 71 without it, in one run each. It takes latency that stays high for a new baseline, which a storm then hides in.
@@ -82,4 +84,4 @@ These runs alternated, unchecked, on 32 cores, with two million accounts. The ho
 
 A p99 of 15 ms in `sale` was not shown. In those runs even writes had a median of over 50 ms, and the machine's processors waited 150 to 560 s a run for the host's. It needs an idle machine.
 
-The disk binds a storm. The lab's five logs share one, so it overstates what a storm costs a real cluster, and the guard still leaves the quiet p99 in a rebuild at 2.1 to 2.6 times the steady one, against an aim of 2.
+The disk binds a storm. The lab's five logs share one, so it overstates what a storm costs a real cluster, and the guard still leaves the quiet p99 in a rebuild at 2.1 to 2.6 times the steady one on 32 cores and 4.2 on 18, against an aim of 2.
