@@ -2,7 +2,7 @@
 
 **Status: fixed.** No release had it.
 
-**Found by** an independent check.
+**Found by** [an independent check](../checks/executor-searches-and-fronts.md).
 
 **How it showed.** A front was paused, or heard nothing from the replicas. `certs revoke` ended, and said that every front enforced the revocation or served nobody.
 The revoked caller then sent writes on the connections that it still had, and the front came back. In each of eight rounds, between 2 and 875 of those writes committed.
