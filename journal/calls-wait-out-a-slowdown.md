@@ -29,10 +29,10 @@ These are single runs on 18 cores. `sale` had 1 GB of history, and its later run
 
 | Failed calls | Before | With the first version below | Now |
 |---|---|---|---|
-| `rebuild-distant-late-faults` | 505 | 0, checked | |
+| `rebuild-distant-late-faults` | 505 | 0, checked | 0, checked |
 | `sale` | 442,056 | 30,380 | 0 |
 
-In the distant case the gateways still refused 3,160 writes for their share, and the clients sent those again. A stock client sees such refusals, and must retry them.
+In the distant case the gateways still refused 3,160 and 879 writes for their share, and the clients sent those again. A stock client sees such refusals, and must retry them.
 The case refused far fewer than the 12,500 writes of the trial that prompted it, whose conditions we did not have.
 
 ## The cost

@@ -50,7 +50,20 @@ The last row is from a later build, whose replica was faster in other ways too. 
 
 - A replica delays refusals beyond 2,000 a second, to pace clients that resend at once. That also delayed those of an open load of large calls, by 750 ms. Now 16 answered operations earn one more.
 - The second row gained little. Our guess is that its slow refusals came in the first half second, when the queue filled and then timed out.
-- With all five replicas taking such calls, before these changes, commits fell to 42% and 795,000 writes ended unknown. The generator took half of the machine in that run, and it was not repeated.
+- With all five replicas taking such calls, commits were 42% before these changes, and 795,000 writes ended unknown. The generator took half of the machine.
+
+## Where it stands
+
+These are single runs of f48232c6, with shortened phases, in memory but for the last. None has been made on 32 cores.
+
+| | Thousand commits a second, and their share of the capacity | p99 of a refusal, ms | Unknown, of those refused |
+|---|---|---|---|
+| `overload` | 1,030, 90% | **160** | 0.09% |
+| `overload-of-links` | 182, **87%** | 37 | 0.2% |
+| `overload-of-stock-batches`, at all five replicas | 435, **65%** | **782** | 0.4% |
+
+In the first and the last, the generator and the replicas together filled the machine, and a refusal's time includes the generator's lateness.
+On full links the rest of the link presumably carries retries, and the answers to clients that have left their lagging replicas.
 
 ## The comparison with Dragonboat
 

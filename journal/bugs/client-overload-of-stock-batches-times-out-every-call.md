@@ -19,7 +19,7 @@ A bound of `queue_delay_target` was not tried, since it would refuse short burst
 | Binary, after, six times | 394; 560; 566; 474; 504; 521 | 256; 503; 261; 317; 294; 230 |
 
 With binary bodies, only one run of six kept 80% of the capacity, on two cores that the generator shared. The scenario `overload-of-stock-batches` gives the replica its processors, and there it keeps 90% or more, and no call times out.
-[Later changes](../overload-on-full-links-and-in-batches.md) made its refusals cheaper and sooner.
+[Later changes](../overload-on-full-links-and-in-batches.md) made its refusals cheaper and sooner. That entry also has a run of five such replicas on a full machine, which kept only 65%.
 
 **Test.** `TestAWriteThatGetsNoTurnAtDecodingIsRefused` and `TestTheWaitForATurnCountsAgainstAWritesLifetime`, in `internal/api`.
 

@@ -34,6 +34,8 @@ So in that test the demand is set by the size of one thinning (`MaxReceiptBytes`
 Neither smaller size was kept. Half of 18,202 records is less than the 10,000 that were written meanwhile, so under a lasting load the backlog would grow until the disks were full.
 A fix needs a size that keeps level with the log and grows when the log is slow, in a new cluster version. It would leave the first cause: with nothing expiring, goodput is still only 74 to 76%.
 
+**Since then,** with a cheaper generator and a faster executor, [two runs kept 90 and 91%](../overload-on-full-links-and-in-batches.md).
+
 **Test.** `TestAFastLogNeedNotWaitForABacklogOfThinning` counts the second cause: 10,000 transfers wait for the thinning of 18,202 records. It is marked as expected to fail.
 
 **Cost.** None, since nothing has changed.
