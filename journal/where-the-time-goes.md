@@ -68,3 +68,44 @@ So the machines need less to do for each entry, and background work must yield. 
 The new executor, the hedged searches, bundled frames and the background scheduler have landed, and so have fronts. On one machine, real grpc-go clients fill the processors before fronts can be judged.
 So: **at the same size, where does the time go now? Do 40,000 grpc-go sessions notice a wipe, when generators, fronts and replicas share no cores? And how long do they take to leave a front that falls silent?**
 That needs the same eight machines, two more for generators, and five for fronts.
+
+## At 7f0d46f1, after the first speed work
+
+**These machines were far more disturbed, so no latency below can be compared with the first table.** Their hosts stole up to 5.4 of a replica's eight cores, and the least round trip was 3 ms.
+The method is the same. Each column is one run, unchecked. In the second, five generators ran real grpc-go, and each session had a connection to two of ten fronts, which had two threads each, on five machines.
+
+| | The limit | 40 connections | 40,000 sessions through fronts |
+|---|---|---|---|
+| **From the blank start to the vote** | 118 s: 14.75 GB at 1 Gbit/s | Stopped at 51% after 210 s; see below | **146 s** |
+| Of that: finding the view / the copy / install and seat | | | 0.2 / 145.6 / 0.06 s |
+| **A write in the primary's site, steady:** p50 / p99 of the median second, ms | 4 | **25 / 59** | not measured |
+| The same in the rebuild | 4 | **23 / 52** | **51 / 153** and **56 / 167** |
+| Failed writes | 0 | 0 | **1.38 million of 25.8** |
+| *When the third / the last replica had reached each phase in the rebuild, in ms: p50 (p99)* | | | |
+| Received | 1.5 / 6 | 5.4 (12) / 9.5 (23) | 8.7 (25) / 16 (69) |
+| On disk | 2 / 6.5 | 6.4 (17) / 10 (34) | 12 (42) / 34 (135) |
+| Known to be committed | 3.5 / 8 | 9.9 (28) / 15 (36) | 25 (63) / 32 (89) |
+| Executed | 3.5 / 8 | 11 (31) / 15 (41) | 26 (72) / 40 (173) |
+| *What a voter did in the rebuild, in seconds a second* | | | |
+| Computing, in user code | 0.02 | 0.8 to 1.2 | 0.8 to 1.3 |
+| In the kernel | | 0.4 to 0.6 | 0.4 to 0.7 |
+| Ready, but waiting for a processor | 0 | 0.2 to 0.8 | 0.1 to 2.1 |
+| Its disk was busy | | 0.24 to 0.32 | 0.17 to 0.59 |
+| Cores that its host stole | 0 | 0.8 to 2.6 | 0.3 to 5.4 |
+| *A front's machine:* computing and kernel / stolen | | | 1.3 to 2.1 / 0.9 to 2.7 |
+| *The rebuilder:* computing / kernel / stolen / MB/s received | 125 MB/s | 0.3 / 0.4 / 4.2 / 28 | 1.0 / 0.4 / 0.9 / 99 |
+
+**What can be compared is processor time.** With 40 connections, the steady primary took 1.3 cores, against 2.3 before. With 40,000 sessions it took 1.6, against 3.4. The processors may differ too.
+
+**Why the last were last.**
+
+- *A slower machine.* In the second run, the primary's neighbour lost 5.4 cores, and its median sync took 17 ms. With one replica wiped, that replica or the far one had to complete every quorum.
+- *The first rebuild ran at a quarter of its link's speed.* The rebuilder's host stole 4.2 of its cores, and its rate control allowed only 25 MB/s, although the machine was not full. On a fresh machine the same build copied 110 MB/s.
+  Probably the control takes the rebuilder's own pauses for a queue on the link. That was not traced, and 0b742ac9 was not tried on such a machine.
+- *Through fronts, 5% of the writes reached their deadline of 10 s,* while entries were executed within 0.2 s. That began within seconds of the load's start, mostly in the two sites whose fronts lost the most to their hosts.
+  Only 5,943 writes were reported as refused, but the channels' retry policy hides refusals. The generators were 0.07 to 1.1 s late at p99. **The cause was not traced.** A front that queues silently on starved threads would fit, and so would the channels' retries. One far front also changed its replica again and again.
+
+So the questions about fronts stay open. No voter was wiped while sessions were connected, and no front was cut off, because the steady state gave nothing to compare with.
+The next step needs no more machines: starve one front's threads in the lab, with stock clients.
+
+**While the history was filled,** without delays or caps and with half of the ids random, 1.2 million transfers a second were offered. The cluster committed 1.12 million, and refused the rest, in spells of several seconds.
