@@ -91,7 +91,7 @@ func (p *Progress) reasonToHandOver(now, elapsed time.Duration) (Reason, vsr.Slo
 	followers := peers.otherMembers().Where(func(slot vsr.Slot) bool { return peers.Peer(slot).Role == status.Follower })
 	sound := followers.Where(func(slot vsr.Slot) bool { return peers.sound(now, slot) })
 	reachMore := followers.Where(func(slot vsr.Slot) bool { return peers.reachesMore(now, slot) })
-	nearer := sound.Where(func(slot vsr.Slot) bool { return peers.betterPlaced(now, slot) })
+	nearer := sound.Where(func(slot vsr.Slot) bool { return peers.betterPlaced(now, slot) && !p.queueExplainsDistance(now, slot) })
 	misplaced := &p.succession.misplaced
 	misplaced.update(sound&reachMore|nearer != 0, elapsed, misplacedFactor*p.tuning.Patience)
 	switch {
@@ -117,6 +117,13 @@ func (p *Progress) reasonToHandOver(now, elapsed time.Duration) (Reason, vsr.Slo
 		return FartherFromQuorum, nearer
 	}
 	return "", 0
+}
+
+// queueExplainsDistance reports whether this primary may seem farther from a quorum than a peer only because it sends entries.
+// A steady load keeps a short queue on its links, which shows as no jitter, and which any successor would have too.
+func (p *Progress) queueExplainsDistance(now time.Duration, slot vsr.Slot) bool {
+	const steadyQueue = 2 * time.Millisecond // journal/bugs/stall-steady-queue-moves-the-primary.md
+	return p.committed.perSecond(0) > 0 && !clearlyNearer(p.peers.Peer(slot).QuorumRTT, p.peers.quorumDistance(now)-steadyQueue)
 }
 
 // cutOffFromQuorum reports whether beacons fail, in one direction or both, between this replica
