@@ -90,6 +90,10 @@ func (r *Replica) forked() SlotSet {
 	if r.now >= r.meeting.reportsUntil {
 		return 0
 	}
+	last := r.log.generations.Last()
+	if r.reported(func(peer *branchReport) bool { return peer.Standing.Generation != last }) == 0 {
+		return 0 // the usual case: a log admits every standing in its last generation
+	}
 	own := r.branch()
 	target := lineage.Branch{List: r.kin.takenList, Standing: own.Standing}
 	return r.reported(func(peer *branchReport) bool {

@@ -1,6 +1,9 @@
 package memfs
 
-import "slices"
+import (
+	"bytes"
+	"slices"
+)
 
 // pageSize is a multiple of SectorSize, so no sector spans two pages.
 const pageSize = 32 << 10
@@ -55,20 +58,47 @@ func (c *content) slice(from, to int) []byte {
 	return p
 }
 
+// held is like slice, but leaves out the zeros at the end that no page holds.
+func (c *content) held(from, to int) []byte {
+	for to = min(to, c.size); to > from; {
+		start := (to - 1) / pageSize * pageSize
+		if held := len(c.pages[start/pageSize].bytes); held > 0 {
+			to = min(to, start+held)
+			break
+		}
+		to = start
+	}
+	return c.slice(from, to)
+}
+
+var zeros [pageSize]byte
+
 // write stores p at an offset. The content must already be long enough.
 func (c *content) write(p []byte, offset int) {
 	for len(p) > 0 {
 		page, from := &c.pages[offset/pageSize], offset%pageSize
-		to := min(from+len(p), pageSize)
-		if page.shared || to > cap(page.bytes) {
-			// Most files are small, so a file's first page grows by doubling.
-			capacity := min(2*max(offset, len(page.bytes), to), pageSize)
-			page.bytes, page.shared = append(make([]byte, 0, capacity), page.bytes...), false
+		n := min(len(p), pageSize-from)
+		// A log fills its files with zeros before it uses them.
+		if from < len(page.bytes) || !bytes.Equal(p[:n], zeros[:n]) {
+			page.write(p[:n], from, offset)
 		}
-		page.bytes = resized(page.bytes, max(len(page.bytes), to))
-		n := copy(page.bytes[from:to], p)
 		p, offset = p[n:], offset+n
 	}
+}
+
+// write stores b at an offset in the page, which is fileOffset in its file.
+func (p *page) write(b []byte, from, fileOffset int) {
+	if len(b) == pageSize && (p.shared || cap(p.bytes) < pageSize) {
+		*p = page{bytes: bytes.Clone(b)} // which clears no memory first
+		return
+	}
+	if to := from + len(b); p.shared || to > cap(p.bytes) {
+		// Most files are small, so a file's first page grows by doubling.
+		capacity := min(2*max(fileOffset, len(p.bytes), to), pageSize)
+		*p = page{bytes: append(make([]byte, 0, capacity), p.bytes...)}
+	}
+	p.bytes = resized(p.bytes, max(len(p.bytes), from))
+	p.bytes = append(p.bytes, b[copy(p.bytes[from:], b):]...)
 }
 
 // resized cuts s, or extends it with zero values.

@@ -24,11 +24,16 @@ func TestPagesBehaveAsOneSlice(t *testing.T) {
 			from := min(nearEdge(), len(models[i]))
 			written := models[i][from:min(from+size, len(models[i]))]
 			scramble(rng, written)
+			clear(written[:rng.IntN(2)*min(nearEdge(), len(written))])
 			contents[i].write(written, from)
 		}
 		for k, model := range models {
 			if from := nearEdge(); !bytes.Equal(contents[k].slice(from, len(model)+1), model[min(from, len(model)):]) {
 				t.Fatalf("after step %d, content %d differs from its model", step, k)
+			}
+			from := min(nearEdge(), len(model))
+			if held := contents[k].held(from, len(model)+1); !bytes.Equal(resized(held, len(model)-from), model[from:]) {
+				t.Fatalf("after step %d, content %d holds other bytes than its model", step, k)
 			}
 		}
 	}
