@@ -43,7 +43,11 @@ func TestAgainstModel(t *testing.T) {
 // runTrials disturbs a store with the log of each seed, and demands that some rare paths are reached.
 func runTrials(t *testing.T, makeTruth func(*testing.T, *rand.Rand, map[string]int) *truth, wanted []string) {
 	reached := map[string]int{}
-	for seed := range *seeds {
+	count := *seeds
+	if testing.Short() { // for the race detector, to which further logs show the same goroutines again
+		count /= 5
+	}
+	for seed := range count {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			rng := rand.New(rand.NewPCG(uint64(seed), 0))
 			r := &trial{t: t, rng: rng, truth: makeTruth(t, rng, reached), fs: memfs.New(), options: tiny, corrupts: seed%2 == 0}
@@ -51,8 +55,8 @@ func runTrials(t *testing.T, makeTruth func(*testing.T, *rand.Rand, map[string]i
 			r.run()
 		})
 	}
-	if strings.Contains(flag.Lookup("test.run").Value.String(), "/") {
-		return // one seed was asked for
+	if testing.Short() || strings.Contains(flag.Lookup("test.run").Value.String(), "/") {
+		return // only some seeds were asked for
 	}
 	for _, name := range wanted {
 		if reached[name] == 0 {
