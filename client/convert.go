@@ -11,11 +11,17 @@ import (
 
 // This file converts between the public types and the ledger's.
 
-// opBytes is an upper bound on the encoded size of an operation, not counting its memo, reference and legs.
+// opBytes is an upper bound on the encoded size of an operation, not counting its memo, reference, legs, changes and guard.
 const opBytes = 64
 
 func (op *Op) size() int {
-	return opBytes + len(op.Memo) + len(op.Reference) + len(op.Legs)*ledger.MaxLegBytes
+	items := len(op.Legs)
+	if op.Guard != nil {
+		items += len(op.Guard.Conditions) + 2
+	} else if op.Adjustment != nil {
+		items += len(op.Adjustment.Changes)
+	}
+	return opBytes + len(op.Memo) + len(op.Reference) + items*ledger.MaxLegBytes
 }
 
 // appendTo validates the operation, and appends its encoding.
@@ -26,12 +32,14 @@ func (op *Op) appendTo(b []byte) ([]byte, error) {
 	var made ledger.Op
 	var err error
 	switch op.Kind {
-	case KindTransaction:
+	case KindTransaction, KindGuarded:
 		return op.appendTransaction(b)
 	case KindResolve:
 		return ledger.AppendResolve(b, ledger.ID(op.ID), ledger.ResolveTerms{Hold: ledger.ID(op.HoldID), Action: ledger.Action(op.Action), Memo: op.Memo})
 	case KindAmend:
 		made, err = op.amend()
+	case KindAdjust:
+		made, err = op.adjust()
 	default:
 		made.Kind, made.ID, made.Memo = ledger.Kind(op.Kind), ledger.ID(op.ID), op.Memo
 		made.Debit, made.Credit, made.Amount = ledger.ID(op.Debit), ledger.ID(op.Credit), op.Amount
@@ -48,10 +56,14 @@ func (op *Op) appendTo(b []byte) ([]byte, error) {
 // the money of a transfer that was meant as a hold.
 func (op *Op) strayField() string {
 	switch {
-	case op.Kind != KindTransaction && (op.Legs != nil || op.Hold != nil || op.Reference != "" || op.RefersTo != ID{}):
+	case !ledger.Kind(op.Kind).HasLegs() && (op.Legs != nil || op.Hold != nil || op.Reference != "" || op.RefersTo != ID{}):
 		return "Legs, Hold, Reference or RefersTo"
-	case op.Kind != KindResolve && (op.Action != 0 || op.HoldID != ID{}):
+	case op.Kind != KindResolve && (op.Action != 0 || op.HoldID != ID{} && op.Kind != KindAdjust):
 		return "HoldID or Action"
+	case op.Kind != KindAdjust && op.Adjustment != nil:
+		return "Adjustment"
+	case op.Kind != KindGuarded && op.Guard != nil:
+		return "Guard"
 	case op.Kind != KindAmend && op.Amendment != nil:
 		return "Amendment"
 	case op.Kind <= KindTransfer: // the ledger checks the rest of these
@@ -75,6 +87,9 @@ func (op *Op) appendTransaction(b []byte) (_ []byte, err error) {
 		if terms.Expires, err = streamcodec.HoldDeadline(op.Hold.Expires); err != nil {
 			return nil, err
 		}
+	}
+	if op.Kind == KindGuarded {
+		return op.appendGuarded(b, &terms)
 	}
 	return ledger.AppendTransaction(b, ledger.ID(op.ID), &terms)
 }
@@ -109,6 +124,7 @@ func (r *Record) set(from *ledger.Record) {
 	r.Position, r.Time, r.Outcome = uint64(from.Position), from.Time, Outcome(from.Outcome)
 	r.Writer, r.Front = from.Writer.Name, from.Writer.Front
 	r.HoldLegs, r.DeclinedAccount = publicLegs(from.HoldLegs), ID(from.DeclinedAccount)
+	r.HoldReference, r.Swept, r.Remainder = from.HoldReference, from.Swept, publicRemainder(from.Remainder)
 	op := &r.Op
 	op.Kind, op.ID, op.Memo = Kind(from.Op.Kind), ID(from.Op.ID), from.Op.Memo
 	switch op.Kind {
@@ -116,12 +132,17 @@ func (r *Record) set(from *ledger.Record) {
 		op.Currency, op.Overdraft = Currency(from.Op.Currency), from.Op.Overdraft
 	case KindTransfer:
 		op.Debit, op.Credit, op.Amount = ID(from.Op.Debit), ID(from.Op.Credit), from.Op.Amount
-	case KindTransaction:
+	case KindTransaction, KindGuarded:
 		t := from.Op.Transaction()
 		op.Legs, op.Reference, op.RefersTo = publicLegs(t.Legs), t.Reference, ID(t.RefersTo)
 		if t.Expires != 0 {
 			op.Hold = &Hold{Expires: time.Unix(0, t.Expires).UTC()}
 		}
+		if op.Kind == KindGuarded {
+			op.Guard = publicGuard(from.Op.Guard())
+		}
+	case KindAdjust:
+		op.HoldID, op.Adjustment = ID(from.Op.HoldID()), publicAdjustment(from.Op.Adjust())
 	case KindResolve:
 		t := from.Op.Resolve()
 		op.HoldID, op.Action = ID(t.Hold), Action(t.Action)

@@ -110,8 +110,8 @@ func (c *Client) Amend(ctx context.Context, amend Amend) (Receipt, error) {
 
 // A HoldStatus is what the cluster knows of a hold. At least one of its records is set.
 type HoldStatus struct {
-	Record *Record // the transaction; nil if the hold has ended, and this record has expired from history
-	End    *Record // the Resolve or the expiry; nil while the hold is open
+	Record *Record // the transaction, for [Record.Remaining]; nil if the hold has ended, and this record has expired from history
+	End    *Record // the Resolve, Adjust or expiry; nil while the hold is open
 }
 
 // A HoldState says whether a hold has ended, and how.
@@ -132,7 +132,7 @@ func (h *HoldStatus) State() HoldState {
 		return StateOpen
 	case h.End.Op.Kind == KindExpiry:
 		return StateExpired
-	case h.End.Op.Action == Post:
+	case h.End.Op.Action == Post, h.End.Remainder != nil && h.End.Remainder.Captured:
 		return StatePosted
 	}
 	return StateVoided

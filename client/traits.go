@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
@@ -37,7 +38,7 @@ type needs uint8
 
 const (
 	needsReceiptSpace needs = 1 << iota // some id is not a UUIDv7
-	needsVersion5
+	needsVersion7
 	needsAdmin
 )
 
@@ -45,8 +46,8 @@ func (op *Op) needs() (n needs) {
 	if !op.ID.isUUIDv7() {
 		n |= needsReceiptSpace
 	}
-	if op.Kind > KindTransfer {
-		n |= needsVersion5
+	if ledger.Kind(op.Kind).NeedsVersion7() {
+		n |= needsVersion7
 	}
 	if op.Kind == KindAmend {
 		n |= needsAdmin
@@ -56,7 +57,7 @@ func (op *Op) needs() (n needs) {
 
 // unmetNeeds gives the need to which a refusal may be due.
 var unmetNeeds = map[pb.Reason]needs{
-	pb.Reason_REASON_NOT_FINALIZED: needsVersion5,
+	pb.Reason_REASON_NOT_FINALIZED: needsVersion7,
 	pb.Reason_REASON_DENIED:        needsAdmin,
 }
 

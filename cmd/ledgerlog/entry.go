@@ -28,13 +28,22 @@ type entry struct {
 	Amount int64     `json:"amount,omitempty"`
 
 	Legs      []leg      `json:"legs,omitempty"`
-	Expires   *time.Time `json:"expires,omitempty"` // of a hold
+	Expires   *time.Time `json:"expires,omitempty"` // of a hold or an adjustment
 	Reference string     `json:"reference,omitempty"`
 	RefersTo  client.ID  `json:"refers_to,omitzero"`
 
-	Hold     client.ID `json:"hold,omitzero"`
-	Action   string    `json:"action,omitempty"`
-	HoldLegs []leg     `json:"hold_legs,omitempty"`
+	Conditions []condition `json:"conditions,omitempty"`
+	Sweep      *sweep      `json:"sweep,omitempty"`
+
+	Hold          client.ID `json:"hold,omitzero"`
+	Action        string    `json:"action,omitempty"`
+	HoldLegs      []leg     `json:"hold_legs,omitempty"`
+	HoldReference string    `json:"hold_reference,omitempty"`
+
+	Changes   []change   `json:"changes,omitempty"`
+	Finish    bool       `json:"finish,omitempty"`
+	Moved     []leg      `json:"moved,omitempty"` // by an adjustment or a guarded transaction
+	Remainder *remainder `json:"remainder,omitempty"`
 
 	Account        client.ID `json:"account,omitzero"`
 	IfVersion      *uint64   `json:"if_version,omitempty"`
@@ -71,7 +80,14 @@ func entryOf(r *client.Record) entry {
 	e := entry{
 		kind: op.Kind, Position: r.Position, Time: time.Unix(0, r.Time).UTC(), Outcome: r.Outcome.String(), DeclinedAccount: r.DeclinedAccount,
 		Kind: op.Kind.String(), ID: op.ID, Debit: op.Debit, Credit: op.Credit, Amount: op.Amount, Writer: r.Writer, Front: r.Front,
-		Legs: legsOf(op.Legs), Reference: op.Reference, RefersTo: op.RefersTo, Hold: op.HoldID, HoldLegs: legsOf(r.HoldLegs),
+		Legs: legsOf(op.Legs), Reference: op.Reference, RefersTo: op.RefersTo, Hold: op.HoldID, HoldLegs: legsOf(r.HoldLegs), HoldReference: r.HoldReference,
+	}
+	if m := r.Remainder; m != nil {
+		e.Remainder = &remainder{legsOf(m.Legs), m.Expires, m.Captured}
+	}
+	if op.Guard != nil {
+		e.setGuard(op.Guard)
+		e.Moved = legsOf(r.Moved())
 	}
 	if utf8.Valid(op.Memo) {
 		e.Memo = string(op.Memo)
@@ -85,6 +101,9 @@ func entryOf(r *client.Record) entry {
 		e.Currency, e.Overdraft = op.Currency.String(), &op.Overdraft
 	case op.Kind == client.KindResolve:
 		e.Action = op.Action.String()
+	case op.Adjustment != nil:
+		e.setAdjustment(op.Adjustment)
+		e.Moved = legsOf(r.Moved())
 	case op.Hold != nil:
 		e.Expires = new(op.Hold.Expires.UTC())
 	case a != nil:
@@ -96,8 +115,14 @@ func entryOf(r *client.Record) entry {
 
 func (e entry) String() string {
 	text := fmt.Sprintf("#%d %s %s: %s", e.Position, notation.Time(e.Time), e.verdict(), e.terms())
-	if e.Reference != "" {
-		text += fmt.Sprintf(", reference %q", e.Reference)
+	if len(e.Moved) > 0 && (e.Sweep != nil || e.kind == client.KindAdjust) {
+		text += ", moved" + describeLegs(e.Moved)
+	}
+	if e.Remainder != nil {
+		text += ", " + e.Remainder.String()
+	}
+	if reference := e.Reference + e.HoldReference; reference != "" {
+		text += fmt.Sprintf(", reference %q", reference)
 	}
 	if e.RefersTo != (client.ID{}) {
 		text += fmt.Sprintf(", refers to %v", e.RefersTo)
@@ -131,14 +156,16 @@ func (e *entry) terms() string {
 		return fmt.Sprintf("open %v in %s, %s", e.ID, e.Currency, overdraft(*e.Overdraft).describe())
 	case client.KindTransfer:
 		return fmt.Sprintf("%v, id %v", leg{e.Debit, e.Credit, e.Amount}, e.ID)
-	case client.KindTransaction:
+	case client.KindTransaction, client.KindGuarded:
 		what := "transaction"
 		if e.Expires != nil {
 			what = "hold until " + notation.Time(*e.Expires)
-		} else if len(e.Legs) == 0 {
+		} else if len(e.Legs) == 0 && e.Sweep == nil {
 			what = "event"
 		}
-		return fmt.Sprintf("%s%s, id %v", what, describeLegs(e.Legs), e.ID)
+		return fmt.Sprintf("%s%s%s, id %v", what, describeLegs(e.Legs), e.describeGuard(), e.ID)
+	case client.KindAdjust:
+		return fmt.Sprintf("adjust hold %v [%s], id %v", e.Hold, strings.Join(e.steps(), "; "), e.ID)
 	case client.KindResolve:
 		return fmt.Sprintf("%s hold %v%s, id %v", e.Action, e.Hold, describeLegs(e.HoldLegs), e.ID)
 	case client.KindAmend:

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,15 +14,16 @@ import (
 )
 
 type holdVerb struct {
-	Place placeVerb    `cmd:"" help:"Reserve the money of some legs, and move none yet."`
-	Post  postVerb     `cmd:"" help:"Move the money that a hold has reserved."`
-	Void  voidVerb     `cmd:"" help:"Free the money that a hold has reserved."`
-	Show  showHoldVerb `cmd:"" help:"Show a hold, and how it has ended."`
+	Place  placeVerb    `cmd:"" help:"Reserve the money of some legs, and move none yet."`
+	Post   postVerb     `cmd:"" help:"Move the money that a hold has reserved."`
+	Void   voidVerb     `cmd:"" help:"Free the money that a hold has reserved."`
+	Adjust adjustVerb   `cmd:"" help:"Increase, extend, release or capture a hold, in whole or in part."`
+	Show   showHoldVerb `cmd:"" help:"Show a hold, and how it has ended."`
 }
 
 type placeVerb struct {
 	Expires expiry `required:"" placeholder:"WHEN" help:"A time such as 2027-03-01T17:00:00Z, or a span from now such as 20s."`
-	transactionVerb
+	transactionFlags
 }
 
 // An expiry is a hold's deadline, as it was typed.
@@ -56,7 +58,7 @@ func (v *placeVerb) Run(ctx context.Context) error {
 	return w.run(ctx)
 }
 
-// adoptExpiry gives a hold the deadline of the earlier hold with its id. A span from now means a later
+// adoptExpiry gives a hold or an adjustment the deadline of the earlier one with its id. A span from now means a later
 // time in each run of a command, and the retry must not be taken for another payment because of that.
 func adoptExpiry(ctx context.Context, c *client.Client, op *client.Op) error {
 	record, _, err := c.Lookup(ctx, op.ID)
@@ -64,14 +66,16 @@ func adoptExpiry(ctx context.Context, c *client.Client, op *client.Op) error {
 	case err != nil:
 		return fmt.Errorf("%w: the id has been used, and its record could not be read: %v", client.ErrUnknown, err) //nolint:errorlint // the write was not refused
 	case record == nil || record.Expired():
-		return exitError{fmt.Errorf("outcome unknown for good: id %v has been used, and its record has expired; try `ledgerlog hold show %[1]v`", op.ID), exitUnknown}
-	case record.Op.Hold != nil:
+		return exitError{fmt.Errorf("outcome unknown for good: id %v has been used, and its record has expired; try `ledgerlog hold show %v`", op.ID, cmp.Or(op.HoldID, op.ID)), exitUnknown}
+	case op.Hold != nil && record.Op.Hold != nil:
 		op.Hold = record.Op.Hold
+	case op.Adjustment != nil && record.Op.Adjustment != nil && !record.Op.Adjustment.Expires.IsZero():
+		op.Adjustment.Expires = record.Op.Adjustment.Expires
 	}
 	return nil
 }
 
-// resolveFlags are those of a command that ends a hold.
+// resolveFlags are those of a command that ends or adjusts a hold.
 type resolveFlags struct {
 	Hold client.ID `arg:"" help:"The hold's id."`
 	writeFlags

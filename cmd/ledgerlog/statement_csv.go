@@ -90,9 +90,9 @@ func (l statementLine) cells() statementCells {
 		position: l.Position, time: l.Time.Format(time.RFC3339Nano), kind: l.Kind, account: l.account, currency: l.currency,
 		change: amountCell(l.Change), balance: amountCell(l.Balance), heldChange: amountCell(l.HeldChange), held: amountCell(l.Held),
 		counterparties: strings.Join(l.counterparties(), " "), id: l.ID, hold: l.Hold, refersTo: l.RefersTo,
-		reference: l.Reference, memo: l.Memo, memoHex: hex.EncodeToString(l.MemoBytes), writer: l.Writer,
+		reference: l.Reference + l.HoldReference, memo: l.Memo, memoHex: hex.EncodeToString(l.MemoBytes), writer: l.Writer,
 	}
-	if l.Expires != nil {
+	if l.Expires != nil && l.kind != client.KindAdjust {
 		c.kind = "hold"
 	} else if l.Action != "" {
 		c.kind = l.Action
@@ -102,7 +102,7 @@ func (l statementLine) cells() statementCells {
 
 // counterparties lists, once each, the accounts on the other side of the legs that name the statement's account.
 func (l *statementLine) counterparties() (names []string) {
-	for _, leg := range slices.Concat([]leg{{Debit: l.Debit, Credit: l.Credit}}, l.Legs, l.HoldLegs) {
+	for _, leg := range slices.Concat([]leg{{Debit: l.Debit, Credit: l.Credit}}, l.Legs, l.HoldLegs, l.Moved) {
 		other := leg.Debit
 		if leg.Debit == l.account {
 			other = leg.Credit

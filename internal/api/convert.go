@@ -47,6 +47,10 @@ func parseOp(operation *pb.Operation) (ledger.Op, error) {
 		return parseTransaction(kind.Transaction)
 	case *pb.Operation_Resolve:
 		return parseResolve(kind.Resolve)
+	case *pb.Operation_Adjust:
+		return parseAdjust(kind.Adjust)
+	case *pb.Operation_Guarded:
+		return parseGuarded(kind.Guarded)
 	case *pb.Operation_Amend:
 		return parseAmend(kind.Amend)
 	case *pb.Operation_Cut:
@@ -56,7 +60,7 @@ func parseOp(operation *pb.Operation) (ledger.Op, error) {
 	case *pb.Operation_Expiry, *pb.Operation_HoldEnd:
 		return ledger.Op{}, errors.New(`only the cluster writes "expiry" and "holdEnd": to end a hold, give "resolve"`)
 	}
-	return ledger.Op{}, errors.New(`give one of "openAccount", "transfer", "transaction", "resolve", "amend" and "cut"`)
+	return ledger.Op{}, errors.New(`give one of "openAccount", "transfer", "transaction", "guarded", "resolve", "adjust", "amend" and "cut"`)
 }
 
 func parseOpening(open *pb.OpenAccountRequest) (op ledger.Op, err error) {
@@ -79,9 +83,16 @@ func parseTransfer(transfer *pb.TransferRequest) (op ledger.Op, err error) {
 }
 
 func parseTransaction(transaction *pb.Transaction) (ledger.Op, error) {
-	var id ledger.ID
-	terms := ledger.TransactionTerms{Memo: memoOf(transaction), Reference: transaction.GetReference()}
-	err := parseID(&id, "id", transaction.GetId())
+	id, terms, err := parseTransactionTerms(transaction)
+	if err != nil {
+		return ledger.Op{}, err
+	}
+	return ledger.NewTransaction(id, terms)
+}
+
+func parseTransactionTerms(transaction *pb.Transaction) (id ledger.ID, terms ledger.TransactionTerms, err error) {
+	terms = ledger.TransactionTerms{Memo: memoOf(transaction), Reference: transaction.GetReference()}
+	err = parseID(&id, "id", transaction.GetId())
 	if err == nil {
 		terms.Legs, err = parseLegs(transaction.GetLegs())
 	}
@@ -91,10 +102,7 @@ func parseTransaction(transaction *pb.Transaction) (ledger.Op, error) {
 	if hold := transaction.GetHold(); err == nil && hold != nil {
 		terms.Expires, err = streamcodec.HoldDeadline(hold.GetExpires().AsTime())
 	}
-	if err != nil {
-		return ledger.Op{}, err
-	}
-	return ledger.NewTransaction(id, terms)
+	return id, terms, err
 }
 
 func parseLegs(given []*pb.Leg) ([]ledger.Leg, error) {

@@ -31,6 +31,10 @@ func (s *session) readStatement(r reply) *pb.Failure {
 		if r.err != nil {
 			return 0
 		}
+		if f := checkLinesUnderstood(r.understands, page.lines); f != nil {
+			r.err = failureError{f}
+			return 0
+		}
 		r.packed, r.err = packStatement(page.StatementResponse, page.lines, r.understands)
 		r.err = cmp.Or(r.err, page.verify())
 		return cap(r.packed)
@@ -85,8 +89,9 @@ func (s *session) lookUpInArchive(r reply, timeout time.Duration) *pb.Failure {
 			return nil, err
 		}
 		r.packedAt = answer.OperationsAt
-		records, err := s.server.completeLookup(ctx, t, streamcodec.PaymentsVersion, &answer)
-		if f := s.server.lookupFailure(records, acceptanceOf(true, r.request.GetUnderstands()), true); f != nil {
+		records, err := s.server.completeLookup(ctx, t, atLeastPayments(r.understands), &answer)
+		unknown := s.server.lookupFailure(records, acceptanceOf(true, r.request.GetUnderstands()), true)
+		if f := cmp.Or(unknown, checkUnderstood(atLeastPayments(r.understands), records...)); f != nil {
 			return nil, failureError{f}
 		}
 		return records, err

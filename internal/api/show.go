@@ -65,6 +65,7 @@ func showRecord(r *ledger.Record) *pb.Record {
 		Position: uint64(r.Position), Time: timestamp(r.Time), Outcome: pb.Outcome(r.Outcome), Operation: showOp(&r.Op),
 		Writer: r.Writer.Name, Front: showOptionalText(r.Writer.Front),
 		HoldLegs: showEach(r.HoldLegs, showLeg), DeclinedAccount: showOptionalID(r.DeclinedAccount),
+		HoldReference: showOptionalText(r.HoldReference), Moved: showMoved(r), Remainder: showRemainder(r.Remainder),
 	}
 }
 
@@ -78,6 +79,10 @@ func showOp(op *ledger.Op) *pb.Operation {
 		return showTransaction(op)
 	case ledger.Resolve:
 		return showResolve(op)
+	case ledger.Adjust:
+		return showAdjust(op)
+	case ledger.Guarded:
+		return showGuarded(op)
 	case ledger.Amend:
 		return showAmend(op)
 	case ledger.Cut:

@@ -40,8 +40,7 @@ func parseStatement(r *pb.StatementRequest) (*statementQuery, *pb.Failure) {
 	from, fromErr := parsePoint("start", r.GetStart(), 0)
 	through, throughErr := parsePoint("end", r.GetEnd(), endOfDay)
 	q := &statementQuery{from: from, through: through, lines: cmp.Or(r.GetLimit(), defaultStatementLines), token: r.GetPage()}
-	r.LogId = ""                   // it has been checked
-	q.packed, _ = proto.Marshal(r) // it was decoded
+	q.packed, _ = proto.Marshal(&pb.StatementRequest{Account: r.GetAccount(), Start: r.GetStart(), End: r.GetEnd(), Page: r.GetPage(), Limit: r.GetLimit()}) // it was decoded
 	if err := errors.Join(parseID(&q.account, "account", r.GetAccount()), fromErr, throughErr); err != nil {
 		return nil, failf(pb.Reason_REASON_INVALID, "%v", err)
 	}
@@ -83,6 +82,9 @@ func (s ledgerService) Statement(ctx context.Context, r *connect.Request[pb.Stat
 	page, err := s.source.readStatement(ctx, memory, nil, query)
 	if err != nil {
 		return nil, rpcError(readFailure(err))
+	}
+	if f := checkLinesUnderstood(r.Msg.GetUnderstands(), page.lines); f != nil {
+		return nil, rpcError(f)
 	}
 	if !memory.Take(costOfLines(page.lines)) {
 		return nil, errEvicted

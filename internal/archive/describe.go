@@ -45,12 +45,12 @@ func IsPayment(r *ledger.Record) bool {
 	switch op := &r.Op; {
 	case r.Outcome != ledger.Applied:
 		return false
-	case op.Kind == ledger.Transaction:
+	case op.Kind.HasLegs():
 		return !op.IsHold()
 	case op.Kind == ledger.Resolve:
 		return op.Resolve().Action == ledger.Post
 	}
-	return r.Op.Kind == ledger.Transfer
+	return r.Op.Kind == ledger.Transfer || r.Op.Captures()
 }
 
 // Scan passes visit each block of a segment, unexpanded, and verifies the whole blob. It makes one request.

@@ -97,7 +97,7 @@ func (c *CutSource) hashHolds(digest *Digest, entries []holdEntry) {
 	debits := make([]net, 0, Stride)
 	for i := range records {
 		r := &records[i]
-		c.netting.sumLegsOf(&r.Op)
+		c.netting.sumHold(r)
 		debits = append(debits, slices.DeleteFunc(c.netting.nets, func(n net) bool { return !n.change.negative() })...)
 		r.Expand(c.Directory)
 		digest.AddHold(&r.Record)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding"
 	"encoding/binary"
@@ -13,7 +14,7 @@ import (
 //	the previous cut's digest                                 32 zero bytes for a log's first cut
 //	"R" record     for each record between the two cuts       none for a log's first cut
 //	"C" position:8 id:16                                      of this cut
-//	"H" record     for each open hold, in the cut's order
+//	"H" record     for each open hold, in the cut's order; then "M" remainder if the hold has been adjusted
 //	"A" account    for each account, in the cut's order
 //
 //	account:  id:16 currency:3 overdraft:8 balance:8 held:8 version:8 debits_blocked:1 credits_blocked:1 closed:1
@@ -26,13 +27,18 @@ import (
 //	          "c"                                                                         a cut that was declined
 //	          "e" hold_legs:legs                                                          an expiry; its id is the hold's
 //	          "n"                                                                         a hold's end; its id is the hold's
+//	          "j" hold:16 count:2 change... finish:1 expires:8 memo:text declined_account:16 hold_legs:legs remainder     an adjustment
+//	          "g" the fields of "x", count:2 condition... debit:16 credit:16 keep:8 at_most:?8 swept:8     a guarded transaction
+//	change:   leg:2 reserve:8 capture:8
+//	remainder: legs expires:8 captured:1                                                  all zeros for a declined adjustment
+//	condition: account:16 value:1 at_least:?8 at_most:?8
 //	legs:     count:2 leg...
 //	leg:      debit:16 credit:16 amount:8
 //	text:     length:2 bytes
 //	?n:       the byte 0 if the field is not set, or else the byte 1 and n bytes
 //
 // Sizes are in bytes. Numbers are big-endian, in two's complement, and times are Unix nanoseconds.
-// An unlimited overdraft is -1. An id or a deadline that is absent is all zeros. The front that relayed a record is left out.
+// An unlimited overdraft is -1. An id or a deadline that is absent is all zeros. A record's front and its hold's reference are left out.
 type Digest struct {
 	hash    hash.Hash
 	pending digestBytes // not yet hashed, since SHA-256 is faster on long inputs
@@ -50,7 +56,13 @@ func (d *Digest) AddRecord(r *Record) { d.add(d.pending.tag('R').record(r)) }
 func (d *Digest) AddCut(at Position, id ID) { d.add(d.pending.tag('C').number(int64(at)).id(&id)) }
 
 // AddHold takes the cut's next open hold.
-func (d *Digest) AddHold(r *Record) { d.add(d.pending.tag('H').record(r)) }
+func (d *Digest) AddHold(r *Record) {
+	b := d.pending.tag('H').record(r)
+	if r.Remainder != nil {
+		b = b.tag('M').remainder(r.Remainder)
+	}
+	d.add(b)
+}
 
 // AddAccount takes the cut's next account.
 func (d *Digest) AddAccount(a *Account) {
@@ -126,8 +138,11 @@ func (b digestBytes) record(r *Record) digestBytes {
 	case Transfer:
 		return b.tag('t').id(&op.Debit).id(&op.Credit).number(op.Amount).memo(op.Memo)
 	case Transaction:
-		t := op.Transaction()
-		return b.tag('x').legs(t.Legs).number(t.Expires).text(t.Reference).id(&t.RefersTo).memo(t.Memo).id(&r.DeclinedAccount)
+		return b.tag('x').transaction(r)
+	case Guarded:
+		return b.tag('g').transaction(r).guard(op.Guard()).number(r.Swept)
+	case Adjust:
+		return b.tag('j').adjustment(op.Adjust()).id(&r.DeclinedAccount).legs(r.HoldLegs).remainder(cmp.Or(r.Remainder, &Remainder{}))
 	case Resolve:
 		t := op.Resolve()
 		return b.tag('r').id(&t.Hold).tag(byte(t.Action)).memo(t.Memo).legs(r.HoldLegs)
@@ -159,4 +174,36 @@ func (b digestBytes) amendment(t AmendTerms) digestBytes {
 		}
 	}
 	return b.flag(t.Close).memo(t.Memo)
+}
+
+func (b digestBytes) transaction(r *Record) digestBytes {
+	t := r.Op.Transaction()
+	return b.legs(t.Legs).number(t.Expires).text(t.Reference).id(&t.RefersTo).memo(t.Memo).id(&r.DeclinedAccount)
+}
+
+func (b digestBytes) bound(bound Bound) digestBytes {
+	if !bound.Set {
+		return b.flag(false)
+	}
+	return b.flag(true).number(bound.Limit)
+}
+
+func (b digestBytes) guard(g Guard) digestBytes {
+	b = b.length(len(g.Conditions))
+	for _, c := range g.Conditions {
+		b = b.id(&c.Account).tag(byte(c.Value)).bound(c.AtLeast).bound(c.AtMost)
+	}
+	return b.id(&g.Sweep.Debit).id(&g.Sweep.Credit).number(g.Sweep.Keep).bound(g.Sweep.AtMost)
+}
+
+func (b digestBytes) adjustment(t AdjustTerms) digestBytes {
+	b = b.id(&t.Hold).length(len(t.Changes))
+	for _, c := range t.Changes {
+		b = b.length(c.Leg).number(c.Reserve).number(c.Capture)
+	}
+	return b.flag(t.Finish).number(t.Expires).memo(t.Memo)
+}
+
+func (b digestBytes) remainder(m *Remainder) digestBytes {
+	return b.legs(m.Legs).number(m.Expires).flag(m.Captured)
 }

@@ -1,5 +1,7 @@
 package ledger
 
+import "slices"
+
 // An Effect is what one record does to one account. An account's records with an effect are the lines of its statement.
 type Effect struct {
 	Account       Ordinal
@@ -10,8 +12,9 @@ type Effect struct {
 // An EffectFinder is the working memory that finds the effects of records.
 type EffectFinder struct {
 	netting
-	effects []Effect
-	opened  Ordinal // by the last record that opened an account
+	effects  []Effect
+	adjusted []adjustedLeg
+	opened   Ordinal // by the last record that opened an account
 	// Legs counts the legs of all the records so far. A leg takes about as long as a whole transfer.
 	Legs int
 }
@@ -34,11 +37,15 @@ func (f *EffectFinder) Effects(r *StoredRecord, d *Directory) []Effect {
 			p = Parties{d.find(&op.Debit), d.find(&op.Credit)}
 		}
 		f.effects = append(f.effects, Effect{Account: p.Debit, Balance: -op.Amount}, Effect{Account: p.Credit, Balance: op.Amount})
-	case Transaction:
+	case Transaction, Guarded:
 		if op.shortLegs {
 			f.legs = decodeShortLegs(f.legs[:0], op.terms, MaxLegs)
 		} else {
 			f.legs = d.findLegs(f.legs[:0], []Op{*op})
+		}
+		if r.details != nil && op.Kind == Guarded {
+			s := op.sweep()
+			f.legs = append(f.legs, shortLeg{Parties{d.find(&s.Debit), d.find(&s.Credit)}, r.Swept})
 		}
 		if op.IsHold() {
 			f.addNets(0, 1)
@@ -52,6 +59,8 @@ func (f *EffectFinder) Effects(r *StoredRecord, d *Directory) []Effect {
 		} else {
 			f.addNets(0, -1)
 		}
+	case Adjust:
+		f.addAdjusted(r)
 	case Cut, HoldEnd:
 	}
 	return f.effects
@@ -79,14 +88,29 @@ func (f *EffectFinder) addNets(moved, reserved int64) {
 	}
 }
 
+// addAdjusted adds the effects of an [Adjust]. It leaves out the legs that were spent before, and stay so.
+func (f *EffectFinder) addAdjusted(r *StoredRecord) {
+	f.adjusted, _, _, _ = r.adjustedLegs(f.adjusted[:0])
+	f.Legs += len(f.adjusted)
+	legs := slices.DeleteFunc(f.adjusted, func(l adjustedLeg) bool { return !l.touched() })
+	f.sumAdjusted(legs, func(*adjustedLeg) int64 { return 1 })
+	for _, n := range f.nets {
+		f.effects = append(f.effects, Effect{Account: n.account, Held: int64(n.change.high)}) // for now, -1 for a payer and 0 for a payee
+	}
+	f.sumAdjusted(legs, func(l *adjustedLeg) int64 { return l.after - l.before })
+	for i, n := range f.nets {
+		f.effects[i].Held *= int64(n.change.low)
+	}
+	f.sumAdjusted(legs, func(l *adjustedLeg) int64 { return l.moved })
+	for i, n := range f.nets {
+		f.effects[i].Balance = int64(n.change.low)
+	}
+}
+
 // NetFits reports whether the net of an expanded record's legs for an account fits in 64 bits. If not, its [Effect] has wrapped.
 func (r *Record) NetFits(account ID) bool {
-	legs := r.HoldLegs
-	if r.Op.Kind == Transaction {
-		legs = r.Op.Transaction().Legs
-	}
 	var net int128
-	for _, leg := range legs {
+	for _, leg := range r.Moved() {
 		switch account {
 		case leg.Debit:
 			net = net.minus(wide(leg.Amount))

@@ -7,12 +7,13 @@ import (
 	"fmt"
 )
 
-// A hold ends once: a [Resolve] posts or voids it, or it expires. The ledger then writes a record of its own, which has the hold's
-// id and no terms: a [HoldEnd] directly after the Resolve, or an [Expiry]. The id index has one key for each record, and
+// A hold ends once: a [Resolve] posts or voids it, an [Adjust] leaves nothing, or it expires. The ledger then writes a record of its own, which has the hold's
+// id and no terms: a [HoldEnd] directly after the operation, or an [Expiry]. The id index has one key for each record, and
 // the Resolve needs its key for its own id. So the second record is what lets a later Resolve learn how the hold ended,
 // for as long as history is retained and at no cost in memory.
 //
 //	terms of a Resolve: hold, action, uvarint(len(memo)), memo
+//	details of an applied Resolve or an Expiry: the legs that remained, in short form, [len(reference), reference]
 
 // An Action is what a [Resolve] does to a hold.
 type Action uint8
@@ -59,10 +60,12 @@ func AppendResolve(b []byte, id ID, t ResolveTerms) ([]byte, error) {
 	return op.appendMemo(append(appendID(appendID(append(b, byte(Resolve)), &id), &t.Hold), byte(t.Action))), nil
 }
 
+var errNoHold = errors.New("the hold is missing or all zeros: give the id of the transaction that made the hold")
+
 func (t ResolveTerms) validate(id ID) error {
 	switch {
 	case t.Hold == ID{}:
-		return errors.New("the hold is missing or all zeros: give the id of the transaction that made the hold")
+		return errNoHold
 	case t.Hold == id:
 		return errors.New("the id is the hold's id: a resolve needs an id of its own")
 	case t.Action != Post && t.Action != Void:
@@ -75,6 +78,9 @@ func (t ResolveTerms) validate(id ID) error {
 func (op *Op) Resolve() ResolveTerms {
 	return ResolveTerms{Hold: ID(op.terms), Action: Action(op.terms[idBytes]), Memo: op.Memo}
 }
+
+// HoldID returns the hold that a valid operation names, if [Kind.NamesHold].
+func (op *Op) HoldID() ID { return ID(op.terms) }
 
 func (op *Op) decodeResolve(b []byte) (rest []byte, ok bool) {
 	rest, ok = op.keepTerms(b, b[min(resolveBytes, len(b)):])
@@ -113,10 +119,18 @@ func (op *Op) Ending() Outcome {
 	return HoldVoided
 }
 
+// Ending is [Op.Ending] for an expanded record, which may also be the [Adjust] that has ended a hold.
+func (r *Record) Ending() Outcome {
+	if r.Op.Kind == Adjust && r.Remainder != nil {
+		return holdState{captured: r.Remainder.Captured}.ending(false)
+	}
+	return r.Op.Ending()
+}
+
 // decideResolve checks no account. The hold has reserved the funds and the room, and no account that it names can close.
 func (a *Accounts) decideResolve(d *Decision, op *Op, c *Context) Outcome {
 	t := op.Resolve()
-	if !a.endHold(d, t.Hold) {
+	if !a.endHold(d, t.Hold, c) {
 		return cmp.Or(c.Endings[t.Hold], UnknownHold)
 	}
 	if c.Time >= d.hold.expires {
@@ -125,24 +139,50 @@ func (a *Accounts) decideResolve(d *Decision, op *Op, c *Context) Outcome {
 	if t.Action == Post {
 		d.postNets()
 	}
+	d.Ending = op.Ending()
 	return Applied
 }
 
 func (a *Accounts) decideExpiry(d *Decision, op *Op, c *Context) Outcome {
-	if !a.endHold(d, op.ID) || c.Time < d.hold.expires {
+	if !a.endHold(d, op.ID, c) || c.Time < d.hold.expires {
 		return UnknownHold
 	}
 	return Applied
 }
 
 // endHold adds the end of a hold to a decision's effects. It reports false if the hold is not open.
-func (a *Accounts) endHold(d *Decision, id ID) (open bool) {
+func (a *Accounts) endHold(d *Decision, id ID, c *Context) (open bool) {
 	d.legs = d.legs[:0]
 	d.hold, open = a.findHold(&id, &d.row, &d.legs)
 	if open {
 		d.holdsAdded, d.holdLegs = -1, d.hold.row[d.hold.legsAt:d.hold.legsEnd]
+		if d.hold.adjusted() {
+			d.remainingLegs = appendShortLegs(d.remainingLegs[:0], d.legs)
+			d.holdLegs = d.remainingLegs
+		}
+		d.reference = nil
+		if c.RepeatsReferences {
+			d.reference = d.hold.reference()
+		}
 		d.sumLegs()
 		a.warmLongTransaction(d.legs)
 	}
 	return open
 }
+
+// reference returns the reference of a hold that [Accounts.findHold] has found, after its length. It returns nothing if the reference is empty.
+func (h *openHold) reference() []byte {
+	_, rest, _ := uvarint(h.row[h.legsEnd:])
+	if len(rest) == 0 || rest[0] == 0 {
+		return nil
+	}
+	return rest[:min(1+int(rest[0]), len(rest))]
+}
+
+// isReference reports whether [openHold.reference] may have returned b.
+func isReference(b []byte) bool {
+	return len(b) == 0 || len(b) > 1 && len(b) <= 1+MaxReferenceBytes && int(b[0]) == len(b)-1
+}
+
+// referenceIn decodes what isReference has accepted.
+func referenceIn(b []byte) string { return string(b[min(len(b), 1):]) }

@@ -21,8 +21,9 @@ type Context struct {
 	MaxAccounts, MaxHolds int64
 	MayCut                bool
 	BoundsNets            bool // a transaction may change no account by more than 64 bits can show
-	// Endings has [Op.Ending] for each hold that is not open, and whose ending history retains.
-	// It need have only the hold that a Resolve names.
+	RepeatsReferences     bool // the record that ends a hold has the hold's reference
+	// Endings has [Record.Ending] for each hold that is not open, and whose ending history retains.
+	// It need have only the hold that a Resolve or an Adjust names.
 	Endings map[ID]Outcome
 }
 
@@ -31,15 +32,22 @@ type Context struct {
 type Decision struct {
 	Outcome         Outcome
 	DeclinedAccount ID
+	// Ending is what later attempts get, if an applied Resolve or Adjust has ended its hold. Otherwise it is zero.
+	Ending Outcome
 
 	opened     []attributes
 	postings   []posting
 	amended    amendment // unless its account is zero
 	holdsAdded int64     // 1 if the operation opens the hold below, -1 if it ends the hold, and otherwise 0
 	hold       openHold
-	holdLegs   []byte // of a hold that ends, in short form
+	holdLegs   []byte    // of a hold that ends, in short form
+	reference  []byte    // of that hold; see [openHold.reference]
+	successor  *Decision // opens what an Adjust leaves of that hold, or is nil
+	details    []byte    // of an Adjust or a sweep
 
-	row []byte // working memory for the hold
+	// These are working memory.
+	row, remainingLegs []byte
+	adjustment         *adjustment
 	netting
 }
 
@@ -53,6 +61,7 @@ type posting struct {
 func (d *Decision) reset() {
 	d.Outcome, d.opened, d.postings = 0, d.opened[:0], d.postings[:0]
 	d.DeclinedAccount, d.amended.account, d.holdsAdded = ID{}, 0, 0
+	d.Ending, d.successor, d.details = 0, nil, d.details[:0]
 }
 
 func (d *Decision) post(account Ordinal, change int64) {
@@ -64,8 +73,11 @@ func (d *Decision) AppendDetails(b []byte) []byte {
 	switch {
 	case d.DeclinedAccount != ID{}:
 		return append(b, d.DeclinedAccount[:]...)
-	case d.holdsAdded < 0 && d.Outcome == Applied:
-		return append(b, d.holdLegs...)
+	case d.Outcome != Applied:
+	case len(d.details) > 0:
+		return append(b, d.details...)
+	case d.holdsAdded < 0:
+		return append(append(b, d.holdLegs...), d.reference...)
 	}
 	return b
 }
@@ -85,6 +97,9 @@ func (a *Accounts) Apply(d *Decision) {
 	}
 	if d.holdsAdded != 0 {
 		a.changeHolds(d)
+		if d.successor != nil {
+			a.changeHolds(d.successor)
+		}
 	}
 	if d.amended.account != 0 {
 		a.amend(d.amended)
@@ -135,7 +150,7 @@ func (a *Accounts) Redo(records []StoredRecord) bool {
 
 // Unbounded returns a context that sets no limit.
 func Unbounded() *Context {
-	return &Context{MaxAccounts: math.MaxInt64, MaxHolds: math.MaxInt64, MayCut: true}
+	return &Context{Position: 1, MaxAccounts: math.MaxInt64, MaxHolds: math.MaxInt64, MayCut: true}
 }
 
 // context returns the context in which a record was made, as far as history shows it. History does not say what
@@ -143,14 +158,15 @@ func Unbounded() *Context {
 func (r *StoredRecord) context() Context {
 	c := *Unbounded()
 	c.Position, c.Time, c.Writer = r.Position, r.Time, r.writer
+	c.RepeatsReferences = r.Op.Kind == Adjust || r.HoldReference != ""
 	switch r.Outcome {
 	case TooManyAccounts, TooManyHolds, TooManyCuts:
 		c.MaxAccounts, c.MaxHolds, c.MayCut = 0, 0, false
 	case Overflow:
 		c.BoundsNets = true
 	case HoldPosted, HoldVoided, HoldExpired:
-		if r.Op.Kind == Resolve {
-			c.Endings = map[ID]Outcome{r.Op.Resolve().Hold: r.Outcome}
+		if r.Op.Kind.NamesHold() {
+			c.Endings = map[ID]Outcome{r.Op.HoldID(): r.Outcome}
 		}
 	default:
 	}
@@ -165,7 +181,7 @@ func (a *Accounts) Reexecute(r *StoredRecord) error {
 		return fmt.Errorf("position %d is recorded as %v, but executing it gives %v", r.Position, r.Outcome, outcome)
 	}
 	if !bytes.Equal(a.decision.AppendDetails(nil), r.details) {
-		return fmt.Errorf("executing position %d gives another declined account, or other legs of its hold", r.Position)
+		return fmt.Errorf("executing position %d gives another declined account, another swept amount, or other legs or another reference of its hold", r.Position)
 	}
 	return nil
 }

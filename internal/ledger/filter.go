@@ -14,6 +14,13 @@ func (r *Record) Names(account ID) bool {
 		return r.Op.Amend().Account == account
 	case Transaction:
 		legs = r.Op.Transaction().Legs
+	case Guarded:
+		s := r.Op.sweep()
+		legs = append(r.Op.Transaction().Legs, Leg{Debit: s.Debit, Credit: s.Credit})
+	case Adjust:
+		if r.Remainder != nil {
+			legs = slices.DeleteFunc(slices.Concat(legs, r.Moved(), r.Remainder.Legs), func(leg Leg) bool { return leg.Amount == 0 })
+		}
 	case Resolve, Expiry, Cut, HoldEnd:
 	}
 	return slices.ContainsFunc(legs, func(leg Leg) bool { return leg.Debit == account || leg.Credit == account })
@@ -37,8 +44,14 @@ func (d Directory) Prefilter(records []StoredRecord, account ID) []StoredRecord 
 
 func (r *StoredRecord) mayName(account *ID, ordinal Ordinal) bool {
 	switch {
+	case r.Op.shortLegs && r.Op.Kind == Guarded:
+		s := r.Op.sweep()
+		return s.Debit == *account || s.Credit == *account || shortLegsName(r.Op.terms, ordinal)
 	case r.Op.shortLegs:
 		return shortLegsName(r.Op.terms, ordinal)
+	case r.Op.Kind == Adjust && r.Outcome == Applied:
+		legs, _, _, _ := r.adjustedLegs(make([]adjustedLeg, 0, usualChanges))
+		return slices.ContainsFunc(legs, func(l adjustedLeg) bool { return l.Debit == ordinal || l.Credit == ordinal })
 	case r.Op.Kind == Resolve || r.Op.Kind == Expiry:
 		return shortLegsName(r.details, ordinal)
 	case r.Op.Kind == Transfer && r.Parties.Known():

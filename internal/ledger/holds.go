@@ -15,6 +15,8 @@ const meanHoldBytes = 256
 // retention. Its row never changes, and is also what checkpoints and cuts store:
 //
 //	row: uvarint(position), the record in short form as the first of a block, CRC-32C
+//
+// An [Adjust] replaces the row by one that begins with the remainders: see remainder.go.
 type openHold struct {
 	holdKey
 	id     ID
@@ -46,7 +48,15 @@ func (h *openHold) hash() uint64 {
 
 // decodeHold checks the row at the front of b, and decodes its record into r. Both results alias b.
 func decodeHold(b []byte, r *StoredRecord) (h openHold, ok bool) {
-	position, rest, _ := uvarint(b)
+	if len(b) > 0 && b[0] == 0 {
+		return decodeAdjustedHold(b, r)
+	}
+	return decodeHoldAt(b, b, r)
+}
+
+// decodeHoldAt is decodeHold, given the row from its position on.
+func decodeHoldAt(b, made []byte, r *StoredRecord) (h openHold, ok bool) {
+	position, rest, _ := uvarint(made)
 	rest, ok = new(recordDecoder).decode(rest, r, false)
 	if !ok || !r.Op.shortLegs || len(rest) < crc32.Size {
 		return h, false
@@ -110,7 +120,7 @@ func (a *Accounts) changeHolds(d *Decision) {
 	}
 }
 
-// findHold copies the row of an open hold into a buffer, and appends the hold's legs to a list.
+// findHold copies the row of an open hold into a buffer, and appends the legs that remain of the hold to an empty list.
 func (a *Accounts) findHold(id *ID, buffer *[]byte, legs *[]shortLeg) (h openHold, open bool) {
 	link := a.holds.link(id)
 	if link == nil {
@@ -128,6 +138,9 @@ func (a *Accounts) findHold(id *ID, buffer *[]byte, legs *[]shortLeg) (h openHol
 	*legs, rest, _ = cutShortLegs(*legs, h.row[h.legsAt:], MaxLegs)
 	expires, _, _ := uvarint(rest)
 	h.holdKey, h.legsEnd = holdKey{int64(expires), Position(position)}, uint16(len(h.row)-len(rest))
+	if h.adjusted() {
+		*legs = h.readRemainders(*legs)
+	}
 	if int(c.heapIndex) >= a.OpenHolds() || *a.holds.heap.at(int(c.heapIndex)) != (holdEntry{h.holdKey, *link}) {
 		a.directory.reportCorruption()
 		return openHold{}, false
@@ -153,7 +166,7 @@ func (a *Accounts) IsOverdue(id ID, time int64) bool {
 	return open && h.expires <= time
 }
 
-// OpenHold returns the record of an open hold, or nil if no hold with that id is open.
+// OpenHold returns the record of an open hold with any remainder, or nil if no hold with that id is open.
 func (a *Accounts) OpenHold(id ID) *Record {
 	var r StoredRecord
 	h, open := a.findHold(&id, new([]byte), new([]shortLeg))

@@ -16,7 +16,7 @@ import (
 // A Kind says what an operation does.
 type Kind uint8
 
-// The kinds of operation. Their numbers are stored on disk. Numbers 3 and 10 are short forms: see short.go.
+// The kinds of operation. Their numbers are stored on disk. Numbers 3, 10 and 13 are short forms: see short.go.
 const (
 	OpenAccount Kind = 1
 	Transfer    Kind = 2
@@ -29,7 +29,11 @@ const (
 
 	// Only the ledger writes these, and their id is that of a hold. See ending.go.
 	Expiry  Kind = 8 // the hold has reached its deadline
-	HoldEnd Kind = 9 // the Resolve at the position before has ended the hold; this record changes nothing
+	HoldEnd Kind = 9 // the Resolve or Adjust at the position before has ended the hold; this record changes nothing
+
+	// These need cluster version 7.
+	Adjust  Kind = 11
+	Guarded Kind = 12
 )
 
 func (k Kind) String() string {
@@ -50,6 +54,10 @@ func (k Kind) String() string {
 		return "expiry"
 	case HoldEnd:
 		return "hold-end"
+	case Adjust:
+		return "adjust"
+	case Guarded:
+		return "guarded"
 	}
 	return fmt.Sprintf("kind-%d", uint8(k))
 }
@@ -59,13 +67,22 @@ func (k Kind) IDNamesAccount() bool {
 	switch k {
 	case OpenAccount:
 		return true
-	case Transfer, Transaction, Resolve, Amend, Cut, Expiry, HoldEnd:
+	case Transfer, Transaction, Resolve, Amend, Cut, Expiry, HoldEnd, Adjust, Guarded:
 	}
 	return false
 }
 
 // EndsHold reports whether this is a kind of record that the ledger writes itself when a hold ends. No client may send one.
 func (k Kind) EndsHold() bool { return k == Expiry || k == HoldEnd }
+
+// HasLegs reports whether an operation's terms begin with those of a [Transaction].
+func (k Kind) HasLegs() bool { return k == Transaction || k == Guarded }
+
+// NamesHold reports whether an operation acts on the open hold that [Op.HoldID] names, and may end that hold.
+func (k Kind) NamesHold() bool { return k == Resolve || k == Adjust }
+
+// NeedsVersion7 reports whether a kind is one that the frozen cluster versions lack.
+func (k Kind) NeedsVersion7() bool { return k > HoldEnd }
 
 // validateTerms checks an operation's terms, which are all its fields but the kind and the id.
 func (op *Op) validateTerms() error {
@@ -74,7 +91,7 @@ func (op *Op) validateTerms() error {
 		return op.validateOpening()
 	case Transfer:
 		return op.validateTransfer()
-	case Transaction, Resolve, Amend: // their constructors have checked the rest
+	case Transaction, Resolve, Amend, Adjust, Guarded: // their constructors have checked the rest
 		if len(op.terms) == 0 {
 			return fmt.Errorf("the %v has no terms", op.Kind)
 		}
@@ -87,7 +104,7 @@ func (op *Op) validateTerms() error {
 	case Expiry, HoldEnd:
 		return fmt.Errorf("only the cluster writes a record of the kind %v: to end a hold, resolve it", op.Kind)
 	}
-	return errors.New("an operation must open an account, or be a transfer, transaction, resolve, amend or cut")
+	return errors.New("an operation must open an account, or be a transfer, transaction, guarded transaction, resolve, adjust, amend or cut")
 }
 
 // sameTerms compares two valid operations of one kind.
@@ -97,7 +114,7 @@ func (op *Op) sameTerms(other *Op) bool {
 		return op.sameOpening(other)
 	case Transfer:
 		return op.sameTransfer(other)
-	case Transaction, Resolve, Amend, Cut, Expiry, HoldEnd:
+	case Transaction, Resolve, Amend, Cut, Expiry, HoldEnd, Adjust, Guarded:
 		return bytes.Equal(op.terms, other.terms) && bytes.Equal(op.Memo, other.Memo)
 	}
 	return false
@@ -110,7 +127,7 @@ func (op *Op) appendTerms(b []byte) []byte {
 		return op.appendOpening(b)
 	case Transfer:
 		return op.appendTransfer(b)
-	case Transaction, Resolve, Amend:
+	case Transaction, Resolve, Amend, Adjust, Guarded:
 		return op.appendMemo(append(b, op.terms...))
 	case Cut, Expiry, HoldEnd:
 	}
@@ -124,11 +141,13 @@ func (op *Op) decodeTerms(b []byte) (rest []byte, ok bool) {
 		return op.decodeOpening(b)
 	case Transfer:
 		return op.decodeTransfer(b)
-	case Transaction:
+	case Transaction, Guarded:
 		_, rest, ok = op.decodeTransaction(b)
 		return rest, ok
 	case Resolve:
 		return op.decodeResolve(b)
+	case Adjust:
+		return op.decodeAdjust(b)
 	case Amend:
 		return op.decodeAmend(b)
 	case Cut, Expiry, HoldEnd:
@@ -146,6 +165,10 @@ func (d Directory) DescribeTerms(op *Op, named Parties) string {
 		return d.describeTransfer(op, named)
 	case Transaction:
 		return d.describeTransaction(op, named)
+	case Guarded:
+		return d.describeTransaction(op, named) + op.describeGuard()
+	case Adjust:
+		return op.describeAdjust()
 	case Resolve:
 		return op.describeResolve()
 	case Amend:
@@ -166,10 +189,12 @@ func (a *Accounts) Decide(d *Decision, op *Op, resolved *Resolved, c *Context) {
 		d.Outcome = a.decideOpening(d, op, c.MaxAccounts)
 	case Transfer:
 		d.Outcome = a.decideTransfer(d, op, resolved, c)
-	case Transaction:
+	case Transaction, Guarded:
 		d.Outcome = a.decideTransaction(d, op, resolved, c)
 	case Resolve:
 		d.Outcome = a.decideResolve(d, op, c)
+	case Adjust:
+		d.Outcome = a.decideAdjust(d, op, c)
 	case Amend:
 		d.Outcome = a.decideAmend(d, op)
 	case Cut:
@@ -199,10 +224,10 @@ func (a *Accounts) list(l *Lookahead, op *Op, named Parties) {
 		l.lines = a.directory.table.appendLines(l.lines, a.directory.table.hash(&op.ID))
 	case Transfer:
 		l.parties = append(l.parties, named)
-	case Transaction:
+	case Transaction, Guarded:
 		a.listTransaction(l, op)
-	case Resolve:
-		l.resolves = append(l.resolves, listedResolve{op.Resolve().Hold, l.count - 1})
+	case Resolve, Adjust:
+		l.resolves = append(l.resolves, listedResolve{op.HoldID(), l.count - 1})
 	case Amend, Cut, Expiry, HoldEnd:
 	}
 }

@@ -74,7 +74,7 @@ func TestTheLargestTransactionFitsItsBounds(t *testing.T) {
 	}
 	op, writer := valid(NewTransaction(ID{1}, terms)), NewAccounts().Directory().Sign(Writer{Name: strings.Repeat("w", 500), Front: strings.Repeat("f", 500)}, 0)
 	v := &Verdict{Outcome: Overflow, Time: -1 << 63, Writer: writer, Details: make([]byte, idBytes)}
-	if size := len(new(RecordEncoder).Append(nil, op, v)); len(op.Append(nil)) != MaxOpBytes || size != MaxRecordBytes || size > v.MaxBytes(op) {
+	if size := len(new(RecordEncoder).Append(nil, op, v)); len(op.Append(nil)) != MaxOpBytes-MaxGuardBytes || size != maxFramingBytes+MaxOpBytes-MaxGuardBytes+idBytes || size > v.MaxBytes(op) {
 		t.Errorf("the operation has %d bytes, and its record %d", len(op.Append(nil)), size)
 	}
 }

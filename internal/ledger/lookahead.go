@@ -68,7 +68,7 @@ func (a *Accounts) ListPlan(l *Lookahead, p *Plan) {
 			if p.terms(s)[s.legsSize] != 0 {
 				l.lines = append(l.lines, cacheline.Of(a.holds.bucket(p.ID(i))))
 			}
-		case s.form == byte(Resolve):
+		case Kind(s.form).NamesHold():
 			l.resolves = append(l.resolves, listedResolve{ID(p.terms(s)), l.count - 1})
 		default:
 			a.list(l, &op, p.Op(i, &op))

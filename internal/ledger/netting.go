@@ -25,6 +25,11 @@ func (a *Accounts) decideTransaction(d *Decision, op *Op, resolved *Resolved, c 
 		d.legs = a.directory.findLegs(d.legs[:0], []Op{*op})
 	}
 	a.warmLongTransaction(d.legs)
+	if op.Kind == Guarded {
+		if outcome := a.decideGuard(d, op); outcome != Applied {
+			return outcome
+		}
+	}
 	if outcome, declined := a.checkLegs(d, op, c); outcome != Applied {
 		d.DeclinedAccount = declined
 		return outcome
@@ -65,10 +70,17 @@ func (a *Accounts) checkLegs(d *Decision, op *Op, c *Context) (Outcome, ID) {
 
 // missingAccount returns the outcome of a leg that does not have two accounts.
 func missingAccount(op *Op, i int, found Parties) (Outcome, ID) {
-	if op.shortLegs {
+	var leg Leg
+	switch {
+	case i == op.legCount():
+		s := op.sweep()
+		leg = Leg{Debit: s.Debit, Credit: s.Credit}
+	case op.shortLegs:
 		return UnknownDebitAccount, ID{} // only a damaged record names an ordinal that does not exist
+	default:
+		leg = op.Transaction().Legs[i]
 	}
-	switch leg := op.Transaction().Legs[i]; {
+	switch {
 	case leg.Debit == leg.Credit:
 		return SameAccount, leg.Debit
 	case found.Debit == 0:
@@ -197,10 +209,4 @@ func (n *netting) sumManyLegs() {
 		add(leg.Credit, leg.amount)
 	}
 	n.nets = nets
-}
-
-// sumLegsOf sets the legs and the nets to those of a transaction in short form.
-func (n *netting) sumLegsOf(op *Op) {
-	n.legs = decodeShortLegs(n.legs[:0], op.terms, MaxLegs)
-	n.sumLegs()
 }

@@ -31,14 +31,14 @@ func (e Ending) Outcome() Outcome { return Outcome(e) }
 type Claim struct {
 	Place  int // of the operation
 	ID     ID
-	Hold   ID // zero unless the operation is a resolve
+	Hold   ID // zero unless the operation is a resolve or an adjustment
 	Ending Ending
 }
 
 // ClaimOf returns the claim for an operation, with no ending.
 func ClaimOf(place int, op *Op) Claim {
-	if op.Kind == Resolve {
-		return Claim{Place: place, ID: op.ID, Hold: op.Resolve().Hold}
+	if op.Kind.NamesHold() {
+		return Claim{Place: place, ID: op.ID, Hold: op.HoldID()}
 	}
 	return Claim{Place: place, ID: op.ID}
 }

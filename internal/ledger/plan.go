@@ -26,7 +26,7 @@ type Plan struct {
 // PlanCounts says how many of a plan's operations are of some sorts.
 type PlanCounts struct {
 	Short    int // transfers and legs in short form
-	Resolves int
+	Resolves int // and adjustments
 	Cuts     int
 }
 
@@ -138,7 +138,7 @@ func (p *Plan) parseOther(s *step, b []byte, op *Op) (rest []byte, ok bool) {
 		p.legs = decodeShortLegs(p.legs, b[opHeaderBytes:], MaxLegs)
 		s.named, s.amount, s.lastLeg = named, int64(first), uint8(len(p.legs)-first-1)
 		p.counts.Short += len(p.legs) - first
-	case op.Kind == Resolve:
+	case op.Kind.NamesHold():
 		p.counts.Resolves++
 	case op.Kind == Cut:
 		p.counts.Cuts++
@@ -187,6 +187,8 @@ func (p *Plan) Kind(i int) Kind {
 		return Transfer
 	case shortTransaction:
 		return Transaction
+	case shortGuarded:
+		return Guarded
 	default:
 		return Kind(form)
 	}
@@ -210,8 +212,8 @@ func (p *Plan) Op(i int, op *Op) (named Parties) {
 	switch s.form {
 	case shortTransfer:
 		op.Amount = s.amount
-	case shortTransaction, byte(Resolve):
-		op.terms, op.legsBytes, op.shortLegs = p.terms(s), s.legsSize, s.form == shortTransaction
+	case shortTransaction, shortGuarded, byte(Resolve), byte(Adjust):
+		op.terms, op.legsBytes, op.shortLegs = p.terms(s), s.legsSize, !op.Kind.NamesHold()
 	default:
 		_, _, _ = DecodeLogged(p.body[s.at-1:], op) // Parse has accepted these bytes
 		return Parties{}

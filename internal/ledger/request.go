@@ -95,11 +95,11 @@ func (r *Request) AppendIDs(ids [][16]byte) [][16]byte {
 	return ids
 }
 
-// Resolves yields the place and the hold of each resolve.
+// Resolves yields the place and the hold of each resolve and adjustment.
 func (r *Request) Resolves(yield func(place int, hold ID) bool) {
 	for place := range r.Len() {
 		op := r.Op(place)
-		if Kind(op[0]) == Resolve && len(op) >= opHeaderBytes+idBytes && !yield(place, ID(op[opHeaderBytes:])) {
+		if Kind(op[0]).NamesHold() && len(op) >= opHeaderBytes+idBytes && !yield(place, ID(op[opHeaderBytes:])) {
 			return
 		}
 	}

@@ -148,7 +148,7 @@ func (r *Restorer) AddHolds(encoded []byte, count int) error {
 				a.Warm(&a.lookahead, i)
 			}
 			d.hold, d.holdsAdded = holds[i], 1
-			d.sumLegsOf(&records[i].Op)
+			d.sumHold(&records[i])
 			a.changeHolds(d)
 		}
 	}

@@ -20,6 +20,8 @@ type Shortened struct {
 	Ops      []byte
 	Checksum Checksum // does not match Ops if the request was corrupt, or Ops says something else than the request
 	HasPost  bool     // one of the operations posts a hold
+	// NeedsVersion7 says that one of the operations is of a kind that the frozen cluster versions lack.
+	NeedsVersion7 bool
 }
 
 // A shortener is the memory that shortening one request needs.
@@ -56,9 +58,9 @@ func (d Directory) ShortenRequest(r Request, writer WriterRef) Shortened {
 	s.splice(&d, &r, writer)
 	short := slices.Clone(s.short)
 	shortSum := ChecksumOf(short)
-	longSum, hasPost := s.checksumOfLongForm(&d, short, writer)
+	longSum, hasPost, newest := s.checksumOfLongForm(&d, short, writer)
 	syndrome := r.Checksum ^ longSum
-	return Shortened{short, shortSum ^ syndrome, hasPost}
+	return Shortened{short, shortSum ^ syndrome, hasPost, newest.NeedsVersion7()}
 }
 
 // pairsOf returns how many pairs of accounts an operation in long form names, and the operation's bytes from the first pair on.
@@ -66,7 +68,7 @@ func pairsOf(op []byte) (count int, pairs []byte) {
 	switch Kind(op[0]) {
 	case Transfer:
 		return 1, op[opHeaderBytes:]
-	case Transaction:
+	case Transaction, Guarded:
 		legs, rest, _ := uvarint(op[opHeaderBytes:])
 		return int(min(legs, MaxLegs)), rest
 	default:
@@ -168,8 +170,8 @@ func (s *shortener) splice(d *Directory, r *Request, writer WriterRef) {
 		case known && Kind(op[0]) == Transfer && len(ordinals) == 2 && len(rest) > pairBytes && d.oneCurrency(ordinals[0], ordinals[1]):
 			out = appendID(append(out, shortTransfer|flag), (*ID)(op[1:]))
 			out = append(appendOrdinal(appendOrdinal(out, ordinals[0]), ordinals[1]), rest[pairBytes:]...)
-		case known && Kind(op[0]) == Transaction:
-			out = append(append(out, shortTransaction|flag), op[1:len(op)-len(rest)]...)
+		case known && Kind(op[0]).HasLegs():
+			out = append(append(out, shortFormOf(Kind(op[0]))|flag), op[1:len(op)-len(rest)]...)
 			for ; len(ordinals) >= 2; ordinals = ordinals[2:] {
 				var amount []byte
 				_, amount, rest = cutPair(rest)
@@ -194,7 +196,7 @@ func appendOrdinal(b []byte, o Ordinal) []byte {
 
 // checksumOfLongForm decodes a request in short form, and returns the checksum that its long form has. It stops
 // at an operation that is malformed, names an unknown ordinal, or has another writer.
-func (s *shortener) checksumOfLongForm(d *Directory, short []byte, writer WriterRef) (sum Checksum, hasPost bool) {
+func (s *shortener) checksumOfLongForm(d *Directory, short []byte, writer WriterRef) (sum Checksum, hasPost bool, newest Kind) {
 	const chunkBytes = 4096 // enough for the processor's CRC instruction to run at full speed
 	var decoder LogDecoder
 	var op Op
@@ -206,14 +208,14 @@ func (s *shortener) checksumOfLongForm(d *Directory, short []byte, writer Writer
 		}
 		switch {
 		case op.shortLegs:
-			long = op.appendMemo(append(d.appendLongLegs(appendID(append(long, byte(Transaction)), &op.ID), op.terms), op.afterLegs()...))
+			long = op.appendMemo(append(d.appendLongLegs(appendID(append(long, byte(op.Kind)), &op.ID), op.terms), op.afterLegs()...))
 		case named.Known():
 			long = appendID(append(long, byte(Transfer)), &op.ID)
 			long = op.appendAmountAndMemo(appendID(appendID(long, &d.checked(named.Debit).id), &d.checked(named.Credit).id))
 		default:
 			long, hasPost = op.Append(long), hasPost || op.IsPost()
 		}
-		short = rest
+		short, newest = rest, max(newest, op.Kind)
 		if len(long) >= chunkBytes {
 			sum, long = sum.Extend(long), long[:0]
 		}
@@ -222,7 +224,7 @@ func (s *shortener) checksumOfLongForm(d *Directory, short []byte, writer Writer
 	if len(short) > 0 {
 		long = append(long, 0) // which begins no operation, so that extra bytes at the end do not pass
 	}
-	return sum.Extend(long), hasPost
+	return sum.Extend(long), hasPost, newest
 }
 
 // appendLongLegs appends the long form of a list of short legs that [skipLegs] has accepted, and whose accounts this directory has.

@@ -95,7 +95,7 @@ func (t *TransactionTerms) validate() error {
 	return nil
 }
 
-// Transaction returns the terms of a valid [Transaction], which must not be in short form.
+// Transaction returns the terms of a valid [Transaction] or [Guarded], which must not be in short form.
 func (op *Op) Transaction() TransactionTerms {
 	legs, rest, _ := DecodeLegs(op.terms)
 	expires, rest, _ := uvarint(rest)
@@ -104,12 +104,15 @@ func (op *Op) Transaction() TransactionTerms {
 	return TransactionTerms{Legs: legs, Memo: op.Memo, Reference: string(reference), RefersTo: refersTo, Expires: int64(expires)}
 }
 
-// IsPost reports whether the operation is a resolve that posts its hold.
-func (op *Op) IsPost() bool { return op.Kind == Resolve && op.Resolve().Action == Post }
+// IsPost reports whether the operation must not apply after its hold's deadline, by any true clock. That is
+// a resolve that posts, or an adjustment that captures, increases or extends.
+func (op *Op) IsPost() bool {
+	return op.Kind == Resolve && op.Resolve().Action == Post || op.Kind == Adjust && !op.onlyFrees()
+}
 
-// IsHold reports whether a valid operation is a [Transaction] with a deadline.
+// IsHold reports whether a valid operation is a [Transaction] or a [Guarded] with a deadline.
 func (op *Op) IsHold() bool {
-	return op.Kind == Transaction && op.afterLegs()[0] != 0
+	return op.Kind.HasLegs() && op.afterLegs()[0] != 0
 }
 
 func (op *Op) legCount() int {
@@ -189,6 +192,10 @@ func (op *Op) decodeTransaction(b []byte) (highest Parties, rest []byte, ok bool
 	expires, rest, _ := uvarint(rest)
 	reference, rest, _ := shortBytes(rest, MaxReferenceBytes)
 	_, rest, _ = optionalID(rest)
+	if op.Kind == Guarded {
+		legs, _, _ := uvarint(b)
+		rest = skipGuard(rest, int(legs), expires != 0)
+	}
 	rest, ok = op.keepTerms(b, rest)
 	return highest, rest, ok && expires <= math.MaxInt64 && (len(reference) == 0 || utf8.Valid(reference))
 }

@@ -101,6 +101,10 @@ func (r *Record) Digest() uint64 {
 		body = r.Op.Append(make([]byte, 0, 128))
 		body = append(append(body, r.Writer.Name...), r.Writer.Front...)
 		body = AppendLegs(append(body, r.DeclinedAccount[:]...), r.HoldLegs)
+		body = binary.AppendVarint(append(body, r.HoldReference...), r.Swept)
+		if r.Remainder != nil {
+			body = r.Remainder.Append(body)
+		}
 	}
 	return maphash.Comparable(digestSeed, [...]uint64{uint64(r.Position), uint64(r.Time), uint64(r.Outcome), maphash.Bytes(digestSeed, body)})
 }

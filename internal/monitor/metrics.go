@@ -110,7 +110,7 @@ func (s scrape) clients() {
 	s.counter("reads_total", "Balances and look-ups answered.", s.Counters.Reads)
 	s.histogram("commit_latency_seconds", "From an operation's arrival at this replica to its receipt.", &s.Counters.CommitLatency)
 	s.histogram("read_latency_seconds", "From the arrival of a balance's or a look-up's id at this replica to its answer.", &s.Counters.ReadLatency)
-	for outcome := ledger.Applied + 1; outcome <= ledger.IDInDoubt; outcome++ {
+	for outcome := ledger.Applied + 1; outcome <= ledger.LastOutcome; outcome++ {
 		s.counter("declined_operations_total", "Committed operations from this replica's clients that were not applied.", s.Counters.Declined[outcome], "outcome", outcome.String())
 	}
 }

@@ -199,7 +199,7 @@ func (p *Plan) scanLastSegment(ctx context.Context) error {
 		for i := range block {
 			r := &block[i]
 			if r.Position == p.Target+1 && r.Op.Kind == ledger.HoldEnd {
-				p.Target++ // this record and the resolve before it are one operation
+				p.Target++ // this record and the resolve or adjustment before it are one operation
 			}
 			if r.Position <= p.Target {
 				p.Time = r.Time

@@ -126,7 +126,7 @@ func (x *planExecutor) run(i int, receipt *ledger.Receipt) {
 	s, op, c, d := x.state, &x.op, &x.context, &x.state.decision
 	x.entry.plan.Decidable(i, op, &x.resolved, &x.known)
 	s.accounts.Decide(d, op, &x.resolved, c)
-	if op.Kind == ledger.Resolve && d.Outcome != ledger.Applied && x.noteEnding(op.Resolve().Hold) {
+	if op.Kind.NamesHold() && d.Outcome != ledger.Applied && x.noteEnding(op.HoldID()) {
 		s.accounts.Decide(d, op, &x.resolved, c)
 	}
 	if decline := s.rules().Decline; decline != nil && d.Outcome == ledger.Applied && op.Kind != ledger.Transfer {
@@ -139,8 +139,8 @@ func (x *planExecutor) run(i int, receipt *ledger.Receipt) {
 	}
 	x.details = d.AppendDetails(x.details[:0])
 	x.record(op, &ledger.Verdict{Outcome: d.Outcome, Parties: x.resolved.Parties, Time: c.Time, Writer: c.Writer, Details: x.details})
-	if op.Kind == ledger.Resolve && d.Outcome == ledger.Applied {
-		x.recordEnding(&ledger.Op{Kind: ledger.HoldEnd, ID: op.Resolve().Hold}, op.Ending(), nil)
+	if d.Ending != 0 && d.Outcome == ledger.Applied {
+		x.recordEnding(&ledger.Op{Kind: ledger.HoldEnd, ID: op.HoldID()}, d.Ending, nil)
 	}
 }
 
@@ -179,7 +179,7 @@ func (x *planExecutor) noteEnding(id ledger.ID) (changed bool) {
 const minExpiryBytes = 16 << 10
 
 // expireHolds begins an entry with the expiries that are due at its time, as far as [minExpiryBytes] allows. Then it expires the overdue
-// holds that the entry's new resolves name. So a resolve is told that its hold has expired only once the money is free.
+// holds that the entry's new resolves and adjustments name. So a resolve is told that its hold has expired only once the money is free.
 func (x *planExecutor) expireHolds() {
 	accounts, e := x.state.accounts, x.entry
 	for count := 0; count*ledger.MinRecordBytes+x.detailBytes < minExpiryBytes+len(e.Body); count++ {
@@ -195,11 +195,11 @@ func (x *planExecutor) expireHolds() {
 		}
 	}
 	overdue := func(i int) (hold ledger.ID, is bool) {
-		if e.plan.Kind(i) != ledger.Resolve {
+		if !e.plan.Kind(i).NamesHold() {
 			return hold, false
 		}
 		e.plan.Op(i, &x.op)
-		return x.op.Resolve().Hold, accounts.IsOverdue(x.op.Resolve().Hold, e.Time)
+		return x.op.HoldID(), accounts.IsOverdue(x.op.HoldID(), e.Time)
 	}
 	for _, i := range x.foresee(func(i int) bool { _, is := overdue(i); return is }) {
 		if hold, is := overdue(i); is {

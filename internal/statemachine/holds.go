@@ -21,14 +21,14 @@ func (m *Machine) noteEndings(noted map[ledger.ID]ledger.Outcome, memory *search
 		}
 		for i, ending := range endings {
 			if ending != nil {
-				noted[holds[i]] = ending.Op.Ending()
+				noted[holds[i]] = ending.Ending()
 			}
 		}
 	}
 	return nil
 }
 
-// findEndings returns the Resolve or the Expiry that has ended each hold, or nil if history retains none from a position on.
+// findEndings returns the Resolve, Adjust or Expiry that has ended each hold, or nil if history retains none from a position on.
 func (m *Machine) findEndings(memory *search, snap *snapshot, from ledger.Position, holds []ledger.ID) ([]*ledger.Record, error) {
 	if len(holds) == 0 {
 		return nil, nil
@@ -73,13 +73,13 @@ func (m *Machine) readResolves(snap *snapshot, records []*ledger.Record) error {
 	return worstOf(errs)
 }
 
-// Holds is [Machine.Lookup] for holds. It also returns the Resolve or the Expiry that has ended each hold, while that is retained.
+// Holds is [Machine.Lookup] for holds. An open hold has its remainder. It also returns the record that has ended each hold, while that is retained.
 func (m *Machine) Holds(ids []ledger.ID) (holds, endings []*ledger.Record, at ledger.Position, err error) {
-	before, open, err := m.snapshotWithHolds(ids)
-	if err != nil {
-		return nil, nil, 0, err
-	}
-	uses, snap, err := m.lookup(ids, true)
+	var open []*ledger.Record // as of snap
+	uses, snap, err := m.lookupIn(ids, true, func() (snap *snapshot, _ []*ledger.Record, err error) {
+		snap, open, err = m.snapshotWithHolds(ids)
+		return snap, open, err
+	})
 	if err != nil {
 		return nil, nil, 0, err
 	}
@@ -95,12 +95,15 @@ func (m *Machine) Holds(ids []ledger.ID) (holds, endings []*ledger.Record, at le
 			endings[i] = nil // it ended an earlier hold, whose id the cluster has forgotten
 		}
 		// No peer confirms that a hold has no ending, so the table of open holds must agree.
-		wasMade := hold != nil && hold.Op.IsHold() && hold.Outcome == ledger.Applied && hold.Position <= before.history.Last()
+		wasMade := hold != nil && hold.Op.IsHold() && hold.Outcome == ledger.Applied
 		if wasMade && endings[i] == nil && open[i] == nil {
-			before.history.Corruption().Report(errLostHold)
+			snap.history.Corruption().Report(errLostHold)
+		}
+		if open[i] != nil {
+			hold.Remainder = open[i].Remainder
 		}
 	}
-	if before.corruption() != nil || snap.corruption() != nil {
+	if snap.corruption() != nil {
 		return nil, nil, 0, storage.ErrDamaged
 	}
 	return holds, endings, snap.history.Last(), nil

@@ -15,6 +15,7 @@ const (
 	present      = 0x01 // an account follows
 	amended      = 0x02 // an account follows, with its held money, version and flags
 	expired      = 0x00 // in place of an operation: only its id follows
+	additions    = 0xff // before an operation: the fields that cluster version 7 has added to a record follow
 	duplicateBit = 0x80 // is added to a receipt's outcome
 	writerBit    = 0x80 // is added to a record's outcome if the writer changes
 	declinedBit  = 0x40 // is added to either outcome if an account is named
@@ -26,6 +27,9 @@ const PaymentsVersion = 5
 
 // FrontsVersion is the value of "understands" from which a client can read which front relayed a record, and a list of fronts.
 const FrontsVersion = 7
+
+// AdjustVersion is the value of "understands" from which a client can read adjustments, guarded transactions, and the references and remainders of holds.
+const AdjustVersion = 7
 
 // A Packer writes one packed list of receipts, records or accounts. Positions and times are
 // delta-encoded: each is written as its difference from the one before.
@@ -76,6 +80,9 @@ func (p *Packer) Record(r *ledger.Record) {
 		p.Bytes[head] |= writerBit
 		p.changeWriter(writer)
 	}
+	if (r.HoldReference != "" || r.Remainder != nil || r.Swept != 0) && p.Understands >= AdjustVersion {
+		p.additions(r)
+	}
 	if r.Expired() {
 		p.Bytes = append(append(p.Bytes, expired), r.Op.ID[:]...)
 	} else {
@@ -83,6 +90,14 @@ func (p *Packer) Record(r *ledger.Record) {
 	}
 	if hasHoldLegs(r.Op.Kind) {
 		p.Bytes = ledger.AppendLegs(p.Bytes, r.HoldLegs)
+	}
+}
+
+func (p *Packer) additions(r *ledger.Record) {
+	b := append(append(p.Bytes, additions, byte(len(r.HoldReference))), r.HoldReference...)
+	p.Bytes = wire.AppendBool(binary.AppendVarint(b, r.Swept), r.Remainder != nil)
+	if r.Remainder != nil {
+		p.Bytes = r.Remainder.Append(p.Bytes)
 	}
 }
 
@@ -95,7 +110,7 @@ func (p *Packer) changeWriter(w ledger.Writer) {
 	}
 }
 
-func hasHoldLegs(kind ledger.Kind) bool { return kind == ledger.Resolve || kind == ledger.Expiry }
+func hasHoldLegs(kind ledger.Kind) bool { return kind.NamesHold() || kind == ledger.Expiry }
 
 // flagsOf lists an account's flags, from the lowest bit of their byte.
 func flagsOf(a *ledger.Account) [3]*bool {
@@ -192,6 +207,11 @@ func (u *Unpacker) Record(r *ledger.Record) (found bool) {
 		}
 	}
 	r.Writer, r.DeclinedAccount, r.HoldLegs = u.writer, receipt.DeclinedAccount, nil
+	r.HoldReference, r.Remainder, r.Swept = "", nil, 0
+	if peek := u.in; peek.Byte() == additions {
+		u.in = peek
+		u.additions(r)
+	}
 	if peek := u.in; peek.Byte() == expired {
 		u.in, r.Op = peek, ledger.Op{}
 		u.in.Fill(r.Op.ID[:])
@@ -206,6 +226,17 @@ func (u *Unpacker) Record(r *ledger.Record) (found bool) {
 	u.in.Take(u.in.Len() - len(rest))
 	u.in.Require(ok)
 	return true
+}
+
+func (u *Unpacker) additions(r *ledger.Record) {
+	r.HoldReference, r.Swept = string(u.in.Take(int(u.in.Byte()))), u.in.Varint()
+	if u.in.Bool() {
+		ahead := u.in
+		remainder, rest, ok := ledger.DecodeRemainder(ahead.Take(ahead.Len()))
+		r.Remainder = remainder
+		u.in.Take(u.in.Len() - len(rest))
+		u.in.Require(ok)
+	}
 }
 
 // Account reads an account into a, unless it is absent.

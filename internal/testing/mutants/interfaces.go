@@ -6,7 +6,7 @@ func init() {
 		mutants = append(mutants, mutant{name: name, tests: []string{pkg, "-run=" + test}, patches: []patch{change}})
 	}
 	add("any-writer-amends", "./internal/api", "AWritersAmendment", patch{"ledger/request.go", `&& !client.Admin`, `&& false`})
-	add("old-reader-gets-a-new-kind", "./internal/api", "AnOldReader", patch{"api/understands.go", `understands < versionOf(r.Op.Kind)`, `false`})
+	add("old-reader-gets-a-new-kind", "./internal/api", "AnOldReader", patch{"api/understands.go", `understands < versionOf(r)`, `false`})
 	add("one-decoding-is-trusted", "./internal/api", "ItsIDFlipsAsItIsDecoded", patch{"api/decodetwice.go", "\t\treturn corruptRequest()", "\t\treturn nil"})
 	add("waiting-body-is-trusted", "./internal/api", "ItsIDFlipsAsItIsDecoded", patch{"api/request.go", `received.Syndrome(body) != 0`, `false`})
 	add("late-replica-denies-a-cut", "./internal/api", "ACutIsMissing", patch{"api/cut.go", "{q.id}})\n\tif err != nil {", "{q.id}})\n\tif false {"})

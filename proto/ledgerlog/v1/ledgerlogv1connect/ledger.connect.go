@@ -94,9 +94,8 @@ type LedgerServiceClient interface {
 	// body, the call fails with ALREADY_EXISTS and REASON_ID_CONFLICT.
 	Transfer(context.Context, *connect.Request[v1.TransferRequest]) (*connect.Response[v1.TransferResponse], error)
 	// Commits a batch of up to 8,192 operations, of at most 1 MiB in total, in the order given. The
-	// batch is not all-or-nothing: each operation has its own outcome. A Transaction, a Resolve, an
-	// Amend and a Cut are sent this way. Before cluster version 5, a batch that has one of those fails with
-	// REASON_NOT_FINALIZED.
+	// batch is not all-or-nothing: each operation has its own outcome. Every other kind of operation is sent
+	// this way. Before cluster version 7, a batch with an Adjust or a Guarded fails with REASON_NOT_FINALIZED.
 	Submit(context.Context, *connect.Request[v1.SubmitRequest]) (*connect.Response[v1.SubmitResponse], error)
 	// Reads an account. The result reflects every write that was acknowledged before the call
 	// began. With `at`, it reads the balance at an earlier position or time, and may fail as Statement does.
@@ -321,9 +320,8 @@ type LedgerServiceHandler interface {
 	// body, the call fails with ALREADY_EXISTS and REASON_ID_CONFLICT.
 	Transfer(context.Context, *connect.Request[v1.TransferRequest]) (*connect.Response[v1.TransferResponse], error)
 	// Commits a batch of up to 8,192 operations, of at most 1 MiB in total, in the order given. The
-	// batch is not all-or-nothing: each operation has its own outcome. A Transaction, a Resolve, an
-	// Amend and a Cut are sent this way. Before cluster version 5, a batch that has one of those fails with
-	// REASON_NOT_FINALIZED.
+	// batch is not all-or-nothing: each operation has its own outcome. Every other kind of operation is sent
+	// this way. Before cluster version 7, a batch with an Adjust or a Guarded fails with REASON_NOT_FINALIZED.
 	Submit(context.Context, *connect.Request[v1.SubmitRequest]) (*connect.Response[v1.SubmitResponse], error)
 	// Reads an account. The result reflects every write that was acknowledged before the call
 	// began. With `at`, it reads the balance at an earlier position or time, and may fail as Statement does.

@@ -11,10 +11,13 @@ OUTCOME_ACCOUNT_CLOSED: Outcome
 OUTCOME_ACCOUNT_EXISTS: Outcome
 OUTCOME_ACCOUNT_NOT_EMPTY: Outcome
 OUTCOME_APPLIED: Outcome
+OUTCOME_CONDITION_FAILED: Outcome
 OUTCOME_CREDITS_BLOCKED: Outcome
 OUTCOME_CURRENCY_MISMATCH: Outcome
 OUTCOME_DEBITS_BLOCKED: Outcome
+OUTCOME_EXCEEDS_HOLD: Outcome
 OUTCOME_HOLD_EXPIRED: Outcome
+OUTCOME_HOLD_NOT_ADJUSTABLE: Outcome
 OUTCOME_HOLD_POSTED: Outcome
 OUTCOME_HOLD_VOIDED: Outcome
 OUTCOME_ID_CONFLICT: Outcome
@@ -54,6 +57,33 @@ class Account(_message.Message):
     overdraft: int
     version: int
     def __init__(self, id: _Optional[str] = ..., currency: _Optional[str] = ..., overdraft: _Optional[int] = ..., balance: _Optional[int] = ..., held: _Optional[int] = ..., version: _Optional[int] = ..., debits_blocked: bool = ..., credits_blocked: bool = ..., closed: bool = ...) -> None: ...
+
+class Adjust(_message.Message):
+    __slots__ = ["changes", "expires", "finish", "hold", "id", "memo", "memo_data"]
+    class Change(_message.Message):
+        __slots__ = ["capture", "leg", "reserve"]
+        CAPTURE_FIELD_NUMBER: _ClassVar[int]
+        LEG_FIELD_NUMBER: _ClassVar[int]
+        RESERVE_FIELD_NUMBER: _ClassVar[int]
+        capture: int
+        leg: int
+        reserve: int
+        def __init__(self, leg: _Optional[int] = ..., reserve: _Optional[int] = ..., capture: _Optional[int] = ...) -> None: ...
+    CHANGES_FIELD_NUMBER: _ClassVar[int]
+    EXPIRES_FIELD_NUMBER: _ClassVar[int]
+    FINISH_FIELD_NUMBER: _ClassVar[int]
+    HOLD_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    MEMO_DATA_FIELD_NUMBER: _ClassVar[int]
+    MEMO_FIELD_NUMBER: _ClassVar[int]
+    changes: _containers.RepeatedCompositeFieldContainer[Adjust.Change]
+    expires: _timestamp_pb2.Timestamp
+    finish: bool
+    hold: Ref
+    id: str
+    memo: str
+    memo_data: bytes
+    def __init__(self, id: _Optional[str] = ..., hold: _Optional[_Union[Ref, _Mapping]] = ..., changes: _Optional[_Iterable[_Union[Adjust.Change, _Mapping]]] = ..., finish: bool = ..., expires: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., memo: _Optional[str] = ..., memo_data: _Optional[bytes] = ...) -> None: ...
 
 class Amend(_message.Message):
     __slots__ = ["account", "close", "credits_blocked", "debits_blocked", "id", "if_version", "memo", "memo_data", "overdraft"]
@@ -144,10 +174,12 @@ class GetBalanceResponse(_message.Message):
     def __init__(self, account: _Optional[_Union[Account, _Mapping]] = ..., position: _Optional[int] = ..., past: _Optional[_Union[PastBalance, _Mapping]] = ...) -> None: ...
 
 class GetHoldRequest(_message.Message):
-    __slots__ = ["hold"]
+    __slots__ = ["hold", "understands"]
     HOLD_FIELD_NUMBER: _ClassVar[int]
+    UNDERSTANDS_FIELD_NUMBER: _ClassVar[int]
     hold: Ref
-    def __init__(self, hold: _Optional[_Union[Ref, _Mapping]] = ...) -> None: ...
+    understands: int
+    def __init__(self, hold: _Optional[_Union[Ref, _Mapping]] = ..., understands: _Optional[int] = ...) -> None: ...
 
 class GetHoldResponse(_message.Message):
     __slots__ = ["end", "hold", "position"]
@@ -158,6 +190,44 @@ class GetHoldResponse(_message.Message):
     hold: Record
     position: int
     def __init__(self, hold: _Optional[_Union[Record, _Mapping]] = ..., end: _Optional[_Union[Record, _Mapping]] = ..., position: _Optional[int] = ...) -> None: ...
+
+class Guarded(_message.Message):
+    __slots__ = ["conditions", "sweep", "transaction"]
+    class Condition(_message.Message):
+        __slots__ = ["account", "at_least", "at_most", "value"]
+        class Value(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+            __slots__ = []
+        ACCOUNT_FIELD_NUMBER: _ClassVar[int]
+        AT_LEAST_FIELD_NUMBER: _ClassVar[int]
+        AT_MOST_FIELD_NUMBER: _ClassVar[int]
+        VALUE_BALANCE: Guarded.Condition.Value
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        VALUE_UNHELD: Guarded.Condition.Value
+        VALUE_UNSPECIFIED: Guarded.Condition.Value
+        VALUE_VERSION: Guarded.Condition.Value
+        account: str
+        at_least: int
+        at_most: int
+        value: Guarded.Condition.Value
+        def __init__(self, account: _Optional[str] = ..., value: _Optional[_Union[Guarded.Condition.Value, str]] = ..., at_least: _Optional[int] = ..., at_most: _Optional[int] = ...) -> None: ...
+    class Sweep(_message.Message):
+        __slots__ = ["at_most", "credit", "debit", "keep"]
+        AT_MOST_FIELD_NUMBER: _ClassVar[int]
+        CREDIT_FIELD_NUMBER: _ClassVar[int]
+        DEBIT_FIELD_NUMBER: _ClassVar[int]
+        KEEP_FIELD_NUMBER: _ClassVar[int]
+        at_most: int
+        credit: str
+        debit: str
+        keep: int
+        def __init__(self, debit: _Optional[str] = ..., credit: _Optional[str] = ..., keep: _Optional[int] = ..., at_most: _Optional[int] = ...) -> None: ...
+    CONDITIONS_FIELD_NUMBER: _ClassVar[int]
+    SWEEP_FIELD_NUMBER: _ClassVar[int]
+    TRANSACTION_FIELD_NUMBER: _ClassVar[int]
+    conditions: _containers.RepeatedCompositeFieldContainer[Guarded.Condition]
+    sweep: Guarded.Sweep
+    transaction: Transaction
+    def __init__(self, transaction: _Optional[_Union[Transaction, _Mapping]] = ..., conditions: _Optional[_Iterable[_Union[Guarded.Condition, _Mapping]]] = ..., sweep: _Optional[_Union[Guarded.Sweep, _Mapping]] = ...) -> None: ...
 
 class Hold(_message.Message):
     __slots__ = ["expires"]
@@ -174,6 +244,12 @@ class Leg(_message.Message):
     credit: str
     debit: str
     def __init__(self, debit: _Optional[str] = ..., credit: _Optional[str] = ..., amount: _Optional[int] = ...) -> None: ...
+
+class Legs(_message.Message):
+    __slots__ = ["legs"]
+    LEGS_FIELD_NUMBER: _ClassVar[int]
+    legs: _containers.RepeatedCompositeFieldContainer[Leg]
+    def __init__(self, legs: _Optional[_Iterable[_Union[Leg, _Mapping]]] = ...) -> None: ...
 
 class LookupRequest(_message.Message):
     __slots__ = ["after", "id", "understands"]
@@ -218,24 +294,28 @@ class OpenAccountResponse(_message.Message):
     def __init__(self, receipt: _Optional[_Union[Receipt, _Mapping]] = ...) -> None: ...
 
 class Operation(_message.Message):
-    __slots__ = ["amend", "cut", "expiry", "hold_end", "open_account", "resolve", "transaction", "transfer"]
+    __slots__ = ["adjust", "amend", "cut", "expiry", "guarded", "hold_end", "open_account", "resolve", "transaction", "transfer"]
+    ADJUST_FIELD_NUMBER: _ClassVar[int]
     AMEND_FIELD_NUMBER: _ClassVar[int]
     CUT_FIELD_NUMBER: _ClassVar[int]
     EXPIRY_FIELD_NUMBER: _ClassVar[int]
+    GUARDED_FIELD_NUMBER: _ClassVar[int]
     HOLD_END_FIELD_NUMBER: _ClassVar[int]
     OPEN_ACCOUNT_FIELD_NUMBER: _ClassVar[int]
     RESOLVE_FIELD_NUMBER: _ClassVar[int]
     TRANSACTION_FIELD_NUMBER: _ClassVar[int]
     TRANSFER_FIELD_NUMBER: _ClassVar[int]
+    adjust: Adjust
     amend: Amend
     cut: Cut
     expiry: Ref
+    guarded: Guarded
     hold_end: Ref
     open_account: OpenAccountRequest
     resolve: Resolve
     transaction: Transaction
     transfer: TransferRequest
-    def __init__(self, open_account: _Optional[_Union[OpenAccountRequest, _Mapping]] = ..., transfer: _Optional[_Union[TransferRequest, _Mapping]] = ..., transaction: _Optional[_Union[Transaction, _Mapping]] = ..., resolve: _Optional[_Union[Resolve, _Mapping]] = ..., amend: _Optional[_Union[Amend, _Mapping]] = ..., cut: _Optional[_Union[Cut, _Mapping]] = ..., expiry: _Optional[_Union[Ref, _Mapping]] = ..., hold_end: _Optional[_Union[Ref, _Mapping]] = ...) -> None: ...
+    def __init__(self, open_account: _Optional[_Union[OpenAccountRequest, _Mapping]] = ..., transfer: _Optional[_Union[TransferRequest, _Mapping]] = ..., transaction: _Optional[_Union[Transaction, _Mapping]] = ..., resolve: _Optional[_Union[Resolve, _Mapping]] = ..., amend: _Optional[_Union[Amend, _Mapping]] = ..., cut: _Optional[_Union[Cut, _Mapping]] = ..., expiry: _Optional[_Union[Ref, _Mapping]] = ..., hold_end: _Optional[_Union[Ref, _Mapping]] = ..., adjust: _Optional[_Union[Adjust, _Mapping]] = ..., guarded: _Optional[_Union[Guarded, _Mapping]] = ...) -> None: ...
 
 class PastBalance(_message.Message):
     __slots__ = ["balance", "currency", "held"]
@@ -258,14 +338,16 @@ class Point(_message.Message):
     def __init__(self, position: _Optional[int] = ..., time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., date: _Optional[str] = ...) -> None: ...
 
 class ReadCutRequest(_message.Message):
-    __slots__ = ["account", "id", "page"]
+    __slots__ = ["account", "id", "page", "understands"]
     ACCOUNT_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     PAGE_FIELD_NUMBER: _ClassVar[int]
+    UNDERSTANDS_FIELD_NUMBER: _ClassVar[int]
     account: str
     id: str
     page: bytes
-    def __init__(self, id: _Optional[str] = ..., page: _Optional[bytes] = ..., account: _Optional[str] = ...) -> None: ...
+    understands: int
+    def __init__(self, id: _Optional[str] = ..., page: _Optional[bytes] = ..., account: _Optional[str] = ..., understands: _Optional[int] = ...) -> None: ...
 
 class ReadCutResponse(_message.Message):
     __slots__ = ["accounts", "digest", "log_id", "next_page", "open_holds", "position", "previous_digest", "previous_position"]
@@ -327,30 +409,46 @@ class Receipt(_message.Message):
     def __init__(self, position: _Optional[int] = ..., time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., outcome: _Optional[_Union[Outcome, str]] = ..., duplicate: bool = ..., declined_account: _Optional[str] = ...) -> None: ...
 
 class Record(_message.Message):
-    __slots__ = ["declined_account", "front", "hold_legs", "operation", "outcome", "position", "time", "writer"]
+    __slots__ = ["declined_account", "front", "hold_legs", "hold_reference", "moved", "operation", "outcome", "position", "remainder", "time", "writer"]
     DECLINED_ACCOUNT_FIELD_NUMBER: _ClassVar[int]
     FRONT_FIELD_NUMBER: _ClassVar[int]
     HOLD_LEGS_FIELD_NUMBER: _ClassVar[int]
+    HOLD_REFERENCE_FIELD_NUMBER: _ClassVar[int]
+    MOVED_FIELD_NUMBER: _ClassVar[int]
     OPERATION_FIELD_NUMBER: _ClassVar[int]
     OUTCOME_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
+    REMAINDER_FIELD_NUMBER: _ClassVar[int]
     TIME_FIELD_NUMBER: _ClassVar[int]
     WRITER_FIELD_NUMBER: _ClassVar[int]
     declined_account: str
     front: str
     hold_legs: _containers.RepeatedCompositeFieldContainer[Leg]
+    hold_reference: str
+    moved: Legs
     operation: Operation
     outcome: Outcome
     position: int
+    remainder: Remainder
     time: _timestamp_pb2.Timestamp
     writer: str
-    def __init__(self, position: _Optional[int] = ..., time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., outcome: _Optional[_Union[Outcome, str]] = ..., operation: _Optional[_Union[Operation, _Mapping]] = ..., writer: _Optional[str] = ..., hold_legs: _Optional[_Iterable[_Union[Leg, _Mapping]]] = ..., declined_account: _Optional[str] = ..., front: _Optional[str] = ...) -> None: ...
+    def __init__(self, position: _Optional[int] = ..., time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., outcome: _Optional[_Union[Outcome, str]] = ..., operation: _Optional[_Union[Operation, _Mapping]] = ..., writer: _Optional[str] = ..., hold_legs: _Optional[_Iterable[_Union[Leg, _Mapping]]] = ..., declined_account: _Optional[str] = ..., front: _Optional[str] = ..., hold_reference: _Optional[str] = ..., moved: _Optional[_Union[Legs, _Mapping]] = ..., remainder: _Optional[_Union[Remainder, _Mapping]] = ...) -> None: ...
 
 class Ref(_message.Message):
     __slots__ = ["id"]
     ID_FIELD_NUMBER: _ClassVar[int]
     id: str
     def __init__(self, id: _Optional[str] = ...) -> None: ...
+
+class Remainder(_message.Message):
+    __slots__ = ["captured", "expires", "legs"]
+    CAPTURED_FIELD_NUMBER: _ClassVar[int]
+    EXPIRES_FIELD_NUMBER: _ClassVar[int]
+    LEGS_FIELD_NUMBER: _ClassVar[int]
+    captured: bool
+    expires: _timestamp_pb2.Timestamp
+    legs: _containers.RepeatedCompositeFieldContainer[Leg]
+    def __init__(self, legs: _Optional[_Iterable[_Union[Leg, _Mapping]]] = ..., expires: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., captured: bool = ...) -> None: ...
 
 class Resolve(_message.Message):
     __slots__ = ["action", "hold", "id", "memo", "memo_data"]
@@ -386,20 +484,22 @@ class StatementLine(_message.Message):
     def __init__(self, record: _Optional[_Union[Record, _Mapping]] = ..., change: _Optional[int] = ..., held_change: _Optional[int] = ..., balance: _Optional[int] = ..., held: _Optional[int] = ...) -> None: ...
 
 class StatementRequest(_message.Message):
-    __slots__ = ["account", "end", "limit", "log_id", "page", "start"]
+    __slots__ = ["account", "end", "limit", "log_id", "page", "start", "understands"]
     ACCOUNT_FIELD_NUMBER: _ClassVar[int]
     END_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     LOG_ID_FIELD_NUMBER: _ClassVar[int]
     PAGE_FIELD_NUMBER: _ClassVar[int]
     START_FIELD_NUMBER: _ClassVar[int]
+    UNDERSTANDS_FIELD_NUMBER: _ClassVar[int]
     account: str
     end: Point
     limit: int
     log_id: str
     page: bytes
     start: Point
-    def __init__(self, account: _Optional[str] = ..., start: _Optional[_Union[Point, _Mapping]] = ..., end: _Optional[_Union[Point, _Mapping]] = ..., page: _Optional[bytes] = ..., limit: _Optional[int] = ..., log_id: _Optional[str] = ...) -> None: ...
+    understands: int
+    def __init__(self, account: _Optional[str] = ..., start: _Optional[_Union[Point, _Mapping]] = ..., end: _Optional[_Union[Point, _Mapping]] = ..., page: _Optional[bytes] = ..., limit: _Optional[int] = ..., log_id: _Optional[str] = ..., understands: _Optional[int] = ...) -> None: ...
 
 class StatementResponse(_message.Message):
     __slots__ = ["at_end", "closing_balance", "closing_held", "currency", "lines", "log_id", "next_page", "opening_balance", "opening_held", "through"]
