@@ -76,6 +76,7 @@ That choice has these consequences.
 |---|---|
 | [The hash of every segment](the-log-holds-every-segments-hash.md), and the dates of forgotten ids | built |
 | A table `owners`, and the remainders of adjusted holds. A table with no rows is not stored. | |
+| The open holds are [a keyed table of rows, and a list of the live positions](holds-are-written-once.md). | built |
 | A cut's row says whether an admin made it. | |
 | The running hash takes in each block's CRC, so that a record is encoded once and not twice. The prototype gained 9% from that. | built |
 | A thinning owes up to four times its bytes, so that it can be [spread over more time](one-background-scheduler.md). | built |

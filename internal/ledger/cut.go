@@ -64,7 +64,9 @@ func (c *CutSource) Hash(digest *Digest, count int) (done bool) {
 	if c.held == nil {
 		digest.AddCut(c.position, c.id)
 		c.held = make([]*[pageAccounts]int64, len(c.pages))
-		c.byExpiry, c.byAccount = c.holds.heap.sorted(holdEntry.compare), c.amendments.sorted(amendment.compare)
+		c.byAccount = c.amendments.sorted(amendment.compare)
+		c.byExpiry = c.holdRange(0, c.OpenHolds())
+		slices.SortFunc(c.byExpiry, holdEntry.compare)
 	}
 	if holds := c.OpenHolds(); c.hashed < holds {
 		count = min(count, holds-c.hashed)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"math"
 )
 
 // This file has the rules of an open hold. holdtable.go stores the holds, and what they reserve is in each account's [standing].
@@ -141,7 +142,7 @@ func (a *Accounts) findHold(id *ID, buffer *[]byte, legs *[]shortLeg) (h openHol
 	if h.adjusted() {
 		*legs = h.readRemainders(*legs)
 	}
-	if int(c.heapIndex) >= a.OpenHolds() || *a.holds.heap.at(int(c.heapIndex)) != (holdEntry{h.holdKey, *link}) {
+	if !a.holds.list.isOpen(c.place) {
 		a.directory.reportCorruption()
 		return openHold{}, false
 	}
@@ -149,7 +150,7 @@ func (a *Accounts) findHold(id *ID, buffer *[]byte, legs *[]shortLeg) (h openHol
 }
 
 // OpenHolds returns how many holds are open.
-func (a *Accounts) OpenHolds() int { return a.holds.heap.length }
+func (a *Accounts) OpenHolds() int { return a.holds.list.count }
 
 // ExtraHoldLegs returns how many legs the open holds have, besides the first of each.
 func (a *Accounts) ExtraHoldLegs() int64 { return a.extraLegs }
@@ -159,7 +160,7 @@ func (a *Accounts) IsOpenHold(id ID) bool { return a.holds.link(&id) != nil }
 
 // IsOverdue reports whether a hold is open although a time has reached its deadline.
 func (a *Accounts) IsOverdue(id ID, time int64) bool {
-	if a.NextDeadline() > time {
+	if due, _ := a.holds.list.earliest(time); due == nil {
 		return false
 	}
 	h, open := a.findHold(&id, new([]byte), new([]shortLeg))
@@ -176,22 +177,23 @@ func (a *Accounts) OpenHold(id ID) *Record {
 	return new(r.Record)
 }
 
-// NextDeadline returns the earliest deadline of an open hold, in Unix nanoseconds, or zero if none is open.
+// NextDeadline returns the earliest deadline of an open hold, in Unix nanoseconds, or zero if none is open. It needs exclusive access.
 func (a *Accounts) NextDeadline() int64 {
-	if a.OpenHolds() == 0 {
-		return 0
+	if e, _ := a.holds.list.earliest(math.MaxInt64); e != nil {
+		return e.expires
 	}
-	return a.holds.heap.at(0).expires
+	return 0
 }
 
 // DueExpiry returns the [Expiry] of the next hold whose deadline a time has reached, if there is one.
 // That operation is applied, unless memory is corrupt.
 func (a *Accounts) DueExpiry(time int64) (op Op, due bool) {
-	if a.OpenHolds() == 0 || a.NextDeadline() > time {
+	e, _ := a.holds.list.earliest(time)
+	if e == nil {
 		return op, false
 	}
-	if first := a.holds.heap.at(0).first; a.holds.cells.has(first) {
-		op.ID = a.holds.cells.at(first).id
+	if a.holds.cells.has(e.first) {
+		op.ID = a.holds.cells.at(e.first).id
 	}
 	op.Kind = Expiry
 	return op, true

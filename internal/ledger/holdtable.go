@@ -5,34 +5,28 @@ import (
 	"encoding/binary"
 	"hash/maphash"
 	"math/bits"
-	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/cacheline"
 )
 
 // A holdTable stores the rows of the open holds, and finds a row by its id or by its deadline. It is a pool of cells, with
-// a hash index and a heap over them.
+// a hash index and a [holdList] over them.
 //
 // Among millions of holds, every step of a search is a cache miss. So each structure is flat, which lets the misses of many operations
 // overlap, and has no pointers for the garbage collector to follow. Each grows a page at a time, so none stops execution.
 //
-// A snapshot copies the heap on write. It shares the cells, since no row changes, and no cell is reused while a snapshot may read it.
+// A snapshot shares the cells, since no row changes, and no cell is reused while a snapshot may read it.
 type holdTable struct {
 	holdRows
+	list holdList
+	heap *holdHeap // nil from cluster version 7 on
 	// buckets are a table with linear hashing: it grows by splitting one bucket at a time. Each is the first slot of a chain.
 	buckets pool[slot]
 	seeds   [2]uint64 // secret, as in [table]
 }
 
-// holdRows is the part of a [holdTable] that a snapshot has.
-type holdRows struct {
-	cells pool[holdCell]
-	// heap is a min-heap. Its order depends only on the log, and a checkpoint keeps that order.
-	heap vector[holdEntry]
-}
-
-// heapFanout makes seven in eight entries leaves, so that removing an entry seldom moves more than one other.
-const heapFanout = 8
+// holdRows is the part of a [holdTable] that a snapshot shares.
+type holdRows struct{ cells pool[holdCell] }
 
 // A holdKey orders holds by deadline, and then by position.
 type holdKey struct {
@@ -49,6 +43,10 @@ func (e holdEntry) compare(other holdEntry) int {
 	return cmp.Or(cmp.Compare(e.expires, other.expires), cmp.Compare(e.position, other.position))
 }
 
+func (e holdEntry) compareByPosition(other holdEntry) int {
+	return cmp.Compare(e.position, other.position)
+}
+
 func (k *holdKey) before(other *holdKey) bool {
 	return k.expires < other.expires || k.expires == other.expires && k.position < other.position
 }
@@ -57,10 +55,10 @@ func (k *holdKey) before(other *holdKey) bool {
 // The cells' data is the row without the hold's id.
 type holdCell struct {
 	// These are set only in a hold's first cell.
-	id        ID
-	chained   slot // the next hold in the same bucket
-	heapIndex uint32
-	legsAt    uint16 // the offset of the legs in the row, which directly follow the id
+	id      ID
+	chained slot      // the next hold in the same bucket
+	place   holdPlace // in the list
+	legsAt  uint16    // the offset of the legs in the row, which directly follow the id
 
 	size uint16 // of the data, in bytes
 	more slot   // the cell in which the row goes on
@@ -68,7 +66,7 @@ type holdCell struct {
 }
 
 func newHoldTable() holdTable {
-	t := holdTable{seeds: [2]uint64{maphash.String(maphash.MakeSeed(), "seed"), maphash.String(maphash.MakeSeed(), "seed")}}
+	t := holdTable{heap: new(holdHeap), seeds: [2]uint64{maphash.String(maphash.MakeSeed(), "seed"), maphash.String(maphash.MakeSeed(), "seed")}}
 	t.buckets.allocate()
 	return t
 }
@@ -118,7 +116,7 @@ func (t *holdTable) bucket(id *ID) *slot {
 // link returns the word that holds the first slot of a hold, or nil if there is no such hold.
 func (t *holdTable) link(id *ID) *slot {
 	link := t.bucket(id)
-	for left := t.heap.length; left > 0 && t.cells.has(*link); left-- { // a flipped bit may have made a cycle
+	for left := t.list.count; left > 0 && t.cells.has(*link); left-- { // a flipped bit may have made a cycle
 		c := t.cells.at(*link)
 		if c.id == *id {
 			return link
@@ -143,8 +141,11 @@ func (t *holdTable) insert(h *openHold) {
 		c.more = t.cells.allocate()
 	}
 	t.chain(first)
-	t.sift(t.heap.length, holdEntry{h.holdKey, first})
-	t.reserve(t.heap.length)
+	t.cells.at(first).place = t.list.add(holdEntry{h.holdKey, first})
+	if t.heap != nil {
+		t.heap.push(holdEntry{h.holdKey, first})
+	}
+	t.reserve(t.list.count)
 }
 
 // reserve adds buckets for a number of holds. Two for each hold keep most holds first in their chains.
@@ -192,64 +193,12 @@ func (t *holdTable) split() {
 func (t *holdTable) remove(link *slot, freed []slot) []slot {
 	first, c := *link, t.cells.at(*link)
 	*link = c.chained
-	t.heap.length--
-	if int(c.heapIndex) < t.heap.length {
-		t.sift(int(c.heapIndex), *t.heap.at(t.heap.length))
+	t.list.remove(c.place)
+	if t.heap != nil {
+		t.heap.remove(first)
 	}
 	for s := first; t.cells.has(s); s = t.cells.at(s).more {
 		freed = append(freed, s)
 	}
 	return freed
-}
-
-// earliest fills a list to its capacity with the first cells of the earliest holds whose deadlines a time has reached. It is a best-first search.
-func (t *holdTable) earliest(cells []slot, time int64) []slot {
-	frontier := make([]int, 0, Stride+1) // indexes into the heap, earliest first
-	offer := func(i int) {
-		if i < t.heap.length && t.heap.at(i).expires <= time && t.cells.has(t.heap.at(i).first) {
-			at, _ := slices.BinarySearchFunc(frontier, i, func(x, y int) int { return t.heap.at(x).compare(*t.heap.at(y)) })
-			frontier = slices.Insert(frontier, at, i)[:min(len(frontier)+1, cap(cells)-len(cells))]
-		}
-	}
-	for offer(0); len(frontier) > 0; {
-		first := frontier[0]
-		cells, frontier = append(cells, t.heap.at(first).first), slices.Delete(frontier, 0, 1)
-		for child := range heapFanout {
-			offer(first*heapFanout + 1 + child)
-		}
-	}
-	return cells
-}
-
-// sift fills a hole in the heap with an entry, after moving the hole up or down to where that entry belongs.
-func (t *holdTable) sift(hole int, e holdEntry) {
-	for hole > 0 {
-		parent := t.heap.at((hole - 1) / heapFanout)
-		if !e.before(&parent.holdKey) {
-			break
-		}
-		t.place(hole, *parent)
-		hole = (hole - 1) / heapFanout
-	}
-	for first := hole*heapFanout + 1; first < t.heap.length; first = hole*heapFanout + 1 {
-		at, least := first, t.heap.at(first)
-		for i := first + 1; i < min(first+heapFanout, t.heap.length); i++ {
-			if child := t.heap.at(i); child.before(&least.holdKey) {
-				at, least = i, child
-			}
-		}
-		if e.before(&least.holdKey) {
-			break
-		}
-		t.place(hole, *least)
-		hole = at
-	}
-	t.place(hole, e)
-}
-
-func (t *holdTable) place(i int, e holdEntry) {
-	t.heap.set(i, e)
-	if t.cells.has(e.first) { // it does, unless a bit has flipped
-		t.cells.at(e.first).heapIndex = uint32(i)
-	}
 }

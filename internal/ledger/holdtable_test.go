@@ -8,11 +8,14 @@ import (
 	"testing"
 )
 
-// Thousands of holds make the buckets split, the heap deep, and every structure several pages long.
+// Thousands of holds make the buckets split, the heap and the tree deep, and every structure several pages long.
 func TestManyHoldsExpireInOrderAndSnapshotsKeepThem(t *testing.T) {
 	const accounts = 1500
 	a, rng, c := populated(accounts), rand.New(rand.NewPCG(1, 2)), Unbounded()
 	open := map[ID]holdEntry{}
+	inBothOrders := func(s *Snapshot) []byte {
+		return s.AppendHolds(s.AppendHoldsInHeapOrder(nil, 0, s.OpenHolds()), 0, s.OpenHolds())
+	}
 	var snapshots []*Snapshot
 	var encoded [][]byte
 	for n := 1; n <= 20_000; n++ {
@@ -27,11 +30,11 @@ func TestManyHoldsExpireInOrderAndSnapshotsKeepThem(t *testing.T) {
 		delete(open, id)
 		if n%1000 == 0 {
 			s := a.Snapshot()
-			snapshots, encoded = append(snapshots, s), append(encoded, s.AppendHolds(nil, 0, s.OpenHolds()))
+			snapshots, encoded = append(snapshots, s), append(encoded, inBothOrders(s))
 		}
 		if len(snapshots) > 0 && rng.IntN(800) == 0 {
 			i := rng.IntN(len(snapshots))
-			if !bytes.Equal(snapshots[i].AppendHolds(nil, 0, snapshots[i].OpenHolds()), encoded[i]) {
+			if !bytes.Equal(inBothOrders(snapshots[i]), encoded[i]) {
 				t.Fatal("a snapshot's holds have changed")
 			}
 			snapshots[i].Release()
@@ -40,16 +43,19 @@ func TestManyHoldsExpireInOrderAndSnapshotsKeepThem(t *testing.T) {
 	}
 
 	s, r := a.Snapshot(), newRestorer(accounts)
-	rows := s.AppendHolds(nil, 0, len(open))
+	rows := s.AppendHoldsInHeapOrder(nil, 0, len(open))
 	if r.AddAttributes(s.AppendAttributes(nil, 0, accounts), 0, accounts) != nil || r.AddBalances(s.AppendBalances(nil, 0, accounts), 0, accounts) != nil || r.AddHolds(rows, len(open)) != nil {
 		t.Fatal("the snapshot can't be restored")
 	}
-	if r.accounts.Hash() != a.Hash() || !bytes.Equal(r.accounts.Snapshot().AppendHolds(nil, 0, len(open)), rows) {
+	if restored, err := r.Finish(); err != nil || restored.Hash() != a.Hash() || !bytes.Equal(inBothOrders(restored.Snapshot()), inBothOrders(s)) {
 		t.Error("the restored holds differ, or are in another order")
 	}
 
 	c.Time = 3000
-	for _, want := range slices.SortedFunc(maps.Keys(open), func(x, y ID) int { return open[x].compare(open[y]) }) {
+	for i, want := range slices.SortedFunc(maps.Keys(open), func(x, y ID) int { return open[x].compare(open[y]) }) {
+		if i%50 == 0 {
+			a.WarmExpiries(c.Time)
+		}
 		if op, _ := a.DueExpiry(c.Time); op.ID != want || a.Execute(&op, nil, c) != Applied {
 			t.Fatalf("hold %v expires where %v should", op.ID, want)
 		}

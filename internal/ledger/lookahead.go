@@ -18,7 +18,7 @@ type Lookahead struct {
 	resolves []listedResolve
 
 	held    []Parties           // of the legs of the open holds that the resolves name
-	entries []cacheline.Address // of those holds' buckets and cells, and of the part of the heap around them
+	entries []cacheline.Address // of those holds' buckets and cells, and of their groups in the list
 	legs    []shortLeg          // working memory
 	scratch []cacheline.Address // working memory
 }
@@ -135,7 +135,7 @@ func (a *Accounts) FindHolds(l *Lookahead, notOpen func(op int, hold ID)) {
 	markThrough(len(l.marks) - 1)
 }
 
-// listHold lists the first legs of an open hold, and its entry in the heap with that entry's parent and children.
+// listHold lists the first legs of an open hold, the rest of its row, and its group.
 func (a *Accounts) listHold(l *Lookahead, c *holdCell) {
 	if c.idAt() < len(c.data) {
 		l.legs = decodeShortLegs(l.legs[:0], c.data[c.idAt():], warmedLegs)
@@ -147,13 +147,7 @@ func (a *Accounts) listHold(l *Lookahead, c *holdCell) {
 	if a.holds.cells.has(c.more) {
 		l.entries = append(l.entries, cacheline.Of(a.holds.cells.at(c.more)))
 	}
-	heap, i := &a.holds.heap, int(c.heapIndex)
-	if i < heap.length {
-		l.entries = append(l.entries, cacheline.Of(heap.at(i)), cacheline.Of(heap.at((i-1)/heapFanout)))
-	}
-	if first := i*heapFanout + 1; first+heapFanout <= heap.length {
-		l.entries = append(l.entries, cacheline.Of(heap.at(first)), cacheline.Of(heap.at(first+2)), cacheline.Of(heap.at(first+5)), cacheline.Of(heap.at(first+7)))
-	}
+	l.entries = a.holds.list.appendLine(l.entries, c.place)
 }
 
 // Warm begins to load what the listed operations after an index will need. Call it for zero, and then for each multiple of [WarmStride].
@@ -228,7 +222,7 @@ func (a *Accounts) warmLongTransaction(legs []shortLeg) {
 // listChain returns the first cell of a hold, or nil, and lists the bucket and the cells that lead there.
 func (t *holdTable) listChain(lines *[]cacheline.Address, bucket *slot, id *ID) *holdCell {
 	*lines = append(*lines, cacheline.Of(bucket))
-	for s, left := *bucket, t.heap.length; left > 0 && t.cells.has(s); left-- {
+	for s, left := *bucket, t.list.count; left > 0 && t.cells.has(s); left-- {
 		c := t.cells.at(s)
 		*lines = append(*lines, cacheline.Of(c))
 		if c.id == *id {
@@ -264,7 +258,7 @@ func (t *holdTable) warmChains(lines []cacheline.Address, buckets []*slot, resol
 // WarmExpiries loads what the next [Stride] expiries will need, as far as those are due at a time.
 func (a *Accounts) WarmExpiries(time int64) {
 	l, t := &a.lookahead, &a.holds
-	due := t.earliest(make([]slot, 0, Stride), time)
+	due := slices.DeleteFunc(t.list.appendDue(make([]slot, 0, Stride), time), func(s slot) bool { return !t.cells.has(s) })
 	l.Reset()
 	l.scratch = l.scratch[:0]
 	for _, s := range due {

@@ -20,6 +20,10 @@ type Restorer struct {
 	balanced atomic.Int64 // how many accounts have balances
 	summed   bool         // the check words and the hash tree are complete
 
+	// unread are the positions of the open holds whose rows are yet to come. Without listed, every row is that of an open hold.
+	unread []Position
+	listed bool
+
 	shardLocks [shardCount]sync.Mutex
 	batches    sync.Pool     // of *tableBatch
 	batchCount atomic.Uint32 // so far
@@ -124,35 +128,72 @@ func (r *Restorer) AddAmendments(encoded []byte, count int) error {
 // ExpectHolds prepares for this many open holds.
 func (r *Restorer) ExpectHolds(count int) { r.accounts.holds.reserve(count) }
 
-// AddHolds takes the next count open holds, as AppendHolds encoded them.
+// AddHoldPositions takes the next count positions, as AppendHoldPositions encoded them. AddHolds then passes over the rows of other holds.
+func (r *Restorer) AddHoldPositions(encoded []byte, count int) error {
+	r.listed = true
+	r.accounts.ForgetHeapOrder()
+	for position := uint64(0); count > 0; count-- {
+		distance, rest, ok := uvarint(encoded)
+		if !ok {
+			break
+		}
+		position, encoded = position+distance, rest
+		r.unread = append(r.unread, Position(position))
+	}
+	return endRows("positions of open holds", encoded, count)
+}
+
+// AddHolds takes the next count rows of holds, as AppendHolds or AppendHoldsInHeapOrder encoded them.
 func (r *Restorer) AddHolds(encoded []byte, count int) error {
 	if err := r.endBalances(); err != nil {
 		return err
 	}
-	a, d := r.accounts, &r.accounts.decision
 	var records [Stride]StoredRecord
-	var holds [Stride]openHold
-	for ; count > 0; count -= min(count, Stride) {
-		a.lookahead.Reset()
-		for i := range min(count, Stride) {
-			h, ok := decodeHold(encoded, &records[i])
-			if !ok || !a.directory.Holds(records[i].Parties) {
-				return endRows("open holds", encoded, count)
-			}
-			holds[i], encoded = h, encoded[len(h.row):]
-			a.List(&a.lookahead, &records[i].Op, Parties{})
+	holds := make([]openHold, 0, Stride)
+	for ; count > 0; count-- {
+		record := &records[len(holds)]
+		h, ok := decodeHold(encoded, record)
+		if !ok || !r.accounts.directory.Holds(record.Parties) {
+			break
 		}
-		a.FindHolds(&a.lookahead, nil)
-		for i := range min(count, Stride) {
-			if i%WarmStride == 0 {
-				a.Warm(&a.lookahead, i)
-			}
-			d.hold, d.holdsAdded = holds[i], 1
-			d.sumHold(&records[i])
-			a.changeHolds(d)
+		encoded = encoded[len(h.row):]
+		if r.takesHold(h.position) {
+			holds = append(holds, h)
+		}
+		if len(holds) == Stride {
+			r.openHolds(holds, records[:])
+			holds = holds[:0]
 		}
 	}
+	r.openHolds(holds, records[:])
 	return endRows("open holds", encoded, count)
+}
+
+// takesHold reports whether the next row is that of an open hold, given the row's position.
+func (r *Restorer) takesHold(at Position) bool {
+	if len(r.unread) == 0 || r.unread[0] != at {
+		return !r.listed
+	}
+	r.unread = r.unread[1:]
+	return true
+}
+
+// openHolds adds up to [Stride] holds, given their records.
+func (r *Restorer) openHolds(holds []openHold, records []StoredRecord) {
+	a, d := r.accounts, &r.accounts.decision
+	a.lookahead.Reset()
+	for i := range holds {
+		a.List(&a.lookahead, &records[i].Op, Parties{})
+	}
+	a.FindHolds(&a.lookahead, nil)
+	for i := range holds {
+		if i%WarmStride == 0 {
+			a.Warm(&a.lookahead, i)
+		}
+		d.hold, d.holdsAdded = holds[i], 1
+		d.sumHold(&records[i])
+		a.changeHolds(d)
+	}
 }
 
 // endRows returns an error unless a table's part has neither bytes nor rows left.
@@ -169,6 +210,12 @@ func endRows(table string, rest []byte, count int) error {
 func (r *Restorer) Finish() (*Accounts, error) {
 	if err := r.endBalances(); err != nil {
 		return nil, err
+	}
+	if len(r.unread) > 0 {
+		return nil, fmt.Errorf("the open hold at position %d has no row", r.unread[0])
+	}
+	if r.accounts.holds.heap != nil {
+		r.accounts.holds.relist()
 	}
 	return r.accounts, nil
 }

@@ -19,6 +19,8 @@ type Snapshot struct {
 	preserved  []atomic.Pointer[balancePage] // for each page that the snapshot shares; nil while the rows are unchanged
 	amendments vector[amendment]
 	holds      holdRows
+	holdOrder  holdOrder
+	holdHeap   vector[holdEntry] // see [holdHeap]
 	released   atomic.Bool
 	// replaced are the pages that execution preserved while this was the newest
 	// snapshot. They are free once this snapshot and all older ones are released.
@@ -26,6 +28,7 @@ type Snapshot struct {
 	freedCells []slot // likewise, of the holds that have ended
 
 	verification verification
+	holdEntries  []holdEntry // working memory
 
 	changes []changeBucket // since the previous checkpoint; see [Accounts.Checkpoint]
 	delta   deltaEncoder
@@ -39,12 +42,12 @@ func (s pageSet) add(page uint32)      { s[page/64] |= 1 << (page % 64) }
 func (s pageSet) remove(page uint32)   { s[page/64] &^= 1 << (page % 64) }
 
 // Snapshot freezes the accounts and the holds. Release it to stop the copying of pages.
-func (a *Accounts) Snapshot() *Snapshot { return a.snapshot(a.newVerification(0, 1)) }
+func (a *Accounts) Snapshot() *Snapshot { return a.withHolds(a.snapshot(a.newVerification(0, 1))) }
 
 // Checkpoint is a [Accounts.Snapshot] that also takes over the changes since the last call. It freezes only the balances that
 // it will verify, and the ranges that rewritten yields as skip and count. No other balance may be read from it.
 func (a *Accounts) Checkpoint(rewritten iter.Seq2[int, int]) *Snapshot {
-	s := a.NextShare()
+	s := a.withHolds(a.NextShare())
 	for skip, count := range rewritten {
 		a.share(s, skip, skip+count)
 	}
@@ -65,17 +68,25 @@ func (a *Accounts) snapshot(v verification) *Snapshot {
 	list := slices.Grow(a.spareList[:0], len(a.directory.pages))[:len(a.directory.pages)]
 	a.spareList = nil
 	s := &Snapshot{Directory: a.directory, rows: a.rows, preserved: list, amendments: a.amendments.snapshot()}
-	s.holds = holdRows{a.holds.cells, a.holds.heap.snapshot()}
 	s.verification = v
 	a.share(s, v.first, v.end)
 	a.snapshots = append(a.snapshots, s)
 	return s
 }
 
+// withHolds adds the open holds to a new snapshot.
+func (a *Accounts) withHolds(s *Snapshot) *Snapshot {
+	s.holds, s.holdOrder = a.holds.holdRows, a.holds.list.snapshot()
+	if heap := a.holds.heap; heap != nil {
+		s.holdHeap = heap.entries.snapshot()
+	}
+	return s
+}
+
 // Release ends the snapshot, which must not be read again.
 func (s *Snapshot) Release() {
-	s.amendments, s.holds = vector[amendment]{}, holdRows{}
-	s.delta = deltaEncoder{}
+	s.amendments, s.holds, s.holdOrder, s.holdHeap = vector[amendment]{}, holdRows{}, holdOrder{}, vector[holdEntry]{}
+	s.delta, s.holdEntries = deltaEncoder{}, nil
 	s.released.Store(true)
 }
 
@@ -157,9 +168,12 @@ func (a *Accounts) reclaim() {
 			a.spareChunks = append(a.spareChunks, bucket.chunks...)
 		}
 		a.snapshots = slices.Delete(a.snapshots, 0, 1)
-		if len(a.snapshots) == 0 {
-			a.holds.heap.onSnapshotsReleased()
-			a.amendments.onSnapshotsReleased()
+		if len(a.snapshots) > 0 {
+			continue
+		}
+		a.amendments.onSnapshotsReleased()
+		if heap := a.holds.heap; heap != nil {
+			heap.entries.onSnapshotsReleased()
 		}
 	}
 }
@@ -197,10 +211,11 @@ func (s *Snapshot) AppendBalances(b []byte, skip, count int) []byte {
 	return b
 }
 
-// SparseBytes bounds what AppendWriters, AppendAmendments and AppendHolds would take for all their rows.
+// SparseBytes bounds what AppendWriters, AppendAmendments, AppendHoldPositions and AppendHolds would take for all their rows.
 func (a *Accounts) SparseBytes() int64 {
 	const maxWriterBytes, maxAmendmentBytes = binary.MaxVarintLen64 + MaxWriterTagBytes, binary.MaxVarintLen32 + 2*binary.MaxVarintLen64 + 1
-	return int64(a.directory.Writers())*maxWriterBytes + int64(a.amendments.length)*maxAmendmentBytes + a.holdBytes
+	return int64(a.directory.Writers())*maxWriterBytes + int64(a.amendments.length)*maxAmendmentBytes +
+		int64(a.OpenHolds())*binary.MaxVarintLen64 + a.holdBytes
 }
 
 // AppendWriters encodes count writers, after skipping some. These bytes never change.
@@ -224,15 +239,36 @@ func (s *Snapshot) AppendAmendments(b []byte, skip, count int) []byte {
 }
 
 // OpenHolds returns the number of open holds.
-func (s *Snapshot) OpenHolds() int { return s.holds.heap.length }
+func (s *Snapshot) OpenHolds() int { return s.holdOrder.count }
 
-// AppendHolds encodes count open holds, after skipping some. What they reserve is not stored, since it follows from their legs.
-func (s *Snapshot) AppendHolds(b []byte, skip, count int) []byte {
-	entries := make([]holdEntry, count)
-	for i := range entries {
-		entries[i] = *s.holds.heap.at(skip + i)
+// HoldPosition returns the position of the open hold that has some open holds before it.
+func (s *Snapshot) HoldPosition(skip int) uint64 {
+	var entry [1]holdEntry
+	s.holdOrder.appendRange(entry[:0], skip, 1)
+	return uint64(entry[0].position)
+}
+
+// AppendHoldPositions encodes the positions of count open holds, after skipping some. Each is a uvarint of its distance from the one before.
+func (s *Snapshot) AppendHoldPositions(b []byte, skip, count int) []byte {
+	previous := Position(0)
+	for _, e := range s.holdRange(skip, count) {
+		b, previous = binary.AppendUvarint(b, uint64(e.position-previous)), e.position
 	}
-	return s.appendHoldRows(b, entries)
+	return b
+}
+
+// AppendHolds encodes count open holds in the order of their positions, after skipping some. What they reserve is not stored, since it follows from their legs.
+func (s *Snapshot) AppendHolds(b []byte, skip, count int) []byte {
+	return s.appendHoldRows(b, s.holdRange(skip, count))
+}
+
+// holdRange returns the entries of count open holds, after skipping some. The next call reuses the memory.
+func (s *Snapshot) holdRange(skip, count int) []holdEntry {
+	s.holdEntries = s.holdOrder.appendRange(slices.Grow(s.holdEntries[:0], count), skip, count)
+	if len(s.holdEntries) < count {
+		s.reportCorruption()
+	}
+	return s.holdEntries[:count]
 }
 
 // appendHoldRows is a software pipeline: it loads a row's first cell two strides ahead, and its second cell one stride ahead.

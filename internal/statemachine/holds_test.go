@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -74,5 +75,59 @@ func TestAnOpenHoldOutlivesAllTraceOfItsID(t *testing.T) {
 		if err != nil || got[1][0] != want || got[2][0].Outcome != ledger.Applied || got[3][0].Outcome != afterwards || got[3][0].Duplicate {
 			t.Errorf("with %+v, a retry, a resolve and a retry got %v, %v", c, got, err)
 		}
+	}
+}
+
+// One machine runs on, and the other restarts all the time, before and after the upgrade. A tenth of the holds stay open.
+func TestCheckpointsShareTheRowsOfOpenHolds(t *testing.T) {
+	options, fs, random := tiny, memfs.New(), rand.New(rand.NewPCG(1, 1))
+	options.Thresholds.PartRows = 8
+	steady, restarted, log := open(t, memfs.New(), options), open(t, fs, options), newDatedChain(6)
+	execute := func(entries ...*vsr.Entry) {
+		applyAll(t, steady, entries...)
+		applyAll(t, restarted, entries...)
+	}
+	execute(log.next(vsr.KindFounding, DefaultSettings().Encode()), log.operations(opening(0), opening(1)))
+	var pending []ledger.ID
+	var listed, written int // rows, in the checkpoints of version 7
+	for step, n := 0, uint64(2); step < 80; step++ {
+		var ops []ledger.Op
+		for range random.IntN(40) {
+			ops, n = append(ops, holdUntil(numbered(n), log.head.Time+int64(time.Hour)-random.Int64N(1e9))), n+1
+			if random.IntN(10) > 0 {
+				pending = append(pending, ops[len(ops)-1].ID)
+			}
+		}
+		for ; len(pending) > 150; n++ {
+			i := random.IntN(20)
+			ops, pending = append(ops, post(numbered(n), pending[i])), slices.Delete(pending, i, i+1)
+		}
+		execute(log.operations(ops...))
+		if step == 15 {
+			log.version = 7
+			execute(log.next(vsr.KindUpgrade, nil))
+		}
+		execute(log.next(vsr.KindCheckpoint, nil))
+		if restarted.State().Checkpoint != steady.State().Checkpoint || restarted.State().Hash != steady.State().Hash {
+			t.Fatalf("step %d has the states %+v and %+v", step, steady.State(), restarted.State())
+		}
+		if random.IntN(3) == 0 {
+			check(t, restarted.Close())
+			restarted = open(t, fs, options)
+		}
+		manifest := steady.store.Newest().Contents
+		rows, open := manifest.Table(holdRowsTable), manifest.Table(holdPositionsTable).Rows()
+		if rows.Rows() > 2*open {
+			t.Fatalf("step %d stores %d rows for %d open holds", step, rows.Rows(), open)
+		}
+		listed += open
+		for _, part := range rows.Parts {
+			if part.Behind == 0 {
+				written += part.Rows
+			}
+		}
+	}
+	if report := must(Verify(fs)); written > listed/4 || len(report.Problems) > 0 || report.OpenHolds != steady.State().OpenHolds {
+		t.Errorf("checkpoints wrote %d rows to list %d, and the last has %d holds and the problems %v", written, listed, report.OpenHolds, report.Problems)
 	}
 }

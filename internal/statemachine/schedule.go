@@ -21,6 +21,9 @@ func (s *replicatedState) finish(e *groupEntry, checkpointed bool) (hash uint64)
 	}
 	s.advance(e)
 	hash = uint64(s.hash)
+	if s.rules().SharesHolds {
+		s.accounts.ForgetHeapOrder()
+	}
 	if s.rules().KeepsIDs {
 		s.noteUpgradeToKeptIDs(e, before)
 		s.endEntry(e, checkpointed)
@@ -166,7 +169,7 @@ func (s *replicatedState) beginCheckpoint(backfill checkpoint.Backfill) {
 	count, listed := s.accounts.Changes()
 	changes := checkpoint.Changes{Rows: s.accounts.Directory().Len(), Count: count, Listed: listed && s.rules().Deltas}
 	rotation := s.history.Rotate(changes, s.chunkBytes())
-	state := tablesOf(s.accounts, &s.cuts, rotation)
+	state := tablesOf(s.accounts, &s.cuts, rotation, s.rules())
 	state.Backfill = backfill
 	s.history.StageCheckpoint(manifest, state, s.chunkBytes())
 }

@@ -16,7 +16,8 @@ import (
 const (
 	writersTable    = "writers"
 	amendmentsTable = "amendments"
-	holdsTable      = "holds"
+	// holdsTable has every open hold, up to cluster version 6. Later versions have the keyed table holdRowsTable, and the list of its live rows.
+	holdsTable, holdPositionsTable, holdRowsTable = "holds", "hold positions", "hold rows"
 
 	// partHolds makes a part of a table of holds about as large as a part of the balances, if each hold has few legs.
 	partHolds = 16 << 10
@@ -25,15 +26,15 @@ const (
 )
 
 // tablesOf takes a snapshot of the state. The first two tables have a row for each account, in the order of opening.
-func tablesOf(accounts *ledger.Accounts, cuts *cuts, rotation checkpoint.Rotation) checkpoint.StateSnapshot {
+func tablesOf(accounts *ledger.Accounts, cuts *cuts, rotation checkpoint.Rotation, rules *Rules) checkpoint.StateSnapshot {
 	s, ofCuts := accounts.Checkpoint(rotation.Rewritten), cuts.tables()
 	tables := []checkpoint.TableSnapshot{
 		{Name: checkpoint.AttributesTable, AppendOnly: true, Rows: s.Len(), Append: s.AppendAttributes},
 		{Name: checkpoint.BalancesTable, Rows: s.Len(), Append: s.AppendBalances, Rotation: rotation, AppendChanges: s.AppendChanges},
 		{Name: writersTable, AppendOnly: true, Rows: s.Writers(), Append: s.AppendWriters},
 		{Name: amendmentsTable, Rows: s.Amended(), Append: s.AppendAmendments},
-		{Name: holdsTable, Rows: s.OpenHolds(), Append: s.AppendHolds, MaxPartRows: partHolds},
 	}
+	tables = append(tables, holdTables(s, rules)...)
 	verify := func() (bool, error) {
 		err := s.Verify(verifyStepAccounts)
 		return s.Verified(), err
@@ -42,6 +43,21 @@ func tablesOf(accounts *ledger.Accounts, cuts *cuts, rotation checkpoint.Rotatio
 		ofCuts.Release()
 		s.Release()
 	}}
+}
+
+func holdTables(s *ledger.Snapshot, rules *Rules) []checkpoint.TableSnapshot {
+	if !rules.SharesHolds {
+		return []checkpoint.TableSnapshot{{Name: holdsTable, Rows: s.OpenHolds(), Append: s.AppendHoldsInHeapOrder, MaxPartRows: partHolds}}
+	}
+	return []checkpoint.TableSnapshot{
+		{Name: holdPositionsTable, Rows: s.OpenHolds(), Append: s.AppendHoldPositions},
+		{Name: holdRowsTable, Rows: s.OpenHolds(), Append: s.AppendHolds, Key: s.HoldPosition, MaxPartRows: partHolds},
+	}
+}
+
+// openHoldsIn returns how many open holds a checkpoint has.
+func openHoldsIn(m *checkpoint.Manifest) int {
+	return m.Table(holdsTable).Rows() + m.Table(holdPositionsTable).Rows()
 }
 
 // accountsIn returns how many accounts a checkpoint has.
@@ -55,7 +71,7 @@ type stateBuilder struct {
 
 func newStateBuilder(m *checkpoint.Manifest, team work.Team) checkpoint.StateBuilder {
 	b := &stateBuilder{Restorer: ledger.NewRestorer(accountsIn(m), team)}
-	b.ExpectHolds(m.Table(holdsTable).Rows())
+	b.ExpectHolds(openHoldsIn(m))
 	return b
 }
 
@@ -74,7 +90,9 @@ func (b *stateBuilder) Begin(run checkpoint.Run) (checkpoint.Decoder, error) {
 		add = b.AddWriters
 	case table == amendmentsTable:
 		add = b.AddAmendments
-	case table == holdsTable:
+	case table == holdPositionsTable:
+		add = b.AddHoldPositions
+	case table == holdsTable, table == holdRowsTable:
 		add = b.AddHolds
 	case table == cutsTable:
 		add = b.addCuts

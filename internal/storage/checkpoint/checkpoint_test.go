@@ -21,12 +21,13 @@ func FuzzDecode(f *testing.F) {
 	for _, version := range []vsr.Version{0, namedTablesVersion} {
 		m := Manifest{
 			Base: vsr.Base{Roster: vsr.Roster{Version: version}}, Oldest: 5, Settings: []byte{1},
-			Tables:   []Table{{Name: AttributesTable, AppendOnly: true, Parts: []Part{{3, ref, 0}}}, {Name: BalancesTable, Parts: []Part{{3, ref, 0}}}},
+			Tables:   []Table{{Name: AttributesTable, AppendOnly: true, Parts: []Part{{3, ref, 0, 0}}}, {Name: BalancesTable, Parts: []Part{{3, ref, 0, 0}}}},
 			Segments: []Segment{{Span: segment.Span{First: 5, Count: 2, Size: 100}, Ref: ref}},
 		}
 		if version == namedTablesVersion {
-			m.Tables = append(m.Tables, Table{Name: "third", Frozen: true, Parts: []Part{{1, ref, 0}, {2, ref, 0}}},
-				Table{Name: "fourth", Parts: []Part{{1, ref, 2}, {2, ref, 0}}, Deltas: [][]Part{{{2, ref, 0}}, nil}})
+			m.Tables = append(m.Tables, Table{Name: "third", Frozen: true, Parts: []Part{{1, ref, 0, 0}, {2, ref, 0, 0}}},
+				Table{Name: "fourth", Parts: []Part{{1, ref, 2, 0}, {2, ref, 0, 0}}, Deltas: [][]Part{{{2, ref, 0, 0}}, nil}},
+				Table{Name: "fifth", Keyed: true, Parts: []Part{{1, ref, 2, 7}, {2, ref, 0, 300}}})
 		}
 		if got := must(Decode(m.Encode())); !reflect.DeepEqual(got, &m) {
 			f.Fatalf("a manifest changed in encoding, from\n%+v to\n%+v", &m, got)

@@ -15,16 +15,19 @@ type Table struct {
 	AppendOnly bool
 	// Frozen says that the table never changes, and is read from the disk when it is needed. A [Loader] passes over it.
 	Frozen bool
-	Parts  []Part // in the order of their rows
+	// Keyed says that the table is log-structured, and may have rows that are no longer live. See keyed.go.
+	Keyed bool
+	Parts []Part // in the order of their rows
 	// Deltas change some of the rows in Parts, and apply in this order. The parts of one delta change different rows. See [Rotation].
 	Deltas [][]Part
 }
 
 // A Part is a range of a table's rows, in one blob. Each row takes at least one byte.
 type Part struct {
-	Rows   int
-	Ref    blob.Ref
-	Behind int // how many of the table's deltas are newer than the part
+	Rows    int
+	Ref     blob.Ref
+	Behind  int    // how many of the table's deltas are newer than the part; in a keyed table, how many checkpoints are
+	LastKey uint64 // of the part's last row, in a keyed table
 }
 
 // The two tables that a manifest from before [namedTablesVersion] has. Their parts have equal numbers of rows.
@@ -74,6 +77,7 @@ const (
 	appendOnlyTable
 	frozenTable
 	incrementalTable // a mutable table with deltas
+	keyedTable
 )
 
 func (t Table) class() byte {
@@ -82,6 +86,8 @@ func (t Table) class() byte {
 		return frozenTable
 	case t.AppendOnly:
 		return appendOnlyTable
+	case t.Keyed:
+		return keyedTable
 	case len(t.Deltas) > 0:
 		return incrementalTable
 	}
@@ -98,6 +104,9 @@ func (m *Manifest) appendTables(b []byte) []byte {
 		b = appendParts(b, t.Parts)
 		if t.class() == incrementalTable {
 			b = t.appendDeltas(b)
+		}
+		for i := 0; t.Keyed && i < len(t.Parts); i++ {
+			b = binary.AppendUvarint(append(b, byte(t.Parts[i].Behind)), t.Parts[i].LastKey)
 		}
 	}
 	return b
@@ -147,11 +156,14 @@ func (m *Manifest) readTables(r *wire.Reader) {
 	}
 	for range r.Count(len(blob.Hash{})) {
 		name, class := string(r.Bytes()), r.Byte()
-		t := Table{Name: name, AppendOnly: class == appendOnlyTable, Frozen: class == frozenTable}
-		r.Require(class <= incrementalTable)
+		t := Table{Name: name, AppendOnly: class == appendOnlyTable, Frozen: class == frozenTable, Keyed: class == keyedTable}
+		r.Require(class <= keyedTable)
 		t.Parts = readParts(r)
 		if class == incrementalTable {
 			t.Deltas = readDeltas(r, t.Parts)
+		}
+		for i := 0; t.Keyed && i < len(t.Parts); i++ {
+			t.Parts[i].Behind, t.Parts[i].LastKey = int(r.Byte()), r.Uvarint()
 		}
 		r.Require(len(t.Parts) > 0 && len(m.Table(t.Name).Parts) == 0)
 		m.Tables = append(m.Tables, t)

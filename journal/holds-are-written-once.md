@@ -1,0 +1,42 @@
+# Open holds are listed by position, and a checkpoint writes a hold once
+
+**Status: current.**
+
+## The problem
+
+With the payments of `day.toml`, a hold is open for 20 s, and a checkpoint falls every 3 to 8 s. Every checkpoint wrote every open hold, so the cost grew with the square of the rate.
+At 630,000 operations a second, checkpoints took 13.5% of a follower's processor time.
+
+The heap of deadlines took a tenth of the serial lane. We had thought a removal cheap, since seven in eight entries are leaves. But holds are resolved oldest first, and the oldest are near the root.
+So each resolve moved an entry down several levels, and wrote to a cold cell at each. After a checkpoint, the lane also copied the whole heap, at 24 bytes a hold.
+
+## Finding the next deadline
+
+| Option | Result |
+|---|---|
+| A tournament tree over the cells' slots | Not built. Free slots are reused in no order, so nearly every resolve would end its group's winner. A checkpoint would have to sort. |
+| A list in the order of positions, compacted by moving entries between groups | Not built. Every move writes to a cold cell. |
+| **That list in groups of 64, which shrink in place, with a lazy tournament tree** | Chosen. A resolve clears a bit. A snapshot copies 40 bytes for each group. |
+
+Version 6 stores holds in the heap's order, so the heap is kept beside the list until the upgrade. A test compares that order with 862f73da's.
+
+## Writing each row once
+
+| Option | Result |
+|---|---|
+| Longer intervals between checkpoints when many holds are open | Not built. The interval bounds a restart's replay. |
+| Deltas of the holds that have ended | Not built. One old hold would keep every later delta alive. |
+| **Share a part while half of a full part is live, and list the live positions** | Chosen. The list takes about a byte for each open hold, against 100 for its row. |
+
+The background lane plans the parts from the previous manifest and the open positions, so the plan is the same after a restart. A part is rewritten after 32 checkpoints in any case, as the balances are.
+A checkpoint may have up to twice as many rows as open holds.
+
+## Figures
+
+`BenchmarkMix` on a busy Intel machine, in ns an operation. Its gateway's code did not change, and shows the machine's drift.
+
+| | 02cad75c | After |
+|---|---|---|
+| The serial lane | 984 | 770 |
+| Background work | 910 | 494 |
+| The gateway | 523 | 409 |
