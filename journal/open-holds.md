@@ -1,6 +1,6 @@
 # Open holds are in flat tables, and an ended hold is a record
 
-**Status: current,** except that [a list has replaced the heap](holds-are-written-once.md).
+**Status: current.** But [a list has replaced the heap](holds-are-written-once.md).
 
 ## The problem
 

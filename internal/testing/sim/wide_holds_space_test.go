@@ -31,6 +31,7 @@ func fillWithWideHolds(t *testing.T) (_ *finiteCluster, holds int) {
 			if err != nil {
 				t.Fatal(err)
 			}
+			c.require("a replica leads", func() bool { return c.primary() != nil }) // a primary whose disk is full hands over
 			c.write(c.primary(), c.clients.operation(hold))
 			c.runFor(10 * time.Millisecond)
 			c.runUntil(20*time.Second, func() bool { return !c.outOfSpace() })
