@@ -12,6 +12,8 @@ const (
 	fullBlockBytes = 2 * hugePageBytes
 	// A block is not aligned, so one huge page's worth of it has small pages. A large arena therefore grows by a 32nd, up to this size.
 	maxBlockBytes = 8 * hugePageBytes
+	// aheadBytes is what is left of a block when the next is begun. Holds use that up in 20 ms at the fastest.
+	aheadBytes = 1 << 20
 )
 
 // An arena is a bump allocator that hands out zeroed pages from large blocks.
@@ -22,7 +24,7 @@ type arena[Page any] struct {
 	rest  []Page // the unused pages of the newest block
 	total int    // how many pages all the blocks have
 
-	ahead *blockAhead[Page] // the next block, once blocks have their full size
+	ahead *blockAhead[Page] // the next block, once blocks have their full size and the newest is nearly used up
 }
 
 // A blockAhead is a block whose page faults are taken in the background. They would stop execution for several milliseconds.
@@ -42,24 +44,22 @@ func (a *arena[Page]) next() *Page {
 	}
 	page := &a.rest[0]
 	a.rest = a.rest[1:]
+	if pageBytes := int(unsafe.Sizeof(*page)); len(a.rest)*pageBytes <= aheadBytes && a.ahead == nil && a.total >= fullBlockBytes/pageBytes {
+		ahead, size := new(blockAhead[Page]), min(max(a.total/32, fullBlockBytes/pageBytes), maxBlockBytes/pageBytes)
+		work.Scheduler(nil).Start("page faults of a block", &ahead.ready, func() { ahead.pages = prefaultedBlock[Page](size) })
+		a.ahead = ahead
+	}
 	return page
 }
 
 func (a *arena[Page]) grow() {
-	pageBytes := int(unsafe.Sizeof(a.rest[0]))
-	fullBlock := fullBlockBytes / pageBytes
 	if a.ahead != nil {
 		a.ahead.ready.Wait()
-		a.rest = a.ahead.pages
+		a.rest, a.ahead = a.ahead.pages, nil
 	} else {
-		a.rest = block[Page](min(max(a.total, 1), fullBlock))
+		a.rest = block[Page](min(max(a.total, 1), fullBlockBytes/int(unsafe.Sizeof(a.rest[0]))))
 	}
 	a.total += len(a.rest)
-	if a.total >= fullBlock {
-		ahead, size := new(blockAhead[Page]), min(max(a.total/32, fullBlock), maxBlockBytes/pageBytes)
-		work.Scheduler(nil).Start("page faults of a block", &ahead.ready, func() { ahead.pages = prefaultedBlock[Page](size) })
-		a.ahead = ahead
-	}
 }
 
 // present returns a page that is not nil. Without this comparison, the compiler checks the pointer by loading the
