@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -183,6 +184,7 @@ func plants() []plant {
 		{"time", func(r *Record) { r.Began = r.Began.Add(second / 5) }},
 		{"time", func(r *Record) { r.Began, r.Steps = r.Began.Add(2*second), []Step{{-1, -second}} }},
 		{"served", func(r *Record) { amongManyServed(r, Call{Answer: unknown}) }},
+		{"served", func(r *Record) { amongManyServed(r, Call{Via: viaGRPC + strconv.Itoa(harmedFront), Answer: unknown}) }},
 		{"served", func(r *Record) { amongManyServed(r, Call{Answer: unknown, Deadline: second}) }},
 		{"served", func(r *Record) {
 			r.Calls = append(r.Calls, Call{Kind: balance, Answer: unknown, Start: second, End: second})

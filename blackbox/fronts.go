@@ -18,9 +18,25 @@ import (
 
 // With -fronts, three fronts take a part of every kind of call, during every episode. Two are left in peace, and are held to every
 // rule. The third suffers one fault after another, whatever is done to the replicas meanwhile, and may fail calls but never answer wrongly.
+// Now and then it gets a rest, in which it must serve again.
 
 // The fronts' endpoints follow those of the machines.
 const harmedFront = machines + 2
+
+const faultsBetweenRests = 8
+
+// frontMayFail reports whether the harmed front suffered a fault during a call, or had not had time to recover from one.
+func (k *checker) frontMayFail(c *Call) (harmed bool) {
+	for _, n := range k.Notes {
+		switch {
+		case n.Kind == fault && strings.HasSuffix(n.Text, "-front") && n.At <= c.End:
+			harmed = true
+		case n.Kind == mended && n.At <= c.Start:
+			harmed = false
+		}
+	}
+	return harmed
+}
 
 func frontEndpoints() []int {
 	if !*withFronts {
@@ -129,6 +145,12 @@ func (c *cluster) harmAgainAndAgain(ctx context.Context, begin <-chan struct{}, 
 	}
 	for wait(3 * time.Second); ctx.Err() == nil; wait(2 * time.Second) {
 		how := []string{"kill", "terminate", "freeze", "freeze", "cut", "mute", "deafen", "deafen"}[draw.IntN(8)]
+		c.frontFaults++
+		if c.frontFaults%faultsBetweenRests == 0 {
+			sleep(ctx, promptLimit)
+			c.note(mended, "")
+			sleep(ctx, promptLimit)
+		}
 		c.note(fault, "%s-front", how)
 		switch how {
 		case "kill":

@@ -180,7 +180,7 @@ func (k *checker) checkCalm(begin, end time.Duration, excused []string) {
 		}
 		offered++
 		switch replica := strings.TrimLeftFunc(c.Via, func(r rune) bool { return !unicode.IsDigit(r) }); {
-		case replica == strconv.Itoa(harmedFront):
+		case replica == strconv.Itoa(harmedFront) && k.frontMayFail(c):
 		case c.Error == pb.Reason_REASON_NOT_READY.String() && slices.Contains(excused, replica):
 			redirects[replica] = true
 		case c.Answer != answered:

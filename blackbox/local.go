@@ -105,6 +105,7 @@ type cluster struct {
 
 	fronts               sync.WaitGroup
 	harmFront, endFronts func() // nil without fronts
+	frontFaults          int    // how many the harmed front has suffered
 
 	known             Membership // as last read
 	members, standbys []int      // likewise

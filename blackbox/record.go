@@ -179,6 +179,7 @@ const (
 	spared   = "spared"   // as many have been stopped as status allowed, so writes must resume promptly
 	awaited  = "awaited"  // a cold start waits because of a replaced disk, as documented, and the operator acts
 	unhalted = "unhalted" // a copy has met the cluster, and writes must go on
+	mended   = "mended"   // the harmed front has had time to recover, and must serve until its next fault
 	unseated = "unseated" // some replica has not regained its seat
 	broken   = "broken"   // replicas have not come back
 	episode  = "episode"

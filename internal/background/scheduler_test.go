@@ -79,8 +79,16 @@ func everyClass(job time.Duration) (demands []demand) {
 }
 
 func TestNoClassIsThrottledWithoutOverload(t *testing.T) {
-	if _, waits := runDemands(false, everyClass(5*time.Millisecond)...); slices.Max(waits[:]) > 4*tick {
+	all := everyClass(5 * time.Millisecond)
+	if _, waits := runDemands(false, all...); slices.Max(waits[:]) > 4*tick {
 		t.Errorf("the classes waited for %v", waits)
+	}
+	// Only a heavy job ever waits, and only for another heavy job.
+	for heavy := range Classes {
+		rivals := slices.DeleteFunc(slices.Clone(all), func(d demand) bool { return policies[d.class].heavy && d.class != heavy })
+		if _, waits := runDemands(false, rivals...); waits != [Classes]time.Duration{} {
+			t.Errorf("with no heavy class besides %v, the classes waited for %v", heavy, waits)
+		}
 	}
 }
 

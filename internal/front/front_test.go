@@ -410,7 +410,7 @@ func TestAWriteThatIsCorruptedInTheFrontNeverCommits(t *testing.T) {
 	w := replica.Write{Ops: ops, Count: 1, Checksum: ledger.ChecksumOf(ops), Timeout: 100 * time.Millisecond}
 	ops[20] ^= 1
 	r.Submit(callerNamed("write"), soundConnection{}, w, func(_ []ledger.Receipt, err error) { ended <- err })
-	if err := <-ended; err == nil || r.log.Position(op.ID) != 0 {
+	if err := <-ended; failureBehind(err).GetReason() != pb.Reason_REASON_NOT_READY || r.log.Position(op.ID) != 0 {
 		t.Errorf("got %v", err)
 	}
 	if _, ops := f.Seen(); ops > 0 {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"errors"
+	"reflect"
 	"slices"
 	"testing"
 	"unsafe"
@@ -27,9 +28,11 @@ func TestEveryFlippedBitOfAnAccountIsFoundByItsFirstUse(t *testing.T) {
 	const flipped = Ordinal(600)
 	a := openedAccounts(1001)
 	id, other := a.directory.ID(flipped), a.directory.ID(1)
+	var decided Decision
 	decide := func(debit, credit ID, named Parties) {
 		op := Op{Kind: Transfer, Debit: debit, Credit: credit, Amount: 1}
-		a.Decide(new(Decision), &op, new(a.directory.Resolve(&op, named)), Unbounded())
+		decided = Decision{}
+		a.Decide(&decided, &op, new(a.directory.Resolve(&op, named)), Unbounded())
 	}
 	for use, read := range map[string]func(){
 		"read":       func() { a.Get(id) },
@@ -37,6 +40,8 @@ func TestEveryFlippedBitOfAnAccountIsFoundByItsFirstUse(t *testing.T) {
 		"credit":     func() { decide(other, id, Parties{}) },
 		"short form": func() { decide(ID{}, ID{1}, Parties{flipped, 1}) },
 	} {
+		read()
+		sound := decided
 		for name, bytes := range memoryOf(a, flipped) {
 			for bit := range 8 * len(bytes) {
 				bytes[bit/8] ^= 1 << (bit % 8)
@@ -44,6 +49,9 @@ func TestEveryFlippedBitOfAnAccountIsFoundByItsFirstUse(t *testing.T) {
 				unused := name != "row" && use == "short form"
 				if found := a.directory.table.corrupt.Swap(false); found == unused {
 					t.Errorf("a %s with bit %d of the %s flipped: found is %t", use, bit, name, found)
+				}
+				if unused && !reflect.DeepEqual(decided, sound) {
+					t.Errorf("bit %d of the %s goes unnoticed, but changes the decision on a %s", bit, name, use)
 				}
 				bytes[bit/8] ^= 1 << (bit % 8)
 			}

@@ -104,11 +104,23 @@ func (w *world) send(p *packet) {
 		return
 	}
 	w.decodeSent(p)
+	frames := []*packet{p}
 	if len(p.bundled) > 0 && len(w.net.rules) > 0 { // a rule picks messages by their kind
-		for _, single := range p.bundled {
-			w.send(single)
-		}
-		return
+		frames = slices.Clone(p.bundled)
+	}
+	frames = slices.DeleteFunc(frames, func(frame *packet) bool { return !w.departs(frame) })
+	if len(p.bundled) > 0 && len(frames) == len(p.bundled) { // no message was taken, so the bundle travels whole
+		p.sentAt, frames = w.now, []*packet{p}
+	}
+	for _, frame := range frames {
+		w.passBottlenecks(frame, 0)
+	}
+}
+
+// departs checks a frame that is being sent, and reports whether it escapes the cuts, the losses and the rules.
+func (w *world) departs(p *packet) bool {
+	if p.from.dead || p.from.crashed() {
+		return false
 	}
 	w.digest.Write(p.frame)
 	p.sentAt = w.now
@@ -122,7 +134,7 @@ func (w *world) send(p *packet) {
 	cannotDial := link.refusals > 0 || !p.from.hasAddress(p.to)
 	if link.cuts > 0 || p.target == nil && cannotDial || w.chance(net.loss) {
 		w.traceFrame(p, "lost")
-		return
+		return false
 	}
 	for _, r := range net.rules {
 		if r.matches(p) {
@@ -130,11 +142,11 @@ func (w *world) send(p *packet) {
 			if len(r.held) < heldFrames {
 				r.held = append(r.held, p)
 			}
-			return
+			return false
 		}
 	}
 	w.traceFrame(p, "sent")
-	w.passBottlenecks(p, 0)
+	return true
 }
 
 // decodeSent fills in a packet's sender and message. A frame that goes to several peers is decoded once.
