@@ -95,7 +95,7 @@ func (f *EffectFinder) addAdjusted(r *StoredRecord) {
 	legs := slices.DeleteFunc(f.adjusted, func(l adjustedLeg) bool { return !l.touched() })
 	f.sumAdjusted(legs, func(*adjustedLeg) int64 { return 1 })
 	for _, n := range f.nets {
-		f.effects = append(f.effects, Effect{Account: n.account, Held: int64(n.change.high)}) // for now, -1 for a payer and 0 for a payee
+		f.effects = append(f.effects, Effect{Account: n.account, Held: n.change.high}) // for now, -1 for a payer and 0 for a payee
 	}
 	f.sumAdjusted(legs, func(l *adjustedLeg) int64 { return l.after - l.before })
 	for i, n := range f.nets {

@@ -24,7 +24,7 @@ type Books struct {
 	queue    deadlines // the open holds
 	ended    map[ID]Ending
 
-	unmarked     *Record     // an applied Resolve whose HoldEnd must come next
+	unmarked     *Record     // an applied Resolve or Adjust whose HoldEnd must come next
 	overdueSince int64       // the time of the first record that was written while an expiry was due, or zero
 	outOfTurn    map[ID]bool // the holds that have expired out of turn, and that no Resolve has named yet
 	outOfTurnAt  int64       // the time of those expiries
@@ -44,7 +44,7 @@ type account struct {
 
 // An Ending says how a hold ended.
 type Ending struct {
-	Hold, End uint64  // the positions of the hold, and of its Resolve or expiry
+	Hold, End uint64  // the positions of the hold, and of the record that ended it
 	Outcome   Outcome // that a later Resolve gets
 }
 
@@ -77,25 +77,54 @@ func (b *Books) Enter(r *Record, terms Terms) error {
 	if allowed := b.Results(r, terms); !slices.Contains(allowed, r.Result) {
 		return fmt.Errorf("record %d, of kind %c, has %v, and the rules allow only %v", r.Position, r.Kind, r.Result, allowed)
 	}
-	var ends *hold
-	var legs []Leg
-	if r.Outcome == Applied && r.Kind == Resolve {
-		ends = b.open[r.Hold]
-	} else if r.Kind == Expiry {
-		ends = b.open[r.ID]
+	want := b.DetailsOf(r, terms)
+	if terms.Version == 0 && r.HoldReference == "" {
+		want.HoldReference = ""
 	}
-	if ends != nil {
-		legs = ends.Legs
+	if !slices.Equal(r.HoldLegs, want.HoldLegs) {
+		return fmt.Errorf("record %d has the hold's legs as %x, and they are %x", r.Position, r.HoldLegs, want.HoldLegs)
+	} else if r.HoldReference != want.HoldReference || r.Swept != want.Swept || !r.Remainder.Equal(want.Remainder) {
+		return fmt.Errorf("record %d has the reference %q, the swept amount %d and the remainder %v, and they are %q, %d and %v",
+			r.Position, r.HoldReference, r.Swept, r.Remainder, want.HoldReference, want.Swept, want.Remainder)
 	}
-	if !slices.Equal(r.HoldLegs, legs) {
-		return fmt.Errorf("record %d has the hold's legs as %x, and they are %x", r.Position, r.HoldLegs, legs)
-	}
-	if ends != nil {
-		b.end(ends, r)
-	} else if r.Outcome == Applied {
+	switch h := b.holdOf(r); {
+	case h != nil && r.Kind == Adjust:
+		b.adjust(h, r)
+	case h != nil:
+		b.end(h, r)
+	case r.Outcome == Applied:
 		b.apply(r)
 	}
 	return nil
+}
+
+// holdOf returns the open hold that an applied record changes or ends, or nil.
+func (b *Books) holdOf(r *Record) *hold {
+	switch {
+	case r.Outcome != Applied:
+	case r.Kind == Resolve || r.Kind == Adjust:
+		return b.open[r.Hold]
+	case r.Kind == Expiry:
+		return b.open[r.ID]
+	}
+	return nil
+}
+
+// DetailsOf returns the details that the log's next record must have, given its outcome.
+func (b *Books) DetailsOf(r *Record, terms Terms) (d Details) {
+	h := b.holdOf(r)
+	if h == nil && r.Outcome == Applied {
+		d.Swept, _ = b.swept(&r.Op)
+	} else if h != nil {
+		d.HoldLegs = h.reserved()
+		if terms.Version == 0 || terms.Version >= 7 {
+			d.HoldReference = h.Reference
+		}
+		if r.Kind == Adjust && !slices.ContainsFunc(r.Changes, func(c Change) bool { return c.Leg >= len(h.Legs) }) {
+			d.Remainder = h.adjusted(&r.Op)
+		}
+	}
+	return d
 }
 
 // expiryLimit is how long the log may go on with other records while an expiry is due.
@@ -108,16 +137,16 @@ func (b *Books) checkTurn(r *Record, terms Terms) error {
 	if (resolve != nil) != (r.Kind == HoldEnd) || resolve != nil && (r.ID != resolve.Hold || r.Position != resolve.Position+1) {
 		return fmt.Errorf("the record of kind %c for %x breaks the rule that a hold's end directly follows each applied resolve", r.Kind, r.ID)
 	}
-	due := len(b.queue) > 0 && b.queue[0].Expires <= r.Time
+	due := len(b.queue) > 0 && b.queue[0].deadline() <= r.Time
 	if len(b.outOfTurn) > 0 && r.Time != b.outOfTurnAt {
 		defer clear(b.outOfTurn)
 		return fmt.Errorf("%d holds have expired ahead of others that were due, and no resolve of that entry names them", len(b.outOfTurn))
 	}
-	if r.Kind == Resolve {
+	if r.Kind == Resolve || r.Kind == Adjust {
 		delete(b.outOfTurn, r.Hold)
 	}
 	h := b.open[r.ID]
-	dueBehindAnother := h != nil && h.Expires <= r.Time && b.queue[0] != h
+	dueBehindAnother := h != nil && h.deadline() <= r.Time && b.queue[0] != h
 	switch {
 	case r.Kind == Expiry && dueBehindAnother && terms.mayBeFromVersion6():
 		b.outOfTurn[r.ID], b.outOfTurnAt = true, r.Time
@@ -154,11 +183,11 @@ func (b *Books) apply(r *Record) {
 		b.cutTime, b.cutRows = r.Time, len(b.opened)+len(b.open)
 		b.mostExtraLegs = b.extraLegs
 	case r.Expires != 0:
-		b.open[r.ID] = &hold{Record: *r}
+		b.open[r.ID] = &hold{Record: *r, changedAt: r.Position}
 		heap.Push(&b.queue, b.open[r.ID])
 		b.reserve(r.Legs, 1)
 	default:
-		b.move(r.Legs)
+		b.move(r.WithSweep(r.Swept))
 	}
 }
 
@@ -195,14 +224,16 @@ func (b *Books) reserve(legs []Leg, sign int) {
 func (b *Books) end(h *hold, by *Record) {
 	delete(b.open, h.ID)
 	heap.Remove(&b.queue, h.place)
-	b.reserve(h.Legs, -1)
+	b.reserve(h.reserved(), -1)
 	ending := Ending{h.Position, by.Position, HoldExpired}
-	if by.Kind == Resolve {
+	if by.Kind != Expiry {
 		ending.Outcome, b.unmarked = HoldVoided, new(*by)
 	}
 	if by.Post {
 		ending.Outcome = HoldPosted
-		b.move(h.Legs)
+		b.move(h.reserved())
+	} else if by.Kind == Adjust && by.Remainder.Captured {
+		ending.Outcome = HoldPosted
 	}
 	b.ended[h.ID] = ending
 }
@@ -221,6 +252,14 @@ func (b *Books) Hold(id ID) Ending {
 		return Ending{Hold: h.Position}
 	}
 	return b.ended[id]
+}
+
+// Remainder returns what adjustments have left of an open hold, or nil.
+func (b *Books) Remainder(id ID) *Remainder {
+	if h := b.open[id]; h != nil {
+		return h.Remainder
+	}
+	return nil
 }
 
 // NextToExpire returns the id of the open hold that is first to expire, or zero if none is open.

@@ -32,7 +32,7 @@ const hour = int64(time.Hour)
 func day() (log []Record) {
 	now := hour
 	add := func(op Op, outcome Outcome, declined string, holdLegs ...Leg) {
-		log = append(log, Record{Op: op, Position: uint64(len(log) + 1), Time: now, Result: Result{outcome, id(declined)}, HoldLegs: holdLegs})
+		log = append(log, Record{Op: op, Position: uint64(len(log) + 1), Time: now, Result: Result{outcome, id(declined)}, Details: Details{HoldLegs: holdLegs}})
 	}
 	add(opening("bank", Unlimited), Applied, "")
 	add(opening("ann", 0), Applied, "")

@@ -5,14 +5,17 @@ import "cmp"
 // A hold is an open hold.
 type hold struct {
 	Record
-	place int // in the deadlines
+	place     int    // in the deadlines
+	changedAt uint64 // the position of the latest Adjust, or else of the hold
 }
+
+func (h *hold) deadline() int64 { return h.remaining().Expires }
 
 // deadlines are a heap of holds, in the order in which those expire.
 type deadlines []*hold
 
 func byDeadline(a, b *hold) int {
-	return cmp.Or(cmp.Compare(a.Expires, b.Expires), cmp.Compare(a.Position, b.Position))
+	return cmp.Or(cmp.Compare(a.deadline(), b.deadline()), cmp.Compare(a.changedAt, b.changedAt))
 }
 
 func (d deadlines) Len() int           { return len(d) }

@@ -1,6 +1,7 @@
 package books
 
 import (
+	"cmp"
 	"encoding/binary"
 	"hash"
 )
@@ -33,6 +34,9 @@ func (c Contents) Digest(h hash.Hash, position uint64, id ID) [32]byte {
 	h.Write(e)
 	for i := range c.Holds {
 		e = append(e[:0], 'H').record(&c.Holds[i])
+		if m := c.Holds[i].Remainder; m != nil {
+			e = append(e, 'M').remainder(m)
+		}
 		h.Write(e)
 	}
 	for _, a := range c.Accounts {
@@ -44,7 +48,7 @@ func (c Contents) Digest(h hash.Hash, position uint64, id ID) [32]byte {
 	return [32]byte(h.Sum(nil))
 }
 
-// Append encodes a record as a digest covers it. Two records are equal if their encodings are.
+// Append encodes a record as a digest covers it. That leaves out its hold's reference.
 func (r *Record) Append(b []byte) []byte { return append(encoding(b), 'R').record(r) }
 
 type encoding []byte
@@ -57,8 +61,17 @@ func (e encoding) record(r *Record) encoding {
 		e = append(e, r.Currency[:]...).number(*r.Overdraft)
 	case Transfer:
 		e = e.leg(r.Legs[0]).text(r.Memo)
-	case Transaction:
+	case Transaction, Guarded:
 		e = e.legs(r.Legs).number(r.Expires).text(r.Reference).id(r.RefersTo).text(r.Memo).id(r.DeclinedAccount)
+		if r.Kind == Guarded {
+			e = e.guard(r)
+		}
+	case Adjust:
+		e = e.id(r.Hold).count(len(r.Changes))
+		for _, c := range r.Changes {
+			e = e.count(c.Leg).number(c.Reserve).number(c.Capture)
+		}
+		e = e.flag(r.Finish).number(r.Until).text(r.Memo).id(r.DeclinedAccount).legs(r.HoldLegs).remainder(cmp.Or(r.Remainder, new(Remainder)))
 	case Resolve:
 		action := byte(2)
 		if r.Post {
@@ -89,6 +102,19 @@ func (e encoding) legs(legs []Leg) encoding {
 		e = e.leg(l)
 	}
 	return e
+}
+
+func (e encoding) remainder(m *Remainder) encoding {
+	return e.legs(m.Legs).number(m.Expires).flag(m.Captured)
+}
+
+func (e encoding) guard(r *Record) encoding {
+	e = e.count(len(r.Conditions))
+	for _, c := range r.Conditions {
+		e = optional(optional(append(e.id(c.Account), byte(c.Value)), c.AtLeast, encoding.number), c.AtMost, encoding.number)
+	}
+	s := cmp.Or(r.Sweep, new(Sweep))
+	return optional(e.id(s.Debit).id(s.Credit).number(s.Keep), s.AtMost, encoding.number).number(r.Swept)
 }
 
 func (e encoding) flag(set bool) encoding {

@@ -16,6 +16,8 @@ const (
 	Resolve     Kind = 'r'
 	Amend       Kind = 'a'
 	Cut         Kind = 'c'
+	Adjust      Kind = 'j'
+	Guarded     Kind = 'g'
 	Expiry      Kind = 'e'
 	HoldEnd     Kind = 'n'
 )
@@ -48,6 +50,10 @@ const (
 	HoldExpired
 	TooManyHolds
 	TooManyCuts
+	_
+	ExceedsHold
+	HoldNotAdjustable
+	ConditionFailed
 )
 
 // Unlimited is the overdraft of an account whose balance has no lower limit.
@@ -68,12 +74,19 @@ type Op struct {
 	Currency  [3]byte // of an Opening
 	Overdraft *int64  // of an Opening or an Amend
 
-	Legs      []Leg // of a Transaction; a Transfer has one
+	Legs      []Leg // of a Transaction or a Guarded; a Transfer has one
 	Expires   int64 // in Unix nanoseconds, if the Transaction is a hold
 	Reference string
 	RefersTo  ID
 
-	Hold ID   // that a Resolve ends
+	Conditions []Condition // of a Guarded
+	Sweep      *Sweep
+
+	Changes []Change // of an Adjust
+	Finish  bool
+	Until   int64 // its deadline in Unix nanoseconds, or zero
+
+	Hold ID   // that a Resolve or an Adjust names
 	Post bool // the Resolve posts its hold, and otherwise voids it
 
 	Account                       ID // that an Amend changes
@@ -89,7 +102,15 @@ type Record struct {
 	Time     int64 // in Unix nanoseconds
 	Writer   string
 	Result
-	HoldLegs []Leg
+	Details
+}
+
+// Details are what the ledger has computed for an applied record.
+type Details struct {
+	HoldLegs      []Leg
+	HoldReference string
+	Remainder     *Remainder // that an Adjust has left; in a cut, that of an open hold
+	Swept         int64
 }
 
 // A Result is an outcome, and for a declined transaction the account that failed.

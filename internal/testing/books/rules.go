@@ -41,11 +41,8 @@ func (b *Books) Results(r *Record, terms Terms) []Result {
 			return []Result{{Outcome: AccountExists}}
 		}
 		limit(terms.MaxAccounts, len(b.opened), TooManyAccounts)
-	case Transfer, Transaction:
-		must = b.declineLegs(r.Legs, terms)
-		if must == nil {
-			must, may = b.declineNetChanges(r.Legs, r.Expires != 0, terms)
-		}
+	case Transfer, Transaction, Guarded:
+		must, may = b.declinePayment(&r.Op, terms)
 		if r.Kind == Transfer && must != nil {
 			return []Result{{Outcome: must[0].Outcome}}
 		}
@@ -53,10 +50,13 @@ func (b *Books) Results(r *Record, terms Terms) []Result {
 			must.add(r.Time >= r.Expires, HoldExpired, ID{})
 			limit(terms.MaxHolds, len(b.open), TooManyHolds)
 		}
-	case Resolve:
+	case Resolve, Adjust:
 		ending, ended := b.ended[r.Hold]
 		if h := b.open[r.Hold]; h != nil {
-			must.add(r.Time >= h.Expires, HoldExpired, ID{})
+			must.add(r.Time >= h.deadline(), HoldExpired, ID{})
+			if must == nil && r.Kind == Adjust {
+				must = b.declineAdjust(h, &r.Op, terms)
+			}
 		} else {
 			must.add(ended, ending.Outcome, ID{})
 			must.add(!ended || ending.End < terms.Oldest, UnknownHold, ID{})
@@ -75,6 +75,23 @@ func (b *Books) Results(r *Record, terms Terms) []Result {
 	case Expiry, HoldEnd:
 	}
 	return must.orApplied(may)
+}
+
+// declinePayment tests any conditions, then the legs with any sweep, and then the limits.
+func (b *Books) declinePayment(op *Op, terms Terms) (must, may reasons) {
+	if must = b.declineConditions(op.Conditions); must != nil {
+		return must, nil
+	}
+	swept, fits := b.swept(op)
+	legs := op.WithSweep(swept)
+	must = b.declineLegs(legs, terms)
+	if !fits {
+		must.add(true, Overflow, op.Sweep.Debit)
+	}
+	if must != nil {
+		return must, nil
+	}
+	return b.declineNetChanges(legs, op.Expires != 0, terms)
 }
 
 // declineLegs finds the first reason to decline the first leg that has any.

@@ -13,14 +13,15 @@ import (
 // A model is the history of the ledger, as package books has judged it. It shares no logic with the real ledger.
 // It keeps every version of everything, so it can give the right answer as of any position.
 type model struct {
-	books    *books.Books
-	records  []ledger.Record // position p is at p-1
-	uses     map[ledger.ID][]ledger.Position
-	accounts map[ledger.ID][]version
-	opened   []ledger.ID                  // in order
-	holds    map[ledger.ID][]books.Ending // an id that is forgotten may make a second hold
-	cuts     []cut
-	digest   hash.Hash // of the next cut, so far
+	books      *books.Books
+	records    []ledger.Record // position p is at p-1
+	uses       map[ledger.ID][]ledger.Position
+	accounts   map[ledger.ID][]version
+	opened     []ledger.ID                  // in order
+	holds      map[ledger.ID][]books.Ending // an id that is forgotten may make a second hold
+	remainders map[ledger.ID][]remainderVersion
+	cuts       []cut
+	digest     hash.Hash // of the next cut, so far
 }
 
 // A version is an account from a position on.
@@ -39,6 +40,7 @@ type cut struct {
 
 func newModel() *model {
 	m := &model{books: books.New(), uses: map[ledger.ID][]ledger.Position{}, accounts: map[ledger.ID][]version{}, holds: map[ledger.ID][]books.Ending{}}
+	m.remainders = map[ledger.ID][]remainderVersion{}
 	m.beginDigest([32]byte{})
 	return m
 }
@@ -91,18 +93,16 @@ func (m *model) openHold(id ledger.ID, at ledger.Position) *ledger.Record {
 	return nil
 }
 
-// enter gives a record the next position, and has the books judge its outcome. The model supplies a hold's legs and its end.
+// enter gives a record the next position, and has the books judge its outcome. The model supplies its details, and a hold's end.
 func (m *model) enter(r ledger.Record, terms books.Terms) {
 	r.Position, terms.Admin = m.position()+1, r.Writer.Admin
 	applied, hold := r.Outcome == ledger.Applied, r.Op.ID
-	if r.Op.Kind == ledger.Resolve {
-		hold = r.Op.Resolve().Hold
-	}
-	ends := applied && (r.Op.Kind == ledger.Resolve || r.Op.Kind == ledger.Expiry)
-	if open := m.openHold(hold, r.Position); ends && open != nil {
-		r.HoldLegs = open.Op.Transaction().Legs
+	if r.Op.Kind.NamesHold() {
+		hold = r.Op.HoldID()
 	}
 	entered := booked(&r)
+	entered.Details = m.books.DetailsOf(&entered, terms)
+	setDetails(&r, entered.Details)
 	if err := m.books.Enter(&entered, terms); err != nil {
 		violate(order, "%v, for %x", err, entered.Legs)
 	}
@@ -115,6 +115,10 @@ func (m *model) enter(r ledger.Record, terms books.Terms) {
 		return
 	}
 	m.addVersions(&entered)
+	ends := (r.Op.Kind.NamesHold() || r.Op.Kind == ledger.Expiry) && m.books.Hold(hold).End == uint64(r.Position)
+	if entered.Expires != 0 || r.Op.Kind == ledger.Adjust {
+		m.remainders[hold] = append(m.remainders[hold], remainderVersion{r.Position, r.Remainder})
+	}
 	switch {
 	case r.Op.Kind == ledger.OpenAccount:
 		m.opened = append(m.opened, r.Op.ID)
@@ -123,22 +127,16 @@ func (m *model) enter(r ledger.Record, terms books.Terms) {
 	case ends:
 		m.holds[hold][len(m.holds[hold])-1] = m.books.Hold(hold)
 	}
-	if r.Op.Kind == ledger.Resolve {
+	if ends && r.Op.Kind.NamesHold() {
 		m.enter(ledger.Record{Time: r.Time, Outcome: ledger.Applied, Op: ledger.Op{Kind: ledger.HoldEnd, ID: hold}}, terms)
 	}
 }
 
 func (m *model) addVersions(r *books.Record) {
-	add := func(id ledger.ID) {
+	for _, id := range r.Named() {
 		if a, exists := m.books.Account(id); exists && a != m.account(id, m.position()) {
 			m.accounts[id] = append(m.accounts[id], version{m.position(), a})
 		}
-	}
-	add(r.ID)
-	add(r.Account)
-	for _, leg := range append(r.Legs, r.HoldLegs...) {
-		add(leg.Debit)
-		add(leg.Credit)
 	}
 }
 
@@ -156,6 +154,7 @@ func (m *model) addToDigest(r *books.Record) {
 var bookKinds = [...]books.Kind{
 	ledger.OpenAccount: books.Opening, ledger.Transfer: books.Transfer, ledger.Transaction: books.Transaction, ledger.Resolve: books.Resolve,
 	ledger.Amend: books.Amend, ledger.Cut: books.Cut, ledger.Expiry: books.Expiry, ledger.HoldEnd: books.HoldEnd,
+	ledger.Adjust: books.Adjust, ledger.Guarded: books.Guarded,
 }
 
 // booked converts a record to the books' types.
@@ -166,9 +165,14 @@ func booked(r *ledger.Record) books.Record {
 		op.Currency, op.Overdraft = r.Op.Currency, new(r.Op.Overdraft)
 	case ledger.Transfer:
 		op.Legs = []books.Leg{{Debit: r.Op.Debit, Credit: r.Op.Credit, Amount: r.Op.Amount}}
-	case ledger.Transaction:
+	case ledger.Transaction, ledger.Guarded:
 		t := r.Op.Transaction()
 		op.Legs, op.Expires, op.Reference, op.RefersTo = bookLegs(t.Legs), t.Expires, t.Reference, t.RefersTo
+		if r.Op.Kind == ledger.Guarded {
+			bookGuard(&op, r.Op.Guard())
+		}
+	case ledger.Adjust:
+		bookAdjust(&op, r.Op.Adjust())
 	case ledger.Resolve:
 		t := r.Op.Resolve()
 		op.Hold, op.Post = t.Hold, t.Action == ledger.Post
@@ -179,7 +183,8 @@ func booked(r *ledger.Record) books.Record {
 	case ledger.Cut, ledger.Expiry, ledger.HoldEnd:
 	}
 	result := books.Result{Outcome: books.Outcome(r.Outcome), DeclinedAccount: r.DeclinedAccount}
-	return books.Record{Op: op, Position: uint64(r.Position), Time: r.Time, Writer: r.Writer.Name, Result: result, HoldLegs: bookLegs(r.HoldLegs)}
+	details := books.Details{HoldLegs: bookLegs(r.HoldLegs), HoldReference: r.HoldReference, Remainder: bookRemainder(r.Remainder), Swept: r.Swept}
+	return books.Record{Op: op, Position: uint64(r.Position), Time: r.Time, Writer: r.Writer.Name, Result: result, Details: details}
 }
 
 func bookLegs(legs []ledger.Leg) (converted []books.Leg) {
@@ -208,5 +213,6 @@ func sameRecord(a, b *ledger.Record) bool {
 	}
 	var first, second [256]byte
 	return a.DeclinedAccount == b.DeclinedAccount && slices.Equal(a.HoldLegs, b.HoldLegs) &&
+		a.HoldReference == b.HoldReference && bookRemainder(a.Remainder).Equal(bookRemainder(b.Remainder)) &&
 		slices.Equal(new(booked(a)).Append(first[:0]), new(booked(b)).Append(second[:0]))
 }

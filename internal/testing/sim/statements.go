@@ -152,7 +152,7 @@ func (w *world) checkStatementPage(p *process, s *statementRead, page *history.S
 	lines := page.Lines
 	for ; want.Next < page.Next && !want.Finished(); want.Next++ {
 		r, before, after := &m.records[want.Next-1], m.balance(s.account, want.Next-1), m.balance(s.account, want.Next)
-		if r.Outcome != ledger.Applied || !r.Names(s.account) {
+		if r.Outcome != ledger.Applied || !slices.Contains(new(booked(r)).Named(), books.ID(s.account)) {
 			continue
 		}
 		amounts := [...]int64{after.Balance - before.Balance, after.Held - before.Held, after.Balance, after.Held}
