@@ -36,6 +36,19 @@ A climb reports up to a sixth more, because a quorum runs ahead of that site for
 A batch with an old retry is divided, and the refusal of its slow part travels with the answer to its fast part, which waits in the overload's queue. The batch of the tenant that causes the overload is now refused whole.
 In a shorter run with that change, p99 was 103 ms. The replicas then took over 60 ms for 0.15% of the refusals. We did not trace the rest: the cores were full, and the generator sent late.
 
+At b9443ae3 we sampled one failure in 500 of a run of 12 s, with 3.4 million calls a second on the reference links. Of 72,600 failures, 4.5% took over 100 ms.
+
+| The cause of a late failure | Share of the late |
+|---|---|
+| The deadline, or no answer by then | 41% |
+| The queue of old retries | 24% |
+| The client's own limit, for a call that the generator sent over 100 ms late | 18% |
+| The fair share | 17% |
+
+Seven of the twelve seconds had under 1% late. The rest were the onset, and the seconds in which the site of two followers reached its bound of lag.
+**So `overload` too is now bound by the link,** and not by the processors: it committed 1.04 million a second, which is that link's limit. The quorum runs ahead of that site,
+whose clients got 175,000 commits a second against the other large site's 460,000, and had 89,000 of the 90,000 unknown outcomes. With a relay every link would carry one copy, and no site would fall behind.
+
 ## Stock batches
 
 One replica with one processor gets calls of about 47 transfers, at three times what it can decode.

@@ -169,7 +169,7 @@ func (s *survey) newsIn(ctx context.Context, t *tip) (statemachine.Revocations, 
 	return s.own.absentFrom(ctx, s.own.Snapshots[max(len(s.own.SnapshotsThrough(max(fork, 1)-1))-1, 0):], news)
 }
 
-// absentFrom returns those of some revocations that none of some snapshots has.
+// absentFrom returns the revocations in list that appear in none of the snapshots.
 func (t *tip) absentFrom(ctx context.Context, snapshots []archive.Moment, list statemachine.Revocations) (statemachine.Revocations, error) {
 	for _, at := range slices.Backward(snapshots) {
 		if list == (statemachine.Revocations{}) {

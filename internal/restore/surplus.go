@@ -46,7 +46,7 @@ func FindSurplus(ctx context.Context, v archive.Inventory, disk *salvage.Plan) (
 	return surplus, err
 }
 
-// neverArchived returns those of some revocations that no snapshot has. The archive is known to have replaced any other.
+// neverArchived returns the revocations in list that appear in no snapshot. The archive is known to have replaced any other.
 // With an error, it returns those that it has not found so far.
 func (s *survey) neverArchived(ctx context.Context, list statemachine.Revocations) (_ statemachine.Revocations, err error) {
 	for _, t := range slices.Concat(s.later, []*tip{s.own}) {
