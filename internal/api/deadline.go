@@ -97,6 +97,10 @@ func (c unaryCall) answerPaced(err error, answer func()) {
 	if errors.Is(err, replica.ErrNotReady) {
 		c.server.redirect.refusals.Add(1)
 	}
+	if c.socket.shedIfSaturated(err) { // the client cannot send more here, so it need not be slowed down
+		c.run(answer)
+		return
+	}
 	if pause := c.tenant.refusalPause(err, timeLeft(c.arrivedAt, c.timeout)); pause > 0 {
 		time.AfterFunc(pause, func() { c.run(answer) })
 		return

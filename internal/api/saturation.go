@@ -18,21 +18,31 @@ const (
 	answersPerRefusal = 3 // at least, roughly
 	// calmPeriods without a refusal end the limit.
 	calmPeriods = 20
+	// closedPeriods after its last refusal, a front still turns most new connections away. By then gRPC's
+	// back-off has spread out the clients that were sent away, whose handshakes would saturate the front again.
+	closedPeriods = 60
 )
 
-var errSaturated = ErrorOf(&pb.Failure{
+// frontSaturated is the one overload that another server can take at once, so gRPC gets it as UNAVAILABLE.
+var frontSaturated = &pb.Failure{
 	Reason: pb.Reason_REASON_OVERLOADED, TryAnother: true,
-	Message: "this front's processors are saturated, and this certificate has had its share: back off, or use another front",
-})
+	Message: "this front's processors are saturated, and this certificate has had its share: use another front, or back off",
+}
+
+var errSaturated = ErrorOf(frontSaturated)
 
 // A saturation is the admission control of a front's processors. Calls that a front has no time for wait in
 // the kernel's buffers, where no other limit sees them. So it watches how long its threads take to get to a socket. While
 // they lag, every tenant has the same allowance of calls in each period, which is max-min fair, and AIMD sets that allowance.
+//
+// A refusal costs a front most of what an answer does, so refusals alone cannot end a saturation. The front also sheds the
+// HTTP/2 connection of each refused call, and turns most new connections away. A client's later calls then go to its other front.
 type saturation struct {
 	allowance atomic.Uint64 // a float64; zero while calls are not even counted
 	period    atomic.Uint32
 	lag       atomic.Int64 // as last measured, in nanoseconds
 	refusals  atomic.Int64 // since the process started
+	closedFor atomic.Int32 // periods, to most new connections
 
 	// In this period:
 	admitted, refused atomic.Int64
@@ -74,16 +84,17 @@ func (s *saturation) follow(lag time.Duration) {
 	admitted, refused, busiest := s.admitted.Swap(0), s.refused.Swap(0), s.busiest.Swap(0)
 	s.refusals.Add(refused)
 	s.calm++
+	s.closedFor.Store(max(s.closedFor.Load()-1, 0))
 	if refused > 0 {
 		s.calm = 0
+		s.closedFor.Store(closedPeriods)
 	}
 	switch limiting := s.late >= latePeriods; {
 	case lag > lagTarget && !limiting:
 		s.late++
 		s.calm, allowance = 0, math.Inf(1)
 	case lag > lagTarget:
-		// A refusal costs a front nearly as much as an answer, and helps only by making its caller pause or leave. If callers
-		// do neither, refusing more would only trade answers for refusals (journal/fronts.md).
+		// If callers neither pause nor leave, refusing more would only trade answers for refusals (journal/fronts.md).
 		s.calm = 0
 		if refused*answersPerRefusal < admitted {
 			allowance = 0.9 * min(allowance, float64(busiest))
@@ -96,6 +107,18 @@ func (s *saturation) follow(lag time.Duration) {
 		s.late, allowance = 0, 0
 	}
 	s.allowance.Store(math.Float64bits(allowance))
+}
+
+// shedIfSaturated asks an HTTP/2 client to leave if its call has been refused for saturation, and reports whether it has asked.
+func (c *clientConn) shedIfSaturated(err error) bool {
+	if err != errSaturated { //nolint:errorlint // only this very error
+		return false
+	}
+	conn := c.http2.Load()
+	if conn != nil {
+		conn.Shutdown()
+	}
+	return conn != nil
 }
 
 func (s *Server) watchSaturation() {

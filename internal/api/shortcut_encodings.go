@@ -83,7 +83,7 @@ type encodedFailure struct {
 }
 
 func grpcTrailersFor(f *pb.Failure) []h2.Field {
-	code := codes[f.GetReason()]
+	code := codeOf(f)
 	detail, _ := anypb.New(f) // encoding fails only for invalid UTF-8, which failf has replaced
 	details, _ := proto.Marshal(&status.Status{Code: int32(code), Message: f.GetMessage(), Details: []*anypb.Any{detail}})
 	return []h2.Field{

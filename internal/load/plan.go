@@ -223,10 +223,10 @@ func (d dialer) dialKind(addresses []string) (caller, error) {
 		addresses = addresses[:min(len(addresses), 2)]
 	}
 	if w.Thin {
-		return unaryClient{newThinChannel(addresses, w.KeepSpare, d.tls)}, nil
+		return unaryClient{newThinChannel(addresses, w.KeepSpare, d.tls), w.KeepSpare}, nil
 	}
 	stock, err := newStockChannel(addresses, w.KeepSpare, d.tls)
-	return unaryClient{stock}, err
+	return unaryClient{stock, w.KeepSpare}, err
 }
 
 // An optionalRecorder is a recorder that does nothing if the plan records nothing.

@@ -27,7 +27,7 @@ var (
 
 // A thinChannel is a [channel] that sends the frames that grpc-go sends, and reconnects as grpc-go does. But it has no
 // goroutine, and a call costs it one write and one read. So one machine can offer a whole crowd's load beside the cluster.
-// It obeys neither flow control nor the limit on streams, so it suits only connections that have few calls in flight.
+// It sends no keepalives, and obeys neither flow control nor the limit on streams, so it suits only connections that have few calls in flight.
 type thinChannel struct {
 	tls *tls.Config
 

@@ -17,12 +17,21 @@ import (
 	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
 )
 
-// unavailablePause is how long a unary client waits before it repeats a call that failed as UNAVAILABLE.
-const unavailablePause = 10 * time.Millisecond
+const (
+	// unavailablePause is how long a unary client waits before it repeats a call that failed as UNAVAILABLE.
+	unavailablePause = 10 * time.Millisecond
+	// These are from the recipe in docs/fronts.md, which a channel follows if it sends calls round robin.
+	attemptTimeout   = time.Second
+	keepaliveTime    = 10 * time.Second
+	keepaliveTimeout = 2 * time.Second
+)
 
 // A unaryClient calls the cluster as an application in any language would, with one gRPC call for each request.
-// It repeats a call that fails as UNAVAILABLE.
-type unaryClient struct{ channel }
+// It repeats a call that fails as UNAVAILABLE. With several servers to take turns, it also repeats an attempt that takes too long.
+type unaryClient struct {
+	channel
+	roundRobin bool
+}
 
 // A channel is a gRPC library's connections: a [stockChannel] or a [thinChannel]. It either uses the first address that
 // it can reach, and leaves a replica that is not ready, or it sends calls round robin to all of its addresses.
@@ -35,18 +44,28 @@ type channel interface {
 
 // A unaryCall is one call, through all of its attempts.
 type unaryCall struct {
-	deadline          time.Time
+	deadline          time.Time // of the present attempt
 	procedure         string
 	request, response proto.Message
 	// done gets an error that matches [client.ErrRefused] only if a replica refused every attempt.
 	done func(error)
 
-	channel channel
+	client  unaryClient
+	giveUp  time.Time
 	inDoubt bool // some attempt may have committed
 }
 
 func (c unaryClient) invoke(deadline time.Time, procedure string, request, response proto.Message, done func(error)) {
-	c.attempt(&unaryCall{deadline: deadline, procedure: procedure, request: request, response: response, done: done, channel: c.channel})
+	call := &unaryCall{giveUp: deadline, procedure: procedure, request: request, response: response, done: done, client: c}
+	call.attempt()
+}
+
+func (call *unaryCall) attempt() {
+	call.deadline = call.giveUp
+	if soon := time.Now().Add(attemptTimeout); call.client.roundRobin && soon.Before(call.giveUp) {
+		call.deadline = soon
+	}
+	call.client.attempt(call)
 }
 
 // attempted takes the result of an attempt, which is nil or a gRPC status.
@@ -60,15 +79,16 @@ func (call *unaryCall) attempted(err error) {
 	if call.inDoubt {
 		verdict = client.ErrUnknown
 	}
+	repeatable := status.Code(err) == codes.Unavailable || status.Code(err) == codes.DeadlineExceeded && call.client.roundRobin
 	switch {
 	case failure.GetIdExpired():
 		call.done(fmt.Errorf("%w: %w", client.ErrUnknown, errors.Join(err, client.ErrIDExpired)))
 	case failure.GetIdInDoubt():
 		call.done(fmt.Errorf("%w: %w", client.ErrUnknown, errors.Join(err, client.ErrIDInDoubt)))
-	case status.Code(err) != codes.Unavailable || time.Until(call.deadline) < unavailablePause:
+	case !repeatable || time.Until(call.giveUp) < unavailablePause:
 		call.done(fmt.Errorf("%w: %w", verdict, errors.Join(err, causes[failure.GetReason()])))
 	default:
-		time.AfterFunc(unavailablePause, func() { call.channel.attempt(call) })
+		time.AfterFunc(unavailablePause, call.attempt)
 	}
 }
 

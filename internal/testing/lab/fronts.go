@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -34,6 +35,7 @@ type front struct {
 	*process // the latest
 	pprof    string
 	paused   bool
+	unstarve func()        // ends starve-front; nil unless that is in force
 	ended    bool          // a step has ended the process, or told it to stop
 	earlier  schedulerTime // of its earlier processes
 	latest   schedulerTime // of process, when that was last read
@@ -162,6 +164,9 @@ func onFront(needs need, do func(*stepRun, *front) error) action {
 // signalFront returns an action that signals a running front, and does not wait for the effect.
 func signalFront(signal syscall.Signal) action {
 	return onFront(0, func(_ *stepRun, f *front) error {
+		if f.endStarvation() && signal == syscall.SIGCONT {
+			return nil
+		}
 		if !f.alive() || f.paused != (signal == syscall.SIGCONT) && signal != syscall.SIGKILL {
 			return fmt.Errorf("%s is in no state for the signal %q", f.Name, signal)
 		}
@@ -170,6 +175,39 @@ func signalFront(signal syscall.Signal) action {
 		f.paused, f.ended = signal == syscall.SIGSTOP, f.ended || signal == syscall.SIGKILL || signal == syscall.SIGTERM
 		return nil
 	})
+}
+
+// starvationPeriod is about the time slice of a host that shares its processors among virtual machines.
+const starvationPeriod = 20 * time.Millisecond
+
+// starveFront lets a front run for only one part in the step's factor of each period.
+func (d *stepRun) starveFront(f *front) error {
+	if !f.alive() || f.paused || f.unstarve != nil || d.Factor <= 1 {
+		return fmt.Errorf("%s must be running freely, and the factor must be above 1", f.Name)
+	}
+	p, running := f.process, time.Duration(float64(starvationPeriod)/d.Factor)
+	ctx, stop := context.WithCancel(context.Background())
+	var stopped sync.WaitGroup
+	stopped.Go(func() {
+		for ctx.Err() == nil && p.alive() {
+			p.signal(syscall.SIGSTOP)
+			time.Sleep(starvationPeriod - running)
+			p.signal(syscall.SIGCONT)
+			time.Sleep(running)
+		}
+	})
+	f.unstarve = func() { stop(); stopped.Wait() }
+	return nil
+}
+
+// endStarvation reports whether the front was starved.
+func (f *front) endStarvation() bool {
+	unstarve := f.unstarve
+	if unstarve != nil {
+		f.unstarve = nil
+		unstarve()
+	}
+	return unstarve != nil
 }
 
 // restartFront starts a front that a step has ended. If the old process is still draining, it is killed.
@@ -191,9 +229,10 @@ func (d *stepRun) cutFront(f *front) error {
 	return d.applyCuts()
 }
 
-// restoreFronts undoes the steps that have ended or paused fronts.
+// restoreFronts undoes the steps that have ended, paused or starved fronts.
 func (d *stepRun) restoreFronts() (err error) {
 	for _, f := range d.fronts {
+		f.endStarvation()
 		if f.ended {
 			err = errors.Join(err, d.restartFront(f))
 		} else if f.paused {
