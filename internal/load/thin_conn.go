@@ -45,6 +45,7 @@ type thinConn struct {
 	channel *thinChannel
 	parked  *reactor.Conn // takes the socket's place after the handshake
 	secured *tls.Conn
+	resume  func() // read, bound once
 
 	// The channel's lock guards these.
 	nextStream uint32
@@ -78,7 +79,10 @@ func dialThin(channel *thinChannel, address string) (*thinConn, error) {
 	if c.parked == nil {
 		return nil, errors.Join(errors.New("the socket cannot be watched"), socket.Close())
 	}
-	c.Conn = c.parked
+	c.Conn, c.resume = c.parked, c.read
+	footprint := reactor.FootprintOf(c.secured)
+	footprint.Add(c, c.resume, c.decoder, channel)
+	c.parked.Expect(&footprint)
 	return c, nil
 }
 
@@ -94,7 +98,7 @@ func (c *thinConn) Read(b []byte) (int, error) {
 func (c *thinConn) start() {
 	preface := appendFrame([]byte(http2.ClientPreface), http2.FrameSettings, 0, 0, nil)
 	c.write(appendFrame(preface, http2.FrameWindowUpdate, 0, 0, binary.BigEndian.AppendUint32(nil, 1<<30)))
-	c.parked.Park(c.read)
+	c.parked.Park(c.resume)
 }
 
 func (c *thinConn) write(frames []byte) { _, _ = c.secured.Write(frames) } // the reader fails too
@@ -144,6 +148,7 @@ func appendTimeout(b []byte, left time.Duration) []byte {
 
 // send opens a stream, and writes the whole request. The caller holds the channel's lock.
 func (c *thinConn) send(s *thinStream) {
+	c.parked.Prefetch()
 	s.conn, s.id = c, c.nextStream
 	c.streams, c.nextStream = append(c.streams, s), c.nextStream+2
 	scratch, output := thinBuffers.Get().(*[maxFrameBytes]byte), thinBuffers.Get().(*[maxFrameBytes]byte)
@@ -182,7 +187,7 @@ func (c *thinConn) read() {
 		}
 		c.partial = append([]byte(nil), input...)
 		if errors.Is(err, reactor.ErrDrained) {
-			c.parked.Park(c.read)
+			c.parked.Park(c.resume)
 			return
 		} else if err != nil {
 			c.Close()

@@ -2,6 +2,7 @@ package reactor
 
 import (
 	"cmp"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -10,6 +11,9 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+	"unsafe"
+
+	"github.com/ledgerlog/ledgerlog/internal/cacheline"
 )
 
 // LightBytes is the most that a connection may read or write in one task of its [Thread]. It
@@ -43,6 +47,7 @@ type Conn struct {
 	writeDeadline      time.Time
 	resume             func() // set while the connection is parked
 	bytesRead          int    // since the connection was last resumed
+	footprint          cacheline.Footprint
 }
 
 // Take replaces a TCP connection, which nobody may be using, by a [Conn]. It returns nil, and leaves the
@@ -56,7 +61,7 @@ func (t *Thread) Take(conn net.Conn, pool *Pool) *Conn {
 	c.changed.L = &c.mu
 	raw, _ := file.SyscallConn() // fails only for a nil file
 	_ = raw.Control(func(fd uintptr) { c.fd = int(fd) })
-	if c.unwatch, err = t.kernel.watchEdges(raw, c.onEdge); err != nil {
+	if c.unwatch, err = t.kernel.watchEdges(raw, c); err != nil {
 		c.unwatch()
 		file.Close()
 		return nil
@@ -64,6 +69,30 @@ func (t *Thread) Take(conn net.Conn, pool *Pool) *Conn {
 	conn.Close()
 	return c
 }
+
+// Expect says which memory a message on the connection makes its code touch. The thread prefetches that memory when a
+// message arrives, since among thousands of connections none stays in the processor's cache (journal/fronts-under-a-crowd.md).
+func (c *Conn) Expect(footprint *cacheline.Footprint) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.footprint = *footprint
+}
+
+// Prefetch starts to load what [Conn.Expect] has named.
+func (c *Conn) Prefetch() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.footprint.Prefetch()
+}
+
+// An edgeWatcher hears of each change in a socket's readiness.
+type edgeWatcher interface{ onEdge(readable, hungUp bool) }
+
+type edgeFunc func(readable, hungUp bool)
+
+func (f edgeFunc) onEdge(readable, hungUp bool) { f(readable, hungUp) }
+
+func (c *Conn) bytes() []byte { return unsafe.Slice((*byte)(unsafe.Pointer(c)), unsafe.Sizeof(*c)) }
 
 func (c *Conn) onEdge(readable, hungUp bool) {
 	c.mu.Lock()
@@ -90,6 +119,7 @@ func (c *Conn) resumeIfReadable() {
 	case c.bytesRead > LightBytes, c.writerWaits: // TLS can make a reader wait for the writer's lock
 		c.pool.Go(c.resume)
 	default:
+		c.footprint.Prefetch()
 		c.thread.Go(c.resume)
 	}
 	c.resume, c.bytesRead = nil, 0
@@ -221,11 +251,11 @@ func (t *Thread) WhenReadable(conn net.Conn, task func()) (cancel func()) {
 			task()
 		})
 	})
-	unwatch, err := t.kernel.watchEdges(raw, func(readable, hungUp bool) {
+	unwatch, err := t.kernel.watchEdges(raw, edgeFunc(func(readable, hungUp bool) {
 		if readable || hungUp {
 			fire()
 		}
-	})
+	}))
 	if err != nil {
 		fire()
 	}
@@ -244,4 +274,13 @@ func control(raw syscall.RawConn, call func(fd int) error) error {
 	var failure error
 	err := raw.Control(func(fd uintptr) { failure = call(int(fd)) })
 	return cmp.Or(err, failure)
+}
+
+// FootprintOf returns the memory that reading or writing a small record touches in a connection whose handshake has ended.
+func FootprintOf(conn net.Conn) (f cacheline.Footprint) {
+	if secured, ok := conn.(*tls.Conn); ok {
+		f.Add(secured)
+		f.AddBehind(secured, []string{"in", "cipher"}, []string{"out", "cipher"}, []string{"rawInput"})
+	}
+	return f
 }

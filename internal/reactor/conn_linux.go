@@ -28,10 +28,8 @@ func duplicate(conn net.Conn) (file *os.File, err error) {
 }
 
 // watchEdges makes poll report each change in a socket's readiness, until unwatch is called.
-func (w *waiter) watchEdges(socket syscall.RawConn, report func(readable, hungUp bool)) (unwatch func(), err error) {
-	return w.watch(socket, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLET, func(events uint32) {
-		report(events&unix.EPOLLIN != 0, events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0)
-	})
+func (w *waiter) watchEdges(socket syscall.RawConn, watcher edgeWatcher) (unwatch func(), err error) {
+	return w.watch(socket, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLET, watcher)
 }
 
 // HungUp reports whether the other end is known to have closed a connection, even if bytes are still unread.

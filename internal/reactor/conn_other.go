@@ -13,7 +13,7 @@ import (
 
 func duplicate(net.Conn) (*os.File, error) { return nil, errors.ErrUnsupported }
 
-func (*waiter) watchEdges(syscall.RawConn, func(readable, hungUp bool)) (func(), error) {
+func (*waiter) watchEdges(syscall.RawConn, edgeWatcher) (func(), error) {
 	return func() {}, errors.ErrUnsupported
 }
 

@@ -87,7 +87,7 @@ func Serve(conn net.Conn, reader func()) {
 	ended := make(chan struct{})
 	next, stop := iter.Pull(func(yield func(struct{}) bool) {
 		defer close(ended)
-		unwatch, err := s.thread.kernel.watch(s.raw, unix.EPOLLIN, func(uint32) { s.resume() })
+		unwatch, err := s.thread.kernel.watch(s.raw, unix.EPOLLIN, edgeFunc(func(bool, bool) { s.resume() }))
 		defer unwatch()
 		if err != nil {
 			s.Close()

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/ledgerlog/ledgerlog/internal/cacheline"
 )
 
 // eventsPerPoll bounds the sockets that are read between two rounds of tasks.
@@ -24,7 +26,7 @@ type waiter struct {
 
 	mu        sync.Mutex
 	epoll     int // -1 once closed
-	sockets   map[int32]func(events uint32)
+	sockets   map[int32]edgeWatcher
 	urgent    []*Socket // copied on each change
 	lastToken int32     // the bell's token is zero
 }
@@ -38,7 +40,7 @@ func newWaiter() (*waiter, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("create an eventfd: %w", err), unix.Close(epoll))
 	}
-	w := &waiter{epoll: epoll, bell: os.NewFile(uintptr(bell), "eventfd"), sockets: map[int32]func(events uint32){}}
+	w := &waiter{epoll: epoll, bell: os.NewFile(uintptr(bell), "eventfd"), sockets: map[int32]edgeWatcher{}}
 	if err := unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, bell, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET}); err != nil {
 		w.close()
 		return nil, fmt.Errorf("watch an eventfd: %w", err)
@@ -70,22 +72,27 @@ func (w *waiter) collect(timeoutMilliseconds int) []unix.EpollEvent {
 }
 
 func (w *waiter) report(events []unix.EpollEvent) {
-	for _, event := range events {
+	if len(events) == 0 {
+		return
+	}
+	var watchers [eventsPerPoll]edgeWatcher
+	w.mu.Lock()
+	for i, event := range events {
+		watchers[i] = w.sockets[event.Fd]
+		if c, ok := watchers[i].(*Conn); ok {
+			cacheline.PrefetchBytesForWrite(c.bytes())
+		}
+	}
+	urgent := w.urgent
+	w.mu.Unlock()
+	for i, event := range events {
 		if event.Fd == 0 {
 			w.onBell()
-			continue
-		}
-		w.mu.Lock()
-		report := w.sockets[event.Fd]
-		w.mu.Unlock()
-		if report != nil {
-			report(event.Events)
+		} else if watchers[i] != nil {
+			watchers[i].onEdge(event.Events&unix.EPOLLIN != 0, event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0)
 		}
 	}
 	if len(events) == eventsPerPoll { // more may be waiting
-		w.mu.Lock()
-		urgent := w.urgent
-		w.mu.Unlock()
 		for _, s := range urgent {
 			s.resume()
 		}
@@ -105,7 +112,7 @@ func (w *waiter) favor(s *Socket) (undo func()) {
 }
 
 // watch makes poll report some events of a socket, until unwatch is called.
-func (w *waiter) watch(socket syscall.RawConn, events uint32, report func(events uint32)) (unwatch func(), err error) {
+func (w *waiter) watch(socket syscall.RawConn, events uint32, watcher edgeWatcher) (unwatch func(), err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for w.lastToken++; w.lastToken == 0 || w.sockets[w.lastToken] != nil; {
@@ -117,7 +124,7 @@ func (w *waiter) watch(socket syscall.RawConn, events uint32, report func(events
 			return unix.EpollCtl(w.epoll, operation, fd, &unix.EpollEvent{Events: events, Fd: token})
 		})
 	}
-	w.sockets[token] = report
+	w.sockets[token] = watcher
 	return sync.OnceFunc(func() {
 		w.mu.Lock()
 		defer w.mu.Unlock()
