@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/preauth"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
@@ -21,6 +22,8 @@ const (
 	// closedPeriods after its last refusal, a front still turns most new connections away. By then gRPC's
 	// back-off has spread out the clients that were sent away, whose handshakes would saturate the front again.
 	closedPeriods = 60
+	// laggingHandshakeGap lets little but health checks in while the threads lag. At the usual gap, handshakes took most of a starved front's time.
+	laggingHandshakeGap = 50 * time.Millisecond
 )
 
 // frontSaturated is the one overload that another server can take at once, so gRPC gets it as UNAVAILABLE.
@@ -49,7 +52,8 @@ type saturation struct {
 	busiest           atomic.Uint32 // the calls of the tenant that has made the most
 
 	// Only follow uses the rest.
-	late, calm int // periods in a row
+	late, calm int  // periods in a row
+	draining   bool // the lag's last change was a fall
 }
 
 // A callCount is one tenant's calls in a period. It has the period's number in its upper half.
@@ -78,7 +82,9 @@ func (s *saturation) admit(calls *callCount) error {
 
 // follow must be called once in each saturationPeriod, with the greatest lag of any thread.
 func (s *saturation) follow(lag time.Duration) {
-	s.lag.Store(int64(lag))
+	if before := time.Duration(s.lag.Swap(int64(lag))); lag != before {
+		s.draining = lag < before
+	}
 	s.period.Add(1)
 	allowance := math.Float64frombits(s.allowance.Load())
 	admitted, refused, busiest := s.admitted.Swap(0), s.refused.Swap(0), s.busiest.Swap(0)
@@ -93,6 +99,9 @@ func (s *saturation) follow(lag time.Duration) {
 	case lag > lagTarget && !limiting:
 		s.late++
 		s.calm, allowance = 0, math.Inf(1)
+	case lag > lagTarget && s.draining: // the clients that have left may be enough
+		s.calm = 0
+		allowance *= 1.05
 	case lag > lagTarget:
 		// If callers neither pause nor leave, refusing more would only trade answers for refusals (journal/fronts.md).
 		s.calm = 0
@@ -107,6 +116,17 @@ func (s *saturation) follow(lag time.Duration) {
 		s.late, allowance = 0, 0
 	}
 	s.allowance.Store(math.Float64bits(allowance))
+}
+
+// handshakeGap returns the least time between two handshakes, or zero.
+func (s *saturation) handshakeGap() time.Duration {
+	switch {
+	case s.closedFor.Load() == 0:
+		return 0
+	case time.Duration(s.lag.Load()) > lagTarget/2:
+		return laggingHandshakeGap
+	}
+	return preauth.SheddingGap
 }
 
 // shedIfSaturated asks an HTTP/2 client to leave if its call has been refused for saturation, and reports whether it has asked.

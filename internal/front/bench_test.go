@@ -149,22 +149,27 @@ type blindConn struct {
 	stream uint32
 }
 
+func dialBlind(address string, secured *tls.Config) (*blindConn, error) {
+	secured = secured.Clone()
+	secured.ServerName, secured.NextProtos, secured.CurvePreferences = "localhost", []string{"h2"}, []tls.CurveID{tls.X25519}
+	conn, err := tls.Dial("tcp", address, secured)
+	if err != nil {
+		return nil, err
+	}
+	_, err = io.WriteString(conn, http2.ClientPreface)
+	return &blindConn{conn, 1}, errors.Join(err, http2.NewFramer(conn, nil).WriteSettings())
+}
+
 func (r *rig) dialAll(address string) []*blindConn {
 	secured, err := client.LoadTLS(r.certs, "write")
 	r.must(err)
-	secured.ServerName, secured.NextProtos, secured.CurvePreferences = "localhost", []string{"h2"}, []tls.CurveID{tls.X25519}
 	conns := make([]*blindConn, benchConnections)
 	var dials errgroup.Group
 	dials.SetLimit(16)
 	for i := range conns {
-		dials.Go(func() error {
-			conn, err := tls.Dial("tcp", address, secured)
-			if err != nil {
-				return err
-			}
-			conns[i] = &blindConn{conn, 1}
-			_, err = io.WriteString(conn, http2.ClientPreface)
-			return errors.Join(err, http2.NewFramer(conn, nil).WriteSettings())
+		dials.Go(func() (err error) {
+			conns[i], err = dialBlind(address, secured)
+			return err
 		})
 	}
 	r.must(dials.Wait())

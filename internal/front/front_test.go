@@ -593,25 +593,14 @@ func TestAFrontWhoseThreadLagsSaysSo(t *testing.T) {
 		return err
 	}
 	r.must(read())
-	var relieved atomic.Bool
-	defer relieved.Store(true)
-	var hog func()
-	hog = func() {
-		for began := time.Now(); time.Since(began) < 200*time.Microsecond; { // too short to be left behind
-		}
-		if !relieved.Load() {
-			r.Thread().Go(hog)
-		}
-	}
+	relieve := r.keepBusy()
+	defer relieve()
 	var refused atomic.Bool
-	for range 750 { // so a round of the thread takes 150 ms
-		r.Thread().Go(hog)
-	}
 	r.eventually("a call is refused", func() bool {
 		var callers sync.WaitGroup
 		for range 50 {
 			callers.Go(func() {
-				if err := read(); connect.CodeOf(err) == connect.CodeResourceExhausted && strings.Contains(err.Error(), "saturated") {
+				if err := read(); connect.CodeOf(err) == connect.CodeUnavailable && strings.Contains(err.Error(), "saturated") {
 					refused.Store(true)
 				}
 			})
@@ -619,6 +608,6 @@ func TestAFrontWhoseThreadLagsSaysSo(t *testing.T) {
 		callers.Wait()
 		return refused.Load()
 	})
-	relieved.Store(true)
+	relieve()
 	r.eventually("the front answers again", func() bool { return read() == nil })
 }

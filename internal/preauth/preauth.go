@@ -61,9 +61,9 @@ type Limiter struct {
 	known, unknown pool
 	// The known addresses, in two generations. When the newer is full, the older is dropped.
 	newer, older map[netip.Prefix]bool
-	admitted     uint64    // connections so far
-	shedding     bool      // see [Limiter.Shed]
-	warnedAt     time.Time // when the last warning was logged
+	admitted     uint64        // connections so far
+	sheddingGap  time.Duration // see [Limiter.Shed]
+	warnedAt     time.Time     // when the last warning was logged
 }
 
 // A pool is the connections that share one set of limits.

@@ -19,11 +19,12 @@ const (
 	unfairPatience = 250 * time.Millisecond
 	reviewInterval = 10 * time.Millisecond
 
-	// While the port sheds load, each pool begins one handshake in each sheddingGap, after a
-	// burst of sheddingBurst, and lets sheddingBurst connections wait.
-	sheddingGap   = 5 * time.Millisecond
+	// While the port sheds load, each pool lets this many connections wait. At [SheddingGap] it may begin as many handshakes in a burst.
 	sheddingBurst = 64
 )
+
+// SheddingGap is the usual argument of [Limiter.Shed]. Handshakes then take about a seventh of a processor.
+const SheddingGap = 5 * time.Millisecond
 
 // A queue is the connections that have no place in a pool yet.
 type queue struct {
@@ -68,7 +69,7 @@ func (l *Limiter) Enqueue(raw net.Conn, dropped func()) *Conn {
 	c.silence = time.AfterFunc(patience, c.dropIfSilent)
 	c.pool.rerank(c.source)
 	evicted := l.trim(c.pool)
-	warn := len(evicted) > 0 && !l.shedding && l.mayWarn()
+	warn := len(evicted) > 0 && l.sheddingGap == 0 && l.mayWarn()
 	l.mu.Unlock()
 	l.evict(evicted, warn)
 	return c
@@ -91,7 +92,7 @@ func (c *Conn) dropIfSilent() {
 // trim removes and returns the queued connections that are over the limit.
 func (l *Limiter) trim(p *pool) (evicted []*Conn) {
 	limit := l.limits.Queued
-	if l.shedding {
+	if l.sheddingGap > 0 {
 		limit = min(limit, sheddingBurst)
 	}
 	for p.queue.length > limit {
@@ -120,7 +121,7 @@ func (c *Conn) AwaitPlace(begin func()) {
 // fill gives out a pool's free places.
 func (l *Limiter) fill(p *pool) {
 	q := &p.queue
-	for q.next.Len() > 0 && p.connections < l.limits.Connections && (!l.shedding || q.pay()) {
+	for q.next.Len() > 0 && p.connections < l.limits.Connections && q.pay(l.sheddingGap) {
 		c := first(&q.next.first().ready)
 		p.dequeue(c)
 		p.place(c)
@@ -134,15 +135,18 @@ func (l *Limiter) fill(p *pool) {
 	}
 }
 
-func (q *queue) pay() bool {
+func (q *queue) pay(gap time.Duration) bool {
+	if gap == 0 {
+		return true
+	}
 	now := time.Now()
 	if q.paidUntil.Before(now) {
 		q.paidUntil = now
 	}
-	if q.paidUntil.Sub(now) >= sheddingBurst*sheddingGap {
+	if q.paidUntil.Sub(now) >= sheddingBurst*SheddingGap {
 		return false
 	}
-	q.paidUntil = q.paidUntil.Add(sheddingGap)
+	q.paidUntil = q.paidUntil.Add(gap)
 	return true
 }
 
@@ -184,11 +188,11 @@ func (l *Limiter) review(p *pool) (evicted []*Conn, warn bool) {
 	return evicted, len(evicted) > 0 && l.mayWarn()
 }
 
-// Shed turns load shedding on or off. It is for a server that cannot serve a crowd anyway. Most of the crowd
+// Shed makes each pool begin one handshake in each gap, or ends that if the gap is zero. It is for a server that cannot serve a crowd anyway. Most of the crowd
 // is then turned away before it has cost a handshake, and an address that has few connections still gets through.
-func (l *Limiter) Shed(on bool) {
+func (l *Limiter) Shed(gap time.Duration) {
 	l.mu.Lock()
-	l.shedding = on
+	l.sheddingGap = gap
 	evicted := append(l.trim(&l.known), l.trim(&l.unknown)...)
 	l.mu.Unlock()
 	l.evict(evicted, false)

@@ -124,7 +124,7 @@ func TestSilentConnectionsHoldNoPlace(t *testing.T) {
 func TestSheddingTurnsACrowdAwayCheaplyAndLetsAnOperatorIn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newQueueingLimiter()
-		l.Shed(true)
+		l.Shed(SheddingGap)
 		crowd, operator := handshakes{Limiter: l}, handshakes{Limiter: l}
 		for i := range 5000 {
 			crowd.start(nthAddress(i%4), 0, true)
@@ -135,7 +135,7 @@ func TestSheddingTurnsACrowdAwayCheaplyAndLetsAnOperatorIn(t *testing.T) {
 		}
 		crowd.Wait()
 		operator.Wait()
-		allowed := 2 * int64(time.Second/sheddingGap+2*sheddingBurst)
+		allowed := 2 * int64(time.Second/SheddingGap+2*sheddingBurst)
 		if begun := crowd.begun.Load(); begun > allowed || begun != crowd.succeeded.Load() || operator.succeeded.Load() != 10 {
 			t.Errorf("the crowd began %d handshakes and ended %d, and the operator ended %d", begun, crowd.succeeded.Load(), operator.succeeded.Load())
 		}

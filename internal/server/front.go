@@ -84,6 +84,10 @@ func RunFront(ctx context.Context, o FrontOptions) error {
 	}
 	failed := make(chan error, 1)
 	go func() { failed <- apiServer.Serve(ports.client) }()
+	go feedWatchdog(life, os.Getenv("NOTIFY_SOCKET"), func() bool {
+		lag, _ := apiServer.Saturation()
+		return lag < hungLag
+	}, logger)
 	go watchCertificates(life, credentials, logger)
 	go onSignal(life, o.Reload, func(signal os.Signal) { reloadCertificates(credentials, signal, logger) })
 	if ports.profiles != nil {

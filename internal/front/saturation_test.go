@@ -1,0 +1,70 @@
+package front
+
+import (
+	"io"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+
+	"github.com/ledgerlog/ledgerlog/client"
+	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
+)
+
+// keepBusy fills each round of the front's thread with short tasks, until stop is called.
+func (r *rig) keepBusy() (stop func()) {
+	var stopped atomic.Bool
+	var task func()
+	task = func() {
+		for began := time.Now(); time.Since(began) < 200*time.Microsecond; { // too short to be left behind
+		}
+		if !stopped.Load() {
+			r.Thread().Go(task)
+		}
+	}
+	for range 750 { // so a round of the thread takes 150 ms
+		r.Thread().Go(task)
+	}
+	return func() { stopped.Store(true) }
+}
+
+func TestASaturatedFrontSendsTheClientsThatItRefusesToAnother(t *testing.T) {
+	r := newRig(t)
+	r.start(r.addReplica(0, r.log).address)
+	secured, err := client.LoadTLS(r.certs, "write")
+	r.must(err)
+	conn, err := dialBlind(r.openPort(), secured)
+	r.must(err)
+	defer conn.Close()
+	r.must(conn.SetDeadline(time.Now().Add(time.Minute)))
+	defer r.keepBusy()()
+	go func() {
+		for headers := headersOf(rpc.LedgerServiceGetBalanceProcedure); conn.call(headers, "GetBalance") == nil; {
+			time.Sleep(10 * time.Millisecond)
+		}
+	}()
+
+	framer := http2.NewFramer(io.Discard, conn)
+	framer.ReadMetaHeaders = hpack.NewDecoder(4<<10, nil)
+	for sentAway := false; ; {
+		frame, err := framer.ReadFrame()
+		r.must(err)
+		switch frame := frame.(type) {
+		case *http2.GoAwayFrame:
+			sentAway = true
+		case *http2.MetaHeadersFrame:
+			if last := frame.Fields[len(frame.Fields)-1]; last.Name != "grpc-status-details-bin" {
+				continue
+			}
+			if code, message := frame.Fields[2].Value, frame.Fields[3].Value; !strings.Contains(message, "saturated") {
+				continue
+			} else if code != "14" || !sentAway {
+				t.Errorf("the refusal has the code %s, and is not UNAVAILABLE after GOAWAY", code)
+			}
+			return
+		}
+	}
+}
