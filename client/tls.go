@@ -9,6 +9,7 @@ import (
 // LoadTLS returns a configuration for [Options.TLS]. It reads NAME.crt, NAME.key and ca.crt from
 // a directory that `ledgerlog certs` wrote. The configuration accepts any replica of that
 // cluster, at any address. A [Client] also refuses a replica that the others call revoked.
+// A front's certificate must name the host. If another library dials a front's IP address, set ServerName to that address.
 //
 // The configuration notices new files within a second, so a renewed certificate needs no restart.
 // If the renewal has a wider role, a Client reconnects when a call needs that role. A narrower

@@ -226,7 +226,9 @@ func NotThroughFront(held pki.Role) *pb.Failure {
 
 // NotDelegated is the refusal of a write through a front that may not speak for its writer.
 func NotDelegated(front, writer string) *pb.Failure {
-	return failf(pb.Reason_REASON_DENIED, "%s may not write for %q: use another front or a replica, or have an operator run `ledgerlog fronts allow`", front, writer)
+	f := failf(pb.Reason_REASON_DENIED, "%s may not write for %q: use another front or a replica, or have an operator run `ledgerlog fronts allow`", front, writer)
+	f.TryAnother = true
+	return f
 }
 
 func (b *relayedBatch) write(c *relayedCall) (f *pb.Failure) {

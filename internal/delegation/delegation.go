@@ -147,6 +147,12 @@ func (t Table) Index() *Index {
 // Table returns the table that was indexed.
 func (x *Index) Table() Table { return x.table }
 
+// Has reports whether a front may speak for anybody.
+func (x *Index) Has(front string) bool {
+	_, listed := x.matchers[front]
+	return listed
+}
+
 // Allows reports whether a front may speak for a writer. No front speaks for a writer without a name.
 func (x *Index) Allows(front, writer string) bool {
 	m := x.matchers[front]

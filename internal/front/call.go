@@ -131,7 +131,9 @@ func failureIn(a *streamcodec.RelayedAnswer, c *streamcodec.RelayedCall) *pb.Fai
 	if proto.Unmarshal(a.Body, f) != nil || f.GetReason() == pb.Reason_REASON_UNSPECIFIED || !a.Answers(c.Checksum) {
 		return corruptAnswer
 	}
-	f.TryAnother = false // it means another replica, and another front may well use the same
+	if f.GetReason() == pb.Reason_REASON_OVERLOADED {
+		f.TryAnother = false // it means another replica, and another front may well use the same
+	}
 	return f
 }
 

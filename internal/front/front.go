@@ -178,6 +178,7 @@ func slotOf(name string) int {
 type Stats struct {
 	Name, Replica             string        // Replica is the address in use, or empty
 	PolicyAge                 time.Duration // since the front asked for the revocations that it enforces
+	Allowed                   bool          // the log lets the front speak for some writer
 	Merged                    int64         // retries that an earlier attempt has answered
 	Writes, Balances, Lookups ClassStats
 }
@@ -187,6 +188,6 @@ func (f *Front) Stats() Stats {
 	now := f.now()
 	return Stats{
 		Name: f.name, Replica: f.main.Client.Address(), PolicyAge: min(now-f.policy.Load().askedAt, time.Since(f.started)), Merged: f.merger.merged.Load(),
-		Writes: f.writes.stats(now), Balances: f.balances.stats(now), Lookups: f.lookups.stats(now),
+		Allowed: f.credentials.Delegations().Has(f.name), Writes: f.writes.stats(now), Balances: f.balances.stats(now), Lookups: f.lookups.stats(now),
 	}
 }

@@ -11,11 +11,13 @@ import (
 // MountFront adds a front's health checks and metrics to a server that is not yet serving.
 // Its metrics have the labels cluster and front.
 func MountFront(apiServer *api.Server, cluster string, describe func() front.Stats, process Process) {
-	mountHealth(apiServer, func() bool { return true }, apiServer.Ready)
+	// A front that may speak for nobody still answers, and says so. But a balancer must not choose it.
+	ready := func() bool { return apiServer.Ready() && describe().Allowed }
+	mountHealth(apiServer, func() bool { return true }, ready)
 	apiServer.Handle("GET /metrics", pki.RoleRead, withDeadlines(serveMetrics(func(out chan<- prometheus.Metric) {
 		stats := describe()
 		m := meter{out, prometheus.Labels{"cluster": cluster, "front": stats.Name}}
-		m.gauge("front_ready", "Whether this front serves clients.", boolValue(apiServer.Ready()))
+		m.gauge("front_ready", "Whether this front serves clients.", boolValue(ready()))
 		m.gauge("front_revocations_age_seconds", "How long ago the front asked for the revocations that it enforces. It stops serving at 3.", stats.PolicyAge.Seconds())
 		if stats.Replica != "" {
 			m.gauge("front_replica", "1 for the replica that the front uses.", 1, "address", stats.Replica)

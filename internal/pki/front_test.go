@@ -7,7 +7,7 @@ import (
 
 func TestOnlyClientsAcceptAFrontAndOnlyUnderItsOwnNames(t *testing.T) {
 	dir := generate(t, "bank")
-	check(t, IssueFront(dir, "front-a", Host{Names: []string{"a.example.com:7400", "*.pool.example.com"}}))
+	check(t, IssueFront(dir, "front-a", Host{Names: []string{"a.example.com:7400", "*.pool.example.com", "192.0.2.1"}}))
 	front, replica, writer := load(t, dir, "front-a"), load(t, dir, ReplicaName(0)), load(t, dir, "write")
 	dialling := func(config *tls.Config, host string) *tls.Config {
 		config.ServerName = host
@@ -20,6 +20,8 @@ func TestOnlyClientsAcceptAFrontAndOnlyUnderItsOwnNames(t *testing.T) {
 		"a client dials the front":        {dialling(writer.ClientConfig(), "a.example.com"), front.ServerConfig(), true},
 		"a client dials its balancer":     {dialling(writer.ClientConfig(), "x.pool.example.com"), front.ServerConfig(), true},
 		"a client dials another host":     {dialling(writer.ClientConfig(), "b.example.com"), front.ServerConfig(), false},
+		"a client dials the front's IP":   {dialling(writer.ClientConfig(), "192.0.2.1").Clone(), front.ServerConfig(), true},
+		"a client dials another IP":       {dialling(writer.ClientConfig(), "192.0.2.2").Clone(), front.ServerConfig(), false},
 		"a client names no host":          {writer.ClientConfig(), front.ServerConfig(), false},
 		"a front dials a replica":         {front.ClientConfig(), replica.ServerConfig(), true},
 		"a front finds a front upstream":  {dialling(front.ClientConfig(), "a.example.com"), front.ServerConfig(), false},

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -156,5 +157,33 @@ func TestAFrontHasTheMetricsThatAlertsName(t *testing.T) {
 				t.Errorf("%s names %s, which a front lacks", path, name)
 			}
 		}
+	}
+}
+
+func TestARemovedFrontFailsNoWriteAndIsNotReady(t *testing.T) {
+	t.Parallel()
+	c := found(t)
+	first, second := c.startFront("front-1", "write"), c.startFront("front-2", "write")
+	writer := c.clientAt("write", first.address, second.address)
+	c.awaitFrontUse(writer, "front-1")
+	web := &http.Client{Transport: &http.Transport{TLSClientConfig: c.holding(c.config.Certs, "read")}}
+	defer web.CloseIdleConnections()
+	remove := func(name string, f *testFront) {
+		_, err := c.client.RemoveFront(c.Context(), name)
+		c.must(err)
+		c.eventually("a balancer would leave "+name, func() bool {
+			response, err := web.Get("https://" + strings.Replace(f.address, "127.0.0.1", "localhost", 1) + "/readyz")
+			c.must(err)
+			defer response.Body.Close()
+			return response.StatusCode == http.StatusServiceUnavailable
+		})
+	}
+	remove("front-1", first)
+	if used := c.frontUsedBy(writer); used != "front-2" {
+		t.Errorf("the write went through %q", used)
+	}
+	remove("front-2", second)
+	if _, err := writer.OpenAccount(c.Context(), client.NewID(), "EUR", 0); !errors.Is(err, client.ErrDenied) || !errors.Is(err, client.ErrRefused) {
+		t.Errorf("with no front to speak for it, the client got %v", err)
 	}
 }
