@@ -231,8 +231,10 @@ linters:
         connections: # they serve connections, whatever those carry
           files: ["**/internal/{h2,reactor}/*.go"]
           list-mode: lax
+          allow:
+            - github.com/ledgerlog/ledgerlog/internal/cacheline
           deny:
-            - { pkg: github.com/ledgerlog/ledgerlog/, desc: these packages import nothing of ours }
+            - { pkg: github.com/ledgerlog/ledgerlog/, desc: these packages import nothing else of ours }
         transport: # carries frames without knowing what they hold
           files: ["**/internal/transport/*.go", "!$test"]
           list-mode: lax

@@ -70,3 +70,28 @@ func (l *ConcurrencyLimit) FullUntil(pending int) time.Duration {
 func (l *ConcurrencyLimit) Overloaded(now time.Duration) bool {
 	return l.expires != 0 && now < l.expires+overloadMemory
 }
+
+// A HurriedLimit is a concurrency limit for calls with short timeouts. A replica refuses what it could
+// not answer in time, however idle it is. So the refusal of such a call says nothing about calls
+// that have much longer, and must not hold them back.
+type HurriedLimit struct {
+	ConcurrencyLimit
+	upTo time.Duration // the longest timeout to which the limit applies
+}
+
+// ApplyTo makes the limit cover calls with about this timeout, and returns the limit.
+func (h *HurriedLimit) ApplyTo(timeout time.Duration) *ConcurrencyLimit {
+	if timeout > h.upTo {
+		h.ConcurrencyLimit = ConcurrencyLimit{}
+	}
+	h.upTo = timeout * 5 / 4
+	return &h.ConcurrencyLimit
+}
+
+// Covers reports whether the limit applies to a call with this timeout.
+func (h *HurriedLimit) Covers(timeout time.Duration) bool { return timeout <= h.upTo }
+
+// Admits is [ConcurrencyLimit.Allows] for a call with this timeout.
+func (h *HurriedLimit) Admits(items int, timeout, now time.Duration) bool {
+	return !h.Covers(timeout) || h.Allows(items, now)
+}

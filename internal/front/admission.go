@@ -64,10 +64,10 @@ type admission struct {
 
 // A tenant is one certificate's use of one class.
 type tenant struct {
-	items int // that await an answer
-	// A replica refuses what it could not answer in time, so the refusal of a hurried call limits only hurried calls.
-	limit, hurriedLimit clientflow.ConcurrencyLimit
-	usedAt              time.Duration
+	items        int // that await an answer
+	limit        clientflow.ConcurrencyLimit
+	hurriedLimit clientflow.HurriedLimit
+	usedAt       time.Duration
 }
 
 // A ticket is one call's place in its class.
@@ -77,7 +77,7 @@ type ticket struct {
 	tenantID     flow.Tenant
 	items, units int
 	began        time.Duration
-	hurried      bool
+	timeout      time.Duration
 }
 
 // An outcome is how one attempt has ended.
@@ -121,7 +121,7 @@ func (a *admission) admit(k *ticket, now time.Duration) *pb.Failure {
 		limit = a.queueUnits
 	}
 	switch items := t.items + k.items; {
-	case t.items > 0 && (!t.limit.Allows(items, now) || k.hurried && !t.hurriedLimit.Allows(items, now)):
+	case t.items > 0 && (!t.limit.Allows(items, now) || !t.hurriedLimit.Admits(items, k.timeout, now)):
 		a.counts.OverLimit += int64(k.items)
 		return overLimit
 	case !a.held.Admits(k.tenantID, limit):
@@ -186,7 +186,7 @@ func (a *admission) shouldResend(k *ticket, o *outcome, now time.Duration) bool 
 	case pb.Reason_REASON_NO_SPACE:
 		return o.inDoubt // only a receipt can settle a doubt
 	case pb.Reason_REASON_OVERLOADED:
-		overloaded := k.tenant.limit.Overloaded(now) || k.hurried && k.tenant.hurriedLimit.Overloaded(now)
+		overloaded := k.tenant.limit.Overloaded(now) || k.tenant.hurriedLimit.Covers(k.timeout) && k.tenant.hurriedLimit.Overloaded(now)
 		if o.inDoubt || f.GetPartlyDone() || !overloaded && now < a.drainedBy {
 			return true
 		}
@@ -217,8 +217,8 @@ func (a *admission) succeeded(k *ticket, o *outcome, now time.Duration) {
 
 func (a *admission) limitTenant(k *ticket, now time.Duration) {
 	t := k.tenant
-	if k.hurried {
-		t.hurriedLimit.Decrease(t.items, now)
+	if k.timeout < ampleTimeout {
+		t.hurriedLimit.ApplyTo(k.timeout).Decrease(t.items, now)
 	} else {
 		t.limit.Decrease(t.items, now)
 		a.limitedUntil.Store(int64(t.limit.FullUntil(t.items)))

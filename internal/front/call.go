@@ -52,7 +52,7 @@ type result interface {
 func (c *call) prepare(f *Front, caller *api.Caller, r result, now, timeout, lateness time.Duration) {
 	wait := min(cmp.Or(timeout, longestWait), longestWait)
 	c.front, c.Caller, c.result = f, caller.Caller, r
-	c.tenantID, c.began, c.hurried = caller.Tenant, now, wait < ampleTimeout
+	c.tenantID, c.began, c.timeout = caller.Tenant, now, wait
 	c.deadline, c.giveUp, c.timed = now+wait, now+min(wait+lateness, longestWait), timeout != 0
 }
 
