@@ -18,7 +18,7 @@ func TestUnchangedPartsAreNotWrittenAgain(t *testing.T) {
 		accounts.Execute(&op, new(ledger.Resolved), ledger.Unbounded())
 	}
 	write := func(earlier *checkpoint.Manifest) *checkpoint.Manifest {
-		w := checkpoint.Writer{Manifest: checkpoint.Manifest{Oldest: 1}, State: tablesOf(accounts, new(cuts), checkpoint.Rotation{}, new(Rules)), PartRows: defaults.PartRows, ChunkBytes: 64}
+		w := checkpoint.Writer{Manifest: checkpoint.Manifest{Oldest: 1}, State: tablesOf(accounts, new(cuts), checkpoint.Rotation{}, sharedHoldTables), PartRows: defaults.PartRows, ChunkBytes: 64}
 		for w.More() {
 			if err := w.Step(blobs, earlier, func(err error) { check(t, err) }); err != nil {
 				t.Fatal(err)
@@ -55,7 +55,7 @@ func TestALoaderReadsAttributesOnceAcrossCheckpoints(t *testing.T) {
 			accounts.Execute(&op, new(ledger.Resolved), ledger.Unbounded())
 		}
 		accounts.Execute(&ledger.Op{Kind: ledger.Transfer, Debit: ledger.ID{1, 1}, Credit: ledger.ID{1, 2}, Amount: 1}, new(ledger.Resolved), ledger.Unbounded())
-		w := checkpoint.Writer{Manifest: checkpoint.Manifest{Oldest: 1}, State: tablesOf(accounts, new(cuts), checkpoint.Rotation{}, new(Rules)), PartRows: defaults.PartRows, ChunkBytes: chunkBytes}
+		w := checkpoint.Writer{Manifest: checkpoint.Manifest{Oldest: 1}, State: tablesOf(accounts, new(cuts), checkpoint.Rotation{}, sharedHoldTables), PartRows: defaults.PartRows, ChunkBytes: chunkBytes}
 		for w.More() {
 			if err := w.Step(blobs, nil, func(err error) { check(t, err) }); err != nil {
 				t.Fatal(err)

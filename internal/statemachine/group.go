@@ -253,7 +253,8 @@ func (g *group) executeEach(run func(n int, e *plannedEntry) (extraBytes int)) (
 		if extraBytes := run(count, e); !checkpointed {
 			s.entryBytes += int64(extraBytes)
 		}
-		m.hashes = append(m.hashes, s.finish(&e.groupEntry, checkpointed))
+		finish := s.release.At(versionAfter(e.Entry, s.applied.Roster.Version)).finish
+		m.hashes = append(m.hashes, finish(s, &e.groupEntry, checkpointed))
 		if !checkpointed && m.bookmarkWanted.Load() && m.bookmarkWanted.Swap(false) && s.accounts.Directory().Corruption() == nil {
 			s.beginBookmark() // a restart trusts the outcomes up to a bookmark
 		}

@@ -14,34 +14,26 @@ import (
 // operations, so it runs after every entry of any kind. It ends segments, lets history expire, and begins checkpoints.
 
 // finish ends an entry, and returns the state hash after it. checkpointed is what [replicatedState.checkpointDue] said before the entry.
+// It is the schedule from cluster version 7 on. frozen_schedule.go has that of the earlier versions.
 func (s *replicatedState) finish(e *groupEntry, checkpointed bool) (hash uint64) {
-	before := s.rules()
-	if checkpointed && s.lastCheckpoint == 0 {
-		s.noteTerms(0, 0) // those of the founding
-	}
-	s.advance(e)
+	before := s.advance(e, checkpointed)
+	s.hashSchedule(new(s.idSchedule())[:])
+	s.hash.add(s.accountsHash)
 	hash = uint64(s.hash)
-	if s.rules().SharesHolds {
-		s.accounts.ForgetHeapOrder()
-	}
-	if s.rules().KeepsIDs {
-		s.noteUpgradeToKeptIDs(e, before)
-		s.endEntry(e, checkpointed)
-	} else {
-		s.endEntryWithHold(e, checkpointed, before)
-	}
+	s.accounts.ForgetHeapOrder()
+	s.noteUpgradeToKeptIDs(e, before)
+	s.endEntry(e, checkpointed, s.applySettings)
 	if checkpointed {
-		s.noteTerms(s.history.Open().Span().End()-1, e.Time)
-		s.beginCheckpoint(e.backfill())
+		s.beginCheckpoint(e, s.fullManifest, sharedHoldTables, true)
 	}
 	return hash
 }
 
 // endEntry seals the open segment if it is due, and then applies the entry's settings, and retention.
-func (s *replicatedState) endEntry(e *groupEntry, checkpointed bool) {
+func (s *replicatedState) endEntry(e *groupEntry, checkpointed bool, applySettings func(*groupEntry)) {
 	s.sealIfDue(checkpointed)
 	if e.settings != nil || e.archived != nil {
-		s.applySettings(e)
+		applySettings(e)
 	}
 	if checkpointed {
 		s.history.Expire(s.retentionNow(), s.applied.Age)
@@ -53,7 +45,7 @@ func (s *replicatedState) endEntry(e *groupEntry, checkpointed bool) {
 func (s *replicatedState) applySettings(e *groupEntry) {
 	before := s.settings.Archive.Progress
 	s.settings = e.settingsAfter(s.settings)
-	if s.rules().RemembersArchives && e.Kind != vsr.KindFounding {
+	if e.Kind != vsr.KindFounding {
 		s.settings.Archive.updateMemory(before, e)
 	}
 }
@@ -74,36 +66,31 @@ func (s *replicatedState) entryCost(e *groupEntry) int64 {
 	return max(fullBytes, min(vfs.BlockSize, s.settings.CheckpointBytes/vfs.BlockSize))
 }
 
-// advance ends the execution of an entry's operations.
-func (s *replicatedState) advance(e *groupEntry) {
+// advance ends the execution of an entry's operations, and returns the rules from before the entry.
+func (s *replicatedState) advance(e *groupEntry, checkpointed bool) (before *Rules) {
+	before = s.rules()
+	if checkpointed && s.lastCheckpoint == 0 {
+		s.noteTerms(0, 0) // those of the founding
+	}
 	s.applied.Advance(e.Entry)
 	s.hash.add(binary.LittleEndian.Uint64(e.Hash[:]))
 	s.entryBytes += s.entryCost(e)
-	s.hashSchedule()
 	s.accountsHash = s.accounts.Hash()
-	if s.rules().HashesAccounts {
-		s.hash.add(s.accountsHash)
-	}
+	return before
 }
 
 // hashSchedule adds to the running hash the numbers that decide when segments end, checkpoints
 // fall and history expires. The comparison of checkpoints can't guard these numbers: a replica
-// whose checkpoints fall on other entries, or on none, has nothing to compare.
-func (s *replicatedState) hashSchedule() {
+// whose checkpoints fall on other entries, or on none, has nothing to compare. It is given the numbers that decide when ids expire.
+func (s *replicatedState) hashSchedule(ofIDs []int64) {
 	if s.settings.Version == 0 {
 		return // these are the release's defaults, and did not come from the log
 	}
 	for _, word := range s.schedule() {
 		s.hash.add(uint64(word))
 	}
-	if s.rules().KeepsIDs {
-		for _, word := range s.idSchedule() {
-			s.hash.add(uint64(word))
-		}
-	} else {
-		for _, word := range s.settings.hold.HashWords() {
-			s.hash.add(word)
-		}
+	for _, word := range ofIDs {
+		s.hash.add(uint64(word))
 	}
 	if limits := s.paymentLimits(); limits != 0 {
 		s.hash.add(limits)
@@ -154,22 +141,23 @@ func (s *replicatedState) checkpointDue(e *groupEntry) bool {
 	return requested || aged || cut || s.entryBytes+s.entryCost(e) >= s.settings.CheckpointBytes
 }
 
-// beginCheckpoint stages a checkpoint. The open segment must be empty.
-func (s *replicatedState) beginCheckpoint(backfill checkpoint.Backfill) {
+// beginCheckpoint stages a checkpoint in some form. The open segment must be empty.
+func (s *replicatedState) beginCheckpoint(e *groupEntry, manifest func() checkpoint.Manifest, holds holdTables, deltas bool) {
+	s.noteTerms(s.history.Open().Span().End()-1, e.Time)
 	s.lastCheckpoint = s.applied.Index
 	s.checkpointAge = s.applied.Age
 	s.entryBytes = 0
-	manifest := s.manifest()
-	if s.rules().KeepsIDs {
-		manifest.SpentIDs = s.spent.encode()
-	}
-	if s.rules().KeepsTimeline {
-		manifest.Appendix = slices.Insert(manifest.Appendix, accountsHashBytes, s.timeline.append(nil)...)
-	}
 	count, listed := s.accounts.Changes()
-	changes := checkpoint.Changes{Rows: s.accounts.Directory().Len(), Count: count, Listed: listed && s.rules().Deltas}
-	rotation := s.history.Rotate(changes, s.chunkBytes())
-	state := tablesOf(s.accounts, &s.cuts, rotation, s.rules())
-	state.Backfill = backfill
-	s.history.StageCheckpoint(manifest, state, s.chunkBytes())
+	changes := checkpoint.Changes{Rows: s.accounts.Directory().Len(), Count: count, Listed: listed && deltas}
+	state := tablesOf(s.accounts, &s.cuts, s.history.Rotate(changes, s.chunkBytes()), holds)
+	state.Backfill = e.backfill()
+	s.history.StageCheckpoint(manifest(), state, s.chunkBytes())
+}
+
+// fullManifest is [replicatedState.manifest] for a checkpoint.
+func (s *replicatedState) fullManifest() checkpoint.Manifest {
+	manifest := s.manifest()
+	manifest.SpentIDs = s.spent.encode()
+	manifest.Appendix = slices.Insert(manifest.Appendix, accountsHashBytes, s.timeline.append(nil)...)
+	return manifest
 }

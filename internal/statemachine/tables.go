@@ -26,7 +26,7 @@ const (
 )
 
 // tablesOf takes a snapshot of the state. The first two tables have a row for each account, in the order of opening.
-func tablesOf(accounts *ledger.Accounts, cuts *cuts, rotation checkpoint.Rotation, rules *Rules) checkpoint.StateSnapshot {
+func tablesOf(accounts *ledger.Accounts, cuts *cuts, rotation checkpoint.Rotation, holds holdTables) checkpoint.StateSnapshot {
 	s, ofCuts := accounts.Checkpoint(rotation.Rewritten), cuts.tables()
 	tables := []checkpoint.TableSnapshot{
 		{Name: checkpoint.AttributesTable, AppendOnly: true, Rows: s.Len(), Append: s.AppendAttributes},
@@ -34,7 +34,7 @@ func tablesOf(accounts *ledger.Accounts, cuts *cuts, rotation checkpoint.Rotatio
 		{Name: writersTable, AppendOnly: true, Rows: s.Writers(), Append: s.AppendWriters},
 		{Name: amendmentsTable, Rows: s.Amended(), Append: s.AppendAmendments},
 	}
-	tables = append(tables, holdTables(s, rules)...)
+	tables = append(tables, holds(s)...)
 	verify := func() (bool, error) {
 		err := s.Verify(verifyStepAccounts)
 		return s.Verified(), err
@@ -45,10 +45,11 @@ func tablesOf(accounts *ledger.Accounts, cuts *cuts, rotation checkpoint.Rotatio
 	}}
 }
 
-func holdTables(s *ledger.Snapshot, rules *Rules) []checkpoint.TableSnapshot {
-	if !rules.SharesHolds {
-		return []checkpoint.TableSnapshot{{Name: holdsTable, Rows: s.OpenHolds(), Append: s.AppendHoldsInHeapOrder, MaxPartRows: partHolds}}
-	}
+// holdTables is a form in which checkpoints store the open holds.
+type holdTables func(*ledger.Snapshot) []checkpoint.TableSnapshot
+
+// sharedHoldTables is the [holdTables] that takes most rows from the previous checkpoint.
+func sharedHoldTables(s *ledger.Snapshot) []checkpoint.TableSnapshot {
 	return []checkpoint.TableSnapshot{
 		{Name: holdPositionsTable, Rows: s.OpenHolds(), Append: s.AppendHoldPositions},
 		{Name: holdRowsTable, Rows: s.OpenHolds(), Append: s.AppendHolds, Key: s.HoldPosition, MaxPartRows: partHolds},
