@@ -26,3 +26,31 @@ func TestAThinningDoesNotWaitForTheIndex(t *testing.T) {
 		t.Error("the thinning waits behind a job of the index")
 	}
 }
+
+// A replay stops short at every thinning. It must not read the rest of the log again each time.
+func TestAReplayOfManyThinningsIsFasterThanTheLogWas(t *testing.T) {
+	t.Parallel()
+	const behind = 4 * time.Second
+	c := newOverloadCluster(t, func(p *plan) {
+		p.settings.SegmentBytes, p.settings.CheckpointBytes, p.settings.RetainBytes = 1<<10, 2<<10, 4<<10
+		p.replica.Log.FileBytes, p.replica.Protocol.WindowBytes = 2<<10, 1
+	})
+	c.plan.interleaving, c.faultsEnded = 1, true // disk calls take time, but none stalls
+	p := c.machines[(c.primary().slot+1)%3].process
+	resume := p.hang(work.Apply)
+	c.offer(50, behind)
+	resume()
+	began, before := c.now, p.replica.Status().Counters
+	for p.replica.Position() < c.primary().replica.Position() {
+		c.runFor(tick)
+		if c.now-began > behind/2 {
+			t.Fatalf("the follower is at position %d of %d", p.replica.Position(), c.primary().replica.Position())
+		}
+	}
+	readBytes := p.replica.Status().Counters.Disk.ReadBytes - before.Disk.ReadBytes
+	thinnings := c.probes["store: segments thinned"] / 3
+	t.Logf("the replay took %v, for %d thinnings, and read %d bytes for a log of %d", c.now-began, thinnings, readBytes, before.LogBytes)
+	if thinnings < 50 || readBytes > 10*before.LogBytes {
+		t.Error("want at least 50 thinnings, and reads of at most ten times the log")
+	}
+}
