@@ -131,11 +131,14 @@ func (c *Client) PastBalance(ctx context.Context, id ID, at Point) (balance *Pas
 	return balance, position, err
 }
 
-func (p *page) decodeStatement(list *streamcodec.Unpacker) {
+// packedLineBytes is the usual least size of a packed line, and maxLinesAhead the most lines that a page is expected to have.
+const packedLineBytes, maxLinesAhead = 60, 4096
+
+func (p *page) decodeStatement(list *streamcodec.Unpacker, size int) {
 	p.statement = new(pb.StatementResponse)
 	list.Message(p.statement)
 	var found ledger.Record
-	for list.More() && list.Record(&found) {
+	for p.lines = make([]StatementLine, 0, min(size/packedLineBytes, maxLinesAhead)); list.More() && list.Record(&found); {
 		p.lines = append(p.lines, StatementLine{Change: Money{list.Amount(), list.Amount()}, After: Money{list.Amount(), list.Amount()}})
 		p.lines[len(p.lines)-1].set(&found)
 	}

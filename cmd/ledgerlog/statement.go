@@ -1,12 +1,12 @@
 package main
 
 import (
-	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
-	"os"
+	"runtime/debug"
 
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
@@ -22,54 +22,47 @@ type statementVerb struct {
 	target
 }
 
-// A statementRow is a line, or the opening or closing balance.
-type statementRow interface {
-	fmt.Stringer
-	cells() statementCells
-}
-
 func (v *statementVerb) Run(ctx context.Context) error {
-	if v.CSV && v.JSON {
-		return errors.New("choose either --csv or --json")
+	out, err := newStatementPrinter(v.Account, v.format, v.CSV)
+	if err != nil {
+		return err
 	}
 	c, err := v.connect(pki.RoleRead)
 	if err != nil {
 		return err
 	}
 	defer c.Close()
-	out, begun, printed := bufio.NewWriterSize(os.Stdout, outputBufferBytes), false, uint64(0)
-	write := func(row statementRow) { _ = v.print(out, row) } // the writer's first error stays with it, so Flush reports it
-	if v.CSV {
-		write = newStatementCSV(out).write
-	}
-	var closing statementBalance
-	query := client.StatementQuery{Account: v.Account, From: v.From.first, Through: v.Through.last, PageLines: math.MaxInt32}
+	debug.SetGCPercent(statementGCPercent)
+	var closing *statementBalance
+	query, left := client.StatementQuery{Account: v.Account, From: v.From.first, Through: v.Through.last, PageLines: math.MaxInt32}, math.MaxInt
 	if v.Limit > 0 {
-		query.PageLines = int(min(v.Limit, math.MaxInt32-1)) + 1 // one more shows whether the statement is cut short
+		left = int(min(v.Limit, math.MaxInt32-1))
+		query.PageLines = left + 1 // one more shows whether the statement is cut short
 	}
-	err = c.Statement(ctx, query, func(page client.StatementPage) error {
+	err = c.Statement(ctx, query, func(page client.StatementPage) (err error) {
 		currency := page.Currency.String()
-		if !begun {
-			write(statementBalance{"opening", v.Account, currency, page.Opening.Balance, page.Opening.Held, page.From - 1, false})
+		if closing == nil {
+			err = out.printBalance(statementBalance{"opening", v.Account, currency, page.Opening.Balance, page.Opening.Held, page.From - 1, false})
 		}
-		begun, closing = true, statementBalance{"closing", v.Account, currency, page.Closing.Balance, page.Closing.Held, page.Through, page.AtEnd}
-		for i := range page.Lines {
-			printed++
-			if v.Limit > 0 && printed > uint64(v.Limit) {
-				return errEnough
-			}
-			l := &page.Lines[i]
-			write(statementLine{entryOf(&l.Record), l.Change.Balance, l.After.Balance, l.Change.Held, l.After.Held, v.Account, currency})
+		closing = &statementBalance{"closing", v.Account, currency, page.Closing.Balance, page.Closing.Held, page.Through, page.AtEnd}
+		err = cmp.Or(err, out.printLines(page.Lines[:min(len(page.Lines), left)], currency))
+		left -= len(page.Lines)
+		if left < 0 {
+			return cmp.Or(err, errEnough)
 		}
-		return out.Flush()
+		return err
 	})
-	if err == nil {
-		write(closing)
-	} else if !errors.Is(err, errEnough) {
-		return pastError(err)
+	switch {
+	case err == nil:
+		return out.printBalance(*closing)
+	case errors.Is(err, errEnough):
+		return nil
 	}
-	return out.Flush()
+	return pastError(err)
 }
+
+// statementGCPercent trades some tens of megabytes for fewer collections. Only two pages are ever live.
+const statementGCPercent = 800
 
 // pastError completes the errors of a read of the past that are final answers.
 func pastError(err error) error {
@@ -116,7 +109,7 @@ type statementLine struct {
 	currency string
 }
 
-func (l statementLine) String() string {
+func (l *statementLine) String() string {
 	text := fmt.Sprintf("%+12d %13d  %v", l.Change, l.Balance, l.entry)
 	if l.HeldChange != 0 {
 		text += fmt.Sprintf(" (held %+d, now %d)", l.HeldChange, l.Held)

@@ -3,7 +3,6 @@ package main
 import (
 	"encoding/csv"
 	"encoding/hex"
-	"io"
 	"regexp"
 	"slices"
 	"strconv"
@@ -28,27 +27,12 @@ var statementColumns = []string{
 	"counterparties", "id", "hold", "refers_to", "reference", "memo", "memo_hex", "writer",
 }
 
-// A statementCSV writes a statement as RFC 4180 has it, with a row of headings before the first row.
-type statementCSV struct {
-	out   *csv.Writer
-	begun bool
-}
-
-func newStatementCSV(w io.Writer) *statementCSV {
-	return &statementCSV{out: csv.NewWriter(struct{ io.Writer }{w})} // or each row would flush the caller's buffer too
-}
-
-// write leaves errors for the underlying writer to report.
-func (s *statementCSV) write(row statementRow) {
-	if !s.begun {
-		_, s.begun = s.out.Write(statementColumns), true
-	}
-	c := row.cells()
-	_ = s.out.Write([]string{
+// write writes a row as RFC 4180 has it.
+func (c *statementCells) write(out *csv.Writer) error {
+	return out.Write([]string{
 		strconv.FormatUint(c.position, 10), c.time, c.kind, idCell(c.account), textCell(c.currency), c.change, c.balance, c.heldChange, c.held,
 		textCell(c.counterparties), idCell(c.id), idCell(c.hold), idCell(c.refersTo), textCell(c.reference), textCell(c.memo), textCell(c.memoHex), textCell(c.writer),
 	})
-	s.out.Flush()
 }
 
 // A spreadsheet runs a cell that begins with one of "=+-@", even after white space, and converts what looks like a number,
@@ -57,7 +41,7 @@ func (s *statementCSV) write(row statementRow) {
 // UUIDs, names with an underscore, and names such as "bank07.USD".
 var (
 	plainWords = regexp.MustCompile(`^\pL[^\pN=+@;\t\r\n]*$`)
-	plainID    = regexp.MustCompile(`^([0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}|[A-Za-z][A-Za-z0-9.:-]*_[\w.:-]*|[a-z]{2,}[0-9]+[.:-][A-Z]{3})$`)
+	plainID    = regexp.MustCompile(`^([A-Za-z][A-Za-z0-9.:-]*_[\w.:-]*|[a-z]{2,}[0-9]+[.:-][A-Z]{3})$`)
 	truthValue = regexp.MustCompile(`^(?i:true|false)\s*$`)
 	// Depending on its locale, a spreadsheet also begins a cell after one of these separators, even within quotes.
 	laterFormula = regexp.MustCompile(`([;\t\r\n])([\pZ"]*[-=+@'])`)
@@ -66,10 +50,33 @@ var (
 // textCell returns a cell that a spreadsheet keeps as text. A program gets the text back by removing one apostrophe,
 // if there is one, at the start and after each semicolon, tab or line break.
 func textCell(text string) string {
-	if text == "" || plainID.MatchString(text) || plainWords.MatchString(text) && !truthValue.MatchString(text) {
+	switch {
+	case text == "" || isUUID(text) || isOneWord(text):
+		return text
+	case !strings.ContainsAny(text, "_.:-") && strings.ContainsAny(text, "0123456789"): // it is no id, and no plain words
+	case plainID.MatchString(text) || plainWords.MatchString(text) && !truthValue.MatchString(text):
 		return text
 	}
+	if !strings.ContainsAny(text, ";\t\r\n") {
+		return "'" + text
+	}
 	return "'" + laterFormula.ReplaceAllString(text, "$1'$2")
+}
+
+// isUUID and isOneWord spare most cells the regular expressions, which would take most of a long statement's time.
+func isUUID(text string) bool {
+	for i := range len(text) {
+		c, wantsDash := text[i], i == 8 || i == 13 || i == 18 || i == 23
+		if isDigit := '0' <= c && c <= '9' || 'a' <= c && c <= 'f'; wantsDash && c != '-' || !wantsDash && !isDigit {
+			return false
+		}
+	}
+	return len(text) == 36
+}
+
+func isOneWord(text string) bool {
+	isOther := func(c rune) bool { return c|' ' < 'a' || c|' ' > 'z' }
+	return !strings.ContainsFunc(text, isOther) && !strings.EqualFold(text, "true") && !strings.EqualFold(text, "false")
 }
 
 func idCell(id client.ID) string {
@@ -85,7 +92,7 @@ func (b statementBalance) cells() statementCells {
 	return statementCells{position: b.Position, kind: b.Kind, account: b.Account, currency: b.Currency, balance: amountCell(b.Balance), held: amountCell(b.Held)}
 }
 
-func (l statementLine) cells() statementCells {
+func (l *statementLine) cells() statementCells {
 	c := statementCells{
 		position: l.Position, time: l.Time.Format(time.RFC3339Nano), kind: l.Kind, account: l.account, currency: l.currency,
 		change: amountCell(l.Change), balance: amountCell(l.Balance), heldChange: amountCell(l.HeldChange), held: amountCell(l.Held),

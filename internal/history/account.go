@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage/postings"
+	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
 )
 
 // An accountReader finds one account's records and changes in the pieces of a view.
@@ -51,21 +52,41 @@ func (a accountReader) scanForAStep(r postings.Range, visit func(*ledger.StoredR
 	finder := new(ledger.EffectFinder)
 	match := a.matchingWith(finder, visit)
 	last = r.First - 1
-	decode := visitor(func(records []ledger.StoredRecord) {
-		match(records)
-		last += ledger.Position(len(records))
-		scanned = int(last+1-r.First) + finder.Legs
-	}).decoder()
+	decode := a.decoderNaming(&last, match)
 	for last < r.Last && scanned < stepWork*scannedPerWork && err == nil {
 		err = a.read(last+1, int(r.Last-last), false, decode)
+		scanned = int(last+1-r.First) + finder.Legs
 	}
 	return last, scanned, err
+}
+
+// decoderNaming returns a decoder that passes on at least the account's records, and sets last to each block's last position.
+func (a accountReader) decoderNaming(last *ledger.Position, visit visitor) segment.Decoder {
+	var records []ledger.StoredRecord
+	filter := a.Retained.Directory().FilterFor(a.account)
+	return func(b segment.Block) (rest []byte, ok bool) {
+		records, rest, ok = filter.Decode(records[:0], b.Data, b.First, b.Skip, b.Count)
+		if ok {
+			*last = b.First + ledger.Position(b.Skip+b.Count-1)
+			visit(records)
+		}
+		return rest, ok
+	}
+}
+
+// scanNaming is [View.scan], but may leave out the records that do not name the account.
+func (a accountReader) scanNaming(r postings.Range, visit visitor) (err error) {
+	last := r.First - 1
+	for decode := a.decoderNaming(&last, visit); last < r.Last && err == nil; {
+		err = a.read(last+1, int(r.Last-last), false, decode)
+	}
+	return err
 }
 
 // sum returns the account's changes in a piece.
 func (a accountReader) sum(p piece) (sums postings.Sums, err error) {
 	if p.list == nil {
-		err = a.scan(p.Range, a.matching(func(_ *ledger.StoredRecord, change postings.Sums) { sums = sums.Plus(change) }))
+		err = a.scanNaming(p.Range, a.matching(func(_ *ledger.StoredRecord, change postings.Sums) { sums = sums.Plus(change) }))
 		return sums, err
 	}
 	if sums, err = a.sumThrough(p.list, p.Last); err != nil || p.First == p.list.First {

@@ -171,6 +171,9 @@ func TestOldReadsAgreeWithAPlainScan(t *testing.T) {
 					f.reader.Cache = archived.NewCache()
 				}
 				f.checkStatement(f.view, f.first)
+				if round%4 == 3 {
+					f.checkActivity(f.view, f.first)
+				}
 				f.checkRecords()
 				settled += f.checkLookups()
 			}

@@ -48,18 +48,28 @@ type Cursor struct {
 	From, Through    ledger.Position
 	Opening, Closing Balance // before From, and after Through
 	AtEnd            bool    // Through was the end of the log when the statement began
+	// NewestFirst makes the statement an account's activity. From is then Through+1, and the pages so far have covered Next through Through.
+	NewestFirst bool
 
 	Next    ledger.Position
 	Running Balance // before Next
 }
 
 // Finished reports whether the statement has no further page.
-func (c *Cursor) Finished() bool { return c.Next > c.Through }
+func (c *Cursor) Finished() bool {
+	if c.NewestFirst {
+		return c.Next == 1 || !c.Running.Open
+	}
+	return c.Next > c.Through
+}
 
 // PageLimits bound a page. Each line counts as lineBytes, plus its record's fields of variable length.
 type PageLimits struct{ Lines, Bytes int }
 
-const lineBytes = 64
+const (
+	lineBytes = 64
+	stepLines = 512 // so many records of the largest size take 10 MB
+)
 
 // A Statement makes one page of an account's statement, in steps of some milliseconds. Each step may have another [View].
 //
@@ -76,6 +86,7 @@ type Statement struct {
 	limits        PageLimits      // of a first page
 	room          PageLimits      // what is left of the page
 	phase         phase
+	advanced      bool // this page of activity has covered some positions
 
 	unsummed      ledger.Position // the first position that the next two fields lack
 	within, after postings.Sums   // the changes through Cursor.Through, and from there to the anchor
@@ -127,7 +138,11 @@ func (s *Statement) step(v *View) (done bool, err error) {
 	case summing:
 		err = s.sum(a)
 	case listing:
-		err = s.list(a)
+		if s.NewestFirst {
+			err = s.listBackward(a)
+		} else {
+			err = s.list(a)
+		}
 	}
 	if expired, ok := errors.AsType[*storage.ExpiredError](err); ok && s.mayStartAt(expired.Oldest) {
 		s.phase, s.goneBefore = locating, expired.Oldest
@@ -135,7 +150,7 @@ func (s *Statement) step(v *View) (done bool, err error) {
 		return false, nil
 	}
 	done = err == nil && s.phase == listing && (s.Finished() || s.full())
-	if done && s.Finished() && s.Running != s.Closing {
+	if done && s.Finished() && !s.balanced() {
 		err = errUnbalanced
 	}
 	return done, v.endStep(err)
@@ -271,7 +286,7 @@ func (s *Statement) sumPieces(a accountReader) error {
 
 // list adds the next lines to the page.
 func (s *Statement) list(a accountReader) error {
-	lines, lists := 512, stepWork // so many records of the largest size take 6 MB
+	lines, lists := stepLines, stepWork
 	if a.archived(s.Next) {
 		lines, lists = lines/4, lists/8 // each line or list may take four requests
 	}
@@ -279,30 +294,40 @@ func (s *Statement) list(a accountReader) error {
 	if err != nil {
 		return err
 	}
-	records, err := a.Retained.Expand(found.records, s.room.Bytes)
+	added, err := s.addLines(a, found)
 	if err != nil {
 		return err
 	}
-	s.Lines = slices.Grow(s.Lines, len(records))
-	for i := range records {
-		if err := s.addLine(&records[i], found.changes[i]); err != nil {
-			return err
-		}
-	}
 	s.Next = next
-	if len(records) < len(found.records) {
-		s.Next, s.room.Bytes = found.records[len(records)].Position, 0
+	if added < len(found.records) {
+		s.Next, s.room.Bytes = found.records[added].Position, 0
 	}
 	return nil
 }
 
+// addLines adds as many records as the page has room for, and at least one if there is one. It returns how many.
+func (s *Statement) addLines(a accountReader, found accountRecords) (added int, _ error) {
+	records, err := a.Retained.Expand(found.records, s.room.Bytes)
+	if err != nil {
+		return 0, err
+	}
+	s.Lines = slices.Grow(s.Lines, len(records))
+	for i := range records {
+		if err := s.addLine(&records[i], found.changes[i]); err != nil {
+			return 0, err
+		}
+	}
+	return len(records), nil
+}
+
 func (s *Statement) addLine(r *ledger.Record, sums postings.Sums) error {
-	change, b := balanceOf(sums), &s.Running
-	wraps := (b.Balance+change.Balance > b.Balance) != (change.Balance > 0)
+	change := balanceOf(sums)
+	b, running := s.past(change)
+	wraps := (b.Balance > b.Balance-change.Balance) != (change.Balance > 0)
 	if wraps && !r.NetFits(s.anchor.Account.ID) { // only before cluster version 6
 		return RangeError(fmt.Sprintf("the record at position %d changes the balance by more than 64 bits can show: ask for the statements on either side of it", r.Position))
 	}
-	*b = Balance{b.Balance + change.Balance, b.Held + change.Held, b.Open || change.Open}
+	s.Running = running
 	s.Lines = append(s.Lines, Line{*r, change.Balance, change.Held, b.Balance, b.Held})
 	s.checksums.lines += s.Lines[len(s.Lines)-1].digest()
 	s.room.Lines--

@@ -99,7 +99,7 @@ func (f *fixture) checkStatement(view func() *View, oldest ledger.Position) {
 		f.must(finish(page.Step, view))
 		got = append(got, page.Lines...)
 	}
-	want := Cursor{first, last, balances[first-1], balances[last], last == f.machine.Last(), last + 1, balances[last]}
+	want := Cursor{first, last, balances[first-1], balances[last], last == f.machine.Last(), false, last + 1, balances[last]}
 	lines = slices.DeleteFunc(lines, func(l Line) bool { return l.Position < first || l.Position > last })
 	if page.Cursor != want || !slices.EqualFunc(got, lines, sameLine) {
 		f.Fatalf("got %+v with %d lines, want %+v with %d", page.Cursor, len(got), want, len(lines))
@@ -123,6 +123,7 @@ func TestStatementsAgreeWithAPlainScan(t *testing.T) {
 				for range 3 {
 					f.checkStatement(f.view, f.machine.State().Oldest)
 				}
+				f.checkActivity(f.view, f.machine.State().Oldest)
 			}
 		})
 	}

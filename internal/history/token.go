@@ -12,12 +12,17 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
+const hashBytes = 8
+
 // Token encodes a cursor for a client. It ends with a hash, so that a token that is cut short, or is from
 // another account or log, is refused. A client that forges one changes only the balances that it is shown itself.
 func (c Cursor) Token(log vsr.LogID, account ledger.ID) []byte {
 	b := wire.AppendBool(wire.AppendUvarints(nil, uint64(c.From), uint64(c.Through), uint64(c.Next)), c.AtEnd)
 	for _, balance := range [...]Balance{c.Opening, c.Closing, c.Running} {
 		b = wire.AppendBool(binary.AppendVarint(binary.AppendVarint(b, balance.Balance), balance.Held), balance.Open)
+	}
+	if c.NewestFirst {
+		b = append(b, 1)
 	}
 	return binary.LittleEndian.AppendUint64(b, xxh3.Hash(slices.Concat(b, log[:], account[:])))
 }
@@ -29,5 +34,6 @@ func ParseToken(token []byte, log vsr.LogID, account ledger.ID) (c Cursor, ok bo
 	for _, balance := range [...]*Balance{&c.Opening, &c.Closing, &c.Running} {
 		*balance = Balance{r.Varint(), r.Varint(), r.Bool()}
 	}
+	c.NewestFirst = r.Len() > hashBytes
 	return c, c.Next > 0 && !c.Finished() && bytes.Equal(token, c.Token(log, account))
 }

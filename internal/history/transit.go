@@ -67,7 +67,7 @@ func (s *Statement) Step(v *View) (done bool, err error) {
 
 // keepsResultsBefore reports whether a cursor still has what the phases before p had found.
 func (c *Cursor) keepsResultsBefore(p phase, old *Cursor) bool {
-	sameRange := c.From == old.From && c.Through == old.Through && c.AtEnd == old.AtEnd
+	sameRange := c.From == old.From && c.Through == old.Through && c.AtEnd == old.AtEnd && c.NewestFirst == old.NewestFirst
 	sameBalances := c.Opening == old.Opening && c.Closing == old.Closing
 	return (p <= locating || sameRange) && (p <= summing || sameBalances)
 }

@@ -177,7 +177,30 @@ func (v *View) recordsAt(positions ...ledger.Position) ([]ledger.StoredRecord, e
 	if err != nil {
 		return nil, err
 	}
-	return records, v.UnlessMoved(v.Retained.ReadEach(positions[old:], keepFrom(old).decoder()))
+	for from := old; from < len(positions) && err == nil; {
+		start, end := nextDenseRun(positions, from)
+		err = v.UnlessMoved(v.Retained.ReadEach(positions[from:start], keepFrom(from).decoder()))
+		if err == nil && start < end {
+			err = v.scan(postings.Range{First: positions[start], Last: positions[end-1]}, keepFrom(start))
+		}
+		from = end
+	}
+	return records, err
+}
+
+// nextDenseRun returns the bounds of the first run of positions from an index on that one scan reads sooner than a
+// read of each. Both bounds are the list's length if there is none.
+func nextDenseRun(positions []ledger.Position, from int) (start, end int) {
+	const maxGap, minRun = segment.BlockRecords, 16 // a read of one record takes as long as decoding its whole block
+	for start = from; start < len(positions); start = end {
+		for end = start + 1; end < len(positions) && positions[end]-positions[end-1] <= maxGap; {
+			end++
+		}
+		if end-start >= minRun {
+			return start, end
+		}
+	}
+	return len(positions), len(positions)
 }
 
 // runsOf groups some archived positions into runs that one read each should fetch, and returns the index at which each run begins.

@@ -12,7 +12,7 @@ func init() {
 		tested("records-are-decoded-once", "storage/postings", "DecodedRecord", "storage/postings/collector.go", `c.offered++`, `if c.offered++; c.digested { c.digest += digestOfSums(weightOf(key), sums) + digestOfPosition(weightOf(key), at); c.w.Digest = c.digest + c.w.digest() }`),
 		tested("unaudited-part-is-stored", "history/archived", "ASecondBuilder", "history/archived/upload.go", `xxh3.Hash(part) != u.hashes[u.parts]`, `false`),
 		tested("audit-checks-only-the-digest", "storage/postings", "Flips", "storage/postings/audit.go", `a.failed = true`, `a.failed = false`),
-		tested("statement-need-not-add-up", "history", "AListThatContradicts", "history/statement.go", `s.Running != s.Closing`, `false`),
+		tested("statement-need-not-add-up", "history", "AListThatContradicts", "history/statement.go", `!s.balanced()`, `false`),
 		tested("expired-time-gives-a-short-statement", "history", "StatementsAgree", "history/point.go", `v.checkEarlier(found-1, time)`, `nil`),
 		tested("pruned-time-is-a-later-one", "history", "APrunedTime", "history/point.go", `records[0].Time >= time`, `records[0].Time < 0`),
 		tested("gap-proves-that-an-id-never-ran", "history", "AGapInTheArchive", "history/lookup.go", `!l.coveredAfter.After(statemachine.ClosedAfter(id))`, `id != (ledger.ID{})`),
