@@ -3,6 +3,7 @@ package api
 import (
 	"encoding/binary"
 	"math"
+	"sync"
 	"time"
 	"unicode/utf8"
 	"unsafe"
@@ -19,27 +20,39 @@ import (
 // its receipt to bytes, without protobuf's messages (journal/fronts.md). It decides nothing, and leaves whatever
 // is unusual or invalid to the general code. A fuzz test holds the two together.
 
-// A transferCall is all the memory of such a call.
+// A transferCall is such a call, until it has been answered.
 type transferCall struct {
 	unaryCall
 	stream   *h2.Stream
 	since    ledger.Position
 	receipts []ledger.Receipt
 	err      error
-	ops      [usualOpBytes]byte
+
+	onEnd    func([]ledger.Receipt, error) // end, bound once
+	onAnswer func()                        // answer, likewise
+}
+
+var transferCalls sync.Pool
+
+func newTransferCall() *transferCall {
+	t, _ := transferCalls.Get().(*transferCall)
+	if t == nil {
+		t = new(transferCall)
+		t.onEnd, t.onAnswer = t.end, t.answer
+	}
+	return t
 }
 
 // startTransfer starts a gRPC call of Transfer, or returns false. It decodes the call twice, as [decodeTwice] does.
 func startTransfer(call unaryCall, stream *h2.Stream, body []byte) bool {
 	message, framed := streamcodec.SoleMessage(body)
 	received := ledger.ChecksumOf(message)
-	t := &transferCall{unaryCall: call, stream: stream}
-	ops, least, most, ok := packTransfer(t.ops[:0], message)
+	ops, least, most, ok := packTransfer(make([]byte, 0, usualOpBytes), message)
 	if !framed || !ok {
 		return false
 	}
 	sum := withAfter(ledger.ChecksumOf(ops), least, most)
-	ops, least, most, ok = packTransfer(t.ops[:0], message)
+	ops, least, most, ok = packTransfer(ops[:0], message)
 	w, seen := call.newWrite(ops, 1, least, most)
 	if !ok || withAfter(w.Checksum, least, most) != sum || received.Syndrome(message) != 0 {
 		call.run(func() { grpcEncoding{}.fail(stream, corruptRequest()) })
@@ -48,14 +61,15 @@ func startTransfer(call unaryCall, stream *h2.Stream, body []byte) bool {
 	if _, f := call.server.checkOps(&w); f != nil {
 		return false
 	}
-	t.since = w.Since
-	call.server.submit(call.tenant, call.socket, seen, w, t.end)
+	t := newTransferCall()
+	t.unaryCall, t.stream, t.since = call, stream, w.Since
+	call.server.submit(call.tenant, call.socket, seen, w, t.onEnd)
 	return true
 }
 
 func (t *transferCall) end(receipts []ledger.Receipt, err error) {
 	t.receipts, t.err = receipts, err
-	t.answerPaced(err, t.answer)
+	t.answerPaced(err, t.onAnswer)
 }
 
 func (t *transferCall) answer() {
@@ -67,6 +81,8 @@ func (t *transferCall) answer() {
 	default:
 		t.stream.Respond(grpcHeader, appendTransferResponse(make([]byte, 0, 48), &t.receipts[0]), grpcSuccess)
 	}
+	*t = transferCall{onEnd: t.onEnd, onAnswer: t.onAnswer}
+	transferCalls.Put(t)
 }
 
 // packTransfer appends the operation in an encoded TransferRequest, and returns what [rangeOfAfter] would.

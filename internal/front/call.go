@@ -29,8 +29,9 @@ const (
 type call struct {
 	streamcodec.RelayedCall
 	ticket
-	front  *Front
-	result result
+	front    *Front
+	result   result
+	answered func(*streamcodec.RelayedAnswer, error) // onAnswer, bound once
 
 	deadline time.Duration // of the caller, or after longestWait
 	giveUp   time.Duration // when to stop waiting for an answer
@@ -44,7 +45,7 @@ type call struct {
 type result interface {
 	// accept unpacks and seals a successful answer, and reports whether it was well formed.
 	accept(*streamcodec.RelayedAnswer) bool
-	// end answers the caller, with what accept has kept if the failure is nil.
+	// end answers the caller, with what accept has kept if the failure is nil. Nothing may use the call afterwards.
 	end(*pb.Failure)
 }
 
@@ -52,6 +53,9 @@ type result interface {
 func (c *call) prepare(f *Front, caller *api.Caller, r result, now, timeout, lateness time.Duration) {
 	wait := min(cmp.Or(timeout, longestWait), longestWait)
 	c.front, c.Caller, c.result = f, caller.Caller, r
+	if c.answered == nil {
+		c.answered = c.onAnswer
+	}
 	c.tenantID, c.began, c.timeout = caller.Tenant, now, wait
 	c.deadline, c.giveUp, c.timed = now+wait, now+min(wait+lateness, longestWait), timeout != 0
 }
@@ -75,7 +79,7 @@ func (c *call) send(now time.Duration) {
 	if c.timed {
 		c.Timeout = max(c.deadline-now, time.Microsecond)
 	}
-	c.front.main.Call(c.front.started.Add(c.giveUp-time.Hour), &c.RelayedCall, c.onAnswer)
+	c.front.main.Call(c.front.started.Add(c.giveUp-time.Hour), &c.RelayedCall, c.answered)
 }
 
 func (c *call) onAnswer(a *streamcodec.RelayedAnswer, err error) {

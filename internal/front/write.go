@@ -1,6 +1,7 @@
 package front
 
 import (
+	"sync"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/api"
@@ -17,9 +18,11 @@ type write struct {
 	call
 	done     func([]ledger.Receipt, error)
 	receipts []ledger.Receipt
-	only     [1]ledger.Receipt // saves most writes an allocation
-	retries  []*write          // that wait for this attempt; guarded by the merger's lock
+	retries  []*write // that wait for this attempt; guarded by the merger's lock
 }
+
+// writes has the memory of writes that have ended. It is still in the processor's cache, as new memory is not.
+var writes = sync.Pool{New: func() any { return new(write) }}
 
 // RefuseEarly implements [api.State].
 func (f *Front) RefuseEarly(tenant flow.Tenant, count int) error {
@@ -41,7 +44,8 @@ func (f *Front) Submit(caller *api.Caller, from api.Connection, w replica.Write,
 	case refusal == nil && !f.credentials.Delegations().Allows(f.name, caller.Name):
 		refusal = api.NotDelegated(f.name, caller.Name)
 	}
-	c := &write{done: done}
+	c := writes.Get().(*write)
+	c.done = done
 	c.Verb, c.Payload, c.Checksum, c.Count, c.Since, c.Unproven = pb.Verb_VERB_SUBMIT, w.Ops, w.Checksum, w.Count, w.Since, w.Unproven
 	if w.SinceCheck.Syndrome(c.Since) != 0 {
 		refusal = corruptRequest
@@ -71,10 +75,7 @@ func (c *write) begin(now time.Duration) {
 }
 
 func (c *write) accept(a *streamcodec.RelayedAnswer) bool {
-	c.receipts = c.only[:]
-	if c.Count != len(c.only) {
-		c.receipts = make([]ledger.Receipt, c.Count)
-	}
+	c.receipts = make([]ledger.Receipt, c.Count)
 	list, complete := streamcodec.Unpack(a.Body), a.Kind == streamcodec.ResultReceipts
 	for i := range c.receipts {
 		r := &c.receipts[i]
@@ -105,4 +106,6 @@ func (c *write) end(f *pb.Failure) {
 		}
 	}
 	c.done(c.receipts, err)
+	*c = write{call: call{answered: c.answered}}
+	writes.Put(c)
 }
