@@ -18,7 +18,7 @@ import (
 // This file converts the kinds of operation that cluster version 5 added: between the schema, the record, the batch stream and the model.
 
 // understood is the cluster version whose kinds the checker knows.
-const understood = 5
+const understood = 7
 
 // textOf returns a message as JSON that is the same for equal messages.
 func textOf(m proto.Message) string {
@@ -42,6 +42,10 @@ func opOf(m *pb.Operation) Op {
 		return Op{ID: t.Id, Debit: t.Debit, Credit: t.Credit, Amount: t.Amount, Memo: memoOf(t)}
 	case *pb.Operation_Transaction:
 		id = kind.Transaction.Id
+	case *pb.Operation_Guarded:
+		id = kind.Guarded.Transaction.GetId()
+	case *pb.Operation_Adjust:
+		id = kind.Adjust.Id
 	case *pb.Operation_Resolve:
 		id = kind.Resolve.Id
 	case *pb.Operation_Amend:
@@ -66,11 +70,16 @@ type noted interface {
 
 func memoOf(m noted) string { return m.GetMemo() + string(m.GetMemoData()) }
 
-func legsText(legs []*pb.Leg) string {
-	if len(legs) == 0 {
+// detailsText returns what the ledger has computed for a record, or nothing.
+func detailsText(r *pb.Record) string {
+	if len(r.HoldLegs) == 0 && r.HoldReference == nil && r.Moved == nil && r.Remainder == nil {
 		return ""
 	}
-	return textOf(&pb.Record{HoldLegs: legs})
+	return textOf(&pb.Record{HoldLegs: r.HoldLegs, HoldReference: r.HoldReference, Moved: r.Moved, Remainder: r.Remainder})
+}
+
+func bookTransaction(t *pb.Transaction) books.Op {
+	return books.Op{Kind: books.Transaction, Legs: bookLegs(t.Legs), Expires: deadlineOf(t), Reference: t.Reference, RefersTo: idOf(t.RefersTo.GetId()), Memo: memoOf(t)}
 }
 
 func idOf(text string) books.ID { return books.ID(packID(make([]byte, 0, 16), text)) }
@@ -103,8 +112,11 @@ func (e Entry) booked() *books.Record {
 	case *pb.Operation_Transfer:
 		r.Op = books.Op{Kind: books.Transfer, Legs: []books.Leg{{Debit: idOf(e.Op.Debit), Credit: idOf(e.Op.Credit), Amount: e.Op.Amount}}, Memo: e.Op.Memo}
 	case *pb.Operation_Transaction:
-		t := kind.Transaction
-		r.Op = books.Op{Kind: books.Transaction, Legs: bookLegs(t.Legs), Expires: deadlineOf(t), Reference: t.Reference, RefersTo: idOf(t.RefersTo.GetId()), Memo: memoOf(t)}
+		r.Op = bookTransaction(kind.Transaction)
+	case *pb.Operation_Guarded:
+		r.Op = bookGuarded(kind.Guarded)
+	case *pb.Operation_Adjust:
+		r.Op = bookAdjust(kind.Adjust)
 	case *pb.Operation_Resolve:
 		r.Op = books.Op{Kind: books.Resolve, Hold: idOf(kind.Resolve.Hold.GetId()), Post: kind.Resolve.Action == pb.Resolve_ACTION_POST, Memo: memoOf(kind.Resolve)}
 	case *pb.Operation_Amend:
@@ -121,10 +133,10 @@ func (e Entry) booked() *books.Record {
 		r.Kind = books.HoldEnd
 	}
 	r.ID = idOf(e.Op.subject())
-	if e.HoldLegs != "" {
-		var legs pb.Record
-		must(protojson.Unmarshal([]byte(e.HoldLegs), &legs))
-		r.HoldLegs = bookLegs(legs.HoldLegs)
+	if e.Details != "" {
+		var details pb.Record
+		must(protojson.Unmarshal([]byte(e.Details), &details))
+		r.Details = bookDetails(&r.Op, &details)
 	}
 	return r
 }
@@ -153,19 +165,27 @@ func packText(to []byte, text string) []byte {
 	return append(binary.AppendUvarint(to, uint64(len(text))), text...)
 }
 
+// packTransaction packs the fields before the memo.
+func packTransaction(to []byte, t *pb.Transaction) []byte {
+	to = binary.AppendUvarint(packID(to, t.Id), uint64(len(t.Legs)))
+	for _, leg := range t.Legs {
+		to = binary.AppendUvarint(packID(packID(to, leg.Debit), leg.Credit), uint64(leg.Amount))
+	}
+	var refersTo []byte
+	if t.RefersTo != nil {
+		refersTo = packID(nil, t.RefersTo.Id)
+	}
+	return packText(packText(binary.AppendUvarint(to, uint64(deadlineOf(t))), t.Reference), string(refersTo))
+}
+
 func packBody(to []byte, m *pb.Operation) []byte {
 	switch kind := m.Kind.(type) {
 	case *pb.Operation_Transaction:
-		t := kind.Transaction
-		to = binary.AppendUvarint(packID(append(to, 4), t.Id), uint64(len(t.Legs)))
-		for _, leg := range t.Legs {
-			to = binary.AppendUvarint(packID(packID(to, leg.Debit), leg.Credit), uint64(leg.Amount))
-		}
-		var refersTo []byte
-		if t.RefersTo != nil {
-			refersTo = packID(nil, t.RefersTo.Id)
-		}
-		return packText(packText(packText(binary.AppendUvarint(to, uint64(deadlineOf(t))), t.Reference), string(refersTo)), memoOf(t))
+		return packText(packTransaction(append(to, 4), kind.Transaction), memoOf(kind.Transaction))
+	case *pb.Operation_Guarded:
+		return packGuarded(to, kind.Guarded)
+	case *pb.Operation_Adjust:
+		return packAdjust(to, kind.Adjust)
 	case *pb.Operation_Resolve:
 		r := kind.Resolve
 		return packText(append(packID(packID(append(to, 5), r.Id), r.Hold.Id), byte(r.Action)), memoOf(r))
@@ -196,19 +216,28 @@ func (u *unpacker) legs() (legs []*pb.Leg) {
 	return legs
 }
 
+// transaction takes the fields before the memo.
+func (u *unpacker) transaction() *pb.Transaction {
+	t := &pb.Transaction{Id: u.id(), Legs: u.legs()}
+	if expires := u.unsigned(); expires != 0 {
+		t.Hold = &pb.Hold{Expires: timestamppb.New(time.Unix(0, int64(expires)))}
+	}
+	t.Reference = u.text()
+	if id := u.text(); id != "" {
+		t.RefersTo = &pb.Ref{Id: (&unpacker{rest: []byte(id)}).id()}
+	}
+	return t
+}
+
 // body takes the rest of a record, after the byte that gives its kind.
 func (u *unpacker) body(kind byte) (op Op, holdLegs []*pb.Leg) {
 	switch kind {
 	case 4:
-		t := &pb.Transaction{Id: u.id(), Legs: u.legs()}
-		if expires := u.unsigned(); expires != 0 {
-			t.Hold = &pb.Hold{Expires: timestamppb.New(time.Unix(0, int64(expires)))}
-		}
-		t.Reference = u.text()
-		if id := u.text(); id != "" {
-			t.RefersTo = &pb.Ref{Id: (&unpacker{rest: []byte(id)}).id()}
-		}
-		return transactionOp(t, u.text()), nil
+		return transactionOp(u.transaction(), u.text()), nil
+	case 11:
+		return u.adjust(), u.legs()
+	case 12:
+		return u.guarded(), nil
 	case 5:
 		return resolveOp(&pb.Resolve{Id: u.id(), Hold: &pb.Ref{Id: u.id()}, Action: pb.Resolve_Action(u.take(1)[0])}, u.text()), u.legs()
 	case 6:

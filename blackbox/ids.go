@@ -129,7 +129,7 @@ func (k *checker) receiptFor(c *Call, e Entry) Entry {
 		k.checkExpiry(c.Via, e.Position+1, c.End)
 		e.Declined = ""
 	}
-	e.Writer, e.HoldLegs = "", ""
+	e.Writer, e.Details = "", ""
 	return e
 }
 

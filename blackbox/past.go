@@ -14,14 +14,7 @@ import (
 
 // addLines adds a record that the books have just entered to the statements of the accounts that it names.
 func (k *checker) addLines(b *books.Books, r *books.Record, e Entry) {
-	named := []books.ID{r.Account}
-	if r.Kind == books.Opening {
-		named[0] = r.ID
-	}
-	for _, leg := range slices.Concat(r.Legs, r.HoldLegs) {
-		named = append(named, leg.Debit, leg.Credit)
-	}
-	for _, id := range named {
+	for _, id := range r.Named() {
 		before := k.lastLine(id, e.Position)
 		if a, exists := b.Account(id); exists && r.Outcome == books.Applied && before.Position != e.Position {
 			k.lines[id] = append(k.lines[id], Line{e, Money{a.Balance - before.After.Balance, a.Held - before.After.Held}, Money{a.Balance, a.Held}})

@@ -80,6 +80,8 @@ func (p *payers) payOnce() {
 	}
 	p.mu.Unlock()
 	switch draw := rand.N(100); {
+	case p.adjusts() && rand.N(4) == 0:
+		p.payInVersion7(hold)
 	case draw < 12:
 		p.submit(p.transaction(0))
 	case draw < 30:
@@ -111,6 +113,18 @@ func (p *payers) payOnce() {
 	}
 }
 
+func (p *payers) payInVersion7(hold Op) {
+	switch draw := rand.N(10); {
+	case draw < 5 && hold.Body != "":
+		p.submit(adjusting(hold, true))
+	case draw < 7: // in one batch, of which the first part may end the hold
+		hold = pick(p.plainHold(time.Second), p.guarding(p.transaction(time.Second)))
+		p.submit(hold, adjusting(hold, true), pick(adjusting(hold, true), resolving(hold)))
+	default:
+		p.submit(p.guarding(p.transaction(pick(0, 0, rand.N(time.Second)))))
+	}
+}
+
 // submit makes up to three attempts at a batch, each with either certificate. It may then send the first operation with
 // another body, or read that operation as a program from before version 5 would.
 func (p *payers) submit(ops ...Op) (first Call) {
@@ -119,7 +133,7 @@ func (p *payers) submit(ops ...Op) (first Call) {
 	for _, op := range ops {
 		p.ownIDs.Store(op.ID, true)
 		r.calls, p.sent = append(r.calls, Call{Kind: write, Op: op}), append(p.sent, op)
-		if op.message().GetTransaction().GetHold() != nil {
+		if transactionIn(op.message()).GetHold() != nil {
 			p.holds = append(p.holds, op)
 		}
 	}
@@ -229,6 +243,9 @@ func (l *load) holdForLong() {
 		pending = append(pending, hold)
 		p.attempt(single(getHold, Op{ID: anyAge(pending).ID}), "", p.anywhere())
 		p.submit(pick(resolving(pick(pending...)), pick(pending...), pick(p.sent...)))
+		if p.adjusts() {
+			p.submit(adjusting(anyAge(pending), false))
+		}
 	}
 	pending = slices.DeleteFunc(pending, func(hold Op) bool {
 		return time.Until(time.Unix(0, deadlineOf(hold.message().GetTransaction()))).Abs() > lifetime

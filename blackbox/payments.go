@@ -36,7 +36,7 @@ func (k *checker) checkPayments() {
 				k.failAt(c.End, "wrong-read", "%+v should show %+v", *c, want)
 			}
 		case getHold:
-			k.checkHold(c, b.Hold(idOf(c.Op.ID)))
+			k.checkHold(c, b.Hold(idOf(c.Op.ID)), b.Remainder(idOf(c.Op.ID)))
 		}
 	}
 	replayTo(math.MaxUint64)
@@ -105,7 +105,7 @@ func (k *checker) at(position uint64) Entry {
 }
 
 // checkHold checks an answer to GetHold. Only an ended hold may lack a record, and only one that may have expired.
-func (k *checker) checkHold(c *Call, want books.Ending) {
+func (k *checker) checkHold(c *Call, want books.Ending, remainder *books.Remainder) {
 	k.tested["hold"]++
 	hold, end, gotEnd := k.at(want.Hold), k.at(want.End), *cmp.Or(c.Ending, new(Entry))
 	switch {
@@ -117,6 +117,12 @@ func (k *checker) checkHold(c *Call, want books.Ending) {
 	case want.End != 0 && c.Entry.Op.Body == "":
 		k.checkExpiry(c.Via, hold.Position+1, c.End)
 		hold = c.Entry
+	}
+	if remainder != nil && c.Found && remainder.Equal(c.Entry.booked().Remainder) {
+		k.tested["adjusted holds"]++
+		hold.Details = c.Entry.Details
+	} else if remainder != nil {
+		k.failAt(c.End, "hold", "%+v should show the remainder %+v", *c, *remainder)
 	}
 	if c.Entry != hold || gotEnd != end {
 		k.failAt(c.End, "hold", "%+v has the end %+v, but the log has %+v and %+v", *c, gotEnd, hold, end)

@@ -21,7 +21,7 @@ func addPayments(r *Record) paymentReads {
 	op := transactionOp(&pb.Transaction{Id: "h", Legs: legs, Hold: &pb.Hold{Expires: timestamppb.New(time.Unix(40, 0))}}, "")
 	hold, cut := Entry{Position: 6, Op: op, Outcome: applied, Time: int64(30 * second)}, Entry{Position: 7, Op: cutOp("c"), Outcome: applied, Time: int64(31 * second)}
 	op = opOf(&pb.Operation{Kind: &pb.Operation_Expiry{Expiry: &pb.Ref{Id: "h"}}})
-	expiry := Entry{Position: 8, Op: op, Outcome: applied, Time: int64(40 * second), HoldLegs: legsText(legs)}
+	expiry := Entry{Position: 8, Op: op, Outcome: applied, Time: int64(40 * second), Details: detailsText(&pb.Record{HoldLegs: legs})}
 	everyLog(r, func(l []Entry) []Entry { return append(l, hold, cut, expiry) })
 	for i := range r.Logs {
 		r.Logs[i].Digests = make([]uint64, 9)

@@ -99,7 +99,7 @@ func (l *load) poll(ctx context.Context, r *reader, client pb.LedgerServiceClien
 				add(l.Record, &l.Entrances, Entrance{entryOf(record).Op.ID, record.GetFront()})
 			}
 			if record.Operation.GetTransfer() == nil && record.Operation.GetOpenAccount() == nil {
-				bytes += proto.Size(record) - names + legBytes*(len(record.Operation.GetTransaction().GetLegs())+len(record.HoldLegs))
+				bytes += proto.Size(record) - names + legBytes*(len(transactionIn(record.Operation).GetLegs())+len(record.HoldLegs)+2*len(record.Remainder.GetLegs()))
 			}
 		}
 		full = bytes >= fullPageBytes

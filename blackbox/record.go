@@ -124,7 +124,7 @@ type Entry struct {
 	Time     int64
 	Declined string `json:",omitempty"` // the account for which a transaction was declined
 	Writer   string `json:",omitempty"`
-	HoldLegs string `json:",omitempty"` // as JSON
+	Details  string `json:",omitempty"` // what the ledger has computed, as JSON
 }
 
 // Terms are what holds and amendments have made of an account.

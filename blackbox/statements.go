@@ -94,6 +94,9 @@ func (l *load) ask(c *Call, verb pb.Verb, request, response proto.Message, singl
 	c.Via = fmt.Sprint(via, at)
 	i := slices.Index([]string{viaStream, viaUpgrade}, via)
 	if i < 0 {
+		if statement, ok := request.(*pb.StatementRequest); ok {
+			statement.Understands = l.lateUnderstands(via)
+		}
 		got, err := single(ctx, l.endpoints[at].stock(via, 0))
 		if err == nil {
 			proto.Merge(response, got)
@@ -102,7 +105,7 @@ func (l *load) ask(c *Call, verb pb.Verb, request, response proto.Message, singl
 	}
 	payload, err := proto.Marshal(request)
 	must(err)
-	resp, err := l.endpoints[at].streams[i].exchange(ctx, &pb.StreamRequest{Verb: verb, Payload: payload})
+	resp, err := l.endpoints[at].streams[i].exchange(ctx, &pb.StreamRequest{Verb: verb, Payload: payload, Understands: understood})
 	if err != nil {
 		return nil, err
 	} else if resp.Failure != nil {

@@ -115,7 +115,7 @@ func (s *stream) send(ctx context.Context, r *request) error {
 	}
 	resp, err := s.exchange(ctx, req)
 	if resp.GetArchived() {
-		resp, err = s.exchange(ctx, &pb.StreamRequest{Verb: pb.Verb_VERB_ARCHIVE_LOOKUPS, Payload: req.Payload})
+		resp, err = s.exchange(ctx, &pb.StreamRequest{Verb: pb.Verb_VERB_ARCHIVE_LOOKUPS, Payload: req.Payload, Understands: req.Understands})
 	}
 	if err != nil {
 		return err
@@ -252,9 +252,14 @@ func (u *unpacker) record() *Entry {
 	}
 	e := u.receipt(first).Entry
 	if first&0x80 != 0 {
-		u.writer = u.text()
+		length := u.take(1)[0]
+		u.writer = string(u.take(int(length &^ 0x80)))
+		if length&0x80 != 0 {
+			u.text() // the front's name
+		}
 	}
 	e.Writer = u.writer
+	details, swept := u.additions()
 	switch kind := u.take(1)[0]; kind {
 	case 0: // the record has expired
 		e.Op = Op{ID: u.id()}
@@ -263,8 +268,11 @@ func (u *unpacker) record() *Entry {
 	case 2:
 		e.Op = Op{ID: u.id(), Debit: u.id(), Credit: u.id(), Amount: int64(u.unsigned()), Memo: u.text()}
 	default:
-		op, legs := u.body(kind)
-		e.Op, e.HoldLegs = op, legsText(legs)
+		e.Op, details.HoldLegs = u.body(kind)
+		if e.Outcome == pb.Outcome_OUTCOME_APPLIED && !u.bad {
+			details.Moved = movedBy(e.Op.message(), details.Remainder, swept)
+		}
+		e.Details = detailsText(details)
 	}
 	return &e
 }

@@ -64,6 +64,7 @@ func (c *cluster) upgrade() {
 		c.Versions[len(c.Versions)-1].Until = c.now()
 		c.finalize(s.ClusterVersion + 1)
 		c.Versions = append(c.Versions, VersionSpell{int(s.ClusterVersion) + 1, c.now(), never})
+		c.version.Store(int64(s.ClusterVersion) + 1)
 	}
 	if c.founded < lastingIDsVersion {
 		c.KeepsIDs = c.now()

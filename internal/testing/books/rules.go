@@ -79,8 +79,8 @@ func (b *Books) Results(r *Record, terms Terms) []Result {
 
 // declinePayment tests any conditions, then the legs with any sweep, and then the limits.
 func (b *Books) declinePayment(op *Op, terms Terms) (must, may reasons) {
-	if must = b.declineConditions(op.Conditions); must != nil {
-		return must, nil
+	if failed := b.declineConditions(op.Conditions); failed != nil {
+		return failed, nil
 	}
 	swept, fits := b.swept(op)
 	legs := op.WithSweep(swept)
