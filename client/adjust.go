@@ -17,10 +17,11 @@ import (
 // remainder cannot fail, and beyond it gets [ExceedsHold]. The hold ends on Finish, or when nothing remains. It then counts as
 // posted if anything was ever captured, and otherwise as voided.
 type Adjust struct {
-	ID      ID       // the idempotency key, which differs from the hold's
-	Hold    ID       // of the transaction that made the hold
-	Changes []Change // at most one for each leg
-	Finish  bool     // free what remains, and end the hold
+	ID        ID       // the idempotency key, which differs from the hold's
+	Hold      ID       // of the transaction that made the hold
+	HoldParty *Party   // as in [Resolve]
+	Changes   []Change // at most one for each leg
+	Finish    bool     // free what remains, and end the hold
 	// Expires, unless it is zero, is the hold's new deadline. A hold that has a later one keeps that. Give the same time in every retry.
 	Expires time.Time
 	Memo    []byte  // optional; at most MaxMemoBytes
@@ -43,7 +44,7 @@ type Adjustment struct {
 
 // Op returns the adjustment as an operation for [Client.Submit].
 func (a Adjust) Op() Op {
-	return Op{Kind: KindAdjust, ID: a.ID, HoldID: a.Hold, Adjustment: &Adjustment{a.Changes, a.Finish, a.Expires}, Memo: a.Memo, After: a.After}
+	return Op{Kind: KindAdjust, ID: a.ID, HoldID: a.Hold, HoldParty: a.HoldParty, Adjustment: &Adjustment{a.Changes, a.Finish, a.Expires}, Memo: a.Memo, After: a.After}
 }
 
 // Adjust increases, extends, releases or captures a hold, in whole or in part. It needs cluster version 7.
@@ -81,7 +82,7 @@ func (op *Op) adjust() (_ ledger.Op, err error) {
 	if a == nil {
 		return ledger.Op{}, errors.New("the Adjustment is missing")
 	}
-	terms := ledger.AdjustTerms{Hold: ledger.ID(op.HoldID), Changes: make([]ledger.Change, len(a.Changes)), Finish: a.Finish, Memo: op.Memo}
+	terms := ledger.AdjustTerms{Hold: ledger.ID(op.HoldID), HoldParty: op.HoldParty, Changes: make([]ledger.Change, len(a.Changes)), Finish: a.Finish, Memo: op.Memo}
 	for i, c := range a.Changes {
 		terms.Changes[i] = ledger.Change(c)
 	}

@@ -58,7 +58,7 @@ func (e lookupError) Unwrap() error { return e.error }
 // complete replaces some records, which were read at a position, by what the archive knows. The second look-up is
 // at a later position, by which an id in doubt may have run. So only what was already true at the first position counts.
 func (l *lookup) complete(ids []byte, records []**Record, position uint64) error {
-	c, deadline := l.client, l.deadline
+	c, deadline, party := l.client, l.deadline, (*records[0]).Party
 	if deadline.IsZero() {
 		deadline = time.Now().Add(c.options.Timeout)
 	}
@@ -68,7 +68,7 @@ func (l *lookup) complete(ids []byte, records []**Record, position uint64) error
 	if err == nil {
 		defer c.archiveLookups.Release(1)
 		err = pager{
-			variant: variant{verb: pb.Verb_VERB_ARCHIVE_LOOKUPS}, first: ids, deadline: deadline,
+			variant: variant{verb: pb.Verb_VERB_ARCHIVE_LOOKUPS, space: space{party, party != 0}}, first: ids, deadline: deadline,
 			advance: func(*page) ([]byte, error) { return nil, nil },
 			visit: func(p *page) error {
 				if len(p.found) != len(records) {

@@ -35,11 +35,13 @@ func (op *Op) appendTo(b []byte) ([]byte, error) {
 	case KindTransaction, KindGuarded:
 		return op.appendTransaction(b)
 	case KindResolve:
-		return ledger.AppendResolve(b, ledger.ID(op.ID), ledger.ResolveTerms{Hold: ledger.ID(op.HoldID), Action: ledger.Action(op.Action), Memo: op.Memo})
+		return ledger.AppendResolve(b, ledger.ID(op.ID), ledger.ResolveTerms{Hold: ledger.ID(op.HoldID), HoldParty: op.HoldParty, Action: ledger.Action(op.Action), Memo: op.Memo})
 	case KindAmend:
 		made, err = op.amend()
 	case KindAdjust:
 		made, err = op.adjust()
+	case KindAssign:
+		made, err = op.assign()
 	default:
 		made.Kind, made.ID, made.Memo = ledger.Kind(op.Kind), ledger.ID(op.ID), op.Memo
 		made.Debit, made.Credit, made.Amount = ledger.ID(op.Debit), ledger.ID(op.Credit), op.Amount
@@ -58,14 +60,16 @@ func (op *Op) strayField() string {
 	switch {
 	case !ledger.Kind(op.Kind).HasLegs() && (op.Legs != nil || op.Hold != nil || op.Reference != "" || op.RefersTo != ID{}):
 		return "Legs, Hold, Reference or RefersTo"
-	case op.Kind != KindResolve && (op.Action != 0 || op.HoldID != ID{} && op.Kind != KindAdjust):
-		return "HoldID or Action"
+	case op.Kind != KindResolve && (op.Action != 0 || (op.HoldID != ID{} || op.HoldParty != nil) && op.Kind != KindAdjust):
+		return "HoldID, HoldParty or Action"
 	case op.Kind != KindAdjust && op.Adjustment != nil:
 		return "Adjustment"
 	case op.Kind != KindGuarded && op.Guard != nil:
 		return "Guard"
 	case op.Kind != KindAmend && op.Amendment != nil:
 		return "Amendment"
+	case op.Kind != KindAssign && op.Assignment != nil:
+		return "Assignment"
 	case op.Kind <= KindTransfer: // the ledger checks the rest of these
 	case op.Amount != 0 || op.Debit != ID{} || op.Credit != ID{}:
 		return "Debit, Credit or Amount"
@@ -108,7 +112,7 @@ func (op *Op) amend() (ledger.Op, error) {
 func publicAccount(a *ledger.Account) Account {
 	return Account{
 		ID: ID(a.ID), Currency: Currency(a.Currency), Overdraft: a.Overdraft, Balance: a.Balance,
-		Held: a.Held, Version: a.Version, DebitsBlocked: a.DebitsBlocked, CreditsBlocked: a.CreditsBlocked, Closed: a.Closed,
+		Held: a.Held, Version: a.Version, DebitsBlocked: a.DebitsBlocked, CreditsBlocked: a.CreditsBlocked, Closed: a.Closed, Party: a.Party,
 	}
 }
 
@@ -122,7 +126,7 @@ func RecordOf(stored *ledger.Record) *Record {
 // set fills in a record that is zero.
 func (r *Record) set(from *ledger.Record) {
 	r.Position, r.Time, r.Outcome = uint64(from.Position), from.Time, Outcome(from.Outcome)
-	r.Writer, r.Front = from.Writer.Name, from.Writer.Front
+	r.Writer, r.Front, r.Party = from.Writer.Name, from.Writer.Front, from.Op.Party
 	r.HoldLegs, r.DeclinedAccount = publicLegs(from.HoldLegs), ID(from.DeclinedAccount)
 	r.HoldReference, r.Swept, r.Remainder = from.HoldReference, from.Swept, publicRemainder(from.Remainder)
 	op := &r.Op
@@ -142,13 +146,17 @@ func (r *Record) set(from *ledger.Record) {
 			op.Guard = publicGuard(from.Op.Guard())
 		}
 	case KindAdjust:
-		op.HoldID, op.Adjustment = ID(from.Op.HoldID()), publicAdjustment(from.Op.Adjust())
+		t := from.Op.Adjust()
+		op.HoldID, op.HoldParty, op.Adjustment = ID(t.Hold), t.HoldParty, publicAdjustment(t)
 	case KindResolve:
 		t := from.Op.Resolve()
-		op.HoldID, op.Action = ID(t.Hold), Action(t.Action)
+		op.HoldID, op.HoldParty, op.Action = ID(t.Hold), t.HoldParty, Action(t.Action)
 	case KindAmend:
 		t := from.Op.Amend()
 		op.Amendment = &Amendment{ID(t.Account), t.IfVersion, t.Overdraft, t.DebitsBlocked, t.CreditsBlocked, t.Close}
+	case KindAssign:
+		t := from.Op.Assign()
+		op.Assignment = &Assignment{ID(t.Account), t.Party}
 	case KindCut, KindExpiry, KindHoldEnd:
 	}
 }

@@ -125,6 +125,9 @@ func (p *page) cutHeader() CutHeader {
 func (c *Client) VerifyCut(ctx context.Context, id ID, visit func(CutPage) error) (header CutHeader, err error) {
 	var digest *ledger.Digest
 	err = c.readCut(ctx, id, ID{}, func(p *page) error {
+		if p.redacted {
+			return callError(false, fmt.Errorf("%w: a party sees only its own part of a cut, and so cannot compute the digest", ErrDenied))
+		}
 		if digest == nil {
 			header = p.cutHeader()
 			digest = ledger.NewDigest(header.PreviousDigest)

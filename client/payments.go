@@ -58,16 +58,18 @@ func (a Action) String() string { return ledger.Action(a).String() }
 // A Resolve ends a hold. The first ending wins, and a later one gets [HoldPosted], [HoldVoided] or [HoldExpired].
 // Wait for the hold's receipt first, or put both in one call: a Resolve that overtakes its hold gets [UnknownHold].
 type Resolve struct {
-	ID     ID // the idempotency key, which differs from the hold's
-	Hold   ID // of the transaction that made the hold
-	Action Action
-	Memo   []byte  // optional; at most MaxMemoBytes
-	After  *uint64 // optional, as in [Transfer]
+	ID   ID // the idempotency key, which differs from the hold's
+	Hold ID // of the transaction that made the hold
+	// HoldParty is the party that made the hold, as in its [Record.Party]. If it is nil, the hold is in the same space of ids as the resolve.
+	HoldParty *Party
+	Action    Action
+	Memo      []byte  // optional; at most MaxMemoBytes
+	After     *uint64 // optional, as in [Transfer]
 }
 
 // Op returns the resolve as an operation for [Client.Submit].
 func (r Resolve) Op() Op {
-	return Op{Kind: KindResolve, ID: r.ID, HoldID: r.Hold, Action: r.Action, Memo: r.Memo, After: r.After}
+	return Op{Kind: KindResolve, ID: r.ID, HoldID: r.Hold, HoldParty: r.HoldParty, Action: r.Action, Memo: r.Memo, After: r.After}
 }
 
 // Resolve posts or voids a hold. The receipt and the errors are those of [Client.Transfer].
@@ -141,8 +143,12 @@ func (h *HoldStatus) State() HoldState {
 // GetHold finds a hold by the id of its transaction. The read is linearizable, like [Client.Balance].
 // The result is nil if no hold has the id, or if the hold's ending has expired from history.
 func (c *Client) GetHold(ctx context.Context, id ID) (hold *HoldStatus, position uint64, err error) {
+	return c.getHold(ctx, space{}, id)
+}
+
+func (c *Client) getHold(ctx context.Context, in space, id ID) (hold *HoldStatus, position uint64, err error) {
 	return first(await(ctx, c, func(deadline time.Time, done func([]*HoldStatus, uint64, error)) callRef {
-		traits := callTraits{variant: variant{verb: pb.Verb_VERB_HOLDS}}
+		traits := callTraits{variant: variant{verb: pb.Verb_VERB_HOLDS, space: in}}
 		return c.batcher.enqueue(pb.Verb_VERB_LOOKUPS, c.deadlineOrDefault(deadline), traits, 1, len(id), holdsFunc(done),
 			func(b []byte) []byte { return append(b, id[:]...) })
 	}))

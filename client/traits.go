@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
@@ -19,6 +20,7 @@ type callTraits struct {
 type variant struct {
 	verb    pb.Verb // to send in place of the batch's own, unless it is zero
 	account ID      // the filter of a read of the log, unless it is zero
+	space   space   // of the ids of a look-up or a read of holds
 	// linearizable says that a read of the log must reflect every earlier write, and so need not wait for a later one.
 	linearizable bool
 }
@@ -40,25 +42,36 @@ const (
 	needsReceiptSpace needs = 1 << iota // some id is not a UUIDv7
 	needsVersion7
 	needsAdmin
+	needsNoParty
 )
 
 func (op *Op) needs() (n needs) {
 	if !op.ID.isUUIDv7() {
 		n |= needsReceiptSpace
 	}
-	if ledger.Kind(op.Kind).NeedsVersion7() {
+	if ledger.Kind(op.Kind).NeedsVersion7() || op.HoldParty != nil {
 		n |= needsVersion7
 	}
-	if op.Kind == KindAmend {
+	if op.Kind == KindAmend || op.Kind == KindAssign {
 		n |= needsAdmin
+	}
+	if op.Kind == KindOpenAccount || op.Kind == KindCut {
+		n |= needsNoParty
 	}
 	return n
 }
 
-// unmetNeeds gives the need to which a refusal may be due.
-var unmetNeeds = map[pb.Reason]needs{
-	pb.Reason_REASON_NOT_FINALIZED: needsVersion7,
-	pb.Reason_REASON_DENIED:        needsAdmin,
+// unmetNeed returns the need to which a refusal of the batch may be due. Of two, it takes the one that more certificates lack.
+func (b *batch) unmetNeed(reason pb.Reason) needs {
+	switch {
+	case reason == pb.Reason_REASON_NOT_FINALIZED:
+		return needsVersion7
+	case reason != pb.Reason_REASON_DENIED:
+		return 0
+	case slices.ContainsFunc(b.calls, func(c call) bool { return c.count > 0 && c.needs&needsAdmin != 0 }):
+		return needsAdmin
+	}
+	return needsNoParty
 }
 
 // refuseNeedy ends the calls that have a need, and queues the batch again if there were both such calls and others.

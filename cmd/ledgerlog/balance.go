@@ -19,20 +19,21 @@ type balanceVerb struct {
 }
 
 type balance struct {
-	ID             client.ID `json:"id"`
-	Balance        int64     `json:"balance"`
-	Currency       string    `json:"currency"`
-	Overdraft      overdraft `json:"overdraft"`
-	Held           int64     `json:"held,omitempty"`
-	Version        uint64    `json:"version,omitempty"`
-	DebitsBlocked  bool      `json:"debits_blocked,omitempty"`
-	CreditsBlocked bool      `json:"credits_blocked,omitempty"`
-	Closed         bool      `json:"closed,omitempty"`
-	Position       uint64    `json:"position"`
+	ID             client.ID    `json:"id"`
+	Balance        int64        `json:"balance"`
+	Currency       string       `json:"currency"`
+	Overdraft      overdraft    `json:"overdraft"`
+	Held           int64        `json:"held,omitempty"`
+	Version        uint64       `json:"version,omitempty"`
+	DebitsBlocked  bool         `json:"debits_blocked,omitempty"`
+	CreditsBlocked bool         `json:"credits_blocked,omitempty"`
+	Closed         bool         `json:"closed,omitempty"`
+	Party          client.Party `json:"party,omitempty"`
+	Position       uint64       `json:"position"`
 }
 
 func balanceOf(a *client.Account, position uint64) balance {
-	return balance{a.ID, a.Balance, a.Currency.String(), overdraft(a.Overdraft), a.Held, a.Version, a.DebitsBlocked, a.CreditsBlocked, a.Closed, position}
+	return balance{a.ID, a.Balance, a.Currency.String(), overdraft(a.Overdraft), a.Held, a.Version, a.DebitsBlocked, a.CreditsBlocked, a.Closed, a.Party, position}
 }
 
 func (b balance) String() string {
@@ -48,6 +49,9 @@ func (b balance) String() string {
 	}
 	if b.Closed {
 		terms += "; closed"
+	}
+	if b.Party != 0 {
+		terms += "; " + partyName(b.Party)
 	}
 	if b.Version != 0 {
 		terms += fmt.Sprintf("; version %d", b.Version)

@@ -61,7 +61,7 @@ func (f tokenFlag) save(dir, name string) error {
 
 type certsClientVerb struct {
 	Name string   `arg:"" help:"Names the files, and the client in --as."`
-	Role pki.Role `required:"" enum:"read,write,admin" help:"One of read, write and admin. Each includes those before it."`
+	Role pki.Role `required:"" help:"One of read, write and admin, of which each includes those before it. Or party-N, which may debit and read only the accounts of party N."`
 	tokenFlag
 }
 

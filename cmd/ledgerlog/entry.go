@@ -14,14 +14,15 @@ import (
 type entry struct {
 	kind client.Kind
 
-	Position        uint64    `json:"position"`
-	Time            time.Time `json:"time"`
-	Outcome         string    `json:"outcome"`
-	DeclinedAccount client.ID `json:"declined_account,omitzero"`
-	Duplicate       bool      `json:"duplicate,omitempty"`
-	Expired         bool      `json:"expired,omitempty"` // only the receipt is kept
-	Kind            string    `json:"kind,omitempty"`
-	ID              client.ID `json:"id"`
+	Position        uint64       `json:"position"`
+	Time            time.Time    `json:"time"`
+	Outcome         string       `json:"outcome"`
+	DeclinedAccount client.ID    `json:"declined_account,omitzero"`
+	Duplicate       bool         `json:"duplicate,omitempty"`
+	Expired         bool         `json:"expired,omitempty"` // only the receipt is kept
+	Kind            string       `json:"kind,omitempty"`
+	ID              client.ID    `json:"id"`
+	Party           client.Party `json:"party,omitempty"` // in whose space the id lies
 
 	Debit  client.ID `json:"debit,omitzero"`
 	Credit client.ID `json:"credit,omitzero"`
@@ -35,21 +36,23 @@ type entry struct {
 	Conditions []condition `json:"conditions,omitempty"`
 	Sweep      *sweep      `json:"sweep,omitempty"`
 
-	Hold          client.ID `json:"hold,omitzero"`
-	Action        string    `json:"action,omitempty"`
-	HoldLegs      []leg     `json:"hold_legs,omitempty"`
-	HoldReference string    `json:"hold_reference,omitempty"`
+	Hold          client.ID     `json:"hold,omitzero"`
+	HoldParty     *client.Party `json:"hold_party,omitempty"`
+	Action        string        `json:"action,omitempty"`
+	HoldLegs      []leg         `json:"hold_legs,omitempty"`
+	HoldReference string        `json:"hold_reference,omitempty"`
 
 	Changes   []change   `json:"changes,omitempty"`
 	Finish    bool       `json:"finish,omitempty"`
 	Moved     []leg      `json:"moved,omitempty"` // by an adjustment or a guarded transaction
 	Remainder *remainder `json:"remainder,omitempty"`
 
-	Account        client.ID `json:"account,omitzero"`
-	IfVersion      *uint64   `json:"if_version,omitempty"`
-	DebitsBlocked  *bool     `json:"debits_blocked,omitempty"`
-	CreditsBlocked *bool     `json:"credits_blocked,omitempty"`
-	Close          bool      `json:"close,omitempty"`
+	Account        client.ID     `json:"account,omitzero"`
+	IfVersion      *uint64       `json:"if_version,omitempty"`
+	DebitsBlocked  *bool         `json:"debits_blocked,omitempty"`
+	CreditsBlocked *bool         `json:"credits_blocked,omitempty"`
+	Close          bool          `json:"close,omitempty"`
+	AssignedTo     *client.Party `json:"assigned_to,omitempty"`
 
 	Memo      string `json:"memo,omitempty"`
 	MemoBytes []byte `json:"memo_bytes,omitempty"` // in place of a memo that is not UTF-8
@@ -81,6 +84,7 @@ func entryOf(r *client.Record) entry {
 		kind: op.Kind, Position: r.Position, Time: time.Unix(0, r.Time).UTC(), Outcome: r.Outcome.String(), DeclinedAccount: r.DeclinedAccount,
 		Kind: op.Kind.String(), ID: op.ID, Debit: op.Debit, Credit: op.Credit, Amount: op.Amount, Writer: r.Writer, Front: r.Front,
 		Legs: legsOf(op.Legs), Reference: op.Reference, RefersTo: op.RefersTo, Hold: op.HoldID, HoldLegs: legsOf(r.HoldLegs), HoldReference: r.HoldReference,
+		HoldParty: op.HoldParty, Party: r.Party,
 	}
 	if m := r.Remainder; m != nil {
 		e.Remainder = &remainder{legsOf(m.Legs), m.Expires, m.Captured}
@@ -106,6 +110,8 @@ func entryOf(r *client.Record) entry {
 		e.Moved = legsOf(r.Moved())
 	case op.Hold != nil:
 		e.Expires = new(op.Hold.Expires.UTC())
+	case op.Assignment != nil:
+		e.Account, e.AssignedTo = op.Assignment.Account, &op.Assignment.Party
 	case a != nil:
 		e.Account, e.IfVersion, e.Overdraft = a.Account, a.IfVersion, a.Overdraft
 		e.DebitsBlocked, e.CreditsBlocked, e.Close = a.DebitsBlocked, a.CreditsBlocked, a.Close
@@ -115,6 +121,9 @@ func entryOf(r *client.Record) entry {
 
 func (e entry) String() string {
 	text := fmt.Sprintf("#%d %s %s: %s", e.Position, notation.Time(e.Time), e.verdict(), e.terms())
+	if e.Party != 0 {
+		text += fmt.Sprintf(" of party %d", e.Party)
+	}
 	if len(e.Moved) > 0 && (e.Sweep != nil || e.kind == client.KindAdjust) {
 		text += ", moved" + describeLegs(e.Moved)
 	}
@@ -165,11 +174,13 @@ func (e *entry) terms() string {
 		}
 		return fmt.Sprintf("%s%s%s, id %v", what, describeLegs(e.Legs), e.describeGuard(), e.ID)
 	case client.KindAdjust:
-		return fmt.Sprintf("adjust hold %v [%s], id %v", e.Hold, strings.Join(e.steps(), "; "), e.ID)
+		return fmt.Sprintf("adjust hold %s [%s], id %v", e.holdName(), strings.Join(e.steps(), "; "), e.ID)
 	case client.KindResolve:
-		return fmt.Sprintf("%s hold %v%s, id %v", e.Action, e.Hold, describeLegs(e.HoldLegs), e.ID)
+		return fmt.Sprintf("%s hold %s%s, id %v", e.Action, e.holdName(), describeLegs(e.HoldLegs), e.ID)
 	case client.KindAmend:
 		return fmt.Sprintf("amend %v [%s], id %v", e.Account, strings.Join(e.changes(), "; "), e.ID)
+	case client.KindAssign:
+		return fmt.Sprintf("assign %v to %s, id %v", e.Account, partyName(*e.AssignedTo), e.ID)
 	case client.KindCut:
 		return fmt.Sprintf("cut, id %v", e.ID)
 	case client.KindExpiry:
@@ -178,6 +189,20 @@ func (e *entry) terms() string {
 		return fmt.Sprintf("end of hold %v", e.ID)
 	}
 	return fmt.Sprintf("id %v, of which only this receipt is kept", e.ID)
+}
+
+func (e *entry) holdName() string {
+	if e.HoldParty == nil {
+		return e.Hold.String()
+	}
+	return fmt.Sprintf("%v of %s", e.Hold, partyName(*e.HoldParty))
+}
+
+func partyName(party client.Party) string {
+	if party == 0 {
+		return "no party"
+	}
+	return fmt.Sprintf("party %d", party)
 }
 
 func describeLegs(legs []leg) string {

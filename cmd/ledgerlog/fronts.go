@@ -44,7 +44,7 @@ func (v *frontsListVerb) Run(ctx context.Context) error {
 
 type frontsAllowVerb struct {
 	Name     string   `arg:"" help:"The name in the front's certificate."`
-	Writers  []string `required:"" placeholder:"NAME" help:"The names of clients' certificates. 'bank-*' is every name that begins so, and '*' is all."`
+	Writers  []string `required:"" placeholder:"NAME" help:"The names of clients' certificates. 'bank-*' is every name that begins so, and '*' is all. Party 7 is 'party/7', and every party is 'party/*'."`
 	Announce string   `placeholder:"HOST:PORT" help:"Where those writers' Go clients are to find the front, or 'none'. By default, the address in its [[front]] table."`
 	Site     string   `placeholder:"NAME" help:"The front's site, if --announce is given."`
 	target

@@ -75,14 +75,27 @@ func adoptExpiry(ctx context.Context, c *client.Client, op *client.Op) error {
 	return nil
 }
 
+// A holdRef names a hold.
+type holdRef struct {
+	Hold  client.ID     `arg:"" help:"The hold's id."`
+	Party *client.Party `placeholder:"N" help:"The party that placed the hold, or 0 if none did. By default, your certificate's."`
+}
+
+func (r holdRef) get(ctx context.Context, c *client.Client) (*client.HoldStatus, uint64, error) {
+	if r.Party == nil {
+		return c.GetHold(ctx, r.Hold)
+	}
+	return c.GetHoldOf(ctx, *r.Party, r.Hold)
+}
+
 // resolveFlags are those of a command that ends or adjusts a hold.
 type resolveFlags struct {
-	Hold client.ID `arg:"" help:"The hold's id."`
+	holdRef
 	writeFlags
 }
 
 func (f *resolveFlags) end(ctx context.Context, action client.Action) error {
-	return f.write(client.Resolve{ID: idOrNew(f.ID), Hold: f.Hold, Action: action, Memo: []byte(f.Memo), After: f.after()}.Op()).run(ctx)
+	return f.write(client.Resolve{ID: idOrNew(f.ID), Hold: f.Hold, HoldParty: f.Party, Action: action, Memo: []byte(f.Memo), After: f.after()}.Op()).run(ctx)
 }
 
 type (
@@ -94,7 +107,7 @@ func (v *postVerb) Run(ctx context.Context) error { return v.end(ctx, client.Pos
 func (v *voidVerb) Run(ctx context.Context) error { return v.end(ctx, client.Void) }
 
 type showHoldVerb struct {
-	Hold client.ID `arg:"" help:"The hold's id."`
+	holdRef
 	format
 	target
 }
@@ -123,7 +136,7 @@ func (v *showHoldVerb) Run(ctx context.Context) error {
 		return err
 	}
 	defer c.Close()
-	hold, position, err := c.GetHold(ctx, v.Hold)
+	hold, position, err := v.get(ctx, c)
 	if err != nil {
 		return err
 	}

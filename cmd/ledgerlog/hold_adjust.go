@@ -51,7 +51,7 @@ func (v *adjustVerb) Run(ctx context.Context) error {
 	if len(changes) == 0 && !v.Finish && v.Expires == nil {
 		return errors.New("give --reserve, --release, --capture, --finish or --expires")
 	}
-	w := v.write(client.Adjust{ID: idOrNew(v.ID), Hold: v.Hold, Changes: changes, Finish: v.Finish, Memo: []byte(v.Memo), After: v.after()}.Op())
+	w := v.write(client.Adjust{ID: idOrNew(v.ID), Hold: v.Hold, HoldParty: v.Party, Changes: changes, Finish: v.Finish, Memo: []byte(v.Memo), After: v.after()}.Op())
 	if v.Expires != nil {
 		w.op.Adjustment.Expires = v.Expires.at
 		if v.Expires.relative {

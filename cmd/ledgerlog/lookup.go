@@ -15,6 +15,7 @@ import (
 type lookupVerb struct {
 	IDs   []client.ID   `arg:"" name:"id" help:"An operation's id, or an account's, for the operation that opened it."`
 	After *positionFlag `placeholder:"POSITION" help:"A position that the log had reached before the ids were first sent. A cluster that has forgotten older ids needs it to say that an id has not run."`
+	Party *client.Party `placeholder:"N" help:"The party whose ids these are. By default, your certificate's."`
 	format
 	target
 }
@@ -62,6 +63,9 @@ func (v *lookupVerb) Run(ctx context.Context) error {
 }
 
 func (v *lookupVerb) lookUp(ctx context.Context, c *client.Client, ids []client.ID) ([]*client.Record, uint64, error) {
+	if v.Party != nil {
+		return c.LookupsOf(ctx, *v.Party, ids, (*uint64)(v.After))
+	}
 	if v.After == nil {
 		return c.Lookups(ctx, ids)
 	}

@@ -30,8 +30,12 @@ func (s ledgerService) BatchGetBalance(ctx context.Context, r *connect.Request[p
 }
 
 func (s ledgerService) BatchLookup(ctx context.Context, r *connect.Request[pb.BatchLookupRequest]) (*connect.Response[pb.BatchLookupResponse], error) {
+	space, f := spaceOf(callerOf(ctx).memory.tenant.party, r.Msg.Party, false)
+	if f != nil {
+		return nil, rpcError(f)
+	}
 	answer, err := s.readBatch(ctx, r.Msg, r.Msg.GetIds(), func(ids []ledger.ID) replica.Query {
-		return replica.Query{Operations: ids}.WithSince(lookupSince(r.Msg.After))
+		return replica.Query{Operations: ids, Space: space}.WithSince(lookupSince(r.Msg.After))
 	})
 	if err != nil {
 		return nil, err

@@ -53,6 +53,8 @@ func parseOp(operation *pb.Operation) (ledger.Op, error) {
 		return parseGuarded(kind.Guarded)
 	case *pb.Operation_Amend:
 		return parseAmend(kind.Amend)
+	case *pb.Operation_Assign:
+		return parseAssign(kind.Assign)
 	case *pb.Operation_Cut:
 		op := ledger.Op{Kind: ledger.Cut}
 		err := parseID(&op.ID, "id", kind.Cut.GetId())
@@ -60,7 +62,7 @@ func parseOp(operation *pb.Operation) (ledger.Op, error) {
 	case *pb.Operation_Expiry, *pb.Operation_HoldEnd:
 		return ledger.Op{}, errors.New(`only the cluster writes "expiry" and "holdEnd": to end a hold, give "resolve"`)
 	}
-	return ledger.Op{}, errors.New(`give one of "openAccount", "transfer", "transaction", "guarded", "resolve", "adjust", "amend" and "cut"`)
+	return ledger.Op{}, errors.New(`give one of "openAccount", "transfer", "transaction", "guarded", "resolve", "adjust", "amend", "assign" and "cut"`)
 }
 
 func parseOpening(open *pb.OpenAccountRequest) (op ledger.Op, err error) {
@@ -98,6 +100,9 @@ func parseTransactionTerms(transaction *pb.Transaction) (id ledger.ID, terms led
 	}
 	if ref := transaction.GetRefersTo(); err == nil && ref != nil {
 		err = parseID(&terms.RefersTo, "refers_to.id", ref.GetId())
+		if ref.Party != nil {
+			err = errors.New("refers_to takes no party: only its id is stored")
+		}
 	}
 	if hold := transaction.GetHold(); err == nil && hold != nil {
 		terms.Expires, err = streamcodec.HoldDeadline(hold.GetExpires().AsTime())
@@ -125,7 +130,9 @@ func parseResolve(resolve *pb.Resolve) (ledger.Op, error) {
 	if action := resolve.GetAction(); action == pb.Resolve_ACTION_POST || action == pb.Resolve_ACTION_VOID {
 		terms.Action = ledger.Action(action)
 	}
-	if err := errors.Join(parseID(&id, "id", resolve.GetId()), parseID(&terms.Hold, "hold.id", resolve.GetHold().GetId())); err != nil {
+	var err error
+	terms.HoldParty, err = parseParty("hold.party", partyOfRef(resolve.GetHold()))
+	if err := errors.Join(parseID(&id, "id", resolve.GetId()), parseID(&terms.Hold, "hold.id", resolve.GetHold().GetId()), err); err != nil {
 		return ledger.Op{}, err
 	}
 	return ledger.NewResolve(id, terms)

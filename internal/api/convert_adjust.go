@@ -16,7 +16,9 @@ import (
 func parseAdjust(adjust *pb.Adjust) (ledger.Op, error) {
 	var id ledger.ID
 	terms := ledger.AdjustTerms{Finish: adjust.GetFinish(), Memo: memoOf(adjust)}
-	err := errors.Join(parseID(&id, "id", adjust.GetId()), parseID(&terms.Hold, "hold.id", adjust.GetHold().GetId()))
+	var err error
+	terms.HoldParty, err = parseParty("hold.party", partyOfRef(adjust.GetHold()))
+	err = errors.Join(parseID(&id, "id", adjust.GetId()), parseID(&terms.Hold, "hold.id", adjust.GetHold().GetId()), err)
 	if expires := adjust.GetExpires(); err == nil && expires != nil {
 		terms.Expires, err = streamcodec.HoldDeadline(expires.AsTime())
 	}
@@ -31,7 +33,7 @@ func parseAdjust(adjust *pb.Adjust) (ledger.Op, error) {
 
 func showAdjust(op *ledger.Op) *pb.Operation {
 	terms := op.Adjust()
-	adjust := &pb.Adjust{Id: streamcodec.FormatID(op.ID), Hold: showRef(terms.Hold), Finish: terms.Finish}
+	adjust := &pb.Adjust{Id: streamcodec.FormatID(op.ID), Hold: showHoldRef(terms.Hold, terms.HoldParty), Finish: terms.Finish}
 	adjust.Changes = showEach(terms.Changes, func(c *ledger.Change) *pb.Adjust_Change {
 		return &pb.Adjust_Change{Leg: uint32(c.Leg), Reserve: c.Reserve, Capture: c.Capture}
 	})

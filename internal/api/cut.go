@@ -48,6 +48,18 @@ func (q *cutQuery) offset() (_ uint64, ok bool) {
 // readCut returns a page of a cut. A cut never changes, so a later page needs a linearizable read only to
 // show that the cut is missing.
 func (s *Server) readCut(ctx context.Context, memory *reservation, q *cutQuery) (*ledger.CutPage, error) {
+	page, err := s.readWholeCut(ctx, memory, q)
+	if err == nil {
+		err = s.redact(ctx, memory.tenant, func(sight ledger.Sight) { sight.RedactCut(page) })
+	}
+	if err != nil {
+		return nil, err
+	}
+	return page, nil
+}
+
+// readWholeCut is readCut before anything is hidden from a party.
+func (s *Server) readWholeCut(ctx context.Context, memory *reservation, q *cutQuery) (*ledger.CutPage, error) {
 	ctx, end, err := s.beginPage(ctx, memory, q.seen)
 	if err != nil {
 		return nil, err
@@ -64,7 +76,11 @@ func (s *Server) readCut(ctx context.Context, memory *reservation, q *cutQuery) 
 	}
 	page, err := s.awaitCut(ctx, memory.tenant, q)
 	if errors.Is(err, statemachine.ErrNoCut) {
-		return nil, failureError{missingCut(q.id, answer.Operations[0], err)}
+		record := answer.Operations[0]
+		if memory.tenant.party != 0 {
+			record = &ledger.Record{Outcome: ledger.IDExpired} // the look-up has shown a party nothing
+		}
+		return nil, failureError{missingCut(q.id, record, err)}
 	}
 	if err == nil && q.account != (ledger.ID{}) {
 		err = s.narrowToAccount(ctx, memory.tenant, q, page)

@@ -44,7 +44,7 @@ func (s *session) frontsToTell() *pb.Fronts {
 	}
 	s.toldFronts = directory
 	list := &pb.Fronts{Site: siteKey(directory.site), FromFront: s.server.backend == nil}
-	for _, g := range directory.Announced(s.writer.Name) {
+	for _, g := range directory.Announced(delegation.Subject(s.writer.Name, uint16(s.writer.Party))) {
 		list.Announced = append(list.Announced, &pb.FrontAddress{Address: g.Address, Site: siteKey(g.Site)})
 	}
 	return list

@@ -86,11 +86,11 @@ func (s *Server) readArchivedPage(ctx context.Context, t *tenant, q *pageQuery, 
 	filling, stop := context.WithTimeout(ctx, q.spareTime(ctx))
 	defer stop()
 	return takeTurn(ctx, s.archivePages, t, q.format, func() (logPage, int, error) {
-		page, err := fillPage(q, from, last, func(account ledger.ID, at ledger.Position, maxBytes int) ([]ledger.Record, ledger.Position, error) {
+		page, err := fillPage(q, from, last, func(selection ledger.Selection, at ledger.Position, maxBytes int) ([]ledger.Record, ledger.Position, error) {
 			if at == from {
-				return s.scanWithArchive(ctx, account, at, maxBytes)
+				return s.scanWithArchive(ctx, selection, at, maxBytes)
 			}
-			records, next, err := s.scanWithArchive(filling, account, at, maxBytes)
+			records, next, err := s.scanWithArchive(filling, selection, at, maxBytes)
 			if err != nil && !errors.Is(err, history.ErrMoved) {
 				err = errEndOfPage
 			}
@@ -101,13 +101,13 @@ func (s *Server) readArchivedPage(ctx context.Context, t *tenant, q *pageQuery, 
 }
 
 // scanWithArchive is like [Server.scan], for a position that may be archived.
-func (s *Server) scanWithArchive(ctx context.Context, account ledger.ID, from ledger.Position, maxBytes int) (records []ledger.Record, next ledger.Position, _ error) {
+func (s *Server) scanWithArchive(ctx context.Context, selection ledger.Selection, from ledger.Position, maxBytes int) (records []ledger.Record, next ledger.Position, _ error) {
 	err := s.backend.ReadHistory(ctx, true, func(v *history.View) (err error) {
 		if from >= v.Retained.Oldest() {
-			records, next, err = s.scan(account, from, maxBytes)
+			records, next, err = s.scan(selection, from, maxBytes)
 			return v.UnlessMoved(err)
 		}
-		records, next, err = v.Records(account, from, maxBytes)
+		records, next, err = v.Records(selection, from, maxBytes)
 		return err
 	})
 	return records, next, err
@@ -131,7 +131,7 @@ func (s *Server) completeLookup(ctx context.Context, t *tenant, understands uint
 	}
 	for i, r := range completed {
 		if checkUnderstood(understands, r) != nil && records[i].Expired() { // such a reader still gets the receipt
-			completed[i] = &ledger.Record{Position: r.Position, Time: r.Time, Outcome: r.Outcome, Op: ledger.Op{ID: r.Op.ID}}
+			completed[i] = &ledger.Record{Position: r.Position, Time: r.Time, Outcome: r.Outcome, Op: ledger.Op{ID: r.Op.ID, Party: r.Op.Party}}
 		}
 	}
 	return completed, nil

@@ -41,9 +41,9 @@ var (
 type pageQuery struct {
 	from        ledger.Position // 0 for the oldest that is retained
 	format      pageFormat
-	limit       uint32    // the most records that the reader wants; 0 for a whole page
-	account     ledger.ID // unless it is zero, the page has only the records that name it
-	understands uint32    // as in the request
+	limit       uint32 // the most records that the reader wants; 0 for a whole page
+	selection   ledger.Selection
+	understands uint32 // as in the request
 	// follow says that the reader never takes a page for the end of the log, so the page need not
 	// reflect the latest writes.
 	follow  bool
@@ -72,9 +72,15 @@ type logPage struct {
 	idle    bool            // the range is empty, because no record came within pageWait
 }
 
+// asSeenBy returns a copy of the query, for a reader that may be a party.
+func (q pageQuery) asSeenBy(party ledger.Party) *pageQuery {
+	q.selection.Viewer = party
+	return &q
+}
+
 // span is an upper bound on the positions that the page will cover.
 func (q *pageQuery) span() ledger.Position {
-	if q.account != (ledger.ID{}) {
+	if !q.selection.All() {
 		return maxScanned
 	}
 	whole := uint32(q.format.maxBytes / len(ledger.ID{}))
@@ -109,6 +115,7 @@ func (s *Server) readPage(ctx context.Context, memory *reservation, q *pageQuery
 		return logPage{}, err
 	}
 	defer done()
+	q = q.asSeenBy(memory.tenant.party)
 	var end ledger.Position // the page must not stop short of this for lack of records
 	if !q.follow {
 		if end, err = s.endOfLog(ctx, memory.tenant); err != nil {
@@ -147,11 +154,11 @@ const recordBytes = 64
 // the backend may stop sooner, at the end of a segment.
 func fillPage(q *pageQuery, from, last ledger.Position, scan scanFunc) (logPage, error) {
 	page := logPage{next: from}
-	if q.account != (ledger.ID{}) {
+	if !q.selection.All() {
 		last = 0 // one scan is as much as a turn allows
 	}
 	for room := q.format.maxBytes; page.next == from || page.next <= last && room >= recordBytes+ledger.MaxMemoBytes; {
-		records, next, err := scan(q.account, page.next, room)
+		records, next, err := scan(q.selection, page.next, room)
 		if errors.Is(err, errEndOfPage) {
 			break
 		} else if err != nil || next == page.next {
@@ -179,16 +186,16 @@ func fillPage(q *pageQuery, from, last ledger.Position, scan scanFunc) (logPage,
 	return page, nil
 }
 
-// A scanFunc reads history once. It returns the records that name the account, or all if that is zero, and where to go on.
-type scanFunc func(account ledger.ID, from ledger.Position, maxBytes int) (_ []ledger.Record, next ledger.Position, _ error)
+// A scanFunc reads history once. It returns the selected records, and where to go on.
+type scanFunc func(selection ledger.Selection, from ledger.Position, maxBytes int) (_ []ledger.Record, next ledger.Position, _ error)
 
 // errEndOfPage is how a [scanFunc] ends a page that already covers a position.
 var errEndOfPage = errors.New("the page ends here")
 
 // scan is the [scanFunc] of retained history.
-func (s *Server) scan(account ledger.ID, from ledger.Position, maxBytes int) (records []ledger.Record, next ledger.Position, err error) {
-	if account != (ledger.ID{}) {
-		return s.backend.RecordsOf(account, from, maxScanned, maxBytes)
+func (s *Server) scan(selection ledger.Selection, from ledger.Position, maxBytes int) (records []ledger.Record, next ledger.Position, err error) {
+	if !selection.All() {
+		return s.backend.RecordsOf(selection, from, maxScanned, maxBytes)
 	}
 	records, err = s.backend.Records(from, maxBytes)
 	return records, from + ledger.Position(len(records)), err

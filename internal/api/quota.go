@@ -12,6 +12,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/ledgerlog/ledgerlog/internal/flow"
+	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/pki"
 	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
 )
 
@@ -48,6 +50,7 @@ type quota struct {
 type tenant struct {
 	name              string
 	caller            Caller                    // as a front names the tenant to replicas
+	party             ledger.Party              // of the certificate, or zero
 	id                flow.Tenant               // the same name, for the replica
 	nextReader        *semaphore.Weighted       // held by the one reader that is queued in the [pageScheduler]
 	nextArchiveReader *semaphore.Weighted       // the same, for reads of the archive
@@ -87,13 +90,8 @@ const (
 	warningGap = 1000
 )
 
-// open returns an empty reservation for the named tenant. Closing socket must free all the memory
-// that is charged to the reservation.
-func (q *quota) open(name string, socket io.Closer) *reservation {
-	return q.openAs(name, streamcodec.Caller{}, socket)
-}
-
-// openAs is open for a tenant whose calls may have to be relayed.
+// openAs returns an empty reservation for the named tenant. The caller must be the one that the name stands for, since
+// the tenant takes its party from the caller. Closing socket must free all the memory that is charged to the reservation.
 func (q *quota) openAs(name string, caller streamcodec.Caller, socket io.Closer) *reservation {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -101,7 +99,7 @@ func (q *quota) openAs(name string, caller streamcodec.Caller, socket io.Closer)
 	t := q.tenants[id]
 	if t == nil {
 		t = &tenant{
-			name: name, id: id, caller: Caller{caller, id}, since: time.Now(),
+			name: name, id: id, party: ledger.Party(pki.Role(caller.Role).Party()), caller: Caller{caller, id}, since: time.Now(),
 			nextReader: semaphore.NewWeighted(1), nextArchiveReader: semaphore.NewWeighted(1), nextSeenCheck: semaphore.NewWeighted(1),
 			reservations: map[*reservation]struct{}{},
 		}

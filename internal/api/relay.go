@@ -1,12 +1,14 @@
 package api
 
 import (
+	"cmp"
 	"encoding/binary"
 	"sync"
 	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
+	"github.com/ledgerlog/ledgerlog/internal/delegation"
 	"github.com/ledgerlog/ledgerlog/internal/flow"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
@@ -37,6 +39,7 @@ type relayState struct {
 type relayedCaller struct {
 	Caller
 	role       pki.Role
+	party      ledger.Party
 	tenantName string
 }
 
@@ -54,7 +57,7 @@ func (r *relayState) callerOf(named streamcodec.Caller) *relayedCaller {
 	c := r.callers[named]
 	if c == nil {
 		id := pki.Identity{Cluster: r.front.Cluster, Role: pki.Role(named.Role), Name: named.Name}
-		c = &relayedCaller{Caller{named, flow.TenantOf(id.String())}, id.Role, id.String()}
+		c = &relayedCaller{Caller{named, flow.TenantOf(id.String())}, id.Role, ledger.Party(id.Role.Party()), id.String()}
 		r.callers[named] = c
 	}
 	return c
@@ -191,7 +194,7 @@ func (b *relayedBatch) start(c *relayedCall) {
 	case f != nil:
 	case len(c.Payload) > streamcodec.MaxPayloadBytes || !utf8.ValidString(c.Caller.Name): // no reader could show such a writer
 		f = failf(pb.Reason_REASON_INVALID, "a relayed call takes up to %d bytes, and a caller's name in UTF-8", streamcodec.MaxPayloadBytes)
-	case !c.caller.role.Allows(pki.RoleRead):
+	case !c.caller.role.Allows(pki.RoleRead) && (c.caller.party == 0 || c.Verb == pb.Verb_VERB_PING):
 		f = roleFailure(pki.RoleRead, c.caller.role)
 	case c.Verb == pb.Verb_VERB_SUBMIT:
 		f = b.write(c)
@@ -209,19 +212,19 @@ func (b *relayedBatch) start(c *relayedCall) {
 
 // speakFor returns the writer of a relayed write, or a failure if this front may not write for that caller.
 func (s *session) speakFor(caller *relayedCaller) (ledger.Writer, *pb.Failure) {
-	front := s.relayed.front.Name
+	front, subject := s.relayed.front.Name, delegation.Subject(caller.Name, uint16(caller.party))
 	switch {
-	case caller.role != pki.RoleWrite:
+	case caller.role != pki.RoleWrite && caller.party == 0:
 		return ledger.Writer{}, NotThroughFront(caller.role)
-	case !s.server.options.Credentials.Delegations().Allows(front, caller.Name):
-		return ledger.Writer{}, NotDelegated(front, caller.Name)
+	case !s.server.options.Credentials.Delegations().Allows(front, subject):
+		return ledger.Writer{}, NotDelegated(front, cmp.Or(subject, caller.Name))
 	}
-	return ledger.Writer{Name: caller.Name, Front: front}, nil
+	return ledger.Writer{Name: caller.Name, Front: front, Party: caller.party}, nil
 }
 
-// NotThroughFront is the refusal of a write, through a front, by a certificate that does not have the write role.
+// NotThroughFront is the refusal of a write, through a front, by a certificate that has neither the write role nor a party's.
 func NotThroughFront(held pki.Role) *pb.Failure {
-	return failf(pb.Reason_REASON_DENIED, "a front takes writes only from certificates with the write role, and yours has the %s role: connect to a replica", held)
+	return failf(pb.Reason_REASON_DENIED, "a front takes writes only from parties and from certificates with the write role, and yours has the %s role: connect to a replica", held)
 }
 
 // NotDelegated is the refusal of a write through a front that may not speak for its writer.
@@ -266,7 +269,12 @@ func (b *relayedBatch) read(c *relayedCall) (f *pb.Failure) {
 	query := replica.Query{Accounts: c.ids}
 	if c.Verb != pb.Verb_VERB_BALANCES {
 		query = replica.Query{Operations: c.ids, Holds: c.Verb == pb.Verb_VERB_HOLDS}.WithSince(c.Since)
+		query.Space, f = spaceOf(c.caller.party, new(uint32(c.Space)), query.Holds)
 	}
+	if f != nil {
+		return f
+	}
+	query.Viewer = c.caller.party
 	b.afterSeen(c, func(left time.Duration) {
 		query.Tenant, query.Timeout, query.More = c.caller.Tenant, left, true
 		b.session.server.backend.Read(query, func(answer replica.Answer, err error) {
@@ -291,7 +299,7 @@ func (b *relayedBatch) afterSeen(c *relayedCall, start func(left time.Duration))
 		return
 	}
 	go func() {
-		left, err := s.checkSeenWithin(c.Timeout, seen, &tenant{name: c.caller.tenantName}, len(c.Payload))
+		left, err := s.checkSeenWithin(c.Timeout, seen, &tenant{name: c.caller.tenantName, caller: c.caller.Caller}, len(c.Payload))
 		if err != nil {
 			b.end(c, writeFailure(err))
 			return

@@ -116,7 +116,7 @@ func (b *relayedBatch) readPage(c *relayedCall) *pb.Failure {
 	if proto.Unmarshal(c.Payload, stream.request) != nil || stream.request.GetVerb() != c.Verb || len(b.calls) > 1 {
 		return failf(pb.Reason_REASON_INVALID, "a relayed page takes a StreamRequest with the same verb, in a batch of its own")
 	}
-	memory := s.quota.open(c.caller.tenantName, stream)
+	memory := s.quota.openAs(c.caller.tenantName, c.caller.Caller.Caller, stream)
 	defer memory.close()
 	own := s.unlistedSession(stream, pki.RoleRead, memory)
 	own.pages.limit, own.pages.understands = uint32(c.Count), b.reply.understands

@@ -149,7 +149,7 @@ func unpackRecords(list *streamcodec.Unpacker, most int) (records []ledger.Recor
 
 func (r remote) readPage(ctx context.Context, memory *reservation, q *pageQuery) (logPage, error) {
 	request := &pb.StreamRequest{
-		Verb: pb.Verb_VERB_READ_LOG, Payload: binary.AppendUvarint(nil, uint64(q.from)), Account: packFilter(q.account),
+		Verb: pb.Verb_VERB_READ_LOG, Payload: binary.AppendUvarint(nil, uint64(q.from)), Account: packFilter(q.selection.Account),
 		Follow: q.follow, Understands: q.understands, TimeoutMicros: uint64(max(2*q.spareTime(ctx).Microseconds(), 1)),
 	}
 	page, mayWait := new(logPage), q.from > r.server.state.Position()
@@ -230,6 +230,7 @@ func (r remote) searchArchive(ctx context.Context, t *tenant, answer *replica.An
 	for i, record := range records {
 		if history.MayComplete(record) {
 			sought, request.Payload = append(sought, i), append(request.Payload, record.Op.ID[:]...)
+			request.Party = showParty(record.Op.Party) // the same for all
 		}
 	}
 	timeout := cmp.Or(timeoutOf(ctx), archiveLookupTime)

@@ -87,5 +87,6 @@ func (s local) startWrite(t *tenant, _ Connection, w replica.Write, done func([]
 
 func (s local) startRead(t *tenant, query replica.Query, done func(replica.Answer, error)) {
 	s.quota.traffic.of(t.caller.Name).Reads.Add(int64(len(query.Accounts) + len(query.Operations)))
+	query.Viewer = t.party
 	s.backend.Read(query, done)
 }

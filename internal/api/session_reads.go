@@ -27,6 +27,10 @@ func (s *session) read(r reply, request *pb.StreamRequest, timeout time.Duration
 	if f != nil {
 		return f
 	}
+	space, f := spaceOf(s.memory.tenant.party, request.Party, r.verb == pb.Verb_VERB_HOLDS)
+	if f != nil {
+		return f
+	}
 	r.ids = ids
 	each, after := recordCost, request.After
 	if r.verb == pb.Verb_VERB_BALANCES {
@@ -38,7 +42,7 @@ func (s *session) read(r reply, request *pb.StreamRequest, timeout time.Duration
 	}
 	done := s.replyToRead(r, timeout)
 	if after == nil && request.GetSeen() == nil { // as nearly always; this saves the closure below
-		s.startRead(request, ids, timeout, done)
+		s.startRead(request, ids, space, timeout, done)
 		return nil
 	}
 	s.afterSeen(request.GetSeen(), after, timeout, len(payload), func(left time.Duration, err error) {
@@ -46,15 +50,15 @@ func (s *session) read(r reply, request *pb.StreamRequest, timeout time.Duration
 			done(replica.Answer{}, err)
 			return
 		}
-		s.startRead(request, ids, left, done)
+		s.startRead(request, ids, space, left, done)
 	})
 	return nil
 }
 
-func (s *session) startRead(request *pb.StreamRequest, ids []ledger.ID, left time.Duration, done func(replica.Answer, error)) {
+func (s *session) startRead(request *pb.StreamRequest, ids []ledger.ID, space ledger.Party, left time.Duration, done func(replica.Answer, error)) {
 	query := replica.Query{Accounts: ids}
 	if verb := request.GetVerb(); verb != pb.Verb_VERB_BALANCES {
-		query = replica.Query{Operations: ids, Holds: verb == pb.Verb_VERB_HOLDS}.WithSince(lookupSince(request.After))
+		query = replica.Query{Operations: ids, Space: space, Holds: verb == pb.Verb_VERB_HOLDS}.WithSince(lookupSince(request.After))
 	}
 	query.Tenant, query.Timeout = s.memory.tenant.id, left
 	s.server.source.startRead(s.memory.tenant, query, done)
@@ -130,7 +134,7 @@ func (s *session) unpackPageQuery(request *pb.StreamRequest) (*pageQuery, *pb.Fa
 		from: ledger.Position(from), format: s.pages.format, limit: s.pages.limit, follow: request.GetFollow(), seen: request.GetSeen(),
 		understands: request.GetUnderstands(), timeout: timeoutOfRequest(request),
 	}
-	return query, unpackFilter(&query.account, request.GetAccount())
+	return query, unpackFilter(&query.selection.Account, request.GetAccount())
 }
 
 func (s *session) readCut(r reply) *pb.Failure {

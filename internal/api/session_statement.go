@@ -84,7 +84,11 @@ func (s *session) lookUpInArchive(r reply, timeout time.Duration) *pb.Failure {
 			return nil, err
 		}
 		defer end()
-		answer, err := s.server.awaitRead(ctx, t, replica.Query{Operations: ids})
+		space, f := spaceOf(t.party, r.request.Party, false)
+		if f != nil {
+			return nil, failureError{f}
+		}
+		answer, err := s.server.awaitRead(ctx, t, replica.Query{Operations: ids, Space: space})
 		if err != nil {
 			return nil, err
 		}

@@ -53,7 +53,7 @@ func showAccount(a *ledger.Account) *pb.Account {
 	}
 	return &pb.Account{
 		Id: streamcodec.FormatID(a.ID), Currency: a.Currency.String(), Overdraft: a.Overdraft, Balance: a.Balance,
-		Held: a.Held, Version: a.Version, DebitsBlocked: a.DebitsBlocked, CreditsBlocked: a.CreditsBlocked, Closed: a.Closed,
+		Held: a.Held, Version: a.Version, DebitsBlocked: a.DebitsBlocked, CreditsBlocked: a.CreditsBlocked, Closed: a.Closed, Party: showParty(a.Party),
 	}
 }
 
@@ -63,7 +63,7 @@ func showRecord(r *ledger.Record) *pb.Record {
 	}
 	return &pb.Record{
 		Position: uint64(r.Position), Time: timestamp(r.Time), Outcome: pb.Outcome(r.Outcome), Operation: showOp(&r.Op),
-		Writer: r.Writer.Name, Front: showOptionalText(r.Writer.Front),
+		Writer: r.Writer.Name, Front: showOptionalText(r.Writer.Front), Party: showParty(r.Op.Party),
 		HoldLegs: showEach(r.HoldLegs, showLeg), DeclinedAccount: showOptionalID(r.DeclinedAccount),
 		HoldReference: showOptionalText(r.HoldReference), Moved: showMoved(r), Remainder: showRemainder(r.Remainder),
 	}
@@ -85,6 +85,8 @@ func showOp(op *ledger.Op) *pb.Operation {
 		return showGuarded(op)
 	case ledger.Amend:
 		return showAmend(op)
+	case ledger.Assign:
+		return showAssign(op)
 	case ledger.Cut:
 		return &pb.Operation{Kind: &pb.Operation_Cut{Cut: &pb.Cut{Id: streamcodec.FormatID(op.ID)}}}
 	case ledger.Expiry:
@@ -135,7 +137,7 @@ func showTransaction(op *ledger.Op) *pb.Operation {
 
 func showResolve(op *ledger.Op) *pb.Operation {
 	terms := op.Resolve()
-	resolve := &pb.Resolve{Id: streamcodec.FormatID(op.ID), Hold: showRef(terms.Hold), Action: pb.Resolve_Action(terms.Action)}
+	resolve := &pb.Resolve{Id: streamcodec.FormatID(op.ID), Hold: showHoldRef(terms.Hold, terms.HoldParty), Action: pb.Resolve_Action(terms.Action)}
 	switch {
 	case !utf8.Valid(op.Memo):
 		resolve.Note = &pb.Resolve_MemoData{MemoData: op.Memo}

@@ -182,7 +182,7 @@ func (s *Server) readAnchor(ctx context.Context, t *tenant, account ledger.ID) (
 	if err != nil {
 		return history.Anchor{}, err
 	}
-	return history.Anchor{Account: answer.Accounts[0], At: answer.AccountsAt}, nil
+	return history.Anchor{Account: answer.Accounts[0], At: answer.AccountsAt, Viewer: t.party}, nil
 }
 
 const endOfDay = 24*time.Hour - 1

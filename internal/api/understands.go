@@ -16,6 +16,8 @@ import (
 // versionOf returns the least value of "understands" that covers a record.
 func versionOf(r *ledger.Record) uint32 {
 	switch kind := r.Op.Kind; {
+	case r.Op.NamesParty():
+		return streamcodec.PartiesVersion
 	case kind.NeedsVersion7() || r.Remainder != nil:
 		return streamcodec.AdjustVersion
 	case kind > ledger.Transfer:
@@ -34,7 +36,9 @@ func checkUnderstood(understands uint32, records ...*ledger.Record) *pb.Failure 
 	for _, r := range records {
 		if r != nil && understands < versionOf(r) {
 			what := fmt.Sprintf("of the kind %q", r.Op.Kind)
-			if r.Op.IsHold() && r.Remainder != nil {
+			if r.Op.NamesParty() {
+				what = "one that involves a party"
+			} else if r.Op.IsHold() && r.Remainder != nil {
 				what = "a hold that has been adjusted"
 			}
 			return failf(pb.Reason_REASON_INVALID, "the record at position %d is %s, which this reader may not know: upgrade the reader, "+

@@ -17,8 +17,8 @@ import (
 // tell its own segments from another branch's. A payment in a closed second need not leave a receipt, and an opening may since
 // have reused its id. So such a payment never shows a segment to be another branch's.
 
-// A LookUp returns what a log knows of some ids, as statemachine.Machine.Lookup does.
-type LookUp func([]ledger.ID) ([]*ledger.Record, order.Position, error)
+// A LookUp returns what a log knows of some ids, as statemachine.Machine.LookupScoped does.
+type LookUp func([]ledger.ScopedID) ([]*ledger.Record, order.Position, error)
 
 // A receiptComparison is what a log's receipts say of an archive's records.
 type receiptComparison struct {
@@ -69,7 +69,7 @@ func (a Archive) compareReceipts(ctx context.Context, r Range, lookUp LookUp) (c
 		} else if err != nil {
 			return c, err
 		}
-		ids := make([]ledger.ID, len(records))
+		ids := make([]ledger.ScopedID, len(records))
 		for i := range records {
 			ids[i] = records[i].id
 		}
@@ -78,7 +78,7 @@ func (a Archive) compareReceipts(ctx context.Context, r Range, lookUp LookUp) (c
 			if receipt != nil && receipt.Position == records[i].position && receipt.Time == records[i].time {
 				c.own = receipt.Position
 			} else if records[i].isPayment {
-				c.unmatched = append(c.unmatched, ids[i])
+				c.unmatched = append(c.unmatched, ids[i].ID)
 			}
 		}
 		return c, err
@@ -87,7 +87,7 @@ func (a Archive) compareReceipts(ctx context.Context, r Range, lookUp LookUp) (c
 }
 
 type recordSummary struct {
-	id        ledger.ID
+	id        ledger.ScopedID
 	position  order.Position
 	time      int64 // in Unix nanoseconds
 	isPayment bool
@@ -104,7 +104,7 @@ func (a Archive) lastRecords(ctx context.Context, r Range) (last []recordSummary
 		records, rest, ok := ledger.DecodeRecords(nil, b.Data, b.First, b.Skip, b.Count)
 		for i := 0; ok && i < len(records); i++ {
 			record := &records[i].Record
-			last = append(last, recordSummary{record.Op.ID, record.Position, record.Time, IsPayment(record)})
+			last = append(last, recordSummary{record.Op.Scoped(), record.Position, record.Time, IsPayment(record)})
 		}
 		return rest, ok
 	})

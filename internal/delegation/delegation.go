@@ -6,6 +6,7 @@ package delegation
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -29,6 +30,7 @@ type Grant struct {
 	// Address is the host:port that is announced to the front's writers. If it is empty, the front is not announced.
 	Address string
 	// Writers are names of clients' certificates. One that ends with * stands for every name that begins with the rest.
+	// A party goes by its number, and not by its certificate's name: see [Subject].
 	Writers []string
 }
 
@@ -153,7 +155,21 @@ func (x *Index) Has(front string) bool {
 	return listed
 }
 
-// Allows reports whether a front may speak for a writer. No front speaks for a writer without a name.
+// Subject returns the name by which grants know a writer. That is "party/N" for a party, so a front that may speak for one party
+// can speak neither for another nor for the write role. No front speaks for any other writer whose name begins in that way.
+func Subject(name string, party uint16) string {
+	switch {
+	case party != 0:
+		return partyPrefix + strconv.Itoa(int(party))
+	case strings.HasPrefix(name, partyPrefix):
+		return ""
+	}
+	return name
+}
+
+const partyPrefix = "party/"
+
+// Allows reports whether a front may speak for a writer, which is given as a [Subject]. No front speaks for a writer without a name.
 func (x *Index) Allows(front, writer string) bool {
 	m := x.matchers[front]
 	return m.names[writer] || writer != "" && slices.ContainsFunc(m.prefixes, func(prefix string) bool { return strings.HasPrefix(writer, prefix) })

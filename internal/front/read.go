@@ -38,7 +38,7 @@ func (f *Front) Read(caller *api.Caller, seen *pb.Seen, q replica.Query, done fu
 		c.Checksum = c.Checksum.Extend(ids[i][:])
 		c.Payload = append(c.Payload, ids[i][:]...)
 	}
-	c.Count, c.Since, c.Seen = len(ids), q.Since, seen
+	c.Count, c.Since, c.Seen, c.Space = len(ids), q.Since, seen, q.Space
 	c.prepare(f, caller, c, now, q.Timeout, 0)
 	if q.SinceCheck.Syndrome(c.Since) != 0 {
 		c.end(corruptRequest)

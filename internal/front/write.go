@@ -1,10 +1,12 @@
 package front
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/api"
+	"github.com/ledgerlog/ledgerlog/internal/delegation"
 	"github.com/ledgerlog/ledgerlog/internal/flow"
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/pki"
@@ -36,13 +38,14 @@ func (f *Front) RefuseEarly(tenant flow.Tenant, count int) error {
 func (f *Front) Submit(caller *api.Caller, from api.Connection, w replica.Write, done func([]ledger.Receipt, error)) {
 	now := f.now()
 	refusal := f.unready(now)
-	switch role := pki.Role(caller.Role); { // replicas check the same
-	case role != pki.RoleWrite:
+	role := pki.Role(caller.Role)
+	switch subject := delegation.Subject(caller.Name, role.Party()); { // replicas check the same
+	case role != pki.RoleWrite && role.Party() == 0:
 		refusal = api.NotThroughFront(role)
 	case from.Revoked(): // after the lease, which a poll may have renewed since the port read this write
 		refusal = revokedCaller
-	case refusal == nil && !f.credentials.Delegations().Allows(f.name, caller.Name):
-		refusal = api.NotDelegated(f.name, caller.Name)
+	case refusal == nil && !f.credentials.Delegations().Allows(f.name, subject):
+		refusal = api.NotDelegated(f.name, cmp.Or(subject, caller.Name))
 	}
 	c := writes.Get().(*write)
 	c.done = done

@@ -110,7 +110,7 @@ func TestARequestThatIsSlowEverywhereWaitsForItsNote(t *testing.T) {
 		o := f.submit(w)
 		f.StartPrecheck(f.now)
 		f.lookups[0](receiptsAt(50, 0))
-		if want := (ledger.Claim{Place: 1, ID: ledger.ID{1, 2}}); !slices.Equal(f.claims, []ledger.Claim{want}) || len(f.batches) > 0 {
+		if want := (ledger.Claim{Place: 1, ID: ledger.ScopedID{ID: ledger.ID{1, 2}}}); !slices.Equal(f.claims, []ledger.Claim{want}) || len(f.batches) > 0 {
 			t.Fatalf("the claims are %+v, and there are %d batches", f.claims, len(f.batches))
 		}
 		if arrives {

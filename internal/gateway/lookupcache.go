@@ -37,10 +37,12 @@ func checkWordOf(r ledger.Receipt) uint64 {
 	return word
 }
 
-// An opDigest covers a whole operation, since an id with another body gets another receipt.
+// An opDigest covers a whole operation and its party, since an id with another body gets another receipt.
 type opDigest [sha256.Size]byte
 
-func digestOf(op *ledger.Op) opDigest { return sha256.Sum256(op.Append(nil)) }
+func digestOf(op *ledger.Op) opDigest {
+	return sha256.Sum256(op.Append([]byte{byte(op.Party), byte(op.Party >> 8)}))
+}
 
 func (c *lookupCache) add(op *ledger.Op, receipt ledger.Receipt) {
 	if c.current == nil {

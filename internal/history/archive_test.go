@@ -141,7 +141,7 @@ func (f *archivedFixture) checkLookups() (settled int) {
 
 func (f *archivedFixture) checkRecords() {
 	from, account := f.anyPosition(), pick(f.fixture, ledger.ID{}, f.accounts[0])
-	got, next, err := f.view().Records(account, from, pick(f.fixture, 0, 500, 1<<20))
+	got, next, err := f.view().Records(ledger.Selection{Account: account}, from, pick(f.fixture, 0, 500, 1<<20))
 	if f.refusedAsGone(err, AtPosition(from), from, f.first) {
 		return
 	}
@@ -231,7 +231,7 @@ func TestALostDescriptorIsNamedAndNeverTakenForAGap(t *testing.T) {
 	lost := f.uploaded[len(f.uploaded)/4 : len(f.uploaded)/3]
 	f.lose(lost...)
 	name, anchor := f.reader.Archive.SegmentName(archive.Range{First: lost[0].First, Last: f.first - 1}), f.anchor(f.accounts[0])
-	_, _, recordsErr := f.view().Records(ledger.ID{}, lost[0].First, 0)
+	_, _, recordsErr := f.view().Records(ledger.Selection{}, lost[0].First, 0)
 	for i, err := range []error{
 		recordsErr,
 		finish(NewStatement(anchor, Point{}, AtPosition(f.first+5), PageLimits{10, 1000}).Step, f.view),
@@ -326,7 +326,7 @@ func TestAnOutageIsNeverTakenForAnAbsence(t *testing.T) {
 	for name, broken := range map[string]*membucket.Bucket{"down": {Fail: func(string) error { return errDown }}, "unmounted": {}} {
 		f.reader.Archive.Bucket, f.reader.Cache = broken, archived.NewCache()
 		old, anchor := f.records[500], f.anchor(f.accounts[0])
-		_, _, recordsErr := f.view().Records(ledger.ID{}, old.Position, 0)
+		_, _, recordsErr := f.view().Records(ledger.Selection{}, old.Position, 0)
 		for i, err := range []error{
 			recordsErr,
 			finish(NewLookup([]*ledger.Record{{Outcome: ledger.IDExpired, Op: ledger.Op{ID: datedID(time.Unix(0, old.Time), 1)}}}, math.MaxUint64).Step, f.view),
@@ -385,7 +385,7 @@ func TestALostEndOfTheArchiveIsNotExpired(t *testing.T) {
 	f := newArchivedFixture(t, 1)
 	f.grow(150)
 	f.lose(f.uploaded[1:]...)
-	if _, _, err := f.view().Records(ledger.ID{}, f.uploaded[1].First, 0); !archive.IsLost(err) {
+	if _, _, err := f.view().Records(ledger.Selection{}, f.uploaded[1].First, 0); !archive.IsLost(err) {
 		t.Errorf("the read gave %v", err)
 	}
 }
@@ -422,9 +422,9 @@ func TestNoSegmentIsReadThatTheLogHasNotVerified(t *testing.T) {
 	v := f.view()
 	f.reader.Through, f.reader.Cache = f.uploaded[0].End()-1, archived.NewCache()
 	v.Archive = f.reader
-	_, _, err := v.Records(ledger.ID{}, 1, 0)
+	_, _, err := v.Records(ledger.Selection{}, 1, 0)
 	f.must(err)
-	if _, _, err := v.Records(ledger.ID{}, f.reader.Through+1, 0); err == nil {
+	if _, _, err := v.Records(ledger.Selection{}, f.reader.Through+1, 0); err == nil {
 		t.Error("a record beyond the log's progress was read")
 	}
 	if list, err := f.reader.List(1); err != nil || list != nil && list.Last > f.reader.Through {

@@ -86,7 +86,7 @@ func (s *store) list(steps int) {
 func (s *store) anchor(account ledger.ID) Anchor {
 	accounts, at, err := s.machine.Accounts([]ledger.ID{account})
 	s.must(err)
-	return Anchor{accounts[0], at}
+	return Anchor{Account: accounts[0], At: at}
 }
 
 // A fixture is a store with a random history of every kind of operation, and a plain copy of all its records.

@@ -58,9 +58,9 @@ func (v WithIDs) Collect(c *postings.Collector, r postings.Range) error {
 type Lookup struct {
 	Records []*ledger.Record
 
-	at       ledger.Position     // of the answer
-	receipts []int               // the indexes of the kept receipts that are left to complete
-	sought   map[ledger.ID][]int // the indexes of each expired id that has not been found
+	at       ledger.Position           // of the answer
+	receipts []int                     // the indexes of the kept receipts that are left to complete
+	sought   map[ledger.ScopedID][]int // the indexes of each expired id that has not been found
 	// The search has covered every position before next whose record is later than coveredAfter. next is zero until the search begins.
 	next         ledger.Position
 	coveredAfter time.Time
@@ -73,12 +73,12 @@ func MayComplete(r *ledger.Record) bool {
 
 // NewLookup takes the records that a look-up has found as of a position. It does not change them, and adds no later record.
 func NewLookup(records []*ledger.Record, at ledger.Position) *Lookup {
-	l := &Lookup{Records: slices.Clone(records), at: at, sought: map[ledger.ID][]int{}}
+	l := &Lookup{Records: slices.Clone(records), at: at, sought: map[ledger.ScopedID][]int{}}
 	for i, r := range records {
 		switch {
 		case !MayComplete(r):
 		case r.Outcome.Unknown():
-			l.sought[r.Op.ID] = append(l.sought[r.Op.ID], i)
+			l.sought[r.Op.Scoped()] = append(l.sought[r.Op.Scoped()], i)
 		default:
 			l.receipts = append(l.receipts, i)
 		}
@@ -113,11 +113,11 @@ func (l *Lookup) completeReceipts(v *View) error {
 	batch := l.receipts[:min(len(l.receipts), stepWork)]
 	err := v.each(len(batch), func(i int) error {
 		receipt := &l.Records[batch[i]]
-		records, _, err := v.Records(ledger.ID{}, (*receipt).Position, 0)
+		records, _, err := v.Records(ledger.Selection{}, (*receipt).Position, 0)
 		if _, gone := errors.AsType[*storage.ExpiredError](err); gone {
 			return nil
 		}
-		if err == nil && records[0].Op.ID == (*receipt).Op.ID {
+		if err == nil && records[0].Op.Scoped() == (*receipt).Op.Scoped() {
 			*receipt = &records[0]
 		}
 		return err
@@ -132,7 +132,7 @@ func (l *Lookup) completeReceipts(v *View) error {
 func (l *Lookup) begin(v *View) error {
 	earliest := int64(math.MaxInt64)
 	for id := range l.sought {
-		earliest = min(earliest, statemachine.ClosedAfter(id).UnixNano())
+		earliest = min(earliest, statemachine.ClosedAfter(id.ID).UnixNano())
 	}
 	segment, found, err := v.Archive.SegmentAfter(earliest)
 	if err != nil {
@@ -162,7 +162,7 @@ func (l *Lookup) beginAt(v *View, p ledger.Position) error {
 
 func (l *Lookup) conclude(v *View) {
 	for id, indexes := range l.sought {
-		if v.Retained.Closes(id) && !l.coveredAfter.After(statemachine.ClosedAfter(id)) && !v.Retained.ForgetsIDs() {
+		if v.Retained.Closes(id.ID) && !l.coveredAfter.After(statemachine.ClosedAfter(id.ID)) && !v.Retained.ForgetsIDs() {
 			for _, i := range indexes {
 				l.Records[i] = nil
 			}
@@ -189,7 +189,7 @@ func (l *Lookup) search(v *View) error {
 	err = v.each(len(ranges), func(i int) error {
 		return v.scan(ranges[i], func(records []ledger.StoredRecord) {
 			for j := range records {
-				if r := &records[j]; l.sought[r.Op.ID] != nil && !r.Op.Kind.EndsHold() && r.Position <= l.at {
+				if r := &records[j]; l.sought[r.Op.Scoped()] != nil && !r.Op.Kind.EndsHold() && r.Position <= l.at {
 					r.Detach()
 					found[i] = append(found[i], *r)
 				}
@@ -201,10 +201,10 @@ func (l *Lookup) search(v *View) error {
 		return err
 	}
 	for i := range records {
-		for _, index := range l.sought[records[i].Op.ID] {
+		for _, index := range l.sought[records[i].Op.Scoped()] {
 			l.Records[index] = &records[i]
 		}
-		delete(l.sought, records[i].Op.ID)
+		delete(l.sought, records[i].Op.Scoped())
 	}
 	l.next = p.Last + 1
 	return nil
@@ -231,7 +231,7 @@ func (v *View) partsOf(groups []postings.Range, p *piece) (parts []postings.Rang
 func (l *Lookup) groupsIn(p *piece) (groups []postings.Range, _ error) {
 	keys := map[postings.Key]bool{}
 	for id := range l.sought {
-		keys[dateKey(id)] = true
+		keys[dateKey(id.ID)] = true
 	}
 	var starts []ledger.Position
 	for _, key := range slices.Sorted(maps.Keys(keys)) {

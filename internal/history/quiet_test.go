@@ -67,7 +67,7 @@ func TestOldReadsOfAQuietLogTakeFewRoundTrips(t *testing.T) {
 		"a past balance":    NewPastBalance(f.anchor(alice), AtPosition(10)).Step,
 		"a look-up":         NewLookup([]*ledger.Record{{Outcome: ledger.IDExpired, Op: ledger.Op{ID: datedID(late, 1)}}}, math.MaxUint64).Step,
 		"a read of the log": func(v *View) (done bool, err error) {
-			_, next, err = v.Records(ledger.ID{}, next, 64<<10)
+			_, next, err = v.Records(ledger.Selection{}, next, 64<<10)
 			return next >= v.Retained.Oldest(), err
 		},
 	} {

@@ -10,9 +10,9 @@ import (
 )
 
 // Records is [statemachine.Machine.RecordsOf] for a position that may be archived. It reads at most
-// a few hundred kilobytes of each of a few segments. If the account is zero, it returns every record.
-func (v *View) Records(account ledger.ID, from ledger.Position, maxBytes int) (found []ledger.Record, next ledger.Position, _ error) {
-	filtered, limit := account != ledger.ID{}, maxBytes/lineBytes+1
+// a few hundred kilobytes of each of a few segments.
+func (v *View) Records(selection ledger.Selection, from ledger.Position, maxBytes int) (found []ledger.Record, next ledger.Position, _ error) {
+	filtered, limit := !selection.All(), maxBytes/lineBytes+1
 	if filtered {
 		limit = math.MaxInt32
 	}
@@ -25,7 +25,7 @@ func (v *View) Records(account ledger.ID, from ledger.Position, maxBytes int) (f
 		return v.read(parts[i].First, int(parts[i].Width()), false, visitor(func(records []ledger.StoredRecord) {
 			ends[i] = records[len(records)-1].Position + 1
 			if filtered {
-				records = v.Retained.Directory().Prefilter(records, account)
+				records = v.Retained.Directory().Prefilter(records, selection)
 			}
 			for j := range records {
 				records[j].Detach()
@@ -45,9 +45,7 @@ func (v *View) Records(account ledger.ID, from ledger.Position, maxBytes int) (f
 	if len(records) < len(stored) {
 		next = stored[len(records)].Position
 	}
-	if filtered {
-		records = slices.DeleteFunc(records, func(r ledger.Record) bool { return !r.Names(account) })
-	}
+	records = v.Retained.Directory().Select(records, selection)
 	return records, next, cmp.Or(err, v.Retained.Check())
 }
 

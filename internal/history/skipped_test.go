@@ -25,7 +25,7 @@ func TestNothingIsReadInARangeThatTheLogHasSkipped(t *testing.T) {
 	}
 	f.reader.Log, f.reader.Cache = f.machine.Past().Archive(), archived.NewCache()
 	for p := ledger.Position(1); p <= end; p++ {
-		_, next, err := f.view().Records(ledger.ID{}, p, 1<<20)
+		_, next, err := f.view().Records(ledger.Selection{}, p, 1<<20)
 		gone, _ := errors.AsType[*storage.ExpiredError](err)
 		if skipped := first <= p && p < end; skipped && (gone == nil || gone.Oldest != end) || !skipped && err != nil || p < first && next > first {
 			t.Fatalf("a read from %d goes to %d, with %v; the gap is from %d to %d", p, next, err, first, end)

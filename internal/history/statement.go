@@ -41,6 +41,7 @@ type Line struct {
 type Anchor struct {
 	Account *ledger.Account // nil if it does not exist
 	At      ledger.Position
+	Viewer  ledger.Party // that has made the read; the lines show only its legs
 }
 
 // A Cursor is what the pages of a statement share, and where the next page begins. It is the same at every replica.
@@ -313,6 +314,9 @@ func (s *Statement) addLines(a accountReader, found accountRecords) (added int, 
 	}
 	s.Lines = slices.Grow(s.Lines, len(records))
 	for i := range records {
+		if viewer := s.anchor.Viewer; viewer != 0 && !a.Retained.Directory().SightOf(viewer).With(s.anchor.Account.ID).Redact(&records[i]) {
+			return 0, storage.ErrDamaged // each line touches the account
+		}
 		if err := s.addLine(&records[i], found.changes[i]); err != nil {
 			return 0, err
 		}

@@ -64,6 +64,10 @@ type Accounts struct {
 	holdBytes  int64  // of all the holds' rows
 	extraLegs  int64  // see [Accounts.ExtraHoldLegs]
 	holdsHash  uint64 // the sum of the holds' hashes
+	partyHolds map[Party]holdUsage
+
+	assignments vector[assignment] // all that have been applied, in order
+	ownersHash  uint64             // the sum of the hashes of each account's last assignment
 
 	decision  Decision  // working memory of Execute and Redo
 	lookahead Lookahead // working memory of Redo

@@ -10,15 +10,17 @@ import (
 // An [Adjust] changes an open hold in one step: it reserves more or less, captures a part, and may extend or end the hold.
 // This file has its terms. adjust_rules.go has its rules, and remainder.go has what it leaves of a hold.
 //
-//	terms:  hold, flags, uvarint(expires), uvarint(len(changes)), changes, uvarint(len(memo)), memo
+//	terms:  hold, flags, [uvarint(party)], uvarint(expires), uvarint(len(changes)), changes, uvarint(len(memo)), memo
 //	change: leg, varint(reserve), uvarint(capture)
+//
+// The flag [ofParty] says that the hold's party follows.
 
 const (
 	finishFlag = 1
 
 	// MaxChangeBytes bounds an encoded [Change].
 	MaxChangeBytes = 1 + binary.MaxVarintLen64 + 9
-	maxAdjustBytes = idBytes + 1 + 9 + 2 + MaxLegs*MaxChangeBytes + 2 + MaxMemoBytes
+	maxAdjustBytes = idBytes + 1 + binary.MaxVarintLen16 + 9 + 2 + MaxLegs*MaxChangeBytes + 2 + MaxMemoBytes
 )
 
 // A Change is what an [Adjust] does to one leg of a hold. Its amounts are in minor units.
@@ -30,9 +32,10 @@ type Change struct {
 
 // AdjustTerms are the body of an [Adjust].
 type AdjustTerms struct {
-	Hold    ID
-	Changes []Change // at most one for each leg
-	Finish  bool     // free what remains, and end the hold
+	Hold      ID
+	HoldParty *Party   // as in [ResolveTerms]
+	Changes   []Change // at most one for each leg
+	Finish    bool     // free what remains, and end the hold
 	// Expires is the hold's deadline from now on, in Unix nanoseconds, unless the hold has a later one. A deadline never
 	// moves earlier, because a gateway that has read a deadline vouches to the primary that a post is in time until then.
 	Expires int64
@@ -44,12 +47,17 @@ func NewAdjust(id ID, t AdjustTerms) (Op, error) {
 	if err := t.validate(id); err != nil {
 		return Op{}, err
 	}
-	b := append(appendID(make([]byte, 0, 32+len(t.Changes)*MaxChangeBytes), &t.Hold), flagIf(t.Finish, finishFlag))
+	return newOp(Adjust, id, t.encode(), t.Memo)
+}
+
+// encode returns the terms before the memo.
+func (t *AdjustTerms) encode() []byte {
+	b := appendHold(make([]byte, 0, 32+len(t.Changes)*MaxChangeBytes), &t.Hold, flagIf(t.Finish, finishFlag), t.HoldParty)
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(t.Expires)), uint64(len(t.Changes)))
 	for _, c := range t.Changes {
 		b = binary.AppendUvarint(binary.AppendVarint(append(b, byte(c.Leg)), c.Reserve), uint64(c.Capture))
 	}
-	return newOp(Adjust, id, b, t.Memo)
+	return b
 }
 
 func flagIf(set bool, flag byte) byte {
@@ -63,7 +71,7 @@ func (t *AdjustTerms) validate(id ID) error {
 	switch {
 	case t.Hold == ID{}:
 		return errNoHold
-	case t.Hold == id:
+	case t.Hold == id && t.HoldParty == nil:
 		return errors.New("the id is the hold's id: an adjustment needs an id of its own")
 	case len(t.Changes) == 0 && !t.Finish && t.Expires == 0:
 		return errors.New("the adjustment does nothing: give changes, a later deadline, or finish")
@@ -102,10 +110,11 @@ const usualChanges = 8
 
 // cutAdjust reads the terms before the memo.
 func cutAdjust(b []byte, changes []Change) (t AdjustTerms, rest []byte, ok bool) {
-	if len(b) <= idBytes || b[idBytes] > finishFlag {
+	if len(b) <= idBytes || b[idBytes]&^ofParty > finishFlag {
 		return t, nil, false
 	}
-	expires, rest, _ := uvarint(b[idBytes+1:])
+	holdParty, rest := cutHoldParty(b)
+	expires, rest, _ := uvarint(rest)
 	count, rest, ok := uvarint(rest)
 	for ; count > 0 && len(rest) > 0 && len(changes) < MaxLegs; count-- {
 		c, capture := Change{Leg: int(rest[0])}, uint64(0)
@@ -114,7 +123,7 @@ func cutAdjust(b []byte, changes []Change) (t AdjustTerms, rest []byte, ok bool)
 		c.Capture = int64(capture)
 		changes = append(changes, c)
 	}
-	t = AdjustTerms{Hold: ID(b), Changes: changes, Finish: b[idBytes]&finishFlag != 0, Expires: int64(expires)}
+	t = AdjustTerms{Hold: ID(b), HoldParty: holdParty, Changes: changes, Finish: b[idBytes]&finishFlag != 0, Expires: int64(expires)}
 	return t, rest, ok && count == 0 && expires <= math.MaxInt64
 }
 

@@ -1,7 +1,5 @@
 package ledger
 
-import "cmp"
-
 // An applied [Adjust] ends its hold, moves what it captures, and opens a successor with the same id, unless
 // nothing remains. So the table of holds needs no way to change a row. Among equal deadlines, the successor has the Adjust's position.
 //
@@ -44,13 +42,17 @@ func (a *Accounts) decideAdjust(d *Decision, op *Op, c *Context) Outcome {
 	w := d.adjustment
 	t := op.adjustIn(w.changes[:0])
 	w.changes = t.Changes
-	if !a.endHold(d, t.Hold, c) {
-		return cmp.Or(c.Endings[t.Hold], UnknownHold)
+	hold := op.Hold()
+	if !a.endHold(d, hold, c) {
+		return a.endingOf(hold, c)
+	}
+	state := w.load(&d.hold)
+	if outcome := a.rightToChange(hold, w.successor.legs, t.sidesNeeded(), c); outcome != Applied {
+		return outcome
 	}
 	if c.Time >= d.hold.expires {
 		return HoldExpired // its Expiry is waiting for its turn
 	}
-	state := w.load(&d.hold)
 	if !w.findPayers() {
 		return HoldNotAdjustable
 	}
@@ -79,7 +81,7 @@ func (a *Accounts) decideAdjust(d *Decision, op *Op, c *Context) Outcome {
 	return Applied
 }
 
-// load sets the legs to all those of a hold, unchanged.
+// load sets the legs, and the successor's, to all those of a hold, unchanged.
 func (w *adjustment) load(h *openHold) holdState {
 	scratch := &w.successor.netting
 	scratch.legs = decodeShortLegs(scratch.legs[:0], h.row[h.legsAt:], MaxLegs)

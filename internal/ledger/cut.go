@@ -12,7 +12,9 @@ import (
 // A [Cut] fixes every account and open hold at its position. It has no terms. Its holds are stored as a
 // checkpoint's are. Its accounts are stored without their attributes, which never change:
 //
-//	account: varint(balance), uvarint(2*held + amended), [controls]
+//	account: varint(balance), uvarint(2*held + 1 if more follows), [0, uvarint(party), amended], [controls]
+//
+// The part that begins with 0 is there if the account has a party. No controls begin with 0.
 
 // A CutPage is a part of a cut. The pages of a cut list its open holds, by deadline and then by position,
 // and after those its accounts, in the order of their opening.
@@ -48,6 +50,7 @@ type CutSource struct {
 	// The first call of Hash sorts these.
 	byExpiry  []holdEntry
 	byAccount []amendment
+	parties   []Party // see [Snapshot.owners]
 
 	rows    []byte // working memory
 	netting netting
@@ -67,6 +70,7 @@ func (c *CutSource) Hash(digest *Digest, count int) (done bool) {
 		c.byAccount = c.amendments.sorted(amendment.compare)
 		c.byExpiry = c.holdRange(0, c.OpenHolds())
 		slices.SortFunc(c.byExpiry, holdEntry.compare)
+		c.parties = c.owners()
 	}
 	if holds := c.OpenHolds(); c.hashed < holds {
 		count = min(count, holds-c.hashed)
@@ -76,7 +80,7 @@ func (c *CutSource) Hash(digest *Digest, count int) (done bool) {
 	} else {
 		count = min(count, holds+c.count-c.hashed)
 		for o, s := range c.accounts(c.hashed-holds, count) {
-			digest.AddAccount(new(accountOf(new(c.unpack(c.checked(o))), s.balance, s.held, s.controls)))
+			digest.AddAccount(new(accountOf(new(c.unpack(c.checked(o))), s.balance, s.held, s.controls, s.party)))
 		}
 	}
 	c.hashed += count
@@ -116,6 +120,7 @@ func (c *CutSource) hashHolds(digest *Digest, entries []holdEntry) {
 // A cutAccount is what can change of an account.
 type cutAccount struct {
 	balance, held int64
+	party         Party
 	controls
 }
 
@@ -127,6 +132,9 @@ func (c *CutSource) accounts(skip, count int) iter.Seq2[Ordinal, cutAccount] {
 			s := cutAccount{balance: balance}
 			if page, row := o.locate(); c.held[page] != nil {
 				s.held = c.held[page][row]
+			}
+			if c.parties != nil {
+				s.party = c.parties[o]
 			}
 			if next < len(c.byAccount) && c.byAccount[next].account == o {
 				s.controls = c.byAccount[next].controls
@@ -149,7 +157,10 @@ func (c *CutSource) AppendHolds(b []byte, skip, count int) []byte {
 // AppendAccounts encodes count of the cut's accounts, after skipping some. Hash must be done.
 func (c *CutSource) AppendAccounts(b []byte, skip, count int) []byte {
 	for _, s := range c.accounts(skip, count) {
-		b = binary.AppendUvarint(binary.AppendVarint(b, s.balance), uint64(s.held)<<1|min(s.version, 1))
+		b = binary.AppendUvarint(binary.AppendVarint(b, s.balance), uint64(s.held)<<1|min(s.version|uint64(s.party), 1))
+		if s.party != 0 {
+			b = wire.AppendBool(wire.AppendUvarints(b, 0, uint64(s.party)), s.version > 0)
+		}
 		if s.version > 0 {
 			b = s.append(b)
 		}
@@ -166,11 +177,16 @@ func (d Directory) CutAccounts(encoded []byte, skipped, pass, count int) (_ []Ac
 	rows, accounts := wire.NewReader(encoded), make([]Account, 0, count)
 	for i := range pass + count {
 		balance, word, c := rows.Varint(), rows.Uvarint(), controls{}
-		if word&1 != 0 {
+		party, amended := Party(0), word&1 != 0
+		if ahead := *rows; amended && ahead.Byte() == 0 {
+			*rows = ahead
+			party, amended = Party(rows.Uvarint()), rows.Bool()
+		}
+		if amended {
 			c = readControls(rows)
 		}
 		if i >= pass {
-			accounts = append(accounts, accountOf(new(d.unpack(d.checked(Ordinal(skipped+i+1)))), balance, int64(word>>1), c))
+			accounts = append(accounts, accountOf(new(d.unpack(d.checked(Ordinal(skipped+i+1)))), balance, int64(word>>1), c, party))
 		}
 	}
 	return accounts, rows.Take(rows.Len()), rows.Err() == nil

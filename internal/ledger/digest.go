@@ -17,12 +17,14 @@ import (
 //	"H" record     for each open hold, in the cut's order; then "M" remainder if the hold has been adjusted
 //	"A" account    for each account, in the cut's order
 //
-//	account:  id:16 currency:3 overdraft:8 balance:8 held:8 version:8 debits_blocked:1 credits_blocked:1 closed:1
-//	record:   position:8 time:8 outcome:1 writer:text id:16, and then one of
+//	account:  id:16 currency:3 overdraft:8 balance:8 held:8 version:8 debits_blocked:1 credits_blocked:1 closed:1 party
+//	record:   position:8 time:8 outcome:1 writer:text id:16 party, and then one of
 //	          "o" currency:3 overdraft:8                                                  an opening
 //	          "t" leg memo:text                                                           a transfer
 //	          "x" legs expires:8 reference:text refers_to:16 memo:text declined_account:16   a transaction
 //	          "r" hold:16 action:1 memo:text hold_legs:legs                               a resolve
+//	          "q" hold_party:2, and then "r" or "j" with its fields                       if it names its hold's party
+//	          "s" account:16 party:2 memo:text                                            an assignment
 //	          "a" account:16 if_version:?8 overdraft:?8 debits_blocked:?1 credits_blocked:?1 close:1 memo:text
 //	          "c"                                                                         a cut that was declined
 //	          "e" hold_legs:legs                                                          an expiry; its id is the hold's
@@ -32,6 +34,7 @@ import (
 //	change:   leg:2 reserve:8 capture:8
 //	remainder: legs expires:8 captured:1                                                  all zeros for a declined adjustment
 //	condition: account:16 value:1 at_least:?8 at_most:?8
+//	party:    nothing if there is none, or else "P" number:2
 //	legs:     count:2 leg...
 //	leg:      debit:16 credit:16 amount:8
 //	text:     length:2 bytes
@@ -68,7 +71,7 @@ func (d *Digest) AddHold(r *Record) {
 func (d *Digest) AddAccount(a *Account) {
 	b := append(d.pending.tag('A').id(&a.ID), a.Currency[:]...)
 	b = b.number(a.Overdraft).number(a.Balance).number(a.Held).number(int64(a.Version))
-	d.add(b.flag(a.DebitsBlocked).flag(a.CreditsBlocked).flag(a.Closed))
+	d.add(b.flag(a.DebitsBlocked).flag(a.CreditsBlocked).flag(a.Closed).party(a.Party))
 }
 
 // Sum returns the digest.
@@ -121,6 +124,13 @@ func (b digestBytes) flag(set bool) digestBytes {
 	return append(b, 0)
 }
 
+func (b digestBytes) party(p Party) digestBytes {
+	if p == 0 {
+		return b
+	}
+	return b.tag('P').length(int(p))
+}
+
 func (b digestBytes) legs(legs []Leg) digestBytes {
 	b = b.length(len(legs))
 	for i := range legs {
@@ -131,7 +141,7 @@ func (b digestBytes) legs(legs []Leg) digestBytes {
 
 func (b digestBytes) record(r *Record) digestBytes {
 	op := &r.Op
-	b = b.number(int64(r.Position)).number(r.Time).tag(byte(r.Outcome)).text(r.Writer.Name).id(&op.ID)
+	b = b.number(int64(r.Position)).number(r.Time).tag(byte(r.Outcome)).text(r.Writer.Name).id(&op.ID).party(op.Party)
 	switch op.Kind {
 	case OpenAccount:
 		return append(b.tag('o'), op.Currency[:]...).number(op.Overdraft)
@@ -142,12 +152,15 @@ func (b digestBytes) record(r *Record) digestBytes {
 	case Guarded:
 		return b.tag('g').transaction(r).guard(op.Guard()).number(r.Swept)
 	case Adjust:
-		return b.tag('j').adjustment(op.Adjust()).id(&r.DeclinedAccount).legs(r.HoldLegs).remainder(cmp.Or(r.Remainder, &Remainder{}))
+		return b.holdParty(op.holdParty()).tag('j').adjustment(op.Adjust()).id(&r.DeclinedAccount).legs(r.HoldLegs).remainder(cmp.Or(r.Remainder, &Remainder{}))
 	case Resolve:
 		t := op.Resolve()
-		return b.tag('r').id(&t.Hold).tag(byte(t.Action)).memo(t.Memo).legs(r.HoldLegs)
+		return b.holdParty(t.HoldParty).tag('r').id(&t.Hold).tag(byte(t.Action)).memo(t.Memo).legs(r.HoldLegs)
 	case Amend:
 		return b.tag('a').amendment(op.Amend())
+	case Assign:
+		t := op.Assign()
+		return b.tag('s').id(&t.Account).length(int(t.Party)).memo(t.Memo)
 	case Cut:
 		return b.tag('c')
 	case Expiry:
@@ -206,4 +219,11 @@ func (b digestBytes) adjustment(t AdjustTerms) digestBytes {
 
 func (b digestBytes) remainder(m *Remainder) digestBytes {
 	return b.legs(m.Legs).number(m.Expires).flag(m.Captured)
+}
+
+func (b digestBytes) holdParty(party *Party) digestBytes {
+	if party == nil {
+		return b
+	}
+	return b.tag('q').length(int(*party))
 }

@@ -61,7 +61,7 @@ func (f *EffectFinder) Effects(r *StoredRecord, d *Directory) []Effect {
 		}
 	case Adjust:
 		f.addAdjusted(r)
-	case Cut, HoldEnd:
+	case Cut, HoldEnd, Assign:
 	}
 	return f.effects
 }

@@ -12,8 +12,10 @@ import (
 // the Resolve needs its key for its own id. So the second record is what lets a later Resolve learn how the hold ended,
 // for as long as history is retained and at no cost in memory.
 //
-//	terms of a Resolve: hold, action, uvarint(len(memo)), memo
+//	terms of a Resolve: hold, action, [uvarint(party)], uvarint(len(memo)), memo
 //	details of an applied Resolve or an Expiry: the legs that remained, in short form, [len(reference), reference]
+//
+// From cluster version 7, the bit [ofParty] in the action says that the hold's party follows.
 
 // An Action is what a [Resolve] does to a hold.
 type Action uint8
@@ -36,19 +38,33 @@ func (a Action) String() string {
 
 // ResolveTerms are the body of a [Resolve].
 type ResolveTerms struct {
-	Hold   ID
-	Action Action
-	Memo   []byte
+	Hold      ID
+	HoldParty *Party // in whose space the hold's id lies; nil for the resolve's own
+	Action    Action
+	Memo      []byte
 }
 
-const resolveBytes = idBytes + 1
+const ofParty = 0x80
+
+func (t *ResolveTerms) append(b []byte) []byte {
+	return appendHold(b, &t.Hold, byte(t.Action), t.HoldParty)
+}
+
+// appendHold encodes how the terms of a [Resolve] and an [Adjust] begin.
+func appendHold(b []byte, hold *ID, flags byte, party *Party) []byte {
+	b = appendID(b, hold)
+	if party == nil {
+		return append(b, flags)
+	}
+	return binary.AppendUvarint(append(b, flags|ofParty), uint64(*party))
+}
 
 // NewResolve returns a valid operation, or an error that names the field at fault.
 func NewResolve(id ID, t ResolveTerms) (Op, error) {
 	if err := t.validate(id); err != nil {
 		return Op{}, err
 	}
-	return newOp(Resolve, id, append(t.Hold[:], byte(t.Action)), t.Memo)
+	return newOp(Resolve, id, t.append(make([]byte, 0, idBytes+1+binary.MaxVarintLen16)), t.Memo)
 }
 
 // AppendResolve is [NewResolve] and then [Op.Append], without the copy between them.
@@ -57,7 +73,7 @@ func AppendResolve(b []byte, id ID, t ResolveTerms) ([]byte, error) {
 	if err := cmp.Or(t.validate(id), op.validateID(), op.validateMemo()); err != nil {
 		return nil, err
 	}
-	return op.appendMemo(append(appendID(appendID(append(b, byte(Resolve)), &id), &t.Hold), byte(t.Action))), nil
+	return op.appendMemo(t.append(appendID(append(b, byte(Resolve)), &id))), nil
 }
 
 var errNoHold = errors.New("the hold is missing or all zeros: give the id of the transaction that made the hold")
@@ -66,7 +82,7 @@ func (t ResolveTerms) validate(id ID) error {
 	switch {
 	case t.Hold == ID{}:
 		return errNoHold
-	case t.Hold == id:
+	case t.Hold == id && t.HoldParty == nil:
 		return errors.New("the id is the hold's id: a resolve needs an id of its own")
 	case t.Action != Post && t.Action != Void:
 		return errors.New("the action must be post or void")
@@ -76,36 +92,68 @@ func (t ResolveTerms) validate(id ID) error {
 
 // Resolve returns the terms of a valid [Resolve].
 func (op *Op) Resolve() ResolveTerms {
-	return ResolveTerms{Hold: ID(op.terms), Action: Action(op.terms[idBytes]), Memo: op.Memo}
+	return ResolveTerms{Hold: ID(op.terms), HoldParty: op.holdParty(), Action: Action(op.terms[idBytes] &^ ofParty), Memo: op.Memo}
 }
 
-// HoldID returns the hold that a valid operation names, if [Kind.NamesHold].
-func (op *Op) HoldID() ID { return ID(op.terms) }
+// holdParty returns the party that an operation gives for its hold, or nil if it gives none.
+func (op *Op) holdParty() *Party {
+	party, _ := cutHoldParty(op.terms)
+	return party
+}
+
+// cutHoldParty reads what [appendHold] wrote, of which b has at least the hold and the flags. It returns no rest if it fails.
+func cutHoldParty(b []byte) (_ *Party, rest []byte) {
+	if b[idBytes]&ofParty == 0 {
+		return nil, b[idBytes+1:]
+	}
+	party, rest, _ := readParty(b[idBytes+1:])
+	return new(party), rest
+}
+
+// Hold returns the hold that a valid operation names, if [Kind.NamesHold].
+func (op *Op) Hold() ScopedID { return holdOf(op.terms, op.Party) }
+
+// holdOf takes the terms of a [Resolve] or an [Adjust], which begin alike, and that operation's own party.
+func holdOf(terms []byte, own Party) ScopedID {
+	hold := ScopedID{ID(terms), own}
+	if terms[idBytes]&ofParty != 0 {
+		hold.Party, _, _ = readParty(terms[idBytes+1:])
+	}
+	return hold
+}
 
 func (op *Op) decodeResolve(b []byte) (rest []byte, ok bool) {
-	rest, ok = op.keepTerms(b, b[min(resolveBytes, len(b)):])
+	if len(b) <= idBytes {
+		return nil, false
+	}
+	_, rest = cutHoldParty(b)
+	rest, ok = op.keepTerms(b, rest)
 	return rest, ok && op.Resolve().validate(op.ID) == nil
 }
 
 func (op *Op) describeResolve() string {
 	t := op.Resolve()
+	if t.HoldParty != nil {
+		return fmt.Sprintf("hold=%v hold_party=%d action=%v memo=%q", t.Hold, *t.HoldParty, t.Action, t.Memo)
+	}
 	return fmt.Sprintf("hold=%v action=%v memo=%q", t.Hold, t.Action, t.Memo)
 }
 
 // EndingKey returns the key under which the id index has the record that ends a hold. The key keeps
 // the date of a UUIDv7. A client may choose the same bytes as an id, so a search also checks the record's kind.
-func EndingKey(hold ID) ID {
+func EndingKey(hold ScopedID) ID {
 	const mask = 0x00c2b2ae3d27d4eb
-	binary.BigEndian.PutUint64(hold[8:], binary.BigEndian.Uint64(hold[8:])^mask)
-	return hold
+	key := hold.Key()
+	binary.BigEndian.PutUint64(key[8:], binary.BigEndian.Uint64(key[8:])^mask)
+	return key
 }
 
 // Key returns the key under which the id index has the operation's record.
 func (op *Op) Key() ID {
 	if op.Kind.EndsHold() {
-		return EndingKey(op.ID)
+		return EndingKey(op.Scoped())
 	}
-	return op.ID
+	return op.Scoped().Key()
 }
 
 // Ending returns the outcome that later attempts get, once a [Resolve] or an [Expiry] has ended a hold.
@@ -129,14 +177,17 @@ func (r *Record) Ending() Outcome {
 
 // decideResolve checks no account. The hold has reserved the funds and the room, and no account that it names can close.
 func (a *Accounts) decideResolve(d *Decision, op *Op, c *Context) Outcome {
-	t := op.Resolve()
-	if !a.endHold(d, t.Hold, c) {
-		return cmp.Or(c.Endings[t.Hold], UnknownHold)
+	hold := op.Hold()
+	if !a.endHold(d, hold, c) {
+		return a.endingOf(hold, c)
+	}
+	if outcome := a.rightToChange(hold, d.legs, payeeSide, c); outcome != Applied {
+		return outcome
 	}
 	if c.Time >= d.hold.expires {
 		return HoldExpired // its Expiry is waiting for its turn
 	}
-	if t.Action == Post {
+	if op.IsPost() {
 		d.postNets()
 	}
 	d.Ending = op.Ending()
@@ -144,14 +195,14 @@ func (a *Accounts) decideResolve(d *Decision, op *Op, c *Context) Outcome {
 }
 
 func (a *Accounts) decideExpiry(d *Decision, op *Op, c *Context) Outcome {
-	if !a.endHold(d, op.ID, c) || c.Time < d.hold.expires {
+	if !a.endHold(d, op.Scoped(), c) || c.Time < d.hold.expires {
 		return UnknownHold
 	}
 	return Applied
 }
 
 // endHold adds the end of a hold to a decision's effects. It reports false if the hold is not open.
-func (a *Accounts) endHold(d *Decision, id ID, c *Context) (open bool) {
+func (a *Accounts) endHold(d *Decision, id ScopedID, c *Context) (open bool) {
 	d.legs = d.legs[:0]
 	d.hold, open = a.findHold(&id, &d.row, &d.legs)
 	if open {

@@ -24,7 +24,10 @@ type Context struct {
 	RepeatsReferences     bool // the record that ends a hold has the hold's reference
 	// Endings has [Record.Ending] for each hold that is not open, and whose ending history retains.
 	// It need have only the hold that a Resolve or an Adjust names.
-	Endings map[ID]Outcome
+	Endings map[ScopedID]Outcome
+	// EndedLegs has the legs of each of those holds that a party names, unless the hold is that party's own.
+	EndedLegs    map[ScopedID][]Leg
+	endingsShown bool // history shows that the writer was told of the ending, so EndedLegs is not needed
 }
 
 // A Decision is an operation's outcome, and the effects that the operation has if the outcome is
@@ -37,8 +40,9 @@ type Decision struct {
 
 	opened     []attributes
 	postings   []posting
-	amended    amendment // unless its account is zero
-	holdsAdded int64     // 1 if the operation opens the hold below, -1 if it ends the hold, and otherwise 0
+	amended    amendment  // unless its account is zero
+	assigned   assignment // unless its account is zero
+	holdsAdded int64      // 1 if the operation opens the hold below, -1 if it ends the hold, and otherwise 0
 	hold       openHold
 	holdLegs   []byte    // of a hold that ends, in short form
 	reference  []byte    // of that hold; see [openHold.reference]
@@ -60,7 +64,7 @@ type posting struct {
 
 func (d *Decision) reset() {
 	d.Outcome, d.opened, d.postings = 0, d.opened[:0], d.postings[:0]
-	d.DeclinedAccount, d.amended.account, d.holdsAdded = ID{}, 0, 0
+	d.DeclinedAccount, d.amended.account, d.assigned.account, d.holdsAdded = ID{}, 0, 0, 0
 	d.Ending, d.successor, d.details = 0, nil, d.details[:0]
 }
 
@@ -81,6 +85,9 @@ func (d *Decision) AppendDetails(b []byte) []byte {
 	}
 	return b
 }
+
+// HoldLegs returns the legs of the hold that a decision has ended.
+func (a *Accounts) HoldLegs(d *Decision) []Leg { return a.directory.expandLegs(d.holdLegs, Parties{}) }
 
 // Apply makes a decision's changes, if its outcome is Applied. The accounts must not have changed since Decide.
 func (a *Accounts) Apply(d *Decision) {
@@ -103,6 +110,9 @@ func (a *Accounts) Apply(d *Decision) {
 	}
 	if d.amended.account != 0 {
 		a.amend(d.amended)
+	}
+	if d.assigned.account != 0 {
+		a.assign(d.assigned)
 	}
 }
 
@@ -166,7 +176,7 @@ func (r *StoredRecord) context() Context {
 		c.BoundsNets = true
 	case HoldPosted, HoldVoided, HoldExpired:
 		if r.Op.Kind.NamesHold() {
-			c.Endings = map[ID]Outcome{r.Op.HoldID(): r.Outcome}
+			c.Endings, c.endingsShown = map[ScopedID]Outcome{r.Op.Hold(): r.Outcome}, true
 		}
 	default:
 	}

@@ -12,6 +12,8 @@ func (r *Record) Names(account ID) bool {
 		return r.Op.Debit == account || r.Op.Credit == account
 	case Amend:
 		return r.Op.Amend().Account == account
+	case Assign:
+		return r.Op.Assign().Account == account
 	case Transaction:
 		legs = r.Op.Transaction().Legs
 	case Guarded:
@@ -26,16 +28,34 @@ func (r *Record) Names(account ID) bool {
 	return slices.ContainsFunc(legs, func(leg Leg) bool { return leg.Debit == account || leg.Credit == account })
 }
 
-// Prefilter removes from some records most of those that do not name an account. It compares ordinals, and so
+// A Selection says which records a reader of the log gets. The zero value selects all.
+type Selection struct {
+	Account ID    // unless it is zero, only the records that name it
+	Viewer  Party // unless it is zero, only what that party's [Sight] shows
+}
+
+// All reports whether every record is selected.
+func (s Selection) All() bool { return s == Selection{} }
+
+// Select returns the selected parts of some expanded records, in the same memory.
+func (d Directory) Select(records []Record, s Selection) []Record {
+	records = d.SightOf(s.Viewer).RedactAll(records)
+	if s.Account == (ID{}) {
+		return records
+	}
+	return slices.DeleteFunc(records, func(r Record) bool { return !r.Names(s.Account) })
+}
+
+// Prefilter removes from some records most of those that are not selected. It compares ordinals, and so
 // avoids the cache misses of expanding each record. If the account is not found it removes nothing, so that
 // corruption of the table of accounts cannot hide a record.
-func (d Directory) Prefilter(records []StoredRecord, account ID) []StoredRecord {
-	ordinal, kept := d.Find(account), records[:0]
-	if ordinal == 0 {
+func (d Directory) Prefilter(records []StoredRecord, s Selection) []StoredRecord {
+	ordinal, sight, kept := d.Find(s.Account), d.SightOf(s.Viewer), records[:0]
+	if ordinal == 0 && s.Viewer == 0 {
 		return records
 	}
 	for i := range records {
-		if records[i].mayName(&account, ordinal) {
+		if (ordinal == 0 || records[i].mayName(&s.Account, ordinal)) && sight.mayShow(&records[i]) {
 			kept = append(kept, records[i])
 		}
 	}

@@ -237,10 +237,10 @@ func skipGuard(b []byte, legs int, hold bool) (rest []byte) {
 }
 
 // decideGuard tests the conditions, and adds the sweep to the decision's legs. The rules of a transaction then apply to all those legs.
-func (a *Accounts) decideGuard(d *Decision, op *Op) Outcome {
+func (a *Accounts) decideGuard(d *Decision, op *Op, c *Context) Outcome {
 	g := op.guardIn(make([]Condition, 0, MaxConditions))
 	for i := range g.Conditions {
-		if outcome := a.test(&g.Conditions[i]); outcome != Applied {
+		if outcome := a.test(&g.Conditions[i], c); outcome != Applied {
 			d.DeclinedAccount = g.Conditions[i].Account
 			return outcome
 		}
@@ -249,6 +249,10 @@ func (a *Accounts) decideGuard(d *Decision, op *Op) Outcome {
 		return Applied
 	}
 	leg := shortLeg{Parties: Parties{a.find(&g.Sweep.Debit), a.find(&g.Sweep.Credit)}}
+	if !a.mayDebit(leg.Debit, c) {
+		d.DeclinedAccount = g.Sweep.Debit
+		return NotOwner
+	}
 	if leg.Known() {
 		var fits bool
 		leg.amount, fits = a.amountToSweep(&g.Sweep, leg.Debit, d.legs)
@@ -261,9 +265,11 @@ func (a *Accounts) decideGuard(d *Decision, op *Op) Outcome {
 	return Applied
 }
 
-func (a *Accounts) test(c *Condition) Outcome {
+func (a *Accounts) test(c *Condition, context *Context) Outcome {
 	o := a.find(&c.Account)
-	if o == 0 {
+	if !a.mayDebit(o, context) {
+		return NotOwner
+	} else if o == 0 {
 		return UnknownAccount
 	}
 	var value int64

@@ -25,9 +25,11 @@ type hashTree struct {
 	standings []uint64
 }
 
-// Hash returns a hash of all accounts, open holds and writers. It depends only on what those are, and not
+// Hash returns a hash of all accounts, open holds, owners and writers. It depends only on what those are, and not
 // on how they came to be. It is part of the state hash, so it must never change.
-func (a *Accounts) Hash() uint64 { return a.tree.root + a.holdsHash + a.directory.writers.hash }
+func (a *Accounts) Hash() uint64 {
+	return a.tree.root + a.holdsHash + a.ownersHash + a.directory.writers.hash
+}
 
 // balanceHash gives no two balances of one account the same hash.
 func balanceHash(o Ordinal, balance int64) uint64 {

@@ -20,7 +20,7 @@ const meanHoldBytes = 256
 // An [Adjust] replaces the row by one that begins with the remainders: see remainder.go.
 type openHold struct {
 	holdKey
-	id     ID
+	id     ScopedID
 	row    []byte
 	legsAt uint16 // the offset of the legs in the row
 
@@ -32,7 +32,7 @@ type openHold struct {
 // newOpenHold describes the row of a transaction in short form.
 func newOpenHold(op *Op, at Position, row []byte) openHold {
 	memoBytes := 1 + min(len(op.Memo)>>7, 1) + len(op.Memo)
-	return openHold{holdKey: holdKey{op.expires(), at}, id: op.ID, row: row, legsAt: uint16(len(row) - crc32.Size - memoBytes - len(op.terms))}
+	return openHold{holdKey: holdKey{op.expires(), at}, id: op.Scoped(), row: row, legsAt: uint16(len(row) - crc32.Size - memoBytes - len(op.terms))}
 }
 
 func (h *openHold) checksum() uint32 {
@@ -75,10 +75,11 @@ func (a *Accounts) decideHold(d *Decision, op *Op, c *Context) Outcome {
 			return Overflow
 		}
 	}
-	if int64(a.OpenHolds()) >= c.MaxHolds || a.holdBytes/meanHoldBytes >= max(c.MaxHolds, DefaultMaxHolds) {
+	if int64(a.OpenHolds()) >= c.MaxHolds || a.holdBytes/meanHoldBytes >= max(c.MaxHolds, DefaultMaxHolds) || a.hasItsShareOfHolds(c) {
 		return TooManyHolds
 	}
 	short := *op
+	short.Party = c.Writer.party
 	if !short.shortLegs {
 		legs := appendShortLegs(nil, d.legs)
 		short.terms, short.legsBytes, short.shortLegs = append(legs, op.afterLegs()...), uint16(len(legs)), true
@@ -100,6 +101,9 @@ func (a *Accounts) changeHolds(d *Decision) {
 		*freed = a.holds.remove(d.hold.link, *freed)
 	}
 	a.holdBytes += sign * int64(len(d.hold.row))
+	if party := d.hold.id.Party; party != 0 {
+		a.countPartyHold(party, sign, sign*int64(len(d.hold.row)))
+	}
 	a.extraLegs += sign * int64(max(len(d.legs)-1, 0))
 	a.holdsHash += uint64(sign) * d.hold.hash()
 	for i := range d.nets {
@@ -122,14 +126,14 @@ func (a *Accounts) changeHolds(d *Decision) {
 }
 
 // findHold copies the row of an open hold into a buffer, and appends the legs that remain of the hold to an empty list.
-func (a *Accounts) findHold(id *ID, buffer *[]byte, legs *[]shortLeg) (h openHold, open bool) {
+func (a *Accounts) findHold(id *ScopedID, buffer *[]byte, legs *[]shortLeg) (h openHold, open bool) {
 	link := a.holds.link(id)
 	if link == nil {
 		return h, false
 	}
 	c := a.holds.cells.at(*link)
 	*buffer = a.holds.appendRow((*buffer)[:0], *link)
-	h = openHold{id: *id, row: *buffer, legsAt: c.legsAt, link: link}
+	h = openHold{id: *id, row: *buffer, legsAt: uint16(c.legsAt), link: link}
 	if !h.intact() || int(h.legsAt) > len(h.row) {
 		a.directory.reportCorruption()
 		return openHold{}, false
@@ -156,10 +160,10 @@ func (a *Accounts) OpenHolds() int { return a.holds.list.count }
 func (a *Accounts) ExtraHoldLegs() int64 { return a.extraLegs }
 
 // IsOpenHold reports whether a hold with an id is open.
-func (a *Accounts) IsOpenHold(id ID) bool { return a.holds.link(&id) != nil }
+func (a *Accounts) IsOpenHold(id ScopedID) bool { return a.holds.link(&id) != nil }
 
 // IsOverdue reports whether a hold is open although a time has reached its deadline.
-func (a *Accounts) IsOverdue(id ID, time int64) bool {
+func (a *Accounts) IsOverdue(id ScopedID, time int64) bool {
 	if due, _ := a.holds.list.earliest(time); due == nil {
 		return false
 	}
@@ -168,7 +172,7 @@ func (a *Accounts) IsOverdue(id ID, time int64) bool {
 }
 
 // OpenHold returns the record of an open hold with any remainder, or nil if no hold with that id is open.
-func (a *Accounts) OpenHold(id ID) *Record {
+func (a *Accounts) OpenHold(id ScopedID) *Record {
 	var r StoredRecord
 	h, open := a.findHold(&id, new([]byte), new([]shortLeg))
 	if _, ok := decodeHold(h.row, &r); !open || !ok || !r.Expand(a.directory) {
@@ -193,7 +197,8 @@ func (a *Accounts) DueExpiry(time int64) (op Op, due bool) {
 		return op, false
 	}
 	if a.holds.cells.has(e.first) {
-		op.ID = a.holds.cells.at(e.first).id
+		id := a.holds.cells.at(e.first).id
+		op.ID, op.Party = id.ID, id.Party
 	}
 	op.Kind = Expiry
 	return op, true

@@ -15,7 +15,7 @@ func TestAnyFlippedBitInAHoldOrAStandingIsFound(t *testing.T) {
 	}
 	rowOf := func(a *Accounts) []byte { return a.holds.cells.at(1).data[:a.holds.cells.at(1).size] }
 	for name, use := range map[string]func(*Accounts){
-		"a read":       func(a *Accounts) { a.OpenHold(id) },
+		"a read":       func(a *Accounts) { a.OpenHold(ScopedID{ID: id}) },
 		"a resolve":    func(a *Accounts) { a.Execute(resolve(id, Post), new(Resolved), Unbounded()) },
 		"an expiry":    func(a *Accounts) { a.Execute(&Op{Kind: Expiry, ID: id}, nil, &Context{Time: 100}) },
 		"a checkpoint": func(a *Accounts) { a.Snapshot().AppendHolds(nil, 0, 1) },

@@ -55,14 +55,14 @@ func (k *holdKey) before(other *holdKey) bool {
 // The cells' data is the row without the hold's id.
 type holdCell struct {
 	// These are set only in a hold's first cell.
-	id      ID
+	id      ScopedID
+	legsAt  uint16    // the offset of the legs in the row, which directly follow the id
 	chained slot      // the next hold in the same bucket
 	place   holdPlace // in the list
-	legsAt  uint16    // the offset of the legs in the row, which directly follow the id
 
-	size uint16 // of the data, in bytes
-	more slot   // the cell in which the row goes on
-	data [96]byte
+	more slot  // the cell in which the row goes on
+	size uint8 // of the data, in bytes
+	data [95]byte
 }
 
 func newHoldTable() holdTable {
@@ -84,7 +84,7 @@ func (r *holdRows) appendRow(b []byte, s slot) []byte {
 		c := r.cells.at(s)
 		data := c.data[:min(int(c.size), len(c.data))]
 		if uint(before) < uint(len(data)) {
-			b = append(appendID(appendShort(b, c.data[:], before), &first.id), data[before:]...)
+			b = append(appendID(appendShort(b, c.data[:], before), &first.id.ID), data[before:]...)
 		} else {
 			b = append(b, data...)
 		}
@@ -102,11 +102,11 @@ func (r *holdRows) appendLines(lines []cacheline.Address, s slot) []cacheline.Ad
 	return append(lines, cacheline.Of(c), cacheline.Of(&c.data[len(c.data)-1]))
 }
 
-func (t *holdTable) bucket(id *ID) *slot {
+func (t *holdTable) bucket(id *ScopedID) *slot {
 	mask := slot(1)<<bits.Len32(uint32(t.buckets.last)) - 1
 	// This is the folded multiplication of wyhash. The library's hash takes any length, and three times as long.
-	high, low := bits.Mul64(binary.LittleEndian.Uint64(id[:])^t.seeds[0], binary.LittleEndian.Uint64(id[8:])^t.seeds[1])
-	i := slot(mix(high^low)) & mask
+	high, low := bits.Mul64(binary.LittleEndian.Uint64(id.ID[:])^t.seeds[0], binary.LittleEndian.Uint64(id.ID[8:])^t.seeds[1])
+	i := slot(mix(high^low+uint64(id.Party))) & mask
 	if i >= t.buckets.last {
 		i &= mask >> 1 // that bucket has not been split off yet
 	}
@@ -114,7 +114,7 @@ func (t *holdTable) bucket(id *ID) *slot {
 }
 
 // link returns the word that holds the first slot of a hold, or nil if there is no such hold.
-func (t *holdTable) link(id *ID) *slot {
+func (t *holdTable) link(id *ScopedID) *slot {
 	link := t.bucket(id)
 	for left := t.list.count; left > 0 && t.cells.has(*link); left-- { // a flipped bit may have made a cycle
 		c := t.cells.at(*link)
@@ -133,7 +133,7 @@ func (t *holdTable) insert(h *openHold) {
 	for before, after := h.row[:c.idAt()], h.row[h.legsAt:]; ; c = t.cells.at(c.more) {
 		head := copy(c.data[:], before)
 		tail := copy(c.data[head:], after)
-		c.size, c.more = uint16(head+tail), 0
+		c.size, c.more = uint8(head+tail), 0
 		before, after = before[head:], after[tail:]
 		if len(after) == 0 {
 			break

@@ -34,6 +34,7 @@ const (
 	// These need cluster version 7.
 	Adjust  Kind = 11
 	Guarded Kind = 12
+	Assign  Kind = 14
 )
 
 func (k Kind) String() string {
@@ -58,6 +59,8 @@ func (k Kind) String() string {
 		return "adjust"
 	case Guarded:
 		return "guarded"
+	case Assign:
+		return "assign"
 	}
 	return fmt.Sprintf("kind-%d", uint8(k))
 }
@@ -67,7 +70,7 @@ func (k Kind) IDNamesAccount() bool {
 	switch k {
 	case OpenAccount:
 		return true
-	case Transfer, Transaction, Resolve, Amend, Cut, Expiry, HoldEnd, Adjust, Guarded:
+	case Transfer, Transaction, Resolve, Amend, Cut, Expiry, HoldEnd, Adjust, Guarded, Assign:
 	}
 	return false
 }
@@ -91,7 +94,7 @@ func (op *Op) validateTerms() error {
 		return op.validateOpening()
 	case Transfer:
 		return op.validateTransfer()
-	case Transaction, Resolve, Amend, Adjust, Guarded: // their constructors have checked the rest
+	case Transaction, Resolve, Amend, Adjust, Guarded, Assign: // their constructors have checked the rest
 		if len(op.terms) == 0 {
 			return fmt.Errorf("the %v has no terms", op.Kind)
 		}
@@ -104,7 +107,7 @@ func (op *Op) validateTerms() error {
 	case Expiry, HoldEnd:
 		return fmt.Errorf("only the cluster writes a record of the kind %v: to end a hold, resolve it", op.Kind)
 	}
-	return errors.New("an operation must open an account, or be a transfer, transaction, guarded transaction, resolve, adjust, amend or cut")
+	return errors.New("an operation must open an account, or be a transfer, transaction, guarded transaction, resolve, adjust, amend, assign or cut")
 }
 
 // sameTerms compares two valid operations of one kind.
@@ -114,7 +117,7 @@ func (op *Op) sameTerms(other *Op) bool {
 		return op.sameOpening(other)
 	case Transfer:
 		return op.sameTransfer(other)
-	case Transaction, Resolve, Amend, Cut, Expiry, HoldEnd, Adjust, Guarded:
+	case Transaction, Resolve, Amend, Cut, Expiry, HoldEnd, Adjust, Guarded, Assign:
 		return bytes.Equal(op.terms, other.terms) && bytes.Equal(op.Memo, other.Memo)
 	}
 	return false
@@ -127,7 +130,7 @@ func (op *Op) appendTerms(b []byte) []byte {
 		return op.appendOpening(b)
 	case Transfer:
 		return op.appendTransfer(b)
-	case Transaction, Resolve, Amend, Adjust, Guarded:
+	case Transaction, Resolve, Amend, Adjust, Guarded, Assign:
 		return op.appendMemo(append(b, op.terms...))
 	case Cut, Expiry, HoldEnd:
 	}
@@ -150,6 +153,8 @@ func (op *Op) decodeTerms(b []byte) (rest []byte, ok bool) {
 		return op.decodeAdjust(b)
 	case Amend:
 		return op.decodeAmend(b)
+	case Assign:
+		return op.decodeAssign(b)
 	case Cut, Expiry, HoldEnd:
 		return b, true
 	}
@@ -173,6 +178,8 @@ func (d Directory) DescribeTerms(op *Op, named Parties) string {
 		return op.describeResolve()
 	case Amend:
 		return op.describeAmend()
+	case Assign:
+		return op.describeAssign()
 	case Cut, Expiry, HoldEnd:
 	}
 	return ""
@@ -184,6 +191,10 @@ func (d Directory) DescribeTerms(op *Op, named Parties) string {
 // in the parties of a transfer that exist. A transfer in short form must be either resolved or expanded.
 func (a *Accounts) Decide(d *Decision, op *Op, resolved *Resolved, c *Context) {
 	d.reset()
+	if c.Writer.party != 0 && !op.Kind.openToParties() && !op.Kind.EndsHold() {
+		d.Outcome = NotOwner // the API has refused it already
+		return
+	}
 	switch op.Kind {
 	case OpenAccount:
 		d.Outcome = a.decideOpening(d, op, c.MaxAccounts)
@@ -197,6 +208,8 @@ func (a *Accounts) Decide(d *Decision, op *Op, resolved *Resolved, c *Context) {
 		d.Outcome = a.decideAdjust(d, op, c)
 	case Amend:
 		d.Outcome = a.decideAmend(d, op)
+	case Assign:
+		d.Outcome = a.decideAssign(d, op)
 	case Cut:
 		d.Outcome = decideCut(c)
 	case Expiry:
@@ -227,7 +240,7 @@ func (a *Accounts) list(l *Lookahead, op *Op, named Parties) {
 	case Transaction, Guarded:
 		a.listTransaction(l, op)
 	case Resolve, Adjust:
-		l.resolves = append(l.resolves, listedResolve{op.HoldID(), l.count - 1})
-	case Amend, Cut, Expiry, HoldEnd:
+		l.resolves = append(l.resolves, listedResolve{op.Hold(), l.count - 1})
+	case Amend, Cut, Expiry, HoldEnd, Assign:
 	}
 }

@@ -72,7 +72,7 @@ func TestTheLargestTransactionFitsItsBounds(t *testing.T) {
 	for range MaxLegs {
 		terms.Legs = append(terms.Legs, leg(1, 2, 1<<62))
 	}
-	op, writer := valid(NewTransaction(ID{1}, terms)), NewAccounts().Directory().Sign(Writer{Name: strings.Repeat("w", 500), Front: strings.Repeat("f", 500)}, 0)
+	op, writer := valid(NewTransaction(ID{1}, terms)), NewAccounts().Directory().Sign(Writer{Name: strings.Repeat("w", 500), Front: strings.Repeat("f", 500), Party: 65535}, 0)
 	v := &Verdict{Outcome: Overflow, Time: -1 << 63, Writer: writer, Details: make([]byte, idBytes)}
 	if size := len(new(RecordEncoder).Append(nil, op, v)); len(op.Append(nil)) != MaxOpBytes-MaxGuardBytes || size != maxFramingBytes+MaxOpBytes-MaxGuardBytes+idBytes || size > v.MaxBytes(op) {
 		t.Errorf("the operation has %d bytes, and its record %d", len(op.Append(nil)), size)

@@ -27,7 +27,7 @@ type Lookahead struct {
 type lookaheadMark struct{ parties, lines, held, entries int }
 
 type listedResolve struct {
-	hold ID
+	hold ScopedID
 	op   int // its index among the listed operations
 }
 
@@ -63,13 +63,19 @@ func (a *Accounts) ListPlan(l *Lookahead, p *Plan) {
 		switch s := &p.steps[i]; {
 		case s.form == shortTransfer:
 			l.parties = append(l.parties, s.named)
+			if p.counts.OfParties > 0 {
+				l.lines = a.directory.table.owners.appendLine(l.lines, s.named.Debit)
+			}
 		case s.named.Known():
 			l.addLegs(p.legsOf(s))
+			if p.counts.OfParties > 0 {
+				l.lines = a.directory.table.owners.appendLine(l.lines, p.legsOf(s)[0].Debit)
+			}
 			if p.terms(s)[s.legsSize] != 0 {
-				l.lines = append(l.lines, cacheline.Of(a.holds.bucket(p.ID(i))))
+				l.lines = append(l.lines, cacheline.Of(a.holds.bucket(new(p.Scoped(i)))))
 			}
 		case Kind(s.form).NamesHold():
-			l.resolves = append(l.resolves, listedResolve{ID(p.terms(s)), l.count - 1})
+			l.resolves = append(l.resolves, listedResolve{holdOf(p.terms(s), p.Party(i)), l.count - 1})
 		default:
 			a.list(l, &op, p.Op(i, &op))
 		}
@@ -88,7 +94,7 @@ func (a *Accounts) listTransaction(l *Lookahead, op *Op) {
 		l.addLegs(l.legs)
 	}
 	if op.IsHold() {
-		l.lines = append(l.lines, cacheline.Of(a.holds.bucket(&op.ID)))
+		l.lines = append(l.lines, cacheline.Of(a.holds.bucket(new(op.Scoped()))))
 	}
 }
 
@@ -99,7 +105,7 @@ func (l *Lookahead) addLegs(legs []shortLeg) {
 }
 
 // Resolves yields the index of each listed resolve, and the hold that it names.
-func (l *Lookahead) Resolves(yield func(op int, hold *ID) bool) {
+func (l *Lookahead) Resolves(yield func(op int, hold *ScopedID) bool) {
 	for i := range l.resolves {
 		if !yield(l.resolves[i].op, &l.resolves[i].hold) {
 			return
@@ -108,7 +114,7 @@ func (l *Lookahead) Resolves(yield func(op int, hold *ID) bool) {
 }
 
 // FindHolds ends the list. It finds the hold that each listed resolve names, and tells notOpen, if set, of those that are not open.
-func (a *Accounts) FindHolds(l *Lookahead, notOpen func(op int, hold ID)) {
+func (a *Accounts) FindHolds(l *Lookahead, notOpen func(op int, hold ScopedID)) {
 	l.marks = append(l.marks, lookaheadMark{parties: len(l.parties), lines: len(l.lines)})
 	marked := 0 // how many marks have their indexes of holds
 	markThrough := func(last int) {
@@ -220,7 +226,7 @@ func (a *Accounts) warmLongTransaction(legs []shortLeg) {
 }
 
 // listChain returns the first cell of a hold, or nil, and lists the bucket and the cells that lead there.
-func (t *holdTable) listChain(lines *[]cacheline.Address, bucket *slot, id *ID) *holdCell {
+func (t *holdTable) listChain(lines *[]cacheline.Address, bucket *slot, id *ScopedID) *holdCell {
 	*lines = append(*lines, cacheline.Of(bucket))
 	for s, left := *bucket, t.list.count; left > 0 && t.cells.has(s); left-- {
 		c := t.cells.at(s)

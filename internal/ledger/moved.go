@@ -26,7 +26,7 @@ func (r *Record) Moved() (legs []Leg) {
 				legs = append(legs, Leg{leg.Debit, leg.Credit, c.Capture})
 			}
 		}
-	case OpenAccount, Amend, Cut, Expiry, HoldEnd:
+	case OpenAccount, Amend, Cut, Expiry, HoldEnd, Assign:
 	}
 	return legs
 }

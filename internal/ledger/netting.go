@@ -26,7 +26,7 @@ func (a *Accounts) decideTransaction(d *Decision, op *Op, resolved *Resolved, c 
 	}
 	a.warmLongTransaction(d.legs)
 	if op.Kind == Guarded {
-		if outcome := a.decideGuard(d, op); outcome != Applied {
+		if outcome := a.decideGuard(d, op, c); outcome != Applied {
 			return outcome
 		}
 	}
@@ -51,6 +51,11 @@ func (a *Accounts) decideTransaction(d *Decision, op *Op, resolved *Resolved, c 
 
 // checkLegs sets a decision's nets from its legs. If the accounts don't allow them, it returns the first account that fails.
 func (a *Accounts) checkLegs(d *Decision, op *Op, c *Context) (Outcome, ID) {
+	if c.Writer.party != 0 {
+		if account, found := a.foreignDebit(d, op, c); found {
+			return NotOwner, account
+		}
+	}
 	for i := range d.legs {
 		leg := &d.legs[i]
 		if !a.has(leg.Parties) {

@@ -30,17 +30,17 @@ func (e Ending) Outcome() Outcome { return Outcome(e) }
 // A Claim says that an operation's id is unused. For a resolve, it also says how the hold has ended.
 type Claim struct {
 	Place  int // of the operation
-	ID     ID
-	Hold   ID // zero unless the operation is a resolve or an adjustment
+	ID     ScopedID
+	Hold   ScopedID // zero unless the operation is a resolve or an adjustment
 	Ending Ending
 }
 
 // ClaimOf returns the claim for an operation, with no ending.
 func ClaimOf(place int, op *Op) Claim {
 	if op.Kind.NamesHold() {
-		return Claim{Place: place, ID: op.ID, Hold: op.HoldID()}
+		return Claim{Place: place, ID: op.Scoped(), Hold: op.Hold()}
 	}
-	return Claim{Place: place, ID: op.ID}
+	return Claim{Place: place, ID: op.Scoped()}
 }
 
 // A Note is what one member has found, in order of place.
@@ -54,7 +54,10 @@ func (n *Note) check() uint32 {
 	b := binary.AppendUvarint(nil, uint64(n.Through))
 	for i := range n.Claims {
 		c := &n.Claims[i]
-		b = binary.AppendUvarint(append(append(b, c.ID[:]...), c.Hold[:]...), uint64(c.Ending))
+		b = binary.AppendUvarint(append(append(b, c.ID.ID[:]...), c.Hold.ID[:]...), uint64(c.Ending))
+		if c.ID.Party|c.Hold.Party != 0 {
+			b = binary.LittleEndian.AppendUint32(b, uint32(c.ID.Party)<<16|uint32(c.Hold.Party))
+		}
 	}
 	return crc32.Checksum(b, castagnoli)
 }
@@ -64,7 +67,7 @@ func (n *Note) check() uint32 {
 func EncodeNote(own, peer Note) []byte {
 	agreed, witnessed := Note{Through: min(own.Through, peer.Through)}, Note{}
 	for i := range min(len(own.Claims), len(peer.Claims)) {
-		if own.Claims[i] == peer.Claims[i] && own.Claims[i].ID != (ID{}) {
+		if own.Claims[i] == peer.Claims[i] && own.Claims[i].ID != (ScopedID{}) {
 			agreed.Claims, witnessed.Claims = append(agreed.Claims, own.Claims[i]), append(witnessed.Claims, peer.Claims[i])
 		}
 	}

@@ -11,7 +11,7 @@ func notedEntry() (body []byte, note Note) {
 	first, second, post := transfer(1, 2, 1), transfer(1, 2, 2), resolve(ID{9}, Post)
 	second.ID, post.ID = ID{2}, ID{3}
 	claims := func(offset int) []Claim {
-		return []Claim{{Place: offset, ID: second.ID}, {Place: offset + 2, ID: post.ID, Hold: ID{9}, Ending: EndingAt(300, HoldExpired)}}
+		return []Claim{{Place: offset, ID: ScopedID{ID: second.ID}}, {Place: offset + 2, ID: ScopedID{ID: post.ID}, Hold: ScopedID{ID: ID{9}}, Ending: EndingAt(300, HoldExpired)}}
 	}
 	encoded := EncodeNote(Note{500, claims(0)}, Note{400, claims(0)})
 	return slices.Concat(first.Append(nil), encoded, second.Append(nil), first.Append(nil), post.Append(nil)), Note{400, claims(1)}
@@ -26,8 +26,8 @@ func TestANoteSaysWhatTwoMembersAgreeOn(t *testing.T) {
 	if count, _, err := CountLogged(body); count != 4 || err != nil {
 		t.Errorf("the decoder finds %d operations: %v", count, err)
 	}
-	claim := Claim{ID: ID{3}, Hold: ID{9}}
-	for _, other := range []Claim{{}, {ID: ID{4}, Hold: ID{9}}, {ID: ID{3}, Hold: ID{9}, Ending: EndingAt(1, HoldExpired)}} {
+	claim := Claim{ID: ScopedID{ID: ID{3}}, Hold: ScopedID{ID: ID{9}}}
+	for _, other := range []Claim{{}, {ID: ScopedID{ID: ID{4}}, Hold: ScopedID{ID: ID{9}}}, {ID: ScopedID{ID: ID{3}}, Hold: ScopedID{ID: ID{9}}, Ending: EndingAt(1, HoldExpired)}} {
 		if note := EncodeNote(Note{5, []Claim{claim}}, Note{5, []Claim{other}}); note != nil {
 			t.Errorf("members that say %+v and %+v make the note %x", claim, other, note)
 		}

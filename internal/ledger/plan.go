@@ -18,6 +18,7 @@ type Plan struct {
 	steps   []step
 	legs    []shortLeg  // of the transactions in short form
 	writers []WriterRef // the first is no writer
+	keys    []ID        // see [Plan.Key]; empty if no operation is a party's
 	notes   []planNote  // have checksums of their own
 	counts  PlanCounts
 	check   uint32
@@ -25,9 +26,10 @@ type Plan struct {
 
 // PlanCounts says how many of a plan's operations are of some sorts.
 type PlanCounts struct {
-	Short    int // transfers and legs in short form
-	Resolves int // and adjustments
-	Cuts     int
+	Short     int // transfers and legs in short form
+	Resolves  int // and adjustments
+	Cuts      int
+	OfParties int // the tags of parties, each of which holds for some operations
 }
 
 // A step is one operation of a plan. Two fill a cache line.
@@ -83,6 +85,9 @@ func (p *Plan) Parse(body []byte) error {
 		}
 		at = len(body) - len(b)
 	}
+	if p.counts.OfParties > 0 {
+		p.listKeys()
+	}
 	p.check = p.checksum()
 	return nil
 }
@@ -105,6 +110,7 @@ func (p *Plan) parseNotes(b []byte) (rest []byte) {
 			return nil
 		}
 		p.writers = append(p.writers, tag)
+		p.counts.OfParties += int(min(tag.party, 1))
 	}
 	if len(b) > 0 && b[0] >= aftersTag {
 		return nil
@@ -149,13 +155,16 @@ func (p *Plan) parseOther(s *step, b []byte, op *Op) (rest []byte, ok bool) {
 // Release empties the plan, and lets go of its entry.
 func (p *Plan) Release() {
 	clear(p.writers)
-	*p = Plan{steps: p.steps[:0], legs: p.legs[:0], writers: p.writers[:0]}
+	*p = Plan{steps: p.steps[:0], legs: p.legs[:0], keys: p.keys[:0], writers: p.writers[:0]}
 }
 
 func (p *Plan) checksum() uint32 {
-	sum := uint32(p.counts.Short ^ p.counts.Resolves ^ p.counts.Cuts ^ len(p.body) ^ len(p.writers))
+	sum := uint32(p.counts.Short ^ p.counts.Resolves ^ p.counts.Cuts ^ p.counts.OfParties ^ len(p.body) ^ len(p.writers))
 	for _, w := range p.writers {
-		sum = 31*sum + w.ordinal
+		sum = 31*sum + w.ordinal + uint32(w.party)<<16
+	}
+	if len(p.keys) > 0 {
+		sum = crc32.Update(sum, castagnoli, bytesOf(p.keys))
 	}
 	return crc32.Update(crc32.Update(sum, castagnoli, bytesOf(p.steps)), castagnoli, bytesOf(p.legs))
 }
@@ -177,6 +186,27 @@ func (p *Plan) Counts() PlanCounts { return p.counts }
 // ID returns the id of operation i. The result points into the entry.
 func (p *Plan) ID(i int) *ID { return (*ID)(p.body[p.steps[i].at:]) }
 
+// Party returns the party of operation i.
+func (p *Plan) Party(i int) Party { return p.writers[p.steps[i].writer].party }
+
+// Scoped returns the id of operation i, with its space.
+func (p *Plan) Scoped(i int) ScopedID { return ScopedID{*p.ID(i), p.Party(i)} }
+
+// Key returns [ScopedID.Key] for operation i.
+func (p *Plan) Key(i int) *ID {
+	if len(p.keys) > 0 {
+		return &p.keys[i]
+	}
+	return p.ID(i)
+}
+
+func (p *Plan) listKeys() {
+	p.keys = slices.Grow(p.keys, len(p.steps))[:len(p.steps)]
+	for i := range p.keys {
+		p.keys[i] = p.Scoped(i).Key()
+	}
+}
+
 // Writer returns the writer of operation i, as the log names it.
 func (p *Plan) Writer(i int) WriterRef { return p.writers[p.steps[i].writer] }
 
@@ -194,12 +224,12 @@ func (p *Plan) Kind(i int) Kind {
 	}
 }
 
-// AppendIDs appends the id of every operation.
-func (p *Plan) AppendIDs(ids [][16]byte) [][16]byte {
+// AppendKeys appends the key of every operation.
+func (p *Plan) AppendKeys(ids [][16]byte) [][16]byte {
 	first := len(ids)
 	ids = slices.Grow(ids, len(p.steps))[:first+len(p.steps)]
 	for i := range p.steps {
-		ids[first+i] = *p.ID(i)
+		ids[first+i] = *p.Key(i)
 	}
 	return ids
 }
@@ -208,7 +238,7 @@ func (p *Plan) AppendIDs(ids [][16]byte) [][16]byte {
 func (p *Plan) Op(i int, op *Op) (named Parties) {
 	s := &p.steps[i]
 	*op = Op{}
-	op.Kind, op.ID = p.Kind(i), *p.ID(i)
+	op.Kind, op.ID, op.Party = p.Kind(i), *p.ID(i), p.Party(i)
 	switch s.form {
 	case shortTransfer:
 		op.Amount = s.amount
@@ -216,6 +246,7 @@ func (p *Plan) Op(i int, op *Op) (named Parties) {
 		op.terms, op.legsBytes, op.shortLegs = p.terms(s), s.legsSize, !op.Kind.NamesHold()
 	default:
 		_, _, _ = DecodeLogged(p.body[s.at-1:], op) // Parse has accepted these bytes
+		op.Party = p.Party(i)
 		return Parties{}
 	}
 	if s.memoSize > 0 {

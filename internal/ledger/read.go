@@ -55,5 +55,5 @@ func (a *Accounts) Read(l *Located) (Account, bool) {
 		a.directory.reportCorruption()
 	}
 	s := a.standingOf(o)
-	return accountOf(&l.attributes, a.Balance(o), s.held, s.controls), true
+	return accountOf(&l.attributes, a.Balance(o), s.held, s.controls, a.directory.owner(o)), true
 }

@@ -14,13 +14,18 @@ type Request struct {
 	Ops      []byte
 	Checksum Checksum
 	Starts   Starts
+	Party    Party // of the writer
 }
 
 // Starts are the offsets of a request's operations, without the first. So a request of one operation allocates nothing.
 type Starts []uint32
 
-// ErrNeedsAdmin reports an operation that only an admin may send.
-var ErrNeedsAdmin = errors.New("an amendment needs a certificate with the admin role, and yours has the write role")
+var (
+	// ErrNeedsAdmin reports an operation that only an admin may send.
+	ErrNeedsAdmin = errors.New("an amendment or an assignment needs a certificate with the admin role, and yours has the write role")
+	// ErrNotForParties reports an operation that no party may send.
+	ErrNotForParties = errors.New("a party may only pay, and make, adjust or end holds: ask the ledger's operator for anything else")
+)
 
 // ParseRequest fails if an operation is malformed, or is one that the writer may not send.
 func ParseRequest(ops []byte, sum Checksum, writer Writer) (Request, error) {
@@ -48,7 +53,9 @@ func parseRequest(ops []byte, sum Checksum, client *Writer) (Request, error) {
 		case client == nil:
 		case op.Kind.EndsHold():
 			err = op.Validate()
-		case op.Kind == Amend && !client.Admin:
+		case client.Party != 0 && !op.Kind.openToParties():
+			return Request{}, ErrNotForParties
+		case (op.Kind == Amend || op.Kind == Assign) && !client.Admin:
 			return Request{}, ErrNeedsAdmin
 		default:
 			err = op.CheckAccounts()
@@ -64,7 +71,7 @@ func parseRequest(ops []byte, sum Checksum, client *Writer) (Request, error) {
 		}
 		starts = append(starts, uint32(len(ops)-len(rest)))
 	}
-	return Request{ops, sum, append(Starts(nil), starts...)}, nil
+	return Request{Ops: ops, Checksum: sum, Starts: append(Starts(nil), starts...)}, nil
 }
 
 // Len returns the number of operations.
@@ -87,19 +94,19 @@ func (r *Request) Op(place int) []byte {
 	return r.Ops[start:end]
 }
 
-// AppendIDs appends the id of each operation.
-func (r *Request) AppendIDs(ids [][16]byte) [][16]byte {
+// AppendKeys appends [ScopedID.Key] for each operation.
+func (r *Request) AppendKeys(ids [][16]byte) [][16]byte {
 	for place := range r.Len() {
-		ids = append(ids, IDOf(r.Op(place)))
+		ids = append(ids, ScopedID{IDOf(r.Op(place)), r.Party}.Key())
 	}
 	return ids
 }
 
 // Resolves yields the place and the hold of each resolve and adjustment.
-func (r *Request) Resolves(yield func(place int, hold ID) bool) {
+func (r *Request) Resolves(yield func(place int, hold ScopedID) bool) {
 	for place := range r.Len() {
 		op := r.Op(place)
-		if Kind(op[0]).NamesHold() && len(op) >= opHeaderBytes+idBytes && !yield(place, ID(op[opHeaderBytes:])) {
+		if Kind(op[0]).NamesHold() && len(op) > opHeaderBytes+idBytes && !yield(place, holdOf(op[opHeaderBytes:], r.Party)) {
 			return
 		}
 	}

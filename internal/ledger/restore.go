@@ -102,7 +102,7 @@ func (r *Restorer) AddWriters(encoded []byte, count int) error {
 		if ok {
 			encoded, ok = ref.decode(rest)
 		}
-		if !ok || r.accounts.enroll(ref.named, Position(first)).named == nil {
+		if !ok || r.accounts.enroll(ref, Position(first)).named == nil {
 			break
 		}
 	}

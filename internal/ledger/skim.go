@@ -14,6 +14,7 @@ type SkimmedRecord struct {
 	Parties Parties // as in [StoredRecord]
 	Outcome Outcome
 	Kind    Kind
+	Party   Party // in whose space the id lies
 
 	memoAt, memoEnd uint32 // in the block
 	whole           uint32 // one more than an index into Skimmer.whole, or zero
@@ -49,7 +50,7 @@ func (s *Skimmer) Skim(block []byte, skip, count int) (records []SkimmedRecord, 
 		}
 		id := ID(rest[1:]) // otherwise the compiler allows for an overlap
 		r.ID, r.Time, r.Amount, r.Parties = id, decoder.time, amount, parties
-		r.Outcome, r.Kind, r.whole = Outcome(rest[0]&outcomeMask+1), Transfer, 0
+		r.Outcome, r.Kind, r.Party, r.whole = Outcome(rest[0]&outcomeMask+1), Transfer, decoder.writer.party, 0
 		rest = rest[end:]
 		r.memoEnd = uint32(len(block) - len(rest))
 		r.memoAt = r.memoEnd - uint32(decoder.memoLength)
@@ -61,7 +62,7 @@ func (s *Skimmer) decodeWhole(decoder *recordDecoder, b []byte, r *SkimmedRecord
 	s.whole = slices.Grow(s.whole, 1)[:len(s.whole)+1]
 	w := &s.whole[len(s.whole)-1]
 	rest, ok = decoder.decode(b, w, skip)
-	*r = SkimmedRecord{ID: w.Op.ID, Time: w.Time, Amount: w.Op.Amount, Parties: w.Parties, Outcome: w.Outcome, Kind: w.Op.Kind, whole: uint32(len(s.whole))}
+	*r = SkimmedRecord{ID: w.Op.ID, Time: w.Time, Amount: w.Op.Amount, Parties: w.Parties, Outcome: w.Outcome, Kind: w.Op.Kind, Party: w.Op.Party, whole: uint32(len(s.whole))}
 	return rest, ok
 }
 

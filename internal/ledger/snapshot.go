@@ -15,13 +15,14 @@ import (
 // A snapshot reads the live rows of a page, until execution is about to change one. Execution then preserves the page's balances for the snapshot.
 type Snapshot struct {
 	Directory
-	rows       []*rowPage
-	preserved  []atomic.Pointer[balancePage] // for each page that the snapshot shares; nil while the rows are unchanged
-	amendments vector[amendment]
-	holds      holdRows
-	holdOrder  holdOrder
-	holdHeap   vector[holdEntry] // see [holdHeap]
-	released   atomic.Bool
+	rows        []*rowPage
+	preserved   []atomic.Pointer[balancePage] // for each page that the snapshot shares; nil while the rows are unchanged
+	amendments  vector[amendment]
+	assignments vector[assignment]
+	holds       holdRows
+	holdOrder   holdOrder
+	holdHeap    vector[holdEntry] // see [holdHeap]
+	released    atomic.Bool
 	// replaced are the pages that execution preserved while this was the newest
 	// snapshot. They are free once this snapshot and all older ones are released.
 	replaced   []*balancePage
@@ -68,7 +69,7 @@ func (a *Accounts) snapshot(v verification) *Snapshot {
 	list := slices.Grow(a.spareList[:0], len(a.directory.pages))[:len(a.directory.pages)]
 	a.spareList = nil
 	s := &Snapshot{Directory: a.directory, rows: a.rows, preserved: list, amendments: a.amendments.snapshot()}
-	s.verification = v
+	s.verification, s.assignments = v, a.assignments.snapshot()
 	a.share(s, v.first, v.end)
 	a.snapshots = append(a.snapshots, s)
 	return s
@@ -86,7 +87,7 @@ func (a *Accounts) withHolds(s *Snapshot) *Snapshot {
 // Release ends the snapshot, which must not be read again.
 func (s *Snapshot) Release() {
 	s.amendments, s.holds, s.holdOrder, s.holdHeap = vector[amendment]{}, holdRows{}, holdOrder{}, vector[holdEntry]{}
-	s.delta, s.holdEntries = deltaEncoder{}, nil
+	s.assignments, s.delta, s.holdEntries = vector[assignment]{}, deltaEncoder{}, nil
 	s.released.Store(true)
 }
 
@@ -172,6 +173,7 @@ func (a *Accounts) reclaim() {
 			continue
 		}
 		a.amendments.onSnapshotsReleased()
+		a.assignments.onSnapshotsReleased()
 		if heap := a.holds.heap; heap != nil {
 			heap.entries.onSnapshotsReleased()
 		}
@@ -211,11 +213,11 @@ func (s *Snapshot) AppendBalances(b []byte, skip, count int) []byte {
 	return b
 }
 
-// SparseBytes bounds what AppendWriters, AppendAmendments, AppendHoldPositions and AppendHolds would take for all their rows.
+// SparseBytes bounds what AppendWriters, AppendAmendments, AppendAssignments, AppendHoldPositions and AppendHolds would take for all their rows.
 func (a *Accounts) SparseBytes() int64 {
 	const maxWriterBytes, maxAmendmentBytes = binary.MaxVarintLen64 + MaxWriterTagBytes, binary.MaxVarintLen32 + 2*binary.MaxVarintLen64 + 1
 	return int64(a.directory.Writers())*maxWriterBytes + int64(a.amendments.length)*maxAmendmentBytes +
-		int64(a.OpenHolds())*binary.MaxVarintLen64 + a.holdBytes
+		int64(a.assignments.length)*maxAssignmentBytes + int64(a.OpenHolds())*binary.MaxVarintLen64 + a.holdBytes
 }
 
 // AppendWriters encodes count writers, after skipping some. These bytes never change.

@@ -115,9 +115,9 @@ func (a *Accounts) endEdit(o Ordinal, r *accountRow, s *standing, before, after 
 	a.tree.addToStanding(o, after-before)
 }
 
-func accountOf(t *attributes, balance, held int64, c controls) Account {
+func accountOf(t *attributes, balance, held int64, c controls, party Party) Account {
 	return Account{
-		ID: t.id, Currency: t.currency, Overdraft: c.overdraftOr(t.overdraft), Balance: balance, Held: held, Version: c.version,
+		ID: t.id, Currency: t.currency, Overdraft: c.overdraftOr(t.overdraft), Balance: balance, Held: held, Version: c.version, Party: party,
 		DebitsBlocked: c.bars&debitsBlocked != 0, CreditsBlocked: c.bars&creditsBlocked != 0, Closed: c.bars&closed != 0,
 	}
 }

@@ -28,6 +28,7 @@ type table struct {
 	strays  atomic.Pointer[stray] // see [table.keepStrays]
 
 	overdrafts largeOverdrafts // every [Directory] of these accounts shares them, as it does the table
+	owners     ownerColumn     // likewise
 
 	tallies [shardCount]tally
 }

@@ -107,7 +107,7 @@ func (op *Op) Transaction() TransactionTerms {
 // IsPost reports whether the operation must not apply after its hold's deadline, by any true clock. That is
 // a resolve that posts, or an adjustment that captures, increases or extends.
 func (op *Op) IsPost() bool {
-	return op.Kind == Resolve && op.Resolve().Action == Post || op.Kind == Adjust && !op.onlyFrees()
+	return op.Kind == Resolve && Action(op.terms[idBytes]&^ofParty) == Post || op.Kind == Adjust && !op.onlyFrees()
 }
 
 // IsHold reports whether a valid operation is a [Transaction] or a [Guarded] with a deadline.

@@ -81,6 +81,8 @@ func (a *Accounts) decideTransfer(d *Decision, op *Op, resolved *Resolved, c *Co
 	case p.Known():
 		d.postTransfer(p, op.Amount)
 		return a.checkTransfer(p, a.row(p.Debit), a.row(p.Credit), op.Amount, c)
+	case !a.mayDebit(p.Debit, c):
+		return NotOwner
 	case op.Debit == op.Credit:
 		return SameAccount
 	case p.Debit == 0:
@@ -106,6 +108,8 @@ func (a *Accounts) ExecuteTransfer(plan *Plan, i int, c *Context) Outcome {
 func (a *Accounts) checkTransfer(p Parties, debit, credit *accountRow, amount int64, c *Context) Outcome {
 	plain := (debit.terms|credit.terms)>>rowSlotShift == 0 && debit.intact() && credit.intact()
 	switch {
+	case !a.mayDebit(p.Debit, c):
+		return NotOwner
 	case !plain || p.Debit == p.Credit || !sameCurrency(debit, credit):
 		return a.checkLeg(p, amount, c)
 	case overflows(debit, credit, amount):

@@ -106,5 +106,5 @@ func (r *Record) Digest() uint64 {
 			body = r.Remainder.Append(body)
 		}
 	}
-	return maphash.Comparable(digestSeed, [...]uint64{uint64(r.Position), uint64(r.Time), uint64(r.Outcome), maphash.Bytes(digestSeed, body)})
+	return maphash.Comparable(digestSeed, [...]uint64{uint64(r.Position), uint64(r.Time), uint64(r.Op.Party)<<8 | uint64(r.Outcome), maphash.Bytes(digestSeed, body)})
 }

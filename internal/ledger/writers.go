@@ -17,6 +17,9 @@ import (
 //	111xxxxx, uvarint(y)                 ordinal 32y+x, where y is not zero
 //	1110000a, 0, len(name), name         a writer that has no ordinal yet; a is 1 for an admin
 //	11100100, 0, len(name), name, len(front), front     the same through a front, from cluster version 7
+//	11100010, 0, uvarint(party), any tag above          a writer that has a party, from cluster version 7
+//
+// Every tag of a party has its number. So the key of any operation or record follows from the bytes of its entry or block alone.
 //
 // In history a tag precedes a record whose writer differs from that of the block's previous record. In the log a tag begins a
 // request, and holds only for operations whose first byte has the bit [signed]. So a request from a gateway
@@ -28,7 +31,7 @@ const (
 	// MaxFrontBytes bounds a front's name.
 	MaxFrontBytes = 63
 	// MaxWriterTagBytes bounds what naming its writer adds to a request or a record.
-	MaxWriterTagBytes = 4 + MaxWriterBytes + MaxFrontBytes
+	MaxWriterTagBytes = 2 + binary.MaxVarintLen16 + 4 + MaxWriterBytes + MaxFrontBytes
 
 	writerTag     = 0b1100_0000
 	longWriterTag = 0b1110_0000
@@ -39,30 +42,48 @@ const (
 	// The low bits of a tag that has a name. They exclude each other, since no admin's right passes through a front.
 	adminBit = 1
 	frontBit = 4
+
+	partyTag = longWriterTag | 2
 )
 
 // A Writer is the certificate that sent an operation. It is no part of the operation's body, so another writer may retry.
 type Writer struct {
 	Name  string
 	Front string // the front that vouched for the name, or empty if the writer spoke to a replica itself
-	Admin bool   // may debit an account whose debits are blocked; never with a front
+	Admin bool   // may debit an account whose debits are blocked; never with a front or a party
+	Party Party  // limits the writer's rights, unless it is zero
 }
 
 // A WriterRef is a writer as a tag names it. The zero value is no writer.
 type WriterRef struct {
 	ordinal uint32
+	party   Party
 	named   *Writer // if the tag has the name in place of an ordinal
 }
 
 func (w WriterRef) append(b []byte) []byte {
-	switch {
-	case w.named != nil:
+	if w.named != nil {
 		return w.named.append(b)
-	case w.ordinal <= writerTagMask:
+	}
+	b = appendPartyTag(b, w.party)
+	if w.ordinal <= writerTagMask {
 		return append(b, writerTag|byte(w.ordinal))
 	}
 	return binary.AppendUvarint(append(b, longWriterTag|byte(w.ordinal&writerTagMask)), uint64(w.ordinal>>writerTagBits))
 }
+
+func appendPartyTag(b []byte, party Party) []byte {
+	if party == 0 {
+		return b
+	}
+	return binary.AppendUvarint(append(b, partyTag, 0), uint64(party))
+}
+
+// Party returns the writer's party.
+func (w WriterRef) Party() Party { return w.party }
+
+// EndingWriter returns the tag of the record that ends a hold. It names no writer, but has the hold's party.
+func EndingWriter(party Party) WriterRef { return WriterRef{party: party} }
 
 func (w *Writer) append(b []byte) []byte {
 	tag := byte(longWriterTag)
@@ -72,7 +93,7 @@ func (w *Writer) append(b []byte) []byte {
 	if w.Front != "" {
 		tag |= frontBit
 	}
-	b = append(append(b, tag, 0, byte(len(w.Name))), w.Name...)
+	b = append(append(appendPartyTag(b, w.Party), tag, 0, byte(len(w.Name))), w.Name...)
 	if w.Front != "" {
 		b = append(append(b, byte(len(w.Front))), w.Front...)
 	}
@@ -81,6 +102,22 @@ func (w *Writer) append(b []byte) []byte {
 
 // decode reads the tag at the front of b.
 func (w *WriterRef) decode(b []byte) (rest []byte, ok bool) {
+	if b[0] != partyTag || len(b) < 2 || b[1] != 0 {
+		return w.decodeWithoutParty(b)
+	}
+	party, rest, _ := readParty(b[2:])
+	if party == 0 || len(rest) == 0 || rest[0] < writerTag {
+		return nil, false
+	}
+	rest, ok = w.decodeWithoutParty(rest)
+	w.party = party
+	if w.named != nil {
+		w.named.Party, ok = party, ok && !w.named.Admin
+	}
+	return rest, ok
+}
+
+func (w *WriterRef) decodeWithoutParty(b []byte) (rest []byte, ok bool) {
 	low := uint32(b[0] & writerTagMask)
 	if b[0] < longWriterTag {
 		*w = WriterRef{ordinal: low}
@@ -119,7 +156,7 @@ func (r *writerRow) append(b []byte) []byte {
 }
 
 func (r *writerRow) checkWord() uint32 {
-	seed := uint32(r.first) ^ uint32(r.first>>32)
+	seed := uint32(r.first) ^ uint32(r.first>>32) ^ uint32(r.Party)<<16
 	if r.Admin {
 		seed = ^seed
 	}
@@ -144,7 +181,7 @@ func (d *Directory) writer(ref WriterRef) Writer {
 		return *ref.named
 	}
 	if ref.ordinal == 0 || int(ref.ordinal) > d.Writers() {
-		return Writer{}
+		return Writer{Party: ref.party}
 	}
 	row := &d.writers.rows[ref.ordinal-1]
 	if row.check != row.checkWord() {
@@ -159,13 +196,13 @@ func (d Directory) Sign(w Writer, through Position) WriterRef {
 		return WriterRef{}
 	}
 	w.Name = strings.ToValidUTF8(w.Name[:min(len(w.Name), MaxWriterBytes)], "")
-	w.Front, w.Admin = w.Front[:min(len(w.Front), MaxFrontBytes)], w.Admin && w.Front == ""
+	w.Front, w.Admin = w.Front[:min(len(w.Front), MaxFrontBytes)], w.Admin && w.Front == "" && w.Party == 0
 	if found, ok := d.writers.ordinals.Load(w); ok {
-		if ref := (WriterRef{ordinal: found.(uint32)}); d.writer(ref) == w && d.writers.rows[ref.ordinal-1].first <= through {
+		if ref := (WriterRef{ordinal: found.(uint32), party: w.Party}); int(ref.ordinal) <= d.Writers() && d.writer(ref) == w && d.writers.rows[ref.ordinal-1].first <= through {
 			return ref
 		}
 	}
-	return WriterRef{named: new(w)}
+	return WriterRef{party: w.Party, named: new(w)}
 }
 
 // Enroll returns the tag for the record at a position, given its operation's tag in the log. It adds a new writer to the table.
@@ -173,14 +210,14 @@ func (a *Accounts) Enroll(ref WriterRef, at Position) WriterRef {
 	if ref.named == nil && int(ref.ordinal) <= len(a.directory.writers.rows) {
 		return ref
 	}
-	return a.enroll(ref.named, at)
+	return a.enroll(ref, at)
 }
 
-func (a *Accounts) enroll(w *Writer, at Position) WriterRef {
-	if w == nil {
-		return WriterRef{} // only a broken gateway names an ordinal that does not exist
+func (a *Accounts) enroll(tag WriterRef, at Position) WriterRef {
+	if tag.named == nil {
+		return WriterRef{party: tag.party} // only a broken gateway names an ordinal that does not exist
 	}
-	ref := a.directory.Sign(*w, at)
+	ref := a.directory.Sign(*tag.named, at)
 	if ref.named != nil {
 		list, row := *a.directory.writers, writerRow{Writer: *ref.named, first: at}
 		row.check = row.checkWord()

@@ -39,7 +39,7 @@ func (r *results) add(op int) {
 func (r *results) addEnding(op ledger.Op, ending ledger.Outcome, c *ledger.Context) {
 	r.add(^len(r.endings))
 	r.endings = append(r.endings, op)
-	c.Endings[op.ID] = ending
+	c.Endings[op.Scoped()] = ending
 }
 
 // Execute executes the group's n-th entry, which is one of operations. It returns how many bytes count toward
@@ -83,8 +83,8 @@ func (g *Stages) expireResolvedHolds(n int, x *Execution) {
 		if g.ops[i].Kind != ledger.Resolve || !g.willRun(i) {
 			continue
 		}
-		if hold := g.ops[i].Resolve().Hold; x.Accounts.IsOverdue(hold, x.Context.Time) {
-			g.expireHold(ledger.Op{Kind: ledger.Expiry, ID: hold}, x)
+		if hold := g.ops[i].Hold(); x.Accounts.IsOverdue(hold, x.Context.Time) {
+			g.expireHold(ledger.Op{Kind: ledger.Expiry, ID: hold.ID}, x)
 		}
 	}
 }

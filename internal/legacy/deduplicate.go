@@ -12,7 +12,7 @@ import (
 //
 // It is given a receipt for each operation, which is zero unless history has the id, and the stages fill in the rest of those.
 // It returns the holds that the group's new resolves name and that are not open, whose endings the caller must look up.
-func (g *Stages) Deduplicate(s State, accounts *ledger.Accounts, receipts []ledger.Receipt) (notOpen []ledger.ID) {
+func (g *Stages) Deduplicate(s State, accounts *ledger.Accounts, receipts []ledger.Receipt) (notOpen []ledger.ScopedID) {
 	g.receipts, g.firstCopy, g.resolved = receipts, resize(g.firstCopy, len(g.ops)), resize(g.resolved, len(g.ops))
 	for i := range g.ops {
 		s.RefuseIfClosed(&g.ops[i], &g.receipts[i])
@@ -25,7 +25,7 @@ func (g *Stages) Deduplicate(s State, accounts *ledger.Accounts, receipts []ledg
 	for i := range g.ops {
 		accounts.List(&g.lookahead, &g.ops[i], g.named[i])
 	}
-	accounts.FindHolds(&g.lookahead, func(op int, hold ledger.ID) {
+	accounts.FindHolds(&g.lookahead, func(op int, hold ledger.ScopedID) {
 		if g.receipts[op].Outcome == 0 {
 			notOpen = append(notOpen, hold)
 		}
@@ -63,8 +63,8 @@ func (g *Stages) findRepeats() {
 // for the first entry, so the group ends before a later entry that has such an operation.
 func (g *Stages) answerFromOpenHolds(s State, accounts *ledger.Accounts) {
 	for i := range g.ops {
-		receipt, id := &g.receipts[i], g.ops[i].ID
-		if receipt.Position != 0 || !s.MayHaveLost(id) || !accounts.IsOpenHold(id) {
+		receipt, id := &g.receipts[i], g.ops[i].Scoped()
+		if receipt.Position != 0 || !s.MayHaveLost(id.ID) || !accounts.IsOpenHold(id) {
 			continue
 		}
 		if i >= g.ends[0] {

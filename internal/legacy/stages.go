@@ -89,7 +89,7 @@ func (g *Stages) Add(plan *ledger.Plan, rules *Rules) (added bool, err error) {
 		g.named, g.writers = append(g.named, named), append(g.writers, writer)
 		added = added && (g.Len() == 1 || g.known.Holds(named))
 		switch {
-		case op.Kind.NeedsVersion7():
+		case op.Kind.NeedsVersion7() || op.NamesParty():
 			err = errors.New("the entry has a kind of operation that came after cluster version 6")
 		case !rules.Payments && (op.Kind > ledger.Transfer || writer != ledger.WriterRef{}):
 			err = errors.New("a cluster version before 5 has only openings and transfers, and no writers")

@@ -6,6 +6,7 @@
 //
 //	ledgerlog://identity/CLUSTER/replica/SLOT
 //	ledgerlog://identity/CLUSTER/read|write|admin/NAME
+//	ledgerlog://identity/CLUSTER/party-NUMBER/NAME
 //	ledgerlog://identity/CLUSTER/front/NAME
 //
 // We trust that URI and not the host name, so a replica may move, or be reached through a proxy.
@@ -43,11 +44,30 @@ const (
 	RoleFront Role = "front"
 )
 
+const partyPrefix = "party-"
+
+// PartyRole returns the role of a party, whose number is not zero. That role allows no other: a party may make only
+// the calls that have been opened to parties, and sees only its own part of the ledger.
+func PartyRole(number uint16) Role { return Role(partyPrefix + strconv.Itoa(int(number))) }
+
+// Party returns the number in a party's role, and zero for any other role.
+func (r Role) Party() uint16 {
+	digits, isParty := strings.CutPrefix(string(r), partyPrefix)
+	if !isParty {
+		return 0
+	}
+	number, err := strconv.ParseUint(digits, 10, 16)
+	if err != nil || digits[0] == '0' {
+		return 0
+	}
+	return uint16(number)
+}
+
 // Allows reports whether a holder of role r may do something that requires the role needed.
 func (r Role) Allows(needed Role) bool {
 	switch r {
 	case RoleAdmin:
-		return needed.isClient()
+		return needed == RoleRead || needed == RoleWrite || needed == RoleAdmin
 	case RoleWrite, RoleFront:
 		return needed == r || needed == RoleRead
 	default:
@@ -57,7 +77,9 @@ func (r Role) Allows(needed Role) bool {
 
 func (r Role) isServer() bool { return r == RoleReplica || r == RoleFront }
 
-func (r Role) isClient() bool { return r == RoleRead || r == RoleWrite || r == RoleAdmin }
+func (r Role) isClient() bool {
+	return r == RoleRead || r == RoleWrite || r == RoleAdmin || r.Party() != 0
+}
 
 // An Identity is what a certificate says of its holder.
 type Identity struct {

@@ -73,7 +73,13 @@ func (s *reader) searchJob(job *lookupJob) work.Job {
 	}
 	return func() func() {
 		began := s.env.Now()
-		s.searchTogether(plain)
+		slices.SortStableFunc(plain, func(x, y partResult) int { return cmp.Compare(x.Space, y.Space) })
+		for from, to := 0, 1; to <= len(plain); to++ {
+			if to == len(plain) || plain[to].Space != plain[from].Space {
+				s.searchTogether(plain[from:to])
+				from = to
+			}
+		}
 		for i := range others {
 			others[i].found, others[i].err = s.readWhole(&others[i].Query)
 		}
@@ -88,7 +94,7 @@ func (s *reader) searchJob(job *lookupJob) work.Job {
 	}
 }
 
-// searchTogether makes one search for the parts of plain reads, so that their reads of the disk overlap.
+// searchTogether makes one search for the parts of plain reads in one space, so that their reads of the disk overlap.
 // If that fails, each part is searched for by itself, so that a damaged block fails only the reads that need it.
 func (s *reader) searchTogether(parts []partResult) {
 	if len(parts) == 0 {
@@ -99,14 +105,14 @@ func (s *reader) searchTogether(parts []partResult) {
 		ids = append(ids, part.Operations[part.from:part.to]...)
 	}
 	forgottenBefore := s.machine.LastUntraced()
-	all, err := s.readWhole(&Query{Operations: ids, Since: math.MaxUint64}) // each part has its own Since
+	all, err := s.readWhole(&Query{Operations: ids, Space: parts[0].Space, Since: math.MaxUint64}) // each part has its own Since
 	for i := range parts {
 		part := &parts[i]
 		switch count := part.to - part.from; {
 		case err == nil:
 			part.found = Answer{Operations: all.Operations[:count], OperationsAt: all.OperationsAt, digests: all.digests[:count]}
 			all.Operations, all.digests = all.Operations[count:], all.digests[count:]
-			s.markForgotten(&part.found, part.Operations[part.from:part.to], part.Since)
+			s.markForgotten(&part.found, part.Space, part.Operations[part.from:part.to], part.Since)
 			if s.forgotMeanwhile(forgottenBefore, part.Since) {
 				s.searchTogether(parts[i : i+1])
 			}
@@ -119,11 +125,11 @@ func (s *reader) searchTogether(parts []partResult) {
 }
 
 // markForgotten replaces each absence that may be that of a forgotten id.
-func (s *reader) markForgotten(a *Answer, ids []ledger.ID, since ledger.Position) {
+func (s *reader) markForgotten(a *Answer, space ledger.Party, ids []ledger.ID, since ledger.Position) {
 	forgotten := s.machine.Forgotten()
 	for i, id := range ids {
-		if a.Operations[i] == nil && forgotten.MayInclude(id, since) {
-			a.replaceRecord(i, &ledger.Record{Outcome: ledger.IDInDoubt, Op: ledger.Op{ID: id}})
+		if a.Operations[i] == nil && forgotten.MayInclude(ledger.ScopedID{ID: id, Party: space}, since) {
+			a.replaceRecord(i, &ledger.Record{Outcome: ledger.IDInDoubt, Op: ledger.Op{ID: id, Party: space}})
 		}
 	}
 }
@@ -146,16 +152,16 @@ func (s *reader) readWhole(q *Query) (a Answer, err error) {
 	case q.retries != nil:
 		a.receipts, err = s.machine.LookupReceipts(q.retries)
 	case q.Holds:
-		a.Operations, a.Endings, a.OperationsAt, err = s.machine.Holds(q.Operations)
+		a.Operations, a.Endings, a.OperationsAt, err = s.machine.Holds(q.Space.Scoped(q.Operations...))
 	default:
-		a.Operations, a.OperationsAt, err = s.machine.Lookup(q.Operations)
+		a.Operations, a.OperationsAt, err = s.machine.LookupScoped(q.Space.Scoped(q.Operations...))
 	}
 	a.Seal()
 	if err == nil {
-		err = s.checkDeclines(q.Operations, a.Operations)
+		err = s.checkDeclines(q.Space, q.Operations, a.Operations)
 	}
 	if err == nil && q.retries == nil {
-		s.markForgotten(&a, q.Operations, q.Since)
+		s.markForgotten(&a, q.Space, q.Operations, q.Since)
 	}
 	if s.forgotMeanwhile(forgottenBefore, q.Since) {
 		return s.readWhole(q)
@@ -165,7 +171,7 @@ func (s *reader) readWhole(q *Query) (a Answer, err error) {
 
 // checkDeclines reads the declined records again. No checksum has covered a record between its block and
 // its digest, and a wrong "declined" would invite a second payment.
-func (s *reader) checkDeclines(ids []ledger.ID, records []*ledger.Record) error {
+func (s *reader) checkDeclines(space ledger.Party, ids []ledger.ID, records []*ledger.Record) error {
 	var declined []ledger.ID
 	var outcomes []ledger.Outcome
 	for i, record := range records {
@@ -176,7 +182,7 @@ func (s *reader) checkDeclines(ids []ledger.ID, records []*ledger.Record) error 
 	if len(declined) == 0 {
 		return nil
 	}
-	again, _, err := s.machine.Lookup(declined)
+	again, _, err := s.machine.LookupScoped(space.Scoped(declined...))
 	for i, record := range again {
 		if record != nil && record.Outcome != outcomes[i] {
 			return storage.ErrBusy
@@ -211,22 +217,22 @@ func (s *reader) onSearched(part *partResult, through vsr.Point) {
 
 // extend brings the answers of early or skewed searches up to date. It runs in a job, and reports false if the searches must be repeated.
 func (s *reader) extend(reads []*read) bool {
-	var absent []ledger.ID
+	var absent []ledger.ScopedID
 	after := ledger.Position(math.MaxUint64)
 	for _, q := range reads {
 		if q.expiry != reads[0].expiry || slices.ContainsFunc(q.answer.Operations, q.expiry.MayChange) {
 			return false
 		}
-		absent = append(absent, missing(q.Operations, q.answer.Operations)...)
+		absent = q.appendMissing(absent)
 		after = min(after, q.answer.OperationsAt)
 	}
 	found, last, ok := s.machine.Extend(absent, after, reads[0].expiry)
 	for _, q := range reads {
 		q.answer.OperationsAt = last
 		for i, id := range q.Operations {
-			if record := found[id]; record != nil {
+			if record := found[ledger.ScopedID{ID: id, Party: q.Space}]; record != nil {
 				q.answer.replaceRecord(i, record)
-				ok = ok && s.checkDeclines(q.Operations[i:i+1], q.answer.Operations[i:i+1]) == nil
+				ok = ok && s.checkDeclines(q.Space, q.Operations[i:i+1], q.answer.Operations[i:i+1]) == nil
 			}
 		}
 	}

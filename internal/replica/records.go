@@ -28,15 +28,15 @@ func (r *Replica) Records(from ledger.Position, maxBytes int) ([]ledger.Record, 
 	return records, err
 }
 
-// RecordsOf is [Replica.Records] for the records that name an account, among up to count positions.
+// RecordsOf is [Replica.Records] for the selected records, among up to count positions.
 // It also returns the first position that it has not covered.
-func (r *Replica) RecordsOf(account ledger.ID, from ledger.Position, count, maxBytes int) ([]ledger.Record, ledger.Position, error) {
+func (r *Replica) RecordsOf(selection ledger.Selection, from ledger.Position, count, maxBytes int) ([]ledger.Record, ledger.Position, error) {
 	epoch := r.divergence.Epoch().Current()
 	last := min(r.ConfirmedPosition(), from+ledger.Position(count)-1)
 	if from > last {
 		return nil, from, nil
 	}
-	records, next, err := r.machine.RecordsOf(account, from, last, maxBytes)
+	records, next, err := r.machine.RecordsOf(selection, from, last, maxBytes)
 	if !r.divergence.Epoch().SoundSince(epoch) {
 		return nil, from, ErrNotReady
 	}

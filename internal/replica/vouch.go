@@ -56,7 +56,7 @@ func (r *Replica) requestFor(claims []ledger.Claim) integrity.AbsenceRequest {
 	request := integrity.AbsenceRequest{Entry: r.machineState.Applied.Point}
 	for i := range claims {
 		request.Operations = append(request.Operations, claims[i].ID)
-		if claims[i].Hold != (ledger.ID{}) {
+		if claims[i].Hold != (ledger.ScopedID{}) {
 			request.Holds = append(request.Holds, claims[i].Hold)
 		}
 	}
@@ -70,7 +70,7 @@ func noteOf(claims []ledger.Claim, reply *integrity.AbsenceReply) ledger.Note {
 	}
 	endings := reply.Endings
 	for i := range claims {
-		if claims[i].Hold != (ledger.ID{}) {
+		if claims[i].Hold != (ledger.ScopedID{}) {
 			if len(endings) == 0 {
 				return ledger.Note{}
 			}

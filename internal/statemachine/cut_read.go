@@ -144,7 +144,7 @@ func (m *Machine) whyNoCut(snap *snapshot, id ledger.ID) error {
 	if len(snap.cuts) == 0 || snap.cuts[0].previousPosition == 0 {
 		return ErrNeverCut // every cut is still kept
 	}
-	uses, _, err := m.lookup([]ledger.ID{id}, false)
+	uses, _, err := m.lookup([]ledger.ScopedID{{ID: id}}, false)
 	if err != nil || uses[0] == nil {
 		return cmp.Or(err, ErrNoCut)
 	}

@@ -31,6 +31,7 @@ type DeferredSearch struct {
 type deferredOp struct {
 	entry *prefetchedEntry
 	op    int // its index in the entry
+	party ledger.Party
 }
 
 // restOfSearch returns the search for the ids that a pass could not decide in memory, and that no note decides. It is nil if there are none.
@@ -52,7 +53,7 @@ func (m *Machine) restOfSearch(pass []*prefetchedEntry, w *entrySearch, snap *sn
 		if d == nil {
 			d = &DeferredSearch{Inquiry: Inquiry{FirstID: snap.history.FirstID(), FirstRecord: snap.history.FirstRecord()}, Entry: e.entry.Index, snap: snap}
 		}
-		d.IDs, d.ops, d.Last = append(d.IDs, w.ids[u.id]), append(d.ops, deferredOp{e, op}), max(d.Last, u.last)
+		d.IDs, d.ops, d.Last = append(d.IDs, w.ids[u.id]), append(d.ops, deferredOp{e, op, e.plan.Party(op)}), max(d.Last, u.last)
 		e.awaits = d
 	}
 	return d
@@ -144,12 +145,13 @@ func (m *Machine) ReadDeferred(searches []*DeferredSearch) error {
 	searches = slices.DeleteFunc(slices.Clone(searches), func(d *DeferredSearch) bool { return d.settled })
 	p.mu.Unlock()
 	var ids [][16]byte
+	var ops []deferredOp
 	for _, d := range searches {
-		ids = append(ids, d.IDs...)
+		ids, ops = append(ids, d.IDs...), append(ops, d.ops...)
 	}
 	found, memory := make([]*firstUse, len(ids)), sharedSearches.Get().(*[maxSearchWorkers]search)
 	defer sharedSearches.Put(memory)
-	err := m.searchInShares(memory, snap, snap.history.FirstID(), ids, func(_, i int, first *firstUse) {
+	err := m.searchInShares(memory, snap, snap.history.FirstID(), sought{ids, func(i int) ledger.Party { return ops[i].party }}, func(_, i int, first *firstUse) {
 		found[i] = new(*first)
 		found[i].Detach()
 	})

@@ -91,7 +91,7 @@ func TestANoteSparesTheReadForAnOldEnding(t *testing.T) {
 
 	l.pay(500, false)
 	settle(t, l.Machine)
-	endings, through, err := l.LocateEndings([]ledger.ID{hold})
+	endings, through, err := l.LocateEndings(ledger.Party(0).Scoped(hold))
 	check(t, err)
 	before := l.IndexStats().Reads
 	l.requireOutcomes([]*vsr.Entry{l.noted(post(numbered(13), hold), through, endings[0])}, ledger.HoldPosted)

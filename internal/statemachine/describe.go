@@ -16,16 +16,17 @@ func (m *Machine) Describe(entries []*vsr.Entry) (text []byte) {
 			text = fmt.Appendf(text, "entry=%v time=%s kind=\"settings\" %s\n", e.Point, timeOf(e), describeSettings(e.Body))
 			continue
 		}
+		var decoder ledger.LogDecoder
 		for rest := e.Body; len(rest) > 0; {
 			var op ledger.Op
-			named, next, err := ledger.DecodeLogged(rest, &op)
+			named, next, err := decoder.Decode(rest, &op)
 			if err != nil {
 				text = fmt.Appendf(text, "entry=%v unreadable=%x\n", e.Point, rest)
 				break
 			}
 			rest = next
 			text = fmt.Appendf(text, "entry=%v time=%s kind=%q id=%v %s\n",
-				e.Point, timeOf(e), op.Kind, op.ID, accounts.DescribeTerms(&op, named))
+				e.Point, timeOf(e), op.Kind, op.Scoped(), accounts.DescribeTerms(&op, named))
 		}
 	}
 	return text

@@ -9,20 +9,22 @@ import "github.com/ledgerlog/ledgerlog/internal/ledger"
 // So it counts only if its resolve is the group's first for that hold.
 func (x *planExecutor) findEndings(snap *snapshot) error {
 	var claims map[int]notedEnding
-	var seen map[ledger.ID]bool
-	var noted []ledger.ID
+	var seen map[ledger.ScopedID]bool
+	var noted []ledger.ScopedID
 	h, notedThrough := &snap.history, snap.history.Last()
 	x.notOpen = x.notOpen[:0]
-	x.state.accounts.FindHolds(&x.lookahead, func(op int, hold ledger.ID) {
+	x.listWantedLegs()
+	x.state.accounts.FindHolds(&x.lookahead, func(op int, hold ledger.ScopedID) {
 		if x.receipts[op].Outcome != 0 || seen[hold] {
 			return
 		}
 		if seen == nil {
-			seen, claims = map[ledger.ID]bool{}, x.notedEndings()
+			seen, claims = map[ledger.ScopedID]bool{}, x.notedEndings()
 		}
 		seen[hold] = true
 		claim, found := claims[op]
-		if !found || claim.Position() > h.Last() {
+		_, wantsLegs := x.endedLegs[hold] // which no note has
+		if !found || claim.Position() > h.Last() || wantsLegs && claim.Ending != 0 {
 			x.notOpen = append(x.notOpen, hold)
 			return
 		}
@@ -32,10 +34,28 @@ func (x *planExecutor) findEndings(snap *snapshot) error {
 			x.endings[hold] = claim.Outcome()
 		}
 	})
-	if err := x.machine.noteEndings(x.endings, &x.search.shares[0], snap, max(notedThrough+1, h.Oldest()), noted); err != nil {
+	if err := x.noteEndings(snap, max(notedThrough+1, h.Oldest()), noted); err != nil {
 		return err
 	}
-	return x.machine.noteEndings(x.endings, &x.search.shares[0], snap, h.Oldest(), x.notOpen)
+	return x.noteEndings(snap, h.Oldest(), x.notOpen)
+}
+
+// listWantedLegs lists the holds that the group's parties name, besides their own. Whether a party may learn how
+// such a hold has ended depends on the hold's legs.
+func (x *planExecutor) listWantedLegs() {
+	for _, e := range x.entries {
+		if counts := e.plan.Counts(); counts.OfParties == 0 || counts.Resolves == 0 {
+			continue
+		}
+		for i := range e.plan.Len() {
+			if party := e.plan.Party(i); party != 0 && e.plan.Kind(i) == ledger.Resolve {
+				e.plan.Op(i, &x.op)
+				if hold := x.op.Hold(); hold.Party != party {
+					x.endedLegs[hold] = nil
+				}
+			}
+		}
+	}
 }
 
 // A notedEnding is a hold's last ending up to a position.

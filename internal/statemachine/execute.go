@@ -60,12 +60,12 @@ func (x *planExecutor) executeOperations(e *plannedEntry) {
 		if (e.from+i)%ledger.WarmStride == 0 {
 			x.warm(e.from + i)
 		}
-		receipt, id := &receipts[i], plan.ID(i)
+		receipt, id := &receipts[i], plan.Key(i)
 		var since ledger.Position
 		if x.refuser.doubts {
 			since = afters.Next()
 		}
-		isNew := receipt.Outcome == 0 && !x.refuser.mayRefuse(id, since) && x.inserter.AddIfNew(keys[i], (*[16]byte)(id))
+		isNew := receipt.Outcome == 0 && !x.refuser.mayRefuse(plan, i, id, since) && x.inserter.AddIfNew(keys[i], (*[16]byte)(id))
 		if isNew || x.addUnlessAnswered(i, since, receipt) {
 			receipt.Position, receipt.Time = c.Position, c.Time
 			c.Writer = accounts.Enroll(plan.Writer(i), c.Position)
@@ -126,7 +126,7 @@ func (x *planExecutor) run(i int, receipt *ledger.Receipt) {
 	s, op, c, d := x.state, &x.op, &x.context, &x.state.decision
 	x.entry.plan.Decidable(i, op, &x.resolved, &x.known)
 	s.accounts.Decide(d, op, &x.resolved, c)
-	if op.Kind.NamesHold() && d.Outcome != ledger.Applied && x.noteEnding(op.HoldID()) {
+	if op.Kind.NamesHold() && d.Outcome != ledger.Applied && x.noteEnding(op.Hold()) {
 		s.accounts.Decide(d, op, &x.resolved, c)
 	}
 	if decline := s.rules().Decline; decline != nil && d.Outcome == ledger.Applied && op.Kind != ledger.Transfer {
@@ -140,7 +140,7 @@ func (x *planExecutor) run(i int, receipt *ledger.Receipt) {
 	x.details = d.AppendDetails(x.details[:0])
 	x.record(op, &ledger.Verdict{Outcome: d.Outcome, Parties: x.resolved.Parties, Time: c.Time, Writer: c.Writer, Details: x.details})
 	if d.Ending != 0 && d.Outcome == ledger.Applied {
-		x.recordEnding(&ledger.Op{Kind: ledger.HoldEnd, ID: op.HoldID()}, d.Ending, nil)
+		x.recordEnding(&ledger.Op{Kind: ledger.HoldEnd, ID: op.Hold().ID, Party: op.Hold().Party}, d.Ending, nil)
 	}
 }
 
@@ -152,15 +152,18 @@ func (x *planExecutor) record(op *ledger.Op, v *ledger.Verdict) {
 // recordEnding writes the record that ends a hold, which no client has sent.
 func (x *planExecutor) recordEnding(op *ledger.Op, ending ledger.Outcome, details []byte) {
 	x.inserter.Add((*[16]byte)(new(op.Key())))
-	x.record(op, &ledger.Verdict{Outcome: ledger.Applied, Time: x.context.Time, Details: details})
-	x.ended = append(x.ended, endedHold{op.ID, ending})
+	x.record(op, &ledger.Verdict{Outcome: ledger.Applied, Time: x.context.Time, Writer: ledger.EndingWriter(op.Party), Details: details})
+	x.ended = append(x.ended, endedHold{op.Scoped(), ending})
+	if _, wanted := x.endedLegs[op.Scoped()]; wanted {
+		x.endedLegs[op.Scoped()] = x.state.accounts.HoldLegs(&x.state.decision)
+	}
 }
 
 // maxEndedScans is how many resolves of a group may each scan the holds that the group has ended. That costs less than putting them all in a map.
 const maxEndedScans = 16
 
 // noteEnding tells the context if the group has ended a hold, and reports whether the context has changed.
-func (x *planExecutor) noteEnding(id ledger.ID) (changed bool) {
+func (x *planExecutor) noteEnding(id ledger.ScopedID) (changed bool) {
 	x.endedScans++
 	for i := range x.ended {
 		if hold := &x.ended[i]; hold.id == id || x.endedScans > maxEndedScans {
@@ -194,16 +197,16 @@ func (x *planExecutor) expireHolds() {
 			break
 		}
 	}
-	overdue := func(i int) (hold ledger.ID, is bool) {
+	overdue := func(i int) (hold ledger.ScopedID, is bool) {
 		if !e.plan.Kind(i).NamesHold() {
 			return hold, false
 		}
 		e.plan.Op(i, &x.op)
-		return x.op.HoldID(), accounts.IsOverdue(x.op.HoldID(), e.Time)
+		return x.op.Hold(), accounts.IsOverdue(x.op.Hold(), e.Time)
 	}
 	for _, i := range x.foresee(func(i int) bool { _, is := overdue(i); return is }) {
 		if hold, is := overdue(i); is {
-			x.expire(&ledger.Op{Kind: ledger.Expiry, ID: hold})
+			x.expire(&ledger.Op{Kind: ledger.Expiry, ID: hold.ID, Party: hold.Party})
 		}
 	}
 }

@@ -30,7 +30,7 @@ func (s *snapshot) expiry() Expiry {
 // last position. It reads every such record and not the index, so no peer need confirm that an id is absent from them.
 //
 // It returns false if the ids must be looked up again instead.
-func (m *Machine) Extend(absent []ledger.ID, after ledger.Position, expiry Expiry) (found map[ledger.ID]*ledger.Record, last ledger.Position, ok bool) {
+func (m *Machine) Extend(absent []ledger.ScopedID, after ledger.Position, expiry Expiry) (found map[ledger.ScopedID]*ledger.Record, last ledger.Position, ok bool) {
 	snap := m.snapshot.Load()
 	last = snap.history.Last()
 	if snap.expiry() != expiry || last < after || len(absent) > 0 && last-after > maxScanned {
@@ -42,31 +42,31 @@ func (m *Machine) Extend(absent []ledger.ID, after ledger.Position, expiry Expir
 	if err != nil {
 		return nil, 0, false
 	}
-	found = make(map[ledger.ID]*ledger.Record, len(positions))
+	found = make(map[ledger.ScopedID]*ledger.Record, len(positions))
 	for _, position := range positions {
 		records, _ := m.RecordsThrough(position, position, 0)
 		if len(records) == 0 {
 			return nil, 0, false
 		}
 		if record := &records[0]; !record.Op.Kind.EndsHold() {
-			found[record.Op.ID] = record
+			found[record.Op.Scoped()] = record
 		}
 	}
 	return found, last, true
 }
 
 // scanFor returns the positions, from a given one on, of the records whose keys are among some ids.
-func (m *Machine) scanFor(snap *snapshot, ids []ledger.ID, next ledger.Position) (positions []ledger.Position, err error) {
+func (m *Machine) scanFor(snap *snapshot, ids []ledger.ScopedID, next ledger.Position) (positions []ledger.Position, err error) {
 	var mayBeWanted [1 << 12]bool // a Bloom filter, which spares nearly every record the comparisons
 	bucket := func(id *[16]byte) int { return (int(id[14]^id[6])<<8 | int(id[15]^id[7])) % len(mayBeWanted) }
 	for i := range ids {
-		mayBeWanted[bucket((*[16]byte)(&ids[i]))] = true
+		mayBeWanted[bucket((*[16]byte)(new(ids[i].Key())))] = true
 	}
 	var keys [segment.BlockRecords][16]byte
 	scan := func(b segment.Block) ([]byte, bool) {
 		rest, ok := ledger.DecodeRecordIDs(keys[:b.Skip+b.Count], b.Data)
 		for i := b.Skip; i < b.Skip+b.Count; i++ {
-			if mayBeWanted[bucket(&keys[i])] && slices.Contains(ids, keys[i]) {
+			if mayBeWanted[bucket(&keys[i])] && slices.ContainsFunc(ids, func(id ledger.ScopedID) bool { return id.Key() == keys[i] }) {
 				positions = append(positions, next)
 			}
 			next++

@@ -45,16 +45,16 @@ func TestOnlyALaterUUIDv7OrALaterPositionRulesOutAForgottenID(t *testing.T) {
 		l.upgradeTo(versions[1])
 		l.wait(time.Millisecond)
 		f, hashLike := l.Forgotten(), datedID(l.rng, l.head.Time+int64(100*year))
-		if !f.MayInclude(dated.ID, 0) || !f.MayInclude(undated.ID, 4) || !f.MayInclude(hashLike, 0) {
+		if !f.MayInclude(ledger.ScopedID{ID: dated.ID}, 0) || !f.MayInclude(ledger.ScopedID{ID: undated.ID}, 4) || !f.MayInclude(ledger.ScopedID{ID: hashLike}, 0) {
 			t.Errorf("versions %v: %+v calls a forgotten id absent", versions, f)
 		}
-		if f.MayInclude(l.transfers(1)[0].ID, 0) || f.MayInclude(undated.ID, 5) {
+		if f.MayInclude(ledger.ScopedID{ID: l.transfers(1)[0].ID}, 0) || f.MayInclude(ledger.ScopedID{ID: undated.ID}, 5) {
 			t.Errorf("versions %v: %+v doubts a new id", versions, f)
 		}
 	}
 	l := newDatedLog(t, 6, Settings{RetainAge: time.Second})
 	l.thinAll()
-	if l.Forgotten().MayInclude(numbered(9), 0) {
+	if l.Forgotten().MayInclude(ledger.ScopedID{ID: numbered(9)}, 0) {
 		t.Error("a log that keeps its receipts doubts a new id")
 	}
 }
@@ -137,7 +137,7 @@ func TestAForgottenUUIDv7FromAFastClockNeitherLooksAbsentNorRunsAgain(t *testing
 	} {
 		for _, lead := range leads {
 			l, early := forgetFromAFastClock(t, version, lead)
-			if !l.Forgotten().MayInclude(early.ID, 0) || l.Forgotten().MayInclude(l.transfers(1)[0].ID, 0) {
+			if !l.Forgotten().MayInclude(ledger.ScopedID{ID: early.ID}, 0) || l.Forgotten().MayInclude(ledger.ScopedID{ID: l.transfers(1)[0].ID}, 0) {
 				t.Errorf("version %d, %v ahead: the payment looks absent, or an id of another second is in doubt", version, lead)
 			}
 			l.requireNoSecondRun(early)
@@ -149,7 +149,7 @@ func TestAForgottenUUIDv7FromAFastClockNeitherLooksAbsentNorRunsAgain(t *testing
 func TestOnlyAfterProtectsAnIDWhoseLeadAnEarlierVersionDidNotNote(t *testing.T) {
 	for version, lead := range map[vsr.Version]time.Duration{5: 48 * time.Hour, 6: maxIDLag + time.Hour} {
 		l, early := forgetFromAFastClock(t, version, lead)
-		if l.Forgotten().MayInclude(early.ID, 0) || l.ForgottenThrough(0) < 3 {
+		if l.Forgotten().MayInclude(ledger.ScopedID{ID: early.ID}, 0) || l.ForgottenThrough(0) < 3 {
 			t.Errorf("version %d: the id is in doubt, or a write with its own after would not be stale", version)
 		}
 	}
@@ -208,7 +208,7 @@ func TestAFastClockPutsNoSecondInDoubtWhileItsReceiptIsKept(t *testing.T) {
 		l.disk = l.disk.Clone()
 		l.Machine = open(t, l.disk, tiny)
 		for i, date := range dates {
-			if f := l.Forgotten(); f.through == 0 || f.MayInclude(datedID(l.rng, date), 0) != want {
+			if f := l.Forgotten(); f.through == 0 || f.MayInclude(ledger.ScopedID{ID: datedID(l.rng, date)}, 0) != want {
 				t.Errorf("ids are forgotten through position %d; want doubt of second %d to be %t", f.through, i, want)
 			}
 		}

@@ -37,7 +37,7 @@ func (x *frozenExecutor) prepareGroup(entries []*vsr.Entry, snap *snapshot) erro
 	x.stages.Truncate(len(x.entries))
 	notOpen := x.stages.Deduplicate(x, x.state.accounts, x.receipts)
 	x.dropFrom(x.stages.Len())
-	if err := m.noteEndings(x.endings, &x.search.shares[0], snap, snap.history.Oldest(), notOpen); err != nil {
+	if err := x.noteEndings(snap, snap.history.Oldest(), notOpen); err != nil {
 		return err
 	}
 	first := &x.entries[0].groupEntry

@@ -21,16 +21,17 @@ const groupBytes = 96 << 10
 // A group is consecutive entries, decoded, that Apply executes together, so that many small entries cost little more
 // than one large entry. It has what every [executor] needs. The next group reuses the memory.
 type group struct {
-	machine  *Machine
-	state    *replicatedState
-	entries  []plannedEntry
-	receipts []ledger.Receipt             // for each operation; zero until the operation has its answer
-	endings  map[ledger.ID]ledger.Outcome // see [ledger.Context]
-	search   entrySearch                  // working memory
+	machine   *Machine
+	state     *replicatedState
+	entries   []plannedEntry
+	receipts  []ledger.Receipt                   // for each operation; zero until the operation has its answer
+	endings   map[ledger.ScopedID]ledger.Outcome // see [ledger.Context]
+	endedLegs map[ledger.ScopedID][]ledger.Leg   // likewise; it has a key for each hold whose legs are wanted, ended or not
+	search    entrySearch                        // working memory
 }
 
 func newGroup(m *Machine) group {
-	return group{machine: m, state: &m.state, endings: map[ledger.ID]ledger.Outcome{}}
+	return group{machine: m, state: &m.state, endings: map[ledger.ScopedID]ledger.Outcome{}, endedLegs: map[ledger.ScopedID][]ledger.Leg{}}
 }
 
 // A plannedEntry is one entry of a group.
@@ -230,7 +231,7 @@ func (g *group) listReceipts() {
 func (g *group) contextOf(e *plannedEntry) ledger.Context {
 	s := g.state
 	return ledger.Context{
-		Position: s.history.Open().Span().End(), Time: e.Time, Endings: g.endings, MayCut: e.newCut && s.mayCut(e.Time, e.Age),
+		Position: s.history.Open().Span().End(), Time: e.Time, Endings: g.endings, EndedLegs: g.endedLegs, MayCut: e.newCut && s.mayCut(e.Time, e.Age),
 		MaxAccounts: accountLimit(s.settings.MaxAccounts), MaxHolds: holdLimit(s.settings.MaxHolds), BoundsNets: true,
 		RepeatsReferences: s.rules().RepeatsReferences,
 	}
@@ -275,6 +276,7 @@ func (g *group) appendReceipts(out [][]ledger.Receipt, count int) [][]ledger.Rec
 func (g *group) release() {
 	clear(g.entries)
 	clear(g.endings)
+	clear(g.endedLegs)
 	g.entries, g.receipts = g.entries[:0], g.receipts[:0]
 	g.search.release()
 }

@@ -13,15 +13,19 @@ import (
 var errLostHold = errors.New("the table of open holds in memory lacks a hold that has not ended")
 
 // noteEndings notes how each of some holds has ended, if history retains that at or after a position.
-func (m *Machine) noteEndings(noted map[ledger.ID]ledger.Outcome, memory *search, snap *snapshot, from ledger.Position, notOpen []ledger.ID) error {
+func (g *group) noteEndings(snap *snapshot, from ledger.Position, notOpen []ledger.ScopedID) error {
 	for holds := range slices.Chunk(notOpen, maxHeldRecords) {
-		endings, err := m.findEndings(memory, snap, from, holds)
+		endings, err := g.machine.findEndings(&g.search.shares[0], snap, from, holds)
 		if err != nil {
 			return err
 		}
 		for i, ending := range endings {
-			if ending != nil {
-				noted[holds[i]] = ending.Ending()
+			if ending == nil {
+				continue
+			}
+			g.endings[holds[i]] = ending.Ending()
+			if _, wanted := g.endedLegs[holds[i]]; wanted {
+				g.endedLegs[holds[i]] = ending.HoldLegs
 			}
 		}
 	}
@@ -29,7 +33,7 @@ func (m *Machine) noteEndings(noted map[ledger.ID]ledger.Outcome, memory *search
 }
 
 // findEndings returns the Resolve, Adjust or Expiry that has ended each hold, or nil if history retains none from a position on.
-func (m *Machine) findEndings(memory *search, snap *snapshot, from ledger.Position, holds []ledger.ID) ([]*ledger.Record, error) {
+func (m *Machine) findEndings(memory *search, snap *snapshot, from ledger.Position, holds []ledger.ScopedID) ([]*ledger.Record, error) {
 	if len(holds) == 0 {
 		return nil, nil
 	}
@@ -38,7 +42,7 @@ func (m *Machine) findEndings(memory *search, snap *snapshot, from ledger.Positi
 		keys[i] = ledger.EndingKey(hold)
 	}
 	memory.endings = true
-	err := m.searchIndex(memory, snap, from, keys, func(i int, found *firstUse) {
+	err := m.searchIndex(memory, snap, from, sought{keys, func(i int) ledger.Party { return holds[i].Party }}, func(i int, found *firstUse) {
 		// An id that the cluster has forgotten may name a second hold.
 		if found.Position >= snap.history.Oldest() && (endings[i] == nil || found.Position > endings[i].Position) {
 			endings[i] = new(found.Record)
@@ -74,7 +78,7 @@ func (m *Machine) readResolves(snap *snapshot, records []*ledger.Record) error {
 }
 
 // Holds is [Machine.Lookup] for holds. An open hold has its remainder. It also returns the record that has ended each hold, while that is retained.
-func (m *Machine) Holds(ids []ledger.ID) (holds, endings []*ledger.Record, at ledger.Position, err error) {
+func (m *Machine) Holds(ids []ledger.ScopedID) (holds, endings []*ledger.Record, at ledger.Position, err error) {
 	var open []*ledger.Record // as of snap
 	uses, snap, err := m.lookupIn(ids, true, func() (snap *snapshot, _ []*ledger.Record, err error) {
 		snap, open, err = m.snapshotWithHolds(ids)
@@ -110,7 +114,7 @@ func (m *Machine) Holds(ids []ledger.ID) (holds, endings []*ledger.Record, at le
 }
 
 // snapshotWithHolds returns the latest snapshot, and the record of each id that is an open hold at the same moment.
-func (m *Machine) snapshotWithHolds(ids []ledger.ID) (*snapshot, []*ledger.Record, error) {
+func (m *Machine) snapshotWithHolds(ids []ledger.ScopedID) (*snapshot, []*ledger.Record, error) {
 	m.executing.RLock()
 	defer m.executing.RUnlock()
 	if m.state.unloaded != nil {
@@ -124,7 +128,7 @@ func (m *Machine) snapshotWithHolds(ids []ledger.ID) (*snapshot, []*ledger.Recor
 }
 
 // snapshotWithOldHolds is [Machine.snapshotWithHolds], but takes no lock and returns no records if no open hold can have outlived its record.
-func (m *Machine) snapshotWithOldHolds(ids []ledger.ID) (*snapshot, []*ledger.Record, error) {
+func (m *Machine) snapshotWithOldHolds(ids []ledger.ScopedID) (*snapshot, []*ledger.Record, error) {
 	if snap := m.snapshot.Load(); snap.openHolds == 0 || snap.history.Oldest() == 1 {
 		return snap, nil, nil
 	}

@@ -63,7 +63,7 @@ func TestAnOpenHoldOutlivesAllTraceOfItsID(t *testing.T) {
 		if found, _, err := s.Lookup([]ledger.ID{hold.ID}); err != nil || found[0] == nil || !found[0].Op.Equal(&hold) || must(s.LookupReceipts([]*ledger.Op{&hold}))[0] != want {
 			t.Fatalf("a look-up gives %+v, %v", found, err)
 		}
-		if found, _, _, err := s.Holds([]ledger.ID{hold.ID}); err != nil || !found[0].Op.Equal(&hold) {
+		if found, _, _, err := s.Holds(ledger.Party(0).Scoped(hold.ID)); err != nil || !found[0].Op.Equal(&hold) {
 			t.Fatalf("the hold reads as %+v, %v", found, err)
 		}
 		impostor, conflict := opening(9), ledger.Receipt{Position: want.Position, Time: want.Time, Outcome: ledger.IDConflict}

@@ -20,7 +20,7 @@ func TestAHoldHasEndedOnceAResolveIsToldThatItHasExpired(t *testing.T) {
 			t.Errorf("a void is %v", got.Outcome)
 		}
 	}
-	if _, endings, _, err := s.Holds([]ledger.ID{last}); err != nil || endings[0] == nil || s.State().OpenHolds == 0 {
+	if _, endings, _, err := s.Holds(ledger.Party(0).Scoped(last)); err != nil || endings[0] == nil || s.State().OpenHolds == 0 {
 		t.Errorf("the hold's end is %+v, behind %d open holds: %v", endings, s.State().OpenHolds, err)
 	}
 	applyAll(t, s, log.next(vsr.KindCheckpoint, nil))

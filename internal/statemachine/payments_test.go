@@ -131,7 +131,7 @@ func (r *paymentsRun) operation(now int64) ledger.Op {
 	case 8:
 		id = r.holdID()
 	case 9:
-		id = ledger.EndingKey(r.holdID())
+		id = ledger.EndingKey(ledger.ScopedID{ID: r.holdID()})
 	case 10, 11:
 		return oneOf(t, r.sent...)
 	}
@@ -253,7 +253,7 @@ func (r *paymentsRun) compareReads(s *Machine) {
 		}
 	}
 	id := r.holdID()
-	holds, endings, _, err := s.Holds([]ledger.ID{id})
+	holds, endings, _, err := s.Holds(ledger.Party(0).Scoped(id))
 	check(r.t, err)
 	hold, ending := m.firstUse(id, m.holds), m.ending(id)
 	if hold != nil && hold.Position < m.oldest && !slices.ContainsFunc(m.holds, func(h ledger.Record) bool { return h.Op.ID == id }) {
@@ -281,7 +281,7 @@ func (r *paymentsRun) compareStatements(s *Machine) {
 	for _, account := range r.model.accounts {
 		var got, want []ledger.Record
 		for from := r.model.oldest; from <= s.Last(); {
-			records, next, err := s.RecordsOf(account.ID, from, min(from+6, s.Last()), 100)
+			records, next, err := s.RecordsOf(ledger.Selection{Account: account.ID}, from, min(from+6, s.Last()), 100)
 			check(r.t, err)
 			got, from = append(got, records...), next
 		}

@@ -26,7 +26,7 @@ type planExecutor struct {
 	ended      []endedHold // by the group. Few resolves ask, so these join the group's endings only when one does.
 	endedScans int         // how many have asked
 
-	notOpen []ledger.ID // working memory
+	notOpen []ledger.ScopedID // working memory
 	recent  recentSearch
 }
 
@@ -37,7 +37,7 @@ type endingKey struct {
 }
 
 type endedHold struct {
-	id     ledger.ID
+	id     ledger.ScopedID
 	ending ledger.Outcome
 }
 
@@ -84,7 +84,7 @@ func (x *planExecutor) listKeysAndAccounts(index *idindex.Index) {
 		e.plan.WarmBody()
 		x.state.accounts.ListPlan(&x.lookahead, e.plan)
 		for i, keys := 0, x.keys[e.from:e.to]; i < len(keys); i++ {
-			keys[i] = index.KeyOf((*[16]byte)(e.plan.ID(i)))
+			keys[i] = index.KeyOf((*[16]byte)(e.plan.Key(i)))
 		}
 	}
 	x.endingKeys, x.warmedEndings = x.endingKeys[:0], 0

@@ -24,17 +24,17 @@ func (r *refuser) reset(spent *spentIDs, rules *Rules, now int64) {
 	}
 }
 
-// mayRefuse reports whether the second or the fourth row of the rule may apply to an id.
-func (r *refuser) mayRefuse(id *ledger.ID, since ledger.Position) bool {
-	return (r.doubts || millisAt(id) <= r.lastClosedMillis) && r.refuses(id, since)
+// mayRefuse reports whether the second or the fourth row of the rule may apply to operation i of a plan, given its key.
+func (r *refuser) mayRefuse(plan *ledger.Plan, i int, key *ledger.ID, since ledger.Position) bool {
+	return (r.doubts || millisAt(key) <= r.lastClosedMillis) && r.refuses(plan, i, since)
 }
 
-func (r *refuser) refuses(id *ledger.ID, since ledger.Position) bool {
-	return r.spent.closes(*id) || r.inDoubt(id, since)
+func (r *refuser) refuses(plan *ledger.Plan, i int, since ledger.Position) bool {
+	return r.spent.closes(*plan.ID(i)) || r.inDoubt(plan.Scoped(i), since)
 }
 
-func (r *refuser) inDoubt(id *ledger.ID, since ledger.Position) bool {
-	return r.doubts && r.forgotten.MayInclude(*id, since)
+func (r *refuser) inDoubt(id ledger.ScopedID, since ledger.Position) bool {
+	return r.doubts && r.forgotten.MayInclude(id, since)
 }
 
 // addUnlessAnswered answers operation i of the entry, or else adds its id to the index and reports true.
@@ -43,7 +43,7 @@ func (x *planExecutor) addUnlessAnswered(i int, since ledger.Position, receipt *
 	if receipt.Outcome != 0 {
 		return false
 	}
-	x.inserter.Add((*[16]byte)(x.entry.plan.ID(i)))
+	x.inserter.Add((*[16]byte)(x.entry.plan.Key(i)))
 	return true
 }
 
@@ -54,7 +54,7 @@ func (x *planExecutor) answer(i int, since ledger.Position, receipt *ledger.Rece
 		x.answerFromOpenSegment(i, receipt)
 	}
 	x.state.spent.refuseIfClosed(&ledger.Op{Kind: plan.Kind(i), ID: *plan.ID(i)}, receipt, x.state.rules())
-	if receipt.Outcome == 0 && x.refuser.inDoubt(plan.ID(i), since) {
+	if receipt.Outcome == 0 && x.refuser.inDoubt(plan.Scoped(i), since) {
 		receipt.Outcome = ledger.IDInDoubt
 	}
 }
@@ -71,9 +71,9 @@ var errRecentIDs = errors.New("the id index in memory has lost some of the newes
 
 // answerFromOpenSegment answers operation i if its id is at a position that the inserter searches. That includes the group's own records.
 func (x *planExecutor) answerFromOpenSegment(i int, receipt *ledger.Receipt) {
-	s, r, id := x.state, &x.recent, x.entry.plan.ID(i)
+	s, r, id := x.state, &x.recent, x.entry.plan.Scoped(i)
 	var complete bool
-	r.positions, complete = x.inserter.Candidates(r.positions[:0], (*[16]byte)(id))
+	r.positions, complete = x.inserter.Candidates(r.positions[:0], (*[16]byte)(x.entry.plan.Key(i)))
 	if !complete {
 		s.history.Corruption().Report(errRecentIDs)
 	}
@@ -88,7 +88,7 @@ func (x *planExecutor) answerFromOpenSegment(i int, receipt *ledger.Receipt) {
 			continue
 		}
 		r.first.StoredRecord = r.records[0]
-		if r.first.Op.ID != *id || r.first.Op.Kind.EndsHold() {
+		if r.first.Op.Scoped() != id || r.first.Op.Kind.EndsHold() {
 			continue
 		}
 		named := x.entry.plan.Op(i, &x.op)
@@ -114,10 +114,10 @@ func (x *planExecutor) answerFromOpenHolds() {
 			continue
 		}
 		receipt := &x.receipts[x.entry.from+i]
-		if receipt.Position != 0 || !s.spent.mayHaveLost(*id) || !s.accounts.IsOpenHold(*id) {
+		if receipt.Position != 0 || !s.spent.mayHaveLost(*id) || !s.accounts.IsOpenHold(plan.Scoped(i)) {
 			continue
 		}
-		if hold := s.accounts.OpenHold(*id); hold != nil {
+		if hold := s.accounts.OpenHold(plan.Scoped(i)); hold != nil {
 			plan.Expanded(i, &x.op, x.known)
 			s.spent.refuseIfClosed(&x.op, receipt, s.rules())
 			if answer := hold.Receipt().ForUsedID(x.op.Equal(&hold.Op)); answer.Duplicate || receipt.Outcome == 0 {
@@ -129,23 +129,23 @@ func (x *planExecutor) answerFromOpenHolds() {
 
 // foresee returns which of some wanted operations of the entry will run. None of the entry's operations may have run yet.
 func (x *planExecutor) foresee(wanted func(i int) bool) (running []int) {
-	plan, undecided := x.entry.plan, map[ledger.ID]bool{}
+	plan, undecided := x.entry.plan, map[ledger.ScopedID]bool{}
 	for i := range plan.Len() {
 		if wanted(i) {
-			undecided[*plan.ID(i)] = true
+			undecided[plan.Scoped(i)] = true
 		}
 	}
 	afters := ledger.ReadAfters(x.entry.Body)
 	for i := 0; i < plan.Len() && len(undecided) > 0; i++ {
 		since, receipt := afters.Next(), x.receipts[x.entry.from+i]
-		if !undecided[*plan.ID(i)] {
+		if !undecided[plan.Scoped(i)] {
 			continue
 		}
 		x.answer(i, since, &receipt)
 		if receipt.Outcome != 0 {
 			continue
 		}
-		delete(undecided, *plan.ID(i)) // the first copy that runs answers the others
+		delete(undecided, plan.Scoped(i)) // the first copy that runs answers the others
 		if wanted(i) {
 			running = append(running, i)
 		}

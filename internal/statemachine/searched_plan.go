@@ -88,6 +88,7 @@ func (w *entrySearch) release() {
 func (m *Machine) searchPlans(w *entrySearch, snap *snapshot, from ledger.Position, plans []*searchedPlan) (comparable int, err error) {
 	w.ids, w.starts = w.ids[:0], w.starts[:0]
 	var answered map[int]bool
+	var partyOf func(int) ledger.Party
 	for _, p := range plans {
 		for _, found := range p.hits {
 			if answered == nil {
@@ -96,11 +97,17 @@ func (m *Machine) searchPlans(w *entrySearch, snap *snapshot, from ledger.Positi
 			answered[len(w.ids)+found.op] = true
 		}
 		w.starts = append(w.starts, len(w.ids))
-		w.ids = p.plan.AppendIDs(w.ids)
+		w.ids = p.plan.AppendKeys(w.ids)
+		if partyOf == nil && p.plan.Counts().OfParties > 0 {
+			partyOf = func(i int) ledger.Party {
+				plan, op := w.locate(i)
+				return plans[plan].plan.Party(op)
+			}
+		}
 	}
 	// An id that has been found can't also be at a later position. Searching for it again
 	// would cost a read if one file of the index covers both positions.
-	ids, indexes := w.ids, []int(nil)
+	ids, indexes := sought{w.ids, partyOf}, []int(nil)
 	if answered != nil {
 		ids, indexes = without(ids, func(i int) bool { return answered[i] })
 	}
@@ -149,14 +156,14 @@ func (w *entrySearch) report(plans []*searchedPlan, h *storage.History) (compara
 
 // searchInShares is [Machine.search] for many ids. A search waits for the index's files and then for the segments. So a large
 // search of a long history is split into shares, whose goroutines wait at the same time, and call found at the same time.
-func (m *Machine) searchInShares(memory *[maxSearchWorkers]search, snap *snapshot, from ledger.Position, ids [][16]byte, found func(share, i int, first *firstUse)) error {
+func (m *Machine) searchInShares(memory *[maxSearchWorkers]search, snap *snapshot, from ledger.Position, ids sought, found func(share, i int, first *firstUse)) error {
 	shares, thresholds := 1, &m.options.Thresholds
 	if snap.history.Last() >= from+thresholds.ParallelSearchPositions {
-		shares = min(len(ids)/thresholds.ParallelSearchIDs+1, len(memory))
+		shares = min(len(ids.keys)/thresholds.ParallelSearchIDs+1, len(memory))
 	}
 	searchShare := func(share int) error {
-		start, end := share*len(ids)/shares, (share+1)*len(ids)/shares
-		err := m.search(&memory[share], snap, from, ids[start:end], func(i int, first *firstUse) { found(share, start+i, first) })
+		start, end := share*len(ids.keys)/shares, (share+1)*len(ids.keys)/shares
+		err := m.search(&memory[share], snap, from, ids.pick(ids.keys[start:end], start, 1), func(i int, first *firstUse) { found(share, start+i, first) })
 		for i := range memory[share].undecided {
 			memory[share].undecided[i].id += start
 		}

@@ -14,8 +14,9 @@ import (
 // [stateBuilder.Begin]. A table with no rows is not stored, so an earlier cluster version never sees it.
 
 const (
-	writersTable    = "writers"
-	amendmentsTable = "amendments"
+	writersTable     = "writers"
+	amendmentsTable  = "amendments"
+	assignmentsTable = "assignments"
 	// holdsTable has every open hold, up to cluster version 6. Later versions have the keyed table holdRowsTable, and the list of its live rows.
 	holdsTable, holdPositionsTable, holdRowsTable = "holds", "hold positions", "hold rows"
 
@@ -32,6 +33,7 @@ func tablesOf(accounts *ledger.Accounts, cuts *cuts, rotation checkpoint.Rotatio
 		{Name: checkpoint.AttributesTable, AppendOnly: true, Rows: s.Len(), Append: s.AppendAttributes},
 		{Name: checkpoint.BalancesTable, Rows: s.Len(), Append: s.AppendBalances, Rotation: rotation, AppendChanges: s.AppendChanges},
 		{Name: writersTable, AppendOnly: true, Rows: s.Writers(), Append: s.AppendWriters},
+		{Name: assignmentsTable, AppendOnly: true, Rows: s.Assignments(), Append: s.AppendAssignments},
 		{Name: amendmentsTable, Rows: s.Amended(), Append: s.AppendAmendments},
 	}
 	tables = append(tables, holds(s)...)
@@ -89,6 +91,8 @@ func (b *stateBuilder) Begin(run checkpoint.Run) (checkpoint.Decoder, error) {
 		return checkpoint.Decoder{Decode: b.AddBalances, Concurrent: true}, nil
 	case table == writersTable:
 		add = b.AddWriters
+	case table == assignmentsTable:
+		add = b.AddAssignments
 	case table == amendmentsTable:
 		add = b.AddAmendments
 	case table == holdPositionsTable:

@@ -3,6 +3,7 @@ package statemachine
 import (
 	"cmp"
 	"encoding/binary"
+	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -18,11 +19,19 @@ import (
 type thinnedDates struct {
 	latestMillis int64 // in Unix time; zero until a checkpoint has had that rule
 	far          secondsCover
+	// ofParties stands in for ahead and far, for the ids of parties. So one party's wrong clock puts no other's ids in doubt.
+	ofParties partyDates
 }
 
 // note takes in the id of a record that has a time in Unix nanoseconds. It leaves far unsorted, until [thinnedDates.with].
-func (d *thinnedDates) note(id ledger.ID, at int64) {
+func (d *thinnedDates) note(scoped ledger.ScopedID, at int64) {
+	id := scoped.ID
 	switch second := secondOf(id); {
+	case Dated(id) && scoped.Party != 0 && second >= unixSecond(at, maxIDLead):
+		if d.ofParties == nil {
+			d.ofParties = partyDates{}
+		}
+		d.ofParties[scoped.Party] = max(d.ofParties[scoped.Party], second)
 	case !Dated(id) || datedAhead(id, at):
 	case second > unixSecond(at, maxIDLag):
 		d.far = append(d.far, secondRange{second, second})
@@ -32,7 +41,7 @@ func (d *thinnedDates) note(id ledger.ID, at int64) {
 }
 
 func (d *thinnedDates) with(more thinnedDates) thinnedDates {
-	return thinnedDates{max(d.latestMillis, more.latestMillis), d.far.with(more.far)}
+	return thinnedDates{max(d.latestMillis, more.latestMillis), d.far.with(more.far), d.ofParties.with(more.ofParties)}
 }
 
 // beginThinnedDates runs at each checkpoint. It has no need of an upgrade's entry, which a restore does not replay.
@@ -61,6 +70,9 @@ func (d *thinnedDates) checkWord() uint64 {
 	for _, r := range d.far {
 		word ^= uint64(r.first) ^ uint64(r.last)<<24
 	}
+	for party, second := range d.ofParties {
+		word ^= uint64(party)<<48 ^ uint64(second)
+	}
 	return word
 }
 
@@ -69,15 +81,41 @@ func (d *thinnedDates) append(b []byte) []byte {
 	for _, r := range d.far {
 		b = wire.AppendUvarints(b, uint64(r.first), uint64(r.last))
 	}
+	for _, party := range slices.Sorted(maps.Keys(d.ofParties)) {
+		b = wire.AppendUvarints(b, uint64(party), uint64(d.ofParties[party]))
+	}
 	return b
 }
 
+// readThinnedDates reads all that is left.
 func readThinnedDates(in *wire.Reader) (d thinnedDates) {
 	d.latestMillis = int64(in.Uvarint())
 	for range in.Count(2) {
 		d.far = append(d.far, secondRange{int64(in.Uvarint()), int64(in.Uvarint())})
 	}
+	for in.Len() > 0 && in.Err() == nil {
+		if d.ofParties == nil {
+			d.ofParties = partyDates{}
+		}
+		party := ledger.Party(in.Uvarint())
+		d.ofParties[party] = int64(in.Uvarint())
+	}
 	return d
+}
+
+// partyDates has the latest second, in Unix time, of each party's thinned ids that were dated ahead of their records.
+// Snapshots share the map, so only a [sieveShare] changes its own.
+type partyDates map[ledger.Party]int64
+
+func (d partyDates) with(more partyDates) partyDates {
+	if len(more) == 0 {
+		return d
+	}
+	all := maps.Clone(more)
+	for party, second := range d {
+		all[party] = max(all[party], second)
+	}
+	return all
 }
 
 // maxCoverRanges bounds a [secondsCover] to under a kilobyte.

@@ -417,7 +417,7 @@ func TestAKeptReceiptThatTheIndexHidesIsFoundAfterAPeersHint(t *testing.T) {
 	l.thinAll()
 	check(t, l.Index().Truncate(0))
 	check(t, l.Index().ScanKept(0, idindex.ThinnedSegment{First: 1, End: uint64(l.Last()) + 1}, func(func(*[16]byte, uint64)) error { return nil }))
-	if record, err := l.MissedRecord(paid[0].ID, 3); record != nil || !errors.Is(err, storage.ErrBusy) {
+	if record, err := l.MissedRecord(ledger.ScopedID{ID: paid[0].ID}, 3); record != nil || !errors.Is(err, storage.ErrBusy) {
 		t.Fatalf("the hint gave %v and %v", record, err)
 	}
 	settle(t, l.Machine)

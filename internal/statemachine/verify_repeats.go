@@ -23,12 +23,12 @@ type repeatFinder struct {
 	// from is the first position that is known to have [Rules.RefusesIDsInDoubt]. A restored log may hold both runs of an id from before.
 	from    ledger.Position
 	oneIn   uint64
-	ranAt   map[ledger.ID]ledger.Position
+	ranAt   map[ledger.ScopedID]ledger.Position
 	repeats []string
 }
 
 func newRepeatFinder(m *checkpoint.Manifest) (*repeatFinder, error) {
-	f, ids := &repeatFinder{from: math.MaxUint64, ranAt: map[ledger.ID]ledger.Position{}}, uint64(m.End()-m.FirstRecord())
+	f, ids := &repeatFinder{from: math.MaxUint64, ranAt: map[ledger.ScopedID]ledger.Position{}}, uint64(m.End()-m.FirstRecord())
 	for _, thinned := range m.Thinned() {
 		ids += uint64(thinned.Kept.Count())
 	}
@@ -44,8 +44,8 @@ func newRepeatFinder(m *checkpoint.Manifest) (*repeatFinder, error) {
 }
 
 // note takes in one run of an id. Runs may come in any order.
-func (f *repeatFinder) note(id ledger.ID, at ledger.Position) {
-	if xxh3.Hash(id[:])%f.oneIn != 0 {
+func (f *repeatFinder) note(id ledger.ScopedID, at ledger.Position) {
+	if xxh3.Hash(id.ID[:])%f.oneIn != 0 {
 		return
 	}
 	if other := f.ranAt[id]; other != 0 && max(other, at) >= f.from && len(f.repeats) < maxReportedRepeats {

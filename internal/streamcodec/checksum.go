@@ -29,6 +29,9 @@ func RequestChecksum(r *pb.StreamRequest) uint32 {
 	if len(r.GetCalls()) > 0 {
 		f.bytes(r.GetCalls())
 	}
+	if r.Party != nil {
+		f.numbers(1, uint64(r.GetParty()))
+	}
 	return f.finish()
 }
 
@@ -57,7 +60,11 @@ func ResponseChecksum(r *pb.StreamResponse) uint32 {
 		f.numbers(c.GetPreviousPosition())
 		f.bytes(c.GetPreviousDigest())
 	}
-	f.numbers(bit(r.GetArchived()), uint64(r.GetLogTime()), uint64(r.GetChecksum()))
+	f.numbers(bit(r.GetArchived()), uint64(r.GetLogTime()))
+	if r.GetRedacted() {
+		f.numbers(1)
+	}
+	f.numbers(uint64(r.GetChecksum()))
 	return f.finish()
 }
 

@@ -14,6 +14,8 @@ const (
 	absent       = 0x00 // no such account or record, or a refused operation
 	present      = 0x01 // an account follows
 	amended      = 0x02 // an account follows, with its held money, version and flags
+	assigned     = 0x03 // an account follows, with all that, and its party
+	ofParty      = 0xfe // before an operation: its party follows
 	expired      = 0x00 // in place of an operation: only its id follows
 	additions    = 0xff // before an operation: the fields that cluster version 7 has added to a record follow
 	duplicateBit = 0x80 // is added to a receipt's outcome
@@ -30,6 +32,9 @@ const FrontsVersion = 7
 
 // AdjustVersion is the value of "understands" from which a client can read adjustments, guarded transactions, and the references and remainders of holds.
 const AdjustVersion = 7
+
+// PartiesVersion is the value of "understands" from which a client can read assignments, and the records and accounts of parties.
+const PartiesVersion = 7
 
 // A Packer writes one packed list of receipts, records or accounts. Positions and times are
 // delta-encoded: each is written as its difference from the one before.
@@ -83,6 +88,9 @@ func (p *Packer) Record(r *ledger.Record) {
 	if (r.HoldReference != "" || r.Remainder != nil || r.Swept != 0) && p.Understands >= AdjustVersion {
 		p.additions(r)
 	}
+	if r.Op.Party != 0 { // whatever the client understands, so that an earlier one fails, and confuses no two parties' ids
+		p.Bytes = binary.AppendUvarint(append(p.Bytes, ofParty), uint64(r.Op.Party))
+	}
 	if r.Expired() {
 		p.Bytes = append(append(p.Bytes, expired), r.Op.ID[:]...)
 	} else {
@@ -126,7 +134,8 @@ func (p *Packer) Account(a *ledger.Account) {
 	head := len(p.Bytes)
 	b := append(append(append(p.Bytes, present), a.ID[:]...), a.Currency[:]...)
 	p.Bytes = binary.AppendVarint(binary.AppendVarint(b, a.Overdraft), a.Balance)
-	if a.Held == 0 && a.Version == 0 || p.Understands < PaymentsVersion {
+	hasParty := a.Party != 0 && p.Understands >= PartiesVersion
+	if a.Held == 0 && a.Version == 0 && !hasParty || p.Understands < PaymentsVersion {
 		return
 	}
 	var flags byte
@@ -137,6 +146,10 @@ func (p *Packer) Account(a *ledger.Account) {
 	}
 	p.Bytes[head] = amended
 	p.Bytes = append(binary.AppendUvarint(binary.AppendVarint(p.Bytes, a.Held), a.Version), flags)
+	if hasParty {
+		p.Bytes[head] = assigned
+		p.Bytes = binary.AppendUvarint(p.Bytes, uint64(a.Party))
+	}
 }
 
 // Amounts appends sums of money.
@@ -212,14 +225,19 @@ func (u *Unpacker) Record(r *ledger.Record) (found bool) {
 		u.in = peek
 		u.additions(r)
 	}
+	if peek := u.in; peek.Byte() == ofParty {
+		u.in = peek
+		r.Writer.Party = ledger.Party(u.in.Uvarint())
+	}
 	if peek := u.in; peek.Byte() == expired {
-		u.in, r.Op = peek, ledger.Op{}
+		u.in, r.Op = peek, ledger.Op{Party: r.Writer.Party}
 		u.in.Fill(r.Op.ID[:])
 		return true
 	}
 	ahead := u.in
 	rest, err := ledger.DecodeOp(ahead.Take(ahead.Len()), &r.Op)
 	ok := err == nil
+	r.Op.Party = r.Writer.Party
 	if ok && hasHoldLegs(r.Op.Kind) {
 		r.HoldLegs, rest, ok = ledger.DecodeLegs(rest)
 	}
@@ -245,17 +263,20 @@ func (u *Unpacker) Account(a *ledger.Account) (found bool) {
 	if head == absent {
 		return false
 	}
-	u.in.Require(head == present || head == amended)
+	u.in.Require(head == present || head == amended || head == assigned)
 	*a = ledger.Account{}
 	u.in.Fill(a.ID[:])
 	u.in.Fill(a.Currency[:])
 	a.Overdraft, a.Balance = u.in.Varint(), u.in.Varint()
-	if head == amended {
+	if head != present {
 		a.Held, a.Version = u.in.Varint(), u.in.Uvarint()
 		flags := u.in.Byte()
 		for bit, set := range flagsOf(a) {
 			*set = flags&(1<<bit) != 0
 		}
+	}
+	if head == assigned {
+		a.Party = ledger.Party(u.in.Uvarint())
 	}
 	return true
 }

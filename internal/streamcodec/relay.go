@@ -28,6 +28,7 @@ type RelayedCall struct {
 	Verb     pb.Verb
 	Count    int             // of operations or ids. For a page of the log, the most records, or zero for any number.
 	Since    ledger.Position // the position after the caller's "after", or zero
+	Space    ledger.Party    // whose ids a look-up or a read of holds has
 	Unproven bool            // Since may be untrue of some operations
 	Small    bool            // the page will be shown as protobuf messages, and so must be small
 	Timeout  time.Duration   // that the caller had left when the front passed the call on; zero for none
@@ -40,6 +41,7 @@ const (
 	callUnproven = 1 << iota
 	callSmall
 	callHasSeen
+	callHasSpace
 )
 
 // Items returns the call's weight in a batch, which may hold [MaxOps] items of writes, or [MaxIDs] of reads.
@@ -59,8 +61,11 @@ func (c *RelayedCall) Append(b []byte) []byte {
 	start := len(b)
 	b = append(append(b, byte(len(c.Caller.Role))), c.Caller.Role...)
 	b = append(append(b, byte(len(c.Caller.Name))), c.Caller.Name...)
-	b = append(b, byte(c.Verb), byte(bit(c.Unproven)*callUnproven|bit(c.Small)*callSmall|bit(c.Seen != nil)*callHasSeen))
+	b = append(b, byte(c.Verb), byte(bit(c.Unproven)*callUnproven|bit(c.Small)*callSmall|bit(c.Seen != nil)*callHasSeen|bit(c.Space != 0)*callHasSpace))
 	b = wire.AppendUvarints(b, uint64(c.Count), uint64(c.Since), uint64((c.Timeout+time.Microsecond-1)/time.Microsecond))
+	if c.Space != 0 {
+		b = binary.AppendUvarint(b, uint64(c.Space))
+	}
 	if s := c.Seen; s != nil {
 		b = wire.AppendUvarints(b, s.GetPosition(), s.GetRecordPosition(), uint64(s.GetRecordTime()), s.GetReadPosition(), uint64(s.GetReadTime()))
 	}
@@ -77,12 +82,15 @@ func (c *RelayedCall) Decode(list []byte, intern func([]byte) string) (rest []by
 	c.Unproven, c.Small = flags&callUnproven != 0, flags&callSmall != 0
 	c.Count, c.Since = int(min(in.Uvarint(), 1<<30)), ledger.Position(in.Uvarint())
 	c.Timeout = time.Duration(min(in.Uvarint(), maxTimeoutMicros)) * time.Microsecond
+	if flags&callHasSpace != 0 {
+		c.Space = ledger.Party(in.Uvarint())
+	}
 	if flags&callHasSeen != 0 {
 		c.Seen = &pb.Seen{
 			Position: in.Uvarint(), RecordPosition: in.Uvarint(), RecordTime: int64(in.Uvarint()), ReadPosition: in.Uvarint(), ReadTime: int64(in.Uvarint()),
 		}
 	}
-	in.Require(flags < callHasSeen<<1 && len(c.Caller.Name) <= ledger.MaxWriterBytes)
+	in.Require(flags < callHasSpace<<1 && len(c.Caller.Name) <= ledger.MaxWriterBytes)
 	header := list[:len(list)-in.Len()]
 	claimed := ledger.Checksum(in.Uint32())
 	c.Payload = in.Bytes()

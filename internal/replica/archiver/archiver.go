@@ -54,7 +54,7 @@ type Store interface {
 	UnarchivedBytes() int64
 	RemembersArchives() bool
 	Past() statemachine.Past
-	Lookup([]ledger.ID) ([]*ledger.Record, ledger.Position, error)
+	LookupScoped([]ledger.ScopedID) ([]*ledger.Record, ledger.Position, error)
 	DueForRelease(age time.Duration) storage.Position
 }
 

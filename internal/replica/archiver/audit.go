@@ -154,10 +154,10 @@ func (j *job) checkExpired(ctx context.Context, origin archive.Origin, own *chec
 	}
 	if !origin.Remembered && !j.store.Past().ForgetsIDs() {
 		isClosed := func(id ledger.ID) bool { return j.store.Past().Closes(id) }
-		err = j.archive.CheckReceipts(ctx, unverified, j.store.Lookup, isClosed)
+		err = j.archive.CheckReceipts(ctx, unverified, j.store.LookupScoped, isClosed)
 	}
 	if err == nil && !origin.Remembered && !forgotten && log.SkipThrough >= unverified.First {
-		err = j.archive.CheckSkipped(ctx, log, origin.Mark, unverified, j.store.Lookup)
+		err = j.archive.CheckSkipped(ctx, log, origin.Mark, unverified, j.store.LookupScoped)
 	}
 	if err != nil || !j.remembers {
 		return 0, err

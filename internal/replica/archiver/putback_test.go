@@ -48,7 +48,7 @@ func (s *swappable) step(script func(read func())) error {
 	var id ledger.ID
 	err := view.Read(func(v *history.View) (failure error) {
 		script(func() {
-			records, _, err := v.Records(ledger.ID{}, 3, 1)
+			records, _, err := v.Records(ledger.Selection{}, 3, 1)
 			failure = err
 			if err == nil {
 				id = records[0].Op.ID

@@ -26,7 +26,7 @@ func TestASharedRecordInADisputedSegmentShowsNoOwner(t *testing.T) {
 	late.configure(func(a *statemachine.Archive) { a.URL = "" })
 	late.expireAll()
 	state := late.machine.State()
-	owned, err := late.inventory().OwnedThrough(t.Context(), state.Oldest, late.machine.Records, late.machine.Lookup)
+	owned, err := late.inventory().OwnedThrough(t.Context(), state.Oldest, late.machine.Records, late.machine.LookupScoped)
 	late.must(err)
 	if err := late.inventory().CheckAdoptable(t.Context(), owned, state.Position); !errors.Is(err, archive.ErrForked) {
 		t.Errorf("the second branch owns the archive through %d, and turning it on gets %v", owned, err)

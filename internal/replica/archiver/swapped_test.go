@@ -20,7 +20,7 @@ func (f *fixture) idAt(p ledger.Position, cache *oldreads.Cache) (id ledger.ID, 
 		Context: f.Context(), Archive: f.inventory().Archive, Mark: log.Progress.Mark, Through: log.Progress.Through, Log: log, Cache: cache,
 	}}
 	err := view.Read(func(v *history.View) error {
-		records, _, err := v.Records(ledger.ID{}, p, 1)
+		records, _, err := v.Records(ledger.Selection{}, p, 1)
 		if err == nil {
 			id = records[0].Op.ID
 		}

@@ -6,7 +6,9 @@
 //	file:    the section of undated ids, then the section of UUIDv7 ids
 //	section: pages of 1 KiB, in order of position; the last page is not padded
 //	page:    count, receipt..., padding, CRC-32C
-//	receipt: id, digest, outcome, uvarint(position delta), varint(time delta)
+//	receipt: id, digest, outcome, uvarint(position delta), varint(time delta), [uvarint(space)]
+//
+// The top bit of the outcome says that a space follows.
 //
 // The id index leads from an id to its position, so a file is searched by position alone. Pages have a fixed size,
 // so the search needs no table, and a reader needs nothing in memory but the [Layout].
@@ -26,7 +28,7 @@ const (
 	checksumBytes = 4
 	// MinReceiptBytes is the size of a receipt that directly follows another of the same time.
 	MinReceiptBytes = 16 + 4 + 1 + 1 + 1
-	maxReceiptBytes = MinReceiptBytes + 2*(binary.MaxVarintLen64-1)
+	maxReceiptBytes = MinReceiptBytes + 2*(binary.MaxVarintLen64-1) + binary.MaxVarintLen16
 )
 
 // A Receipt is all that a retry needs of an expired record. This package interprets only the id and the position.
@@ -35,13 +37,20 @@ type Receipt struct {
 	Position order.Position
 	Time     int64  // in Unix nanoseconds
 	Digest   uint32 // of the operation's body
-	Outcome  uint8
+	Outcome  uint8  // below 128
+	Space    uint16 // tells apart the ids of two owners, which may be equal
 }
+
+const hasSpace = 0x80
 
 func (r *Receipt) appendAfter(b []byte, previous *Receipt) []byte {
 	b = binary.LittleEndian.AppendUint32(append(b, r.ID[:]...), r.Digest)
-	b = binary.AppendUvarint(append(b, r.Outcome), uint64(r.Position-previous.Position))
-	return binary.AppendVarint(b, r.Time-previous.Time)
+	b = binary.AppendUvarint(append(b, r.Outcome|uint8(min(r.Space, 1))*hasSpace), uint64(r.Position-previous.Position))
+	b = binary.AppendVarint(b, r.Time-previous.Time)
+	if r.Space != 0 {
+		b = binary.AppendUvarint(b, uint64(r.Space))
+	}
+	return b
 }
 
 // readNext replaces r with the receipt that follows it.
@@ -50,6 +59,10 @@ func (r *Receipt) readNext(in *wire.Reader) {
 	r.Digest, r.Outcome = in.Uint32(), in.Byte()
 	r.Position += order.Position(in.Uvarint())
 	r.Time += in.Varint()
+	r.Space = 0
+	if r.Outcome&hasSpace != 0 {
+		r.Outcome, r.Space = r.Outcome&^hasSpace, uint16(in.Uvarint())
+	}
 }
 
 // A Section is the part of a file that holds one kind of id.

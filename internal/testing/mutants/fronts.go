@@ -11,7 +11,7 @@ func init() {
 	add("front-takes-no-evidence-from-records", "AFrontRefusesACluster", patch{"api/relay_results.go", `r != nil && r.Position > at`, `r != nil && false`})
 	add("front-trusts-what-a-client-has-seen", "AClientRefusesAFront", patch{"api/remote.go", `r.server.plainlyHolds(seen)`, `true`})
 	add("front-writes-for-an-admin", "AReplicaEnforces", patch{"api/relay.go", `caller.role != pki.RoleWrite`, `false`})
-	add("front-writes-for-a-stranger", "AReplicaEnforces", patch{"api/relay.go", `!s.server.options.Credentials.Delegations().Allows(front, caller.Name)`, `false`})
+	add("front-writes-for-a-stranger", "AReplicaEnforces", patch{"api/relay.go", `!s.server.options.Credentials.Delegations().Allows(front, subject)`, `false`})
 	add("front-relays-a-revoked-callers-write", "AWriteThatWaits", patch{"front/write.go", `case from.Revoked():`, `case false:`})
 	add("front-relays-a-corrupt-write", "AWriteThatIsCorrupted", patch{"api/relay.go", `if !intact {`, `if !intact && false {`})
 }

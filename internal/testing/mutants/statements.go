@@ -15,7 +15,7 @@ func init() {
 		tested("statement-need-not-add-up", "history", "AListThatContradicts", "history/statement.go", `!s.balanced()`, `false`),
 		tested("expired-time-gives-a-short-statement", "history", "StatementsAgree", "history/point.go", `v.checkEarlier(found-1, time)`, `nil`),
 		tested("pruned-time-is-a-later-one", "history", "APrunedTime", "history/point.go", `records[0].Time >= time`, `records[0].Time < 0`),
-		tested("gap-proves-that-an-id-never-ran", "history", "AGapInTheArchive", "history/lookup.go", `!l.coveredAfter.After(statemachine.ClosedAfter(id))`, `id != (ledger.ID{})`),
+		tested("gap-proves-that-an-id-never-ran", "history", "AGapInTheArchive", "history/lookup.go", `!l.coveredAfter.After(statemachine.ClosedAfter(id.ID))`, `id.ID != (ledger.ID{})`),
 		tested("lost-descriptor-is-a-gap", "history", "ALostDescriptor", "archive/absence.go", `Holes(owed, own.Gaps)`, `Holes(owed, []Range{absent})`),
 		tested("empty-bucket-is-believed", "history", "AnOutage", "history/archived/reader.go", `cmp.Or[error](r.checkGivenUp(p, noSegment), `, `cmp.Or[error](nil, `),
 		tested("corrupt-leg-reaches-a-reader", "history", "ACorruptID", "statemachine/read.go", `snap.accounts.Corruption(); err != nil {`, `snap.accounts.Corruption(); false {`),

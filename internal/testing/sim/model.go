@@ -98,7 +98,7 @@ func (m *model) enter(r ledger.Record, terms books.Terms) {
 	r.Position, terms.Admin = m.position()+1, r.Writer.Admin
 	applied, hold := r.Outcome == ledger.Applied, r.Op.ID
 	if r.Op.Kind.NamesHold() {
-		hold = r.Op.HoldID()
+		hold = r.Op.Hold().ID
 	}
 	entered := booked(&r)
 	entered.Details = m.books.DetailsOf(&entered, terms)

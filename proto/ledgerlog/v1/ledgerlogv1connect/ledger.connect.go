@@ -118,7 +118,7 @@ type LedgerServiceClient interface {
 	// stored. The call waits for 4 s of those, and then fails with REASON_NOT_READY.
 	ReadCut(context.Context, *connect.Request[v1.ReadCutRequest]) (*connect.Response[v1.ReadCutResponse], error)
 	// Returns one page of committed history. The page is full, or has every write that was
-	// acknowledged before the call began. Without a filter, only an empty page means the end of the log:
+	// acknowledged before the call began. Without a filter or a party, only an empty page means the end of the log:
 	// there the call first waits for more records, for a second or for half of its deadline.
 	// If the position has expired and is not
 	// in the archive, the call fails with OUT_OF_RANGE and REASON_EXPIRED.
@@ -344,7 +344,7 @@ type LedgerServiceHandler interface {
 	// stored. The call waits for 4 s of those, and then fails with REASON_NOT_READY.
 	ReadCut(context.Context, *connect.Request[v1.ReadCutRequest]) (*connect.Response[v1.ReadCutResponse], error)
 	// Returns one page of committed history. The page is full, or has every write that was
-	// acknowledged before the call began. Without a filter, only an empty page means the end of the log:
+	// acknowledged before the call began. Without a filter or a party, only an empty page means the end of the log:
 	// there the call first waits for more records, for a second or for half of its deadline.
 	// If the position has expired and is not
 	// in the archive, the call fails with OUT_OF_RANGE and REASON_EXPIRED.

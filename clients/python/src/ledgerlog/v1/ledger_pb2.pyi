@@ -24,6 +24,7 @@ OUTCOME_ID_CONFLICT: Outcome
 OUTCOME_ID_EXPIRED: Outcome
 OUTCOME_ID_IN_DOUBT: Outcome
 OUTCOME_INSUFFICIENT_FUNDS: Outcome
+OUTCOME_NOT_OWNER: Outcome
 OUTCOME_OVERFLOW: Outcome
 OUTCOME_SAME_ACCOUNT: Outcome
 OUTCOME_TOO_MANY_ACCOUNTS: Outcome
@@ -37,7 +38,7 @@ OUTCOME_UNSPECIFIED: Outcome
 OUTCOME_VERSION_CONFLICT: Outcome
 
 class Account(_message.Message):
-    __slots__ = ["balance", "closed", "credits_blocked", "currency", "debits_blocked", "held", "id", "overdraft", "version"]
+    __slots__ = ["balance", "closed", "credits_blocked", "currency", "debits_blocked", "held", "id", "overdraft", "party", "version"]
     BALANCE_FIELD_NUMBER: _ClassVar[int]
     CLOSED_FIELD_NUMBER: _ClassVar[int]
     CREDITS_BLOCKED_FIELD_NUMBER: _ClassVar[int]
@@ -46,6 +47,7 @@ class Account(_message.Message):
     HELD_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     OVERDRAFT_FIELD_NUMBER: _ClassVar[int]
+    PARTY_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
     balance: int
     closed: bool
@@ -55,8 +57,9 @@ class Account(_message.Message):
     held: int
     id: str
     overdraft: int
+    party: int
     version: int
-    def __init__(self, id: _Optional[str] = ..., currency: _Optional[str] = ..., overdraft: _Optional[int] = ..., balance: _Optional[int] = ..., held: _Optional[int] = ..., version: _Optional[int] = ..., debits_blocked: bool = ..., credits_blocked: bool = ..., closed: bool = ...) -> None: ...
+    def __init__(self, id: _Optional[str] = ..., currency: _Optional[str] = ..., overdraft: _Optional[int] = ..., balance: _Optional[int] = ..., held: _Optional[int] = ..., version: _Optional[int] = ..., debits_blocked: bool = ..., credits_blocked: bool = ..., closed: bool = ..., party: _Optional[int] = ...) -> None: ...
 
 class Adjust(_message.Message):
     __slots__ = ["changes", "expires", "finish", "hold", "id", "memo", "memo_data"]
@@ -107,6 +110,20 @@ class Amend(_message.Message):
     overdraft: int
     def __init__(self, id: _Optional[str] = ..., account: _Optional[str] = ..., if_version: _Optional[int] = ..., overdraft: _Optional[int] = ..., debits_blocked: bool = ..., credits_blocked: bool = ..., close: bool = ..., memo: _Optional[str] = ..., memo_data: _Optional[bytes] = ...) -> None: ...
 
+class Assign(_message.Message):
+    __slots__ = ["account", "id", "memo", "memo_data", "party"]
+    ACCOUNT_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    MEMO_DATA_FIELD_NUMBER: _ClassVar[int]
+    MEMO_FIELD_NUMBER: _ClassVar[int]
+    PARTY_FIELD_NUMBER: _ClassVar[int]
+    account: str
+    id: str
+    memo: str
+    memo_data: bytes
+    party: int
+    def __init__(self, id: _Optional[str] = ..., account: _Optional[str] = ..., party: _Optional[int] = ..., memo: _Optional[str] = ..., memo_data: _Optional[bytes] = ...) -> None: ...
+
 class BalanceResult(_message.Message):
     __slots__ = ["account"]
     ACCOUNT_FIELD_NUMBER: _ClassVar[int]
@@ -128,16 +145,18 @@ class BatchGetBalanceResponse(_message.Message):
     def __init__(self, results: _Optional[_Iterable[_Union[BalanceResult, _Mapping]]] = ..., position: _Optional[int] = ...) -> None: ...
 
 class BatchLookupRequest(_message.Message):
-    __slots__ = ["accepts_expired", "after", "ids", "understands"]
+    __slots__ = ["accepts_expired", "after", "ids", "party", "understands"]
     ACCEPTS_EXPIRED_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     IDS_FIELD_NUMBER: _ClassVar[int]
+    PARTY_FIELD_NUMBER: _ClassVar[int]
     UNDERSTANDS_FIELD_NUMBER: _ClassVar[int]
     accepts_expired: bool
     after: int
     ids: _containers.RepeatedScalarFieldContainer[str]
+    party: int
     understands: int
-    def __init__(self, ids: _Optional[_Iterable[str]] = ..., understands: _Optional[int] = ..., accepts_expired: bool = ..., after: _Optional[int] = ...) -> None: ...
+    def __init__(self, ids: _Optional[_Iterable[str]] = ..., understands: _Optional[int] = ..., accepts_expired: bool = ..., after: _Optional[int] = ..., party: _Optional[int] = ...) -> None: ...
 
 class BatchLookupResponse(_message.Message):
     __slots__ = ["position", "results"]
@@ -252,14 +271,16 @@ class Legs(_message.Message):
     def __init__(self, legs: _Optional[_Iterable[_Union[Leg, _Mapping]]] = ...) -> None: ...
 
 class LookupRequest(_message.Message):
-    __slots__ = ["after", "id", "understands"]
+    __slots__ = ["after", "id", "party", "understands"]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
+    PARTY_FIELD_NUMBER: _ClassVar[int]
     UNDERSTANDS_FIELD_NUMBER: _ClassVar[int]
     after: int
     id: str
+    party: int
     understands: int
-    def __init__(self, id: _Optional[str] = ..., understands: _Optional[int] = ..., after: _Optional[int] = ...) -> None: ...
+    def __init__(self, id: _Optional[str] = ..., understands: _Optional[int] = ..., after: _Optional[int] = ..., party: _Optional[int] = ...) -> None: ...
 
 class LookupResponse(_message.Message):
     __slots__ = ["position", "record"]
@@ -294,9 +315,10 @@ class OpenAccountResponse(_message.Message):
     def __init__(self, receipt: _Optional[_Union[Receipt, _Mapping]] = ...) -> None: ...
 
 class Operation(_message.Message):
-    __slots__ = ["adjust", "amend", "cut", "expiry", "guarded", "hold_end", "open_account", "resolve", "transaction", "transfer"]
+    __slots__ = ["adjust", "amend", "assign", "cut", "expiry", "guarded", "hold_end", "open_account", "resolve", "transaction", "transfer"]
     ADJUST_FIELD_NUMBER: _ClassVar[int]
     AMEND_FIELD_NUMBER: _ClassVar[int]
+    ASSIGN_FIELD_NUMBER: _ClassVar[int]
     CUT_FIELD_NUMBER: _ClassVar[int]
     EXPIRY_FIELD_NUMBER: _ClassVar[int]
     GUARDED_FIELD_NUMBER: _ClassVar[int]
@@ -307,6 +329,7 @@ class Operation(_message.Message):
     TRANSFER_FIELD_NUMBER: _ClassVar[int]
     adjust: Adjust
     amend: Amend
+    assign: Assign
     cut: Cut
     expiry: Ref
     guarded: Guarded
@@ -315,7 +338,7 @@ class Operation(_message.Message):
     resolve: Resolve
     transaction: Transaction
     transfer: TransferRequest
-    def __init__(self, open_account: _Optional[_Union[OpenAccountRequest, _Mapping]] = ..., transfer: _Optional[_Union[TransferRequest, _Mapping]] = ..., transaction: _Optional[_Union[Transaction, _Mapping]] = ..., resolve: _Optional[_Union[Resolve, _Mapping]] = ..., amend: _Optional[_Union[Amend, _Mapping]] = ..., cut: _Optional[_Union[Cut, _Mapping]] = ..., expiry: _Optional[_Union[Ref, _Mapping]] = ..., hold_end: _Optional[_Union[Ref, _Mapping]] = ..., adjust: _Optional[_Union[Adjust, _Mapping]] = ..., guarded: _Optional[_Union[Guarded, _Mapping]] = ...) -> None: ...
+    def __init__(self, open_account: _Optional[_Union[OpenAccountRequest, _Mapping]] = ..., transfer: _Optional[_Union[TransferRequest, _Mapping]] = ..., transaction: _Optional[_Union[Transaction, _Mapping]] = ..., resolve: _Optional[_Union[Resolve, _Mapping]] = ..., amend: _Optional[_Union[Amend, _Mapping]] = ..., cut: _Optional[_Union[Cut, _Mapping]] = ..., expiry: _Optional[_Union[Ref, _Mapping]] = ..., hold_end: _Optional[_Union[Ref, _Mapping]] = ..., adjust: _Optional[_Union[Adjust, _Mapping]] = ..., guarded: _Optional[_Union[Guarded, _Mapping]] = ..., assign: _Optional[_Union[Assign, _Mapping]] = ...) -> None: ...
 
 class PastBalance(_message.Message):
     __slots__ = ["balance", "currency", "held"]
@@ -409,7 +432,7 @@ class Receipt(_message.Message):
     def __init__(self, position: _Optional[int] = ..., time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., outcome: _Optional[_Union[Outcome, str]] = ..., duplicate: bool = ..., declined_account: _Optional[str] = ...) -> None: ...
 
 class Record(_message.Message):
-    __slots__ = ["declined_account", "front", "hold_legs", "hold_reference", "moved", "operation", "outcome", "position", "remainder", "time", "writer"]
+    __slots__ = ["declined_account", "front", "hold_legs", "hold_reference", "moved", "operation", "outcome", "party", "position", "remainder", "time", "writer"]
     DECLINED_ACCOUNT_FIELD_NUMBER: _ClassVar[int]
     FRONT_FIELD_NUMBER: _ClassVar[int]
     HOLD_LEGS_FIELD_NUMBER: _ClassVar[int]
@@ -417,6 +440,7 @@ class Record(_message.Message):
     MOVED_FIELD_NUMBER: _ClassVar[int]
     OPERATION_FIELD_NUMBER: _ClassVar[int]
     OUTCOME_FIELD_NUMBER: _ClassVar[int]
+    PARTY_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
     REMAINDER_FIELD_NUMBER: _ClassVar[int]
     TIME_FIELD_NUMBER: _ClassVar[int]
@@ -428,17 +452,20 @@ class Record(_message.Message):
     moved: Legs
     operation: Operation
     outcome: Outcome
+    party: int
     position: int
     remainder: Remainder
     time: _timestamp_pb2.Timestamp
     writer: str
-    def __init__(self, position: _Optional[int] = ..., time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., outcome: _Optional[_Union[Outcome, str]] = ..., operation: _Optional[_Union[Operation, _Mapping]] = ..., writer: _Optional[str] = ..., hold_legs: _Optional[_Iterable[_Union[Leg, _Mapping]]] = ..., declined_account: _Optional[str] = ..., front: _Optional[str] = ..., hold_reference: _Optional[str] = ..., moved: _Optional[_Union[Legs, _Mapping]] = ..., remainder: _Optional[_Union[Remainder, _Mapping]] = ...) -> None: ...
+    def __init__(self, position: _Optional[int] = ..., time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., outcome: _Optional[_Union[Outcome, str]] = ..., operation: _Optional[_Union[Operation, _Mapping]] = ..., writer: _Optional[str] = ..., hold_legs: _Optional[_Iterable[_Union[Leg, _Mapping]]] = ..., declined_account: _Optional[str] = ..., front: _Optional[str] = ..., hold_reference: _Optional[str] = ..., moved: _Optional[_Union[Legs, _Mapping]] = ..., remainder: _Optional[_Union[Remainder, _Mapping]] = ..., party: _Optional[int] = ...) -> None: ...
 
 class Ref(_message.Message):
-    __slots__ = ["id"]
+    __slots__ = ["id", "party"]
     ID_FIELD_NUMBER: _ClassVar[int]
+    PARTY_FIELD_NUMBER: _ClassVar[int]
     id: str
-    def __init__(self, id: _Optional[str] = ...) -> None: ...
+    party: int
+    def __init__(self, id: _Optional[str] = ..., party: _Optional[int] = ...) -> None: ...
 
 class Remainder(_message.Message):
     __slots__ = ["captured", "expires", "legs"]

@@ -152,7 +152,7 @@ class Seen(_message.Message):
     def __init__(self, position: _Optional[int] = ..., record_position: _Optional[int] = ..., record_time: _Optional[int] = ..., read_position: _Optional[int] = ..., read_time: _Optional[int] = ...) -> None: ...
 
 class StreamRequest(_message.Message):
-    __slots__ = ["accepts_expired", "account", "after", "calls", "checksum", "fields_checksum", "follow", "horizon", "log_id", "payload", "seen", "tag", "timeout_micros", "understands", "verb"]
+    __slots__ = ["accepts_expired", "account", "after", "calls", "checksum", "fields_checksum", "follow", "horizon", "log_id", "party", "payload", "seen", "tag", "timeout_micros", "understands", "verb"]
     ACCEPTS_EXPIRED_FIELD_NUMBER: _ClassVar[int]
     ACCOUNT_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
@@ -162,6 +162,7 @@ class StreamRequest(_message.Message):
     FOLLOW_FIELD_NUMBER: _ClassVar[int]
     HORIZON_FIELD_NUMBER: _ClassVar[int]
     LOG_ID_FIELD_NUMBER: _ClassVar[int]
+    PARTY_FIELD_NUMBER: _ClassVar[int]
     PAYLOAD_FIELD_NUMBER: _ClassVar[int]
     SEEN_FIELD_NUMBER: _ClassVar[int]
     TAG_FIELD_NUMBER: _ClassVar[int]
@@ -177,16 +178,17 @@ class StreamRequest(_message.Message):
     follow: bool
     horizon: int
     log_id: bytes
+    party: int
     payload: bytes
     seen: Seen
     tag: int
     timeout_micros: int
     understands: int
     verb: Verb
-    def __init__(self, tag: _Optional[int] = ..., verb: _Optional[_Union[Verb, str]] = ..., payload: _Optional[bytes] = ..., log_id: _Optional[bytes] = ..., horizon: _Optional[int] = ..., timeout_micros: _Optional[int] = ..., seen: _Optional[_Union[Seen, _Mapping]] = ..., follow: bool = ..., accepts_expired: bool = ..., after: _Optional[int] = ..., checksum: _Optional[int] = ..., understands: _Optional[int] = ..., account: _Optional[bytes] = ..., calls: _Optional[bytes] = ..., fields_checksum: _Optional[int] = ...) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., verb: _Optional[_Union[Verb, str]] = ..., payload: _Optional[bytes] = ..., log_id: _Optional[bytes] = ..., horizon: _Optional[int] = ..., timeout_micros: _Optional[int] = ..., seen: _Optional[_Union[Seen, _Mapping]] = ..., follow: bool = ..., accepts_expired: bool = ..., after: _Optional[int] = ..., checksum: _Optional[int] = ..., understands: _Optional[int] = ..., account: _Optional[bytes] = ..., calls: _Optional[bytes] = ..., party: _Optional[int] = ..., fields_checksum: _Optional[int] = ...) -> None: ...
 
 class StreamResponse(_message.Message):
-    __slots__ = ["archived", "at_end", "checksum", "cut", "failure", "fields_checksum", "health", "horizon", "log_time", "next", "past_horizons", "payload", "position", "tag"]
+    __slots__ = ["archived", "at_end", "checksum", "cut", "failure", "fields_checksum", "health", "horizon", "log_time", "next", "past_horizons", "payload", "position", "redacted", "tag"]
     ARCHIVED_FIELD_NUMBER: _ClassVar[int]
     AT_END_FIELD_NUMBER: _ClassVar[int]
     CHECKSUM_FIELD_NUMBER: _ClassVar[int]
@@ -200,6 +202,7 @@ class StreamResponse(_message.Message):
     PAST_HORIZONS_FIELD_NUMBER: _ClassVar[int]
     PAYLOAD_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
+    REDACTED_FIELD_NUMBER: _ClassVar[int]
     TAG_FIELD_NUMBER: _ClassVar[int]
     archived: bool
     at_end: bool
@@ -214,8 +217,9 @@ class StreamResponse(_message.Message):
     past_horizons: _containers.RepeatedCompositeFieldContainer[PastHorizon]
     payload: bytes
     position: int
+    redacted: bool
     tag: int
-    def __init__(self, tag: _Optional[int] = ..., payload: _Optional[bytes] = ..., position: _Optional[int] = ..., failure: _Optional[_Union[Failure, _Mapping]] = ..., health: _Optional[_Union[Health, _Mapping]] = ..., horizon: _Optional[int] = ..., past_horizons: _Optional[_Iterable[_Union[PastHorizon, _Mapping]]] = ..., checksum: _Optional[int] = ..., next: _Optional[int] = ..., at_end: bool = ..., cut: _Optional[_Union[CutPage, _Mapping]] = ..., archived: bool = ..., log_time: _Optional[int] = ..., fields_checksum: _Optional[int] = ...) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., payload: _Optional[bytes] = ..., position: _Optional[int] = ..., failure: _Optional[_Union[Failure, _Mapping]] = ..., health: _Optional[_Union[Health, _Mapping]] = ..., horizon: _Optional[int] = ..., past_horizons: _Optional[_Iterable[_Union[PastHorizon, _Mapping]]] = ..., checksum: _Optional[int] = ..., next: _Optional[int] = ..., at_end: bool = ..., cut: _Optional[_Union[CutPage, _Mapping]] = ..., archived: bool = ..., log_time: _Optional[int] = ..., redacted: bool = ..., fields_checksum: _Optional[int] = ...) -> None: ...
 
 class Verb(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = []

@@ -1,0 +1,159 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+)
+
+// A Party is a writer with limited rights, such as a bank that connects directly. Zero is no party, and stands for every other role.
+//
+// A party debits only the accounts that an [Assign] has given it, and may credit any. It has a space of ids of its own.
+// This file has its rights, which execution checks. owners.go stores who owns what, and sight.go decides what a party may read.
+type Party uint16
+
+// A ScopedID names an operation or a hold: it is an id, and the party in whose space the id lies.
+type ScopedID struct {
+	ID    ID
+	Party Party
+}
+
+// String formats the id as a UUID, and adds any party as a key and a value.
+func (s ScopedID) String() string {
+	if s.Party == 0 {
+		return s.ID.String()
+	}
+	return fmt.Sprintf("%v party=%d", s.ID, s.Party)
+}
+
+// Key returns the key under which the id index has the operation. The key keeps the date of a UUIDv7, and the transform is
+// its own inverse. A client may choose an id whose key is that of another party's id, so a search also compares the parties.
+//
+// Kept receipts store keys, so the transform must never change.
+func (s ScopedID) Key() ID {
+	binary.BigEndian.PutUint64(s.ID[8:], binary.BigEndian.Uint64(s.ID[8:])^uint64(s.Party)*0x9e3779b97f4a7c15>>2)
+	return s.ID
+}
+
+// Scoped returns some ids of the party's space.
+func (p Party) Scoped(ids ...ID) []ScopedID {
+	scoped := make([]ScopedID, len(ids))
+	for i := range ids {
+		scoped[i] = ScopedID{ids[i], p}
+	}
+	return scoped
+}
+
+// Scoped returns the operation's id, with its space.
+func (op *Op) Scoped() ScopedID { return ScopedID{op.ID, op.Party} }
+
+// openToParties reports whether a party may send an operation of this kind. A new kind is closed until it has rules for parties.
+func (k Kind) openToParties() bool {
+	return k == Transfer || k == Transaction || k == Resolve || k == Guarded || k == Adjust
+}
+
+// mayDebit reports whether the context's writer may debit an account, which need not exist.
+// So a party cannot tell another's account from one that was never opened.
+func (a *Accounts) mayDebit(o Ordinal, c *Context) bool {
+	return c.Writer.party == 0 || a.directory.owner(o) == c.Writer.party
+}
+
+// foreignDebit returns the first debit account of a decision's legs that the context's writer may not debit.
+func (a *Accounts) foreignDebit(d *Decision, op *Op, c *Context) (account ID, found bool) {
+	switch i := slices.IndexFunc(d.legs, func(leg shortLeg) bool { return !a.mayDebit(leg.Debit, c) }); {
+	case i < 0:
+		return ID{}, false
+	case a.directory.has(d.legs[i].Debit):
+		return a.directory.ID(d.legs[i].Debit), true
+	case op.shortLegs:
+		return ID{}, true // only a damaged record names an ordinal that does not exist
+	default:
+		return op.Transaction().Legs[i].Debit, true
+	}
+}
+
+// A side is a set of the two sides of a hold's legs.
+type side uint8
+
+const (
+	payerSide side = 1 << iota // only it may enlarge or extend a hold
+	payeeSide                  // only it may capture or free what is held, since the payer has given its word
+)
+
+// sidesNeeded returns the sides of a hold that a party must own for an adjustment.
+func (t *AdjustTerms) sidesNeeded() (needed side) {
+	if t.Expires != 0 || slices.ContainsFunc(t.Changes, func(c Change) bool { return c.Reserve > 0 }) {
+		needed = payerSide
+	}
+	if needed == 0 || t.Finish || slices.ContainsFunc(t.Changes, func(c Change) bool { return c.Reserve < 0 || c.Capture > 0 }) {
+		needed |= payeeSide
+	}
+	return needed
+}
+
+// rightToChange returns Applied if the context's writer may change an open hold. A party must own the needed sides of every leg, and so
+// may see all that its record will show. A hold that is not the party's, and touches none of its accounts, does not exist for that party.
+func (a *Accounts) rightToChange(hold ScopedID, legs []shortLeg, needed side, c *Context) Outcome {
+	party := c.Writer.party
+	if party == 0 {
+		return Applied
+	}
+	involved, allowed := hold.Party == party, true
+	for _, leg := range legs {
+		owned := side(flagIf(a.directory.owner(leg.Debit) == party, byte(payerSide)) | flagIf(a.directory.owner(leg.Credit) == party, byte(payeeSide)))
+		involved, allowed = involved || owned != 0, allowed && owned&needed == needed
+	}
+	switch {
+	case !involved:
+		return UnknownHold
+	case !allowed:
+		return NotOwner
+	}
+	return Applied
+}
+
+// endingOf returns the outcome for an operation on a hold that is not open. A party learns of an ending only if it could see the hold.
+func (a *Accounts) endingOf(hold ScopedID, c *Context) Outcome {
+	ending, party := c.Endings[hold], c.Writer.party
+	hidden := party != 0 && party != hold.Party && !c.endingsShown && !slices.ContainsFunc(c.EndedLegs[hold], a.directory.SightOf(party).touches)
+	if ending == 0 || hidden {
+		return UnknownHold
+	}
+	return ending
+}
+
+// A holdUsage counts some open holds, and the bytes of their rows.
+type holdUsage struct{ count, bytes int64 }
+
+// hasItsShareOfHolds is a dynamic threshold, as in the shared buffer of a switch: a party may have as much room for holds as is
+// still free. So one party can take at most half, and leaves room for the others.
+func (a *Accounts) hasItsShareOfHolds(c *Context) bool {
+	if c.Writer.party == 0 {
+		return false
+	}
+	own := a.partyHolds[c.Writer.party]
+	return int64(a.OpenHolds())+own.count >= c.MaxHolds || (a.holdBytes+own.bytes)/meanHoldBytes >= max(c.MaxHolds, DefaultMaxHolds)
+}
+
+// countPartyHold takes in a change of a party's open holds.
+func (a *Accounts) countPartyHold(party Party, count, bytes int64) {
+	if a.partyHolds == nil {
+		a.partyHolds = map[Party]holdUsage{}
+	}
+	own := a.partyHolds[party]
+	a.partyHolds[party] = holdUsage{own.count + count, own.bytes + bytes}
+}
+
+// readParty reads a party's number, which may be zero. It returns no rest if it fails.
+func readParty(b []byte) (_ Party, rest []byte, ok bool) {
+	number, rest, ok := uvarint(b)
+	if number != uint64(Party(number)) {
+		return 0, nil, false
+	}
+	return Party(number), rest, ok
+}
+
+// NamesParty reports whether an operation is a party's, or is about one. Such an operation needs cluster version 7.
+func (op *Op) NamesParty() bool {
+	return op.Party != 0 || op.Kind == Assign || op.Kind.NamesHold() && op.terms[idBytes]&ofParty != 0
+}
