@@ -56,12 +56,17 @@ func (f *Front) unready(now time.Duration) *pb.Failure {
 func (f *Front) follow(ctx context.Context, options client.Options) {
 	var using string
 	var complainedAt time.Duration
+	var serving bool
 	for ticker := time.NewTicker(pollPeriod); ctx.Err() == nil; {
 		err, now := f.poll(options), f.now()
 		if err == nil {
 			f.pollFailure.Store(nil)
 		} else {
 			f.pollFailure.Store(&err)
+		}
+		if serving != (f.unready(now) == nil) { // clients that know only fronts go by the lists of those that serve
+			serving = !serving
+			f.credentials.SetServing(serving)
 		}
 		switch address := f.main.Client.Address(); {
 		case err == nil && (address != using || complainedAt != 0):

@@ -12,6 +12,7 @@ import (
 //
 // It has two sources. A replica enforces the list in its own log. A client has no log, and a replica that
 // is starting may have an old one or none, so both also enforce a newer list that they hear from replicas.
+// A client that follows no replica also hears fronts, but only about other fronts, since a front is trusted less.
 type Watchlist struct {
 	mu     sync.Mutex
 	guards map[*guard]struct{}
@@ -19,28 +20,43 @@ type Watchlist struct {
 	own               Statement
 	ofReplicas, whole []byte // own, encoded
 
-	witnesses witnesses
+	witnesses witnesses // the replicas
+	fronts    witnesses
 	deaf      bool // StopHearing has been called
 }
 
 // A guard is one open connection on the watchlist.
 type guard struct {
-	holder Holder
-	der    []byte          // the holder's certificate, if the holder is a replica
-	cut    func(why error) // closes the connection
+	holder  Holder
+	der     []byte          // the holder's certificate, if the holder is a replica
+	follows *witnesses      // among which the holder counts as followed, or nil
+	cut     func(why error) // closes the connection
 }
 
 // Guard watches the certificate of an open connection until release is called. If the certificate
 // is revoked before then, Guard calls cut, once. If it is revoked already, Guard calls cut before
 // it returns. cut must not block.
 //
-// If the holder is a replica, the caller must pass each change of its list to [Watchlist.Hear] meanwhile.
+// If the holder is a replica or a front that has been heard, the caller must pass each change of its list to [Watchlist.Hear] meanwhile.
 func (w *Watchlist) Guard(cert *x509.Certificate, cut func(why error)) (release func()) {
 	holder, _ := HolderOf(cert)
-	if holder.Role != RoleReplica {
-		return w.GuardHolder(holder, cut)
+	g := &guard{holder: holder, follows: w.witnessesLike(holder), cut: cut}
+	if holder.Role == RoleReplica {
+		g.der = cert.Raw
 	}
-	return w.add(&guard{holder: holder, der: cert.Raw, cut: cut})
+	return w.add(g)
+}
+
+// witnessesLike returns nil for a holder that can be no witness.
+func (w *Watchlist) witnessesLike(h Holder) *witnesses {
+	switch h.Role {
+	case RoleReplica:
+		return &w.witnesses
+	case RoleFront:
+		return &w.fronts
+	default:
+		return nil
+	}
 }
 
 // GuardHolder is like Guard, for a certificate that has been read already, on a connection that shows no changes of a list.
@@ -51,20 +67,20 @@ func (w *Watchlist) GuardHolder(holder Holder, cut func(why error)) (release fun
 func (w *Watchlist) add(g *guard) (release func()) {
 	w.mu.Lock()
 	if w.guards == nil {
-		w.guards, w.witnesses.followed = map[*guard]struct{}{}, map[string]int{}
+		w.guards, w.witnesses.followed, w.fronts.followed = map[*guard]struct{}{}, map[string]int{}, map[string]int{}
 	}
 	err := w.check(g.holder)
 	if err == nil {
 		w.guards[g] = struct{}{}
-		if g.der != nil {
-			w.witnesses.followed[g.holder.fingerprint]++
+		if g.follows != nil {
+			g.follows.followed[g.holder.fingerprint]++
 		}
 	}
 	w.mu.Unlock()
 	if err != nil {
 		g.cut(err)
-	} else if g.der != nil {
-		w.update(func() bool { return !w.deaf }) // a witness may have become current
+	} else if g.follows != nil {
+		w.update(func() bool { return !w.deaf && len(g.follows.heard) > 0 }) // a witness may have become current
 	}
 	return func() {
 		w.mu.Lock()
@@ -74,8 +90,8 @@ func (w *Watchlist) add(g *guard) (release func()) {
 }
 
 func (w *Watchlist) remove(g *guard) {
-	if _, isOpen := w.guards[g]; isOpen && g.der != nil {
-		followed, key := w.witnesses.followed, g.holder.fingerprint
+	if _, isOpen := w.guards[g]; isOpen && g.follows != nil {
+		followed, key := g.follows.followed, g.holder.fingerprint
 		followed[key]--
 		if followed[key] == 0 {
 			delete(followed, key)
@@ -93,7 +109,11 @@ func (w *Watchlist) CheckRevocation(cert *x509.Certificate) error {
 }
 
 func (w *Watchlist) check(h Holder) error {
-	return cmp.Or(w.witnesses.check(h, w.own.Index), w.own.List.CheckHolder(h))
+	err := cmp.Or(w.witnesses.check(h, w.own.Index), w.own.List.CheckHolder(h))
+	if err == nil && h.Role == RoleFront && !slices.ContainsFunc(w.witnesses.heard, w.witnesses.isCurrent) {
+		return w.fronts.check(h, 0)
+	}
+	return err
 }
 
 // Enforce replaces the list that comes from this replica's log, as of an entry. It closes the guarded
@@ -116,11 +136,12 @@ func (w *Watchlist) SetServing(serving bool) {
 	w.ofReplicas, w.whole = w.own.encode()
 }
 
-// Hear takes in the statement that a replica has made on a connection, whose certificate must have been
+// Hear takes in the statement that a replica or a front has made on a connection, whose certificate must have been
 // verified. A statement that is missing, as an older build's is, or malformed counts as the oldest list, which is empty.
 func (w *Watchlist) Hear(from *x509.Certificate, statement []byte) {
 	holder, _ := HolderOf(from)
-	if holder.Role != RoleReplica {
+	peers := w.witnessesLike(holder)
+	if peers == nil {
 		return
 	}
 	s, _ := decodeStatement(statement)
@@ -128,7 +149,7 @@ func (w *Watchlist) Hear(from *x509.Certificate, statement []byte) {
 		if w.deaf || w.own.List.revokes(holder) {
 			return false
 		}
-		w.witnesses.add(witness{holder: holder, Statement: s})
+		peers.add(witness{holder: holder, Statement: s})
 		return true
 	})
 }

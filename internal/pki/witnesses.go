@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// A witness is a replica that has been asked for its revocation list.
+// A witness is a replica or a front that has been asked for its revocation list.
 type witness struct {
 	holder Holder
 	Statement
@@ -13,7 +13,7 @@ type witness struct {
 }
 
 // witnesses decide by vote whether a certificate is revoked, for a party that cannot read the log.
-// Each slot has one vote: its latest statement. A replica that is refused votes too, or else a wrong
+// Each name has one vote: its latest statement. A replica that is refused votes too, or else a wrong
 // refusal would silence the replicas that can correct it. See journal/revocations-by-witness.md.
 type witnesses struct {
 	heard    []witness
@@ -33,10 +33,10 @@ func (all *witnesses) isDiscredited(w witness) bool {
 	return !all.isCurrent(w) && slices.ContainsFunc(all.heard, accuses)
 }
 
-// add replaces the witness of a slot, unless that witness is current and calls the new certificate revoked.
+// add replaces the witness of a name, unless that witness is current and calls the new certificate revoked.
 func (all *witnesses) add(w witness) {
 	isNews := true
-	if i := slices.IndexFunc(all.heard, func(x witness) bool { return x.holder.Slot == w.holder.Slot }); i >= 0 {
+	if i := slices.IndexFunc(all.heard, func(x witness) bool { return x.holder.Name == w.holder.Name }); i >= 0 {
 		old := all.heard[i]
 		if old.holder.fingerprint != w.holder.fingerprint && all.isCurrent(old) && old.List.revokes(w.holder) {
 			return

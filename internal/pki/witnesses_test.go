@@ -133,3 +133,42 @@ func TestAStatementThatIsTooLongKeepsTheReplicas(t *testing.T) {
 		t.Errorf("got %d bytes with %d names, %v", len(whole), len(s.List), err)
 	}
 }
+
+func TestFrontsAreWitnessesOnlyAboutFronts(t *testing.T) {
+	h := newHearing(t)
+	var fronts [3]*x509.Certificate
+	lists := func(revoked ...int) Revocations {
+		list := revoking(0, 1, 2)
+		for _, i := range revoked {
+			list[fmt.Sprint("front-", i)] = list[ReplicaName(0)]
+		}
+		return list
+	}
+	for i := range fronts {
+		check(t, IssueFront(h.dir, fmt.Sprint("front-", i), Host{}))
+		cert, err := ReadCertificate(h.dir, fmt.Sprint("front-", i))
+		check(t, err)
+		fronts[i] = cert
+	}
+	expect := func(when, want string) {
+		t.Helper()
+		got := ""
+		for i, cert := range fronts {
+			if h.CheckRevocation(cert) != nil {
+				got += fmt.Sprint(i)
+			}
+		}
+		if got != want {
+			t.Errorf("%s: the fronts %q are refused, want %q", when, got, want)
+		}
+		h.expectRefused(when, "")
+	}
+	h.connect(fronts[2], math.MaxInt64, lists())
+	h.connect(fronts[0], 5, lists(2))
+	expect("a stolen key cannot clear itself", "2")
+	h.connect(fronts[1], 5, lists(2))
+	h.connect(fronts[2], math.MaxInt64, lists(0, 1))
+	expect("nor outvote two sound fronts", "2")
+	h.connect(h.certs[0], 9, nil)
+	expect("a replica knows better", "")
+}

@@ -187,3 +187,21 @@ func TestARemovedFrontFailsNoWriteAndIsNotReady(t *testing.T) {
 		t.Errorf("with no front to speak for it, the client got %v", err)
 	}
 }
+
+func TestAClientThatKnowsOnlyFrontsHearsThatOneIsRevoked(t *testing.T) {
+	t.Parallel()
+	c := found(t)
+	sound, stolen := c.startFront("front-1", "write"), c.startFront("front-2", "write")
+	reader := c.clientAt("read", sound.address)
+	c.must(reader.Connect(c.Context()))
+	_, err := c.client.RevokeAll(c.Context(), "front-2", nil) // which is cut off at once, and so never says so itself
+	c.must(err)
+	c.eventually("the client refuses the revoked front", func() bool {
+		sibling, err := reader.Sibling(client.Options{Addresses: []string{stolen.address}, FixedAddresses: true, TLS: c.holding(c.config.Certs, "read")})
+		c.must(err)
+		defer sibling.Close()
+		ctx, cancel := context.WithTimeout(c.Context(), time.Second)
+		defer cancel()
+		return strings.Contains(fmt.Sprint(sibling.Connect(ctx)), "revoked")
+	})
+}
