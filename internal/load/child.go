@@ -62,6 +62,9 @@ func Child(in io.Reader, out io.Writer) error {
 	if err != nil {
 		return updates.Encode(update{Final: true, Error: err.Error()})
 	}
+	if first.Plan.Workload.Thin {
+		touchHeap()
+	}
 	if err := updates.Encode(update{}); err != nil {
 		return g.close(err)
 	}
@@ -138,6 +141,25 @@ func CollectRarely() (undo func()) {
 		runtime.KeepAlive(ballast)
 		debug.SetGCPercent(percent)
 	}
+}
+
+// touchHeap makes the kernel provide all the memory that the heap will use. On a virtual machine the first
+// touch of a huge page can take 3 ms, for which a generator would otherwise stop ten times a second.
+func touchHeap() {
+	runtime.GC()
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	const chunkBytes, pageBytes = 1 << 20, 4 << 10
+	var chunks [][]byte
+	for size := stats.HeapAlloc; size < stats.NextGC && os.Getenv("GOGC") == ""; size += chunkBytes {
+		chunk := make([]byte, chunkBytes)
+		for i := 0; i < chunkBytes; i += pageBytes {
+			chunk[i] = 1
+		}
+		chunks = append(chunks, chunk)
+	}
+	runtime.KeepAlive(chunks)
+	runtime.GC()
 }
 
 // A child is a part of a run that executes in another process.
