@@ -12,6 +12,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -59,6 +60,7 @@ var (
 	rate       = flag.Int("rate", 120_000, "transfers a second, for the open loop")
 	steadyTime = flag.Duration("steady", 12*time.Second, "how long the open loop is measured")
 	peakTime   = flag.Duration("peak", 4*time.Second, "how long each closed loop is measured")
+	failover   = flag.Bool("failover", true, "measure the gaps when leaders are killed")
 	// -spread connects the driver to all five processes.
 	// Gain: the comparison includes requests that arrive at followers. The gain was not measured.
 	// Off because the comparison is defined with connections to the leader. No other reason is recorded.
@@ -67,7 +69,23 @@ var (
 	spread = flag.Bool("spread", false, "send the load to all replicas, and not just the leader")
 )
 
+// peakBatchSizes are the sizes of batch that the closed loop uses in turn.
+var peakBatchSizes = []int{32, 128, 512, 2048}
+
+func setBatchSizes(list string) error {
+	peakBatchSizes = nil
+	for text := range strings.SplitSeq(list, ",") {
+		size, err := strconv.Atoi(text)
+		if err != nil || size < 1 || size > 1<<16 {
+			return fmt.Errorf("%q is not a number from 1 to %d", text, 1<<16)
+		}
+		peakBatchSizes = append(peakBatchSizes, size)
+	}
+	return nil
+}
+
 func main() {
+	flag.Func("batches", "the closed loop's sizes of batch, separated by commas (default 32,128,512,2048)", setBatchSizes)
 	flag.Parse()
 	log.SetFlags(log.Ltime)
 	if err := run(); err != nil {
@@ -90,7 +108,11 @@ func run() error {
 		}
 		log.SetPrefix(fmt.Sprintf("%-18s", e.name))
 		r := result{name: e.name}
-		for _, trial := range []func(context.Context, *cluster) error{r.measureLoad, r.measureFailover} {
+		trials := []func(context.Context, *cluster) error{r.measureLoad}
+		if *failover {
+			trials = append(trials, r.measureFailover)
+		}
+		for _, trial := range trials {
 			if err := withCluster(ctx, e, filepath.Dir(self), trial); err != nil {
 				log.Print(err)
 				failures = append(failures, fmt.Errorf("%s failed", e.name))
@@ -102,6 +124,7 @@ func run() error {
 	if len(results) == 0 {
 		return fmt.Errorf("no system is named in %q", *only)
 	}
-	printTable(os.Stdout, results)
-	return errors.Join(failures...)
+	limit, err := diskLimit(*scratch)
+	printTable(os.Stdout, results, limit)
+	return errors.Join(append(failures, err)...)
 }

@@ -17,11 +17,9 @@ import (
 const (
 	warmUp         = time.Second
 	requestTimeout = 10 * time.Second
-	// The closed loop has this many batches in flight, of each of these sizes in turn.
+	// peakBatches is how many batches the closed loop has in flight.
 	peakBatches = 32
 )
-
-var peakBatchSizes = []int{32, 128, 512, 2048}
 
 type result struct {
 	name   string
@@ -34,6 +32,7 @@ type result struct {
 type sample struct {
 	batch    int
 	from, to time.Time
+	each     cost // of one transfer to one replica, in a closed loop
 
 	mu           sync.Mutex
 	latencies    []time.Duration
@@ -110,8 +109,14 @@ func (r *result) measureLoad(ctx context.Context, c *cluster) error {
 	log.Printf("offered %s/s: %v", thousands(float64(*rate)), r.steady)
 	acknowledged := r.steady.acknowledged
 	for _, batch := range peakBatchSizes {
+		before, err1 := c.cost()
 		s := closedLoop(ctx, p, batch)
-		log.Printf("%d in flight: %v", peakBatches*batch, s)
+		after, err2 := c.cost()
+		if err := errors.Join(err1, err2); err != nil {
+			return err
+		}
+		s.each = after.eachSince(before, s.acknowledged)
+		log.Printf("%d in flight: %v; %s", peakBatches*batch, s, s.each)
 		r.peaks, acknowledged = append(r.peaks, s), acknowledged+s.acknowledged
 	}
 	// A driver that counted what was never stored would flatter its system.

@@ -10,14 +10,14 @@ import (
 )
 
 // printTable ends the output, and is small enough to paste.
-func printTable(out io.Writer, results []result) {
-	fmt.Fprintf(out, "\nFive replicas on loopback, %d cores, one disk. Times are in ms.\n", runtime.NumCPU())
+func printTable(out io.Writer, results []result, diskLimit float64) {
+	fmt.Fprintf(out, "\nFive replicas on loopback, %d cores, one disk that stores %.0f MB/s. Times are in ms.\n", runtime.NumCPU(), diskLimit/1e6)
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "system\tpeak/s\tp99\tbest/s with p99<50\tat %s/s: p50/p99/p99.9\tgaps on kill\n", thousands(float64(*rate)))
+	fmt.Fprintf(table, "system\tpeak/s\tp99\tcost\tbest/s with p99<50\tat %s/s: p50/p99/p99.9\tgaps on kill\n", thousands(float64(*rate)))
 	for _, r := range results {
-		peak, p99, prompt := "-", "-", "-"
+		peak, p99, each, prompt := "-", "-", "-", "-"
 		if s := r.best(time.Hour); s != nil {
-			peak, p99 = thousands(s.rate()), ms(s.percentile(99))
+			peak, p99, each = thousands(s.rate()), ms(s.percentile(99)), s.each.String()
 		}
 		if s := r.best(50 * time.Millisecond); s != nil {
 			prompt = thousands(s.rate())
@@ -26,7 +26,7 @@ func printTable(out io.Writer, results []result) {
 		for _, gap := range r.gaps {
 			gaps = append(gaps, ms(gap))
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", r.name, peak, p99, prompt, r.steadyCell(), strings.Join(gaps, ", "))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", r.name, peak, p99, each, prompt, r.steadyCell(), strings.Join(gaps, ", "))
 	}
 	_ = table.Flush()
 }
