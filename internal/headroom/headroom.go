@@ -61,6 +61,8 @@ type Needs struct {
 	LogFileBytes int64
 	// MarginBytes allows for every use of space that is too small or too brief to measure.
 	MarginBytes int64
+	// History says how far history has yet to grow, and whether its receipts are ever dropped.
+	History statemachine.Growth
 }
 
 // finishBytes is the space that a replica needs to flush what it has executed, and to restart. It
@@ -86,8 +88,8 @@ func (n Needs) headroomBytes() int64 {
 // UUIDv7 ids, until they are compacted, and the headroom for those compactions. Without it, a disk of 400 MB filled.
 const owedCostFactor = 1.5
 
-// crowds reports whether a replica with so much free space should ask for no more undated ids. That is so once
-// its room is down to the receipts that history still owes, and some slack. UUIDv7 ids can then go on for ever.
+// crowds reports whether a replica with so much free space should ask for no more undated ids. That is so once its room is down to what
+// history needs to reach its limit, the receipts that history then owes, and some slack. UUIDv7 ids can then go on for ever.
 //
 // A disk may have far less room than that from the start, as after an upgrade. No refusal can save such a disk, and
 // one without notice would be an outage. So it is crowded only once kept receipts have taken half of its room.
@@ -96,10 +98,16 @@ func (n Needs) crowds(freeBytes int64, was bool) bool {
 	if was {
 		slack += min(2*n.LogBytes, slack/2) // the log and the expired history come and go with each checkpoint
 	}
-	canBeSaved := room >= n.FutureKeptBytes-n.headroomBytes()
 	slack += int64((owedCostFactor - 1) * float64(n.FutureKeptBytes))
-	tight := room < n.FutureKeptBytes+max(slack-n.MarginBytes, 0) // the headroom has a margin already
-	return n.KeptBytes > 0 && tight && (canBeSaved || was || room < n.KeptBytes)
+	wanted := n.FutureKeptBytes + max(slack-n.MarginBytes, 0) // the headroom has a margin already
+	least := n.FutureKeptBytes - n.headroomBytes()            // with less room, no refusal can save the disk
+
+	// Receipts that will be dropped may never pile up. And a small debt, such as that of a new ledger's accounts, is within the estimate's error.
+	owesForGood := n.History.RetainIDs == 0 && n.FutureKeptBytes > n.headroomBytes()/2
+	if spare := room - growthBytes(n.History); owesForGood && least <= spare && spare < wanted {
+		return true
+	}
+	return n.KeptBytes > 0 && room < wanted && (least <= room || was || room < n.KeptBytes)
 }
 
 // Ballast returns the size that the ballast should have. The ballast shrinks as far as necessary to

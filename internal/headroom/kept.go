@@ -31,24 +31,29 @@ func ForecastKept(h statemachine.Growth, roomBytes int64) status.KeptOutlook {
 	if h.RetainIDs != 0 {
 		mostAdded = pace*h.RetainIDs.Seconds() - finalBytes*perByte - float64(h.Kept.Count)
 	}
-	shortage := func(capacity float64) status.Shortage { // in further receipts
+	shortage := func(capacity, toGrow float64) status.Shortage { // in further receipts, and bytes of history before those
 		if capacity < 0 || capacity >= mostAdded {
 			return status.Shortage{} // history alone is too much, which Forecast reports, or the receipts fit
 		}
 		return status.Shortage{Expected: true, In: timeFor(max(capacity+toGrow*perByte, 0), pace)}
 	}
 	capacity := (float64(max(roomBytes, 0)) - toGrow*diskPerByte(h)) / statemachine.KeptReceiptBytes
-	if owed := finalBytes * idsPerByte(h) * h.RandomShare; capacity >= owed { // see [Needs.crowds]
+	owed, owedNow := finalBytes*idsPerByte(h)*h.RandomShare, float64(h.IDs)*h.RandomShare
+	growsFirst := toGrow
+	switch { // see [Needs.crowds]
+	case h.RetainIDs == 0 && owedNow <= capacity && capacity < owedCostFactor*owed: // the refusal comes while history still grows
+		capacity, growsFirst = max(capacity/owedCostFactor-owedNow, 0), 0
+	case capacity >= owed:
 		capacity = max(capacity-owedCostFactor*owed, 0)
-	} else if capacity > 0 {
+	case capacity > 0:
 		capacity = max(capacity-float64(h.Kept.Count), 0) / 2
 	}
-	o.Disk = shortage(capacity)
+	o.Disk = shortage(capacity, growsFirst)
 	if h.RandomShare > 0 && h.IndexMemoryBytes > 0 {
 		mostIDs := largest(func(ids float64) bool {
 			return h.RandomShare*idindex.PredictReads(int64(ids), h.IndexMemoryBytes) <= maxReadsPerID
 		})
-		o.Memory = shortage(mostIDs - finalBytes*idsPerByte(h)*h.RandomShare - float64(h.Kept.Count))
+		o.Memory = shortage(mostIDs-finalBytes*idsPerByte(h)*h.RandomShare-float64(h.Kept.Count), toGrow)
 	}
 	return o
 }

@@ -55,3 +55,26 @@ func TestUndatedIDsAreRefusedWhileUUIDv7CanStillGoOn(t *testing.T) {
 		}
 	}
 }
+
+// The disk has room for history at its limit, and for a share of the receipts that it would leave.
+func TestRandomIDsAreRefusedBeforeHistoryOwesMoreReceiptsThanFit(t *testing.T) {
+	const recordBytes, step = 50, 1 << 20
+	full := statemachine.Growth{Bytes: 200e9, IDs: 200e9 / recordBytes, BytesPerSecond: 1e6, RetainBytes: 200e9, RandomShare: 1, KeptShare: 1, KeepsIDs: true}
+	historyBytes := func(h statemachine.Growth) int64 { return int64(float64(h.Bytes) * diskPerByte(h)) }
+	for _, spare := range []int64{2e9, 40e9, 150e9} {
+		needs, room := Needs{MarginBytes: DefaultMarginBytes, History: full}, historyBytes(full)+spare
+		h := &needs.History
+		h.IDs, h.Bytes = step, step*recordBytes
+		forecast := Forecast(*h, room-historyBytes(*h)).Kept.Disk
+		for ; h.Bytes < full.Bytes && !needs.crowds(needs.headroomBytes()+room-historyBytes(*h), false); h.Bytes = h.IDs * recordBytes {
+			h.IDs += step
+			needs.FutureKeptBytes = h.IDs * statemachine.KeptReceiptBytes
+		}
+		if owed := needs.FutureKeptBytes; owed > spare || owed < spare/2 {
+			t.Errorf("with room for %d bytes of receipts, ids are refused when history owes %d", spare, owed)
+		}
+		if took := timeFor(float64(h.Bytes), h.BytesPerSecond); !forecast.Expected || (forecast.In-took).Abs() > took/10 {
+			t.Errorf("ids are refused after %v, and the forecast was %+v", took, forecast)
+		}
+	}
+}

@@ -70,6 +70,15 @@ func diskPerByte(h statemachine.Growth) float64 {
 	return 1 + idsPerByte(h)*float64(idindex.DiskBytes(1)+listBytesPerRecord)
 }
 
+// growthBytes returns the disk that history will take on its way to its limit, or zero if it is not known to have one.
+func growthBytes(h statemachine.Growth) int64 {
+	finalBytes, bounded := finalSize(h)
+	if !bounded {
+		return 0
+	}
+	return int64(max(finalBytes-float64(h.Bytes), 0) * diskPerByte(h))
+}
+
 // timeFor returns how long an amount takes at some pace a second, but at most longestForecast.
 func timeFor(amount, pace float64) time.Duration {
 	if amount >= pace*longestForecast.Seconds() {

@@ -84,7 +84,7 @@ func (o *Overview) adviseOnSpace() {
 		o.advise("Too few disks have room for new writes. %s; writes then resume by themselves. Do not delete any replica's files.", remedy)
 		low = nil
 	} else if slices.ContainsFunc(o.Replicas, func(r Report) bool { return r.Replica != nil && r.Ready && r.NoSpaceForUndated }) {
-		o.advise("Kept receipts are crowding out history, so new ids are refused unless they are UUIDv7. Have clients use UUIDv7, from clocks that are right. " +
+		o.advise("The disks have no room for more kept receipts beside the history that is retained, so new ids are refused unless they are UUIDv7. Have clients use UUIDv7, from clocks that are right. " +
 			"Receipts go on growing until the present history has expired. If they will not fit, add space, keep less history with `ledgerlog set retention`, or drop old receipts with `ledgerlog set retain-ids`.")
 	}
 	for _, group := range []struct {

@@ -1,27 +1,24 @@
-# Kept receipts can fill small disks before the refusal of random ids begins
+# Kept receipts could fill small disks before the refusal of random ids began
 
-**Status: open.**
+**Status: fixed.**
 
 **Who found it.** [An independent check](../checks/check-of-exactly-once.md) of exactly-once.
 
-**How it shows.** History fills with random ids, on disks that have little room beyond it. Clients then change to UUIDv7. Each new record pushes out old ones that leave receipts, until every write is refused.
+**How it showed.** History filled with random ids, on disks that had little room beyond it. Clients then changed to UUIDv7. Each new record pushed out old ones that left receipts, until every write was refused.
 
-**Cause.** Random ids are refused only once some receipts have been kept. By then history may owe more receipts than the disk can hold.
+**Cause.** Random ids were refused only once some receipts had been kept. By then history could owe more receipts than the disk can hold.
 
-**What was tried.** A prototype refused random ids as soon as the receipts that history owes would not fit. It passes the test. It was not kept, because the same rule would refuse those ids without notice
-at an upgrade, or when retention is first set, on a disk that still has room for months. That would be an outage where there is now a forecast.
+**Fix.** The debt counts from the moment that a record is written. A disk is crowded once its room is less than what history needs to reach its limit, plus 1.5 times the receipts that history owes.
+The forecast, and so the alert 90 days ahead, follow the same rule. Three cases keep the old rule:
 
-A second prototype bounded that cost. Even before any receipt was kept, it refused random ids once the room was less than both the headroom and 1.5 times the receipts owed. With 5 MiB of history and 4 MiB of room, UUIDv7 ids then went on,
-for 26% fewer random ids. With 20 MiB and 22 MiB, all writes stopped as before: the debt grows with history, and the headroom hardly does. So it would only have hidden the bug from its test.
+- A disk that is already far short, as it may be at an upgrade, or when retention is first set. No refusal can save it, and status says that history or its receipts will not fit.
+- A ledger with `retain-ids`, whose receipts may never pile up.
+- A debt of less than half the headroom, so that an error in the forecast of history cannot refuse a new ledger's accounts.
 
-**Why no rule is free.** Take a disk that holds the retained history and a fifth more, and records whose receipts take 0.6 of their space. UUIDv7 ids can go on for ever only if random ids stop
-once they make up a third of that history, when 72% of the disk is still free. After that point, only less history or fewer receipts could make room, and both are promised.
-On a disk that just holds the history, the first random id would have to be refused. So a whole fix gives clients that never change their ids an outage three times as early, or at once.
+**What was tried before.** One prototype counted the debt, but not the growth of history, which takes the room after the refusal. Another refused only once the room was less than the headroom. The debt grows with history and the headroom hardly does, so that would only have hidden the bug from its test.
 
-In the test's cluster, disks with 4 to 6 MiB of room stop all writes, and disks with 7 MiB do not. With only UUIDv7 ids, 4 MiB suffice. At that small scale it is the index of the random ids that takes the room, before any receipt is kept.
+**Tests.** `TestUUIDv7IDsGoOnAlthoughTheDisksHaveNoRoomForAllReceipts` in the simulator, and `TestRandomIDsAreRefusedBeforeHistoryOwesMoreReceiptsThanFit` in `internal/headroom`, at the example's 200 GB.
 
-**The test** is `TestUUIDv7IDsGoOnAlthoughTheDisksHaveNoRoomForAllReceipts` in the simulator. It is expected to fail.
-
-**What to do.** Add space when status forecasts that kept receipts will fill the disk.
-
-**Cost.** None.
+**Cost.** No rule is free. Take a disk that holds the retained history and a fifth more, and records whose receipts take 0.6 of their space. UUIDv7 ids can go on for ever only if random ids stop
+once they make up a third of that history, when most of the disk is still free. So clients that never change their ids are stopped several times sooner than before.
+But history is then below its limit, so a lower `retain_size` ends the refusal at once, and deletes nothing.

@@ -9,6 +9,7 @@ import (
 
 // A MeasuredStore is the part of [statemachine.Machine] that knows what the store needs of the disk.
 type MeasuredStore interface {
+	GrowingStore
 	State() statemachine.State
 	Footprint() statemachine.Footprint
 	LimitCompactions(bytes int64)
@@ -40,7 +41,7 @@ func (m spaceMeter) measure(pendingBytes int64, falling bool) (got measurement, 
 	got.through = state.Applied.Index
 	got.needs = headroom.Needs{
 		Footprint: m.store.Footprint(), LogBytes: min(state.Settings.CheckpointBytes, state.RetainedBytes),
-		LogFileBytes: m.logFileBytes, MarginBytes: m.marginBytes,
+		LogFileBytes: m.logFileBytes, MarginBytes: m.marginBytes, History: m.store.Growth(),
 	}
 	if got.Space, err = m.fs.Space(); err != nil {
 		return got, err
