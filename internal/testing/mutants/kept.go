@@ -45,7 +45,11 @@ func init() {
 			patch{"storage/idindex/page.go", `size = wideEntryBytes`, ``}),
 		mutant{
 			name: "kept-receipts-fill-the-disks", tests: []string{"./internal/testing/sim", "-run=KeptReceiptsStop"},
-			patches: []patch{{"headroom/headroom.go", `return n.KeptBytes > 0 && tight`, `return false && tight`}},
+			patches: []patch{{"headroom/headroom.go", `g.crowded = needs.crowds(`, `g.crowded = false && needs.crowds(`}},
+		},
+		{
+			name: "receipts-count-only-once-kept", tests: []string{"./internal/headroom", "-run=BeforeHistoryOwes"},
+			patches: []patch{{"headroom/headroom.go", `; owesForGood &&`, `; n.KeptBytes > 0 && owesForGood &&`}},
 		},
 	)
 }
