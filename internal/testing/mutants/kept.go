@@ -47,7 +47,7 @@ func init() {
 			name: "kept-receipts-fill-the-disks", tests: []string{"./internal/testing/sim", "-run=KeptReceiptsStop"},
 			patches: []patch{{"headroom/headroom.go", `g.crowded = needs.crowds(`, `g.crowded = false && needs.crowds(`}},
 		},
-		{
+		mutant{
 			name: "receipts-count-only-once-kept", tests: []string{"./internal/headroom", "-run=BeforeHistoryOwes"},
 			patches: []patch{{"headroom/headroom.go", `; owesForGood &&`, `; n.KeptBytes > 0 && owesForGood &&`}},
 		},
