@@ -183,6 +183,7 @@ linters:
             - $gostd
             - github.com/klauspost/reedsolomon
             - github.com/zeebo/xxh3
+            - golang.org/x/sys/cpu
             - github.com/ledgerlog/ledgerlog/internal/cacheline
             - github.com/ledgerlog/ledgerlog/internal/lineage
             - github.com/ledgerlog/ledgerlog/internal/storage/kept # the index and the receipts must agree on which ids are UUIDv7
