@@ -39,7 +39,7 @@ func (c *counter) sound() bool { return odd(c.word.Load()) == 0 }
 func (l timeline) sum() uint64 {
 	sum := uint64(len(l))
 	for i := range l {
-		sum += uint64(l[i].from + l[i].to)
+		sum += uint64(l[i].from+l[i].to) + uint64(l[i].end)
 	}
 	return sum
 }

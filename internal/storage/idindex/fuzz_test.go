@@ -51,18 +51,18 @@ func FuzzTimeline(f *testing.F) {
 	f.Add([]byte("a few arbitrary bytes, of which each three are a tick and its scale"), uint8(3))
 	f.Fuzz(func(t *testing.T, data []byte, limit uint8) {
 		var halves [2]timeline
-		var times []timeBucket
+		var times []date
 		for i := 0; i+3 <= len(data); i += 3 {
-			times = append(times, timeBucket(binary.LittleEndian.Uint16(data[i:]))<<(data[i+2]%23))
+			times = append(times, date(binary.LittleEndian.Uint16(data[i:]))<<(data[i+2]%33))
 			halves[i%2].add(times[len(times)-1])
 		}
 		whole := slices.Concat(halves[0], halves[1]).simplified(int(limit) + 1)
 		if len(whole) > int(limit)+1 {
 			t.Fatalf("%d periods are left", len(whole))
 		}
-		for _, timeBucket := range times {
-			if !whole.has(timeBucket) {
-				t.Fatalf("time %d is not in %v", timeBucket, whole)
+		for _, d := range times {
+			if !whole.has(d) {
+				t.Fatalf("time %d is not in %v", d, whole)
 			}
 		}
 	})

@@ -99,7 +99,8 @@ func (r *run) decodeHeader(block []byte) error {
 	}
 	r.times = make(timeline, in.Count(24))
 	for i := range r.times {
-		r.times[i] = period{timeBucket(in.Uint64()), timeBucket(in.Uint64()), in.Uint64()}
+		from, to := timeBucket(in.Uint64()), timeBucket(in.Uint64())
+		r.times[i] = period{from, to, in.Uint64(), to.end()}
 		in.Require(r.times[i].from <= r.times[i].to && (i == 0 || r.times[i-1].to < r.times[i].from))
 	}
 	r.thinnedEnd, r.cleanEnd = in.Uint64(), in.Uint64() // earlier releases left zeros here

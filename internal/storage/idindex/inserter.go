@@ -22,11 +22,12 @@ type Inserter struct {
 	older []*memtable // the others that have positions to search
 	start int         // how many ids t had when the lock was taken
 	// added and sum stand in for the memtable's own fields, which share cache lines with those that other cores read.
-	added  int    // how many ids t has now
-	sum    uint64 // of the added entries' checksums
-	seed   uint64 // for the second computation of each key
-	left   int    // how many more ids may be added before a Flush
-	period int    // of the last time-ordered id; see [timeline.addNear]
+	added    int    // how many ids t has now
+	sum      uint64 // of the added entries' checksums
+	timesSum uint64 // of the timeline when the lock was taken
+	seed     uint64 // for the second computation of each key
+	left     int    // how many more ids may be added before a Flush
+	period   int    // of the last time-ordered id; see [timeline.addNear]
 }
 
 // insertedPerLock bounds how long an Inserter keeps out those who need the lock for writing.
@@ -68,7 +69,7 @@ func (in *Inserter) lock() bool {
 		}
 	}
 	in.t, in.start, in.left = t, len(t.keys), min(t.room(), insertedPerLock)
-	in.added, in.sum, in.seed = in.start, -t.times.sum(), x.disk.hasher.seeds[1]
+	in.added, in.sum, in.timesSum, in.seed = in.start, 0, t.times.sum(), x.disk.hasher.seeds[1]
 	return true
 }
 
@@ -80,7 +81,7 @@ func (in *Inserter) Flush() {
 	}
 	added := span{in.next - uint64(in.added-in.start), in.next}
 	t.keys = t.keys[:in.added]
-	t.idList.sum += in.sum + t.times.sum()
+	t.idList.sum, t.timesSum = t.idList.sum+in.sum, t.timesSum+t.times.sum()-in.timesSum
 	t.publish(&x.disk.hasher, in.start)
 	if added.size() > 0 {
 		x.addedEnd.Store(added.end) // before any run is retired, so that no copied run slips in between
@@ -190,7 +191,7 @@ func (in *Inserter) put(k key, id *[16]byte, slot int) {
 	storeRelaxed(&t.slots[slot], slotWord(k, in.added))
 	in.added++
 	if k.class() == timeOrdered {
-		in.period = t.times.addNear(in.period, timeBucketOf(id))
+		in.period = t.times.addNear(in.period, dateOf(id))
 	}
 	in.next++
 	in.left--
@@ -207,7 +208,7 @@ func (in *Inserter) Candidates(positions []uint64, id *[16]byte) (_ []uint64, co
 	complete = x.recent(in.from, in.next)
 	for _, t := range x.memtables {
 		if t.span().overlaps(within) {
-			t.find(s)
+			t.findKeys(s, s.keys)
 		}
 	}
 	x.mu.RUnlock()

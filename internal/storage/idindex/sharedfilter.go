@@ -3,9 +3,6 @@ package idindex
 import (
 	"math/bits"
 	"slices"
-	"sync/atomic"
-
-	"github.com/ledgerlog/ledgerlog/internal/cacheline"
 )
 
 const (
@@ -104,33 +101,20 @@ func (sf *sharedFilter) rulesOutAny(entries []entry) bool {
 	return false
 }
 
-// keepMatches appends to passed the lookups that the filter cannot rule out. It overlaps its cache
-// misses, and reports a corrupt word, as [keepMatchingChecks] does.
+// keepMatches is [filter.keepMatches] for this filter's layout.
 func (sf *sharedFilter) keepMatches(passed, lookups []lookup) (_ []lookup, corrupt bool) {
 	if !sf.sound() {
 		return append(passed, lookups...), true
 	}
-	words := asWords[uint64](sf.bytes)
-	var indexes, masks, loaded [groupSize]uint64
-	var lines [groupSize]cacheline.Address
+	p := probes{words: asWords[uint64](sf.bytes)}
 	for group := range slices.Chunk(lookups, groupSize) {
 		for i := range group {
-			indexes[i], masks[i] = sf.locate(group[i].hash)
-			lines[i] = cacheline.Of(&words[indexes[i]])
+			index, mask := sf.locate(group[i].hash)
+			p.set(i, index, mask)
 		}
-		cacheline.Prefetch(lines[:len(group)])
-		for i := range group {
-			loaded[i] = atomic.LoadUint64(&words[indexes[i]])
-		}
-		for i := range group {
-			masks[i] = missingBits(loaded[i], masks[i])
-		}
-		for matches := zeros(masks[:len(group)]); matches != 0; matches &= matches - 1 {
-			i := bits.TrailingZeros64(matches)
-			passed, corrupt = append(passed, group[i]), corrupt || odd(loaded[i]) != 0
-		}
+		passed = p.appendMatches(passed, group)
 	}
-	return passed, corrupt
+	return passed, p.corrupt
 }
 
 // sharedPassRate returns the fraction of new random ids that get past the run's shared filter.

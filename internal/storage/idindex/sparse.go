@@ -22,7 +22,7 @@ func (l *sparseList) add(h *hasher, id *[16]byte, position uint64, p partition) 
 	l.sum += e.checksum(k.class())
 	l.entries[k.class()] = append(l.entries[k.class()], e)
 	if k.class() == timeOrdered {
-		l.latest = l.times.addNear(l.latest, timeBucketOf(id))
+		l.latest = l.times.addNear(l.latest, dateOf(id))
 	}
 }
 

@@ -3,20 +3,32 @@ package idindex
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 )
 
-// A timeBucket is the timestamp of a UUIDv7, in units of 1,024 ms.
+// A date is the timestamp of a UUIDv7, in milliseconds.
+type date uint64
+
+func dateOf(id *[16]byte) date { return date(binary.BigEndian.Uint64(id[:]) >> 16) }
+
+// A timeBucket is a date in units of 1,024 ms.
 type timeBucket uint64
 
-func timeBucketOf(id *[16]byte) timeBucket {
-	return timeBucket(binary.BigEndian.Uint64(id[:]) >> (16 + 10))
-}
+const bucketBits = 10
+
+func (d date) bucket() timeBucket { return timeBucket(d >> bucketBits) }
+
+// end returns the first date after the bucket.
+func (t timeBucket) end() date { return date(t+1) << bucketBits }
 
 // A period is an inclusive range of time buckets, with the number of ids in that range.
 type period struct {
 	from, to timeBucket
 	ids      uint64
+	// end is after the date of every id. It is not stored, so a run that is opened again has the end of its last bucket.
+	// At a million ids a second, the newest runs share a bucket with each new id, and only this tells them apart.
+	end date
 }
 
 // A timeline is a range filter on time: a sorted list of disjoint periods that together contain the
@@ -43,10 +55,29 @@ func (l timeline) search(t timeBucket) int {
 	return low
 }
 
-// has reports whether any id may have this time.
-func (l timeline) has(t timeBucket) bool {
-	i := l.search(t)
-	return i < len(l) && l[i].from <= t
+// endIn returns a date that is after every id of a bucket. It is zero if the bucket has none.
+func (l timeline) endIn(t timeBucket) date {
+	if i := l.search(t); i < len(l) && l[i].from <= t {
+		return l[i].end
+	}
+	return 0
+}
+
+// has reports whether any id may have this date.
+func (l timeline) has(d date) bool { return d < l.endIn(d.bucket()) }
+
+// appendMatches appends the lookups whose dates the timeline has.
+func (l timeline) appendMatches(matches, lookups []lookup) []lookup {
+	bucket, end := timeBucket(math.MaxUint64), date(0) // of the last lookup, which nearly always shares its bucket with the next
+	for _, q := range lookups {
+		if q.date.bucket() != bucket {
+			bucket, end = q.date.bucket(), l.endIn(q.date.bucket())
+		}
+		if q.date < end {
+			matches = append(matches, q)
+		}
+	}
+	return matches
 }
 
 // idsDuring counts the ids in each period of l that overlaps a period of other.
@@ -64,27 +95,30 @@ func (l timeline) idsDuring(other timeline) (ids uint64) {
 	return ids
 }
 
-// add records one id with the given time, and returns about where its period is.
-func (l *timeline) add(t timeBucket) int {
+// add records one id with the given date, and returns about where its period is.
+func (l *timeline) add(d date) int {
+	t := d.bucket()
 	i := l.search(t)
 	if i < len(*l) && (*l)[i].from <= t {
-		(*l)[i].ids++
+		(*l)[i].add(d)
 		return i
 	}
-	*l = slices.Insert(*l, i, period{t, t, 1})
+	*l = slices.Insert(*l, i, period{t, t, 1, d + 1})
 	if len(*l) > maxPeriods {
 		*l = l.simplified(maxPeriods / 2)
 	}
 	return i
 }
 
-// addNear is add with a guess at the index of the time's period. It returns a guess for the next call.
-func (l *timeline) addNear(guess int, t timeBucket) int {
-	if guess < len(*l) && (*l)[guess].from <= t && t <= (*l)[guess].to {
-		(*l)[guess].ids++
+func (p *period) add(d date) { p.ids, p.end = p.ids+1, max(p.end, d+1) }
+
+// addNear is add with a guess at the index of the date's period. It returns a guess for the next call.
+func (l *timeline) addNear(guess int, d date) int {
+	if guess < len(*l) && (*l)[guess].from <= d.bucket() && d.bucket() <= (*l)[guess].to {
+		(*l)[guess].add(d)
 		return guess
 	}
-	return l.add(t)
+	return l.add(d)
 }
 
 // simplified returns a timeline of at most limit periods that contains all of l's periods. The
@@ -119,7 +153,7 @@ func (l timeline) joined(join func(before, after period) bool) timeline {
 	kept := l[:min(len(l), 1)]
 	for _, p := range l[len(kept):] {
 		if last := &kept[len(kept)-1]; join(*last, p) {
-			last.to, last.ids = max(last.to, p.to), last.ids+p.ids
+			last.to, last.ids, last.end = max(last.to, p.to), last.ids+p.ids, max(last.end, p.end)
 		} else {
 			kept = append(kept, p)
 		}
