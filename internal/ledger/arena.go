@@ -102,6 +102,9 @@ func prefaultedBlock[T any](count int) []T {
 			bytes[at] = 0
 		}
 	})
+	if len(bytes) >= hugePageBytes {
+		collapseEnds(bytes)
+	}
 	return s
 }
 

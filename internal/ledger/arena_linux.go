@@ -3,6 +3,8 @@ package ledger
 import (
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // adviseHuge asks for huge pages behind memory that is all zeros, and gives back
@@ -12,5 +14,12 @@ func adviseHuge(zeros []byte) {
 	zeros = zeros[:len(zeros)/hugePageBytes*hugePageBytes]
 	if syscall.Madvise(zeros, syscall.MADV_HUGEPAGE) == nil {
 		_ = syscall.Madvise(zeros, syscall.MADV_DONTNEED)
+	}
+}
+
+// collapseEnds makes huge pages of the two that a block shares with its neighbours, from Linux 6.1 on. That changes no byte.
+func collapseEnds(block []byte) {
+	for _, end := range []*byte{&block[0], &block[len(block)-1]} {
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, uintptr(unsafe.Pointer(end))&^(hugePageBytes-1), hugePageBytes, unix.MADV_COLLAPSE)
 	}
 }

@@ -3,3 +3,5 @@
 package ledger
 
 func adviseHuge([]byte) {}
+
+func collapseEnds([]byte) {}
