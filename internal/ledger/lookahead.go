@@ -187,10 +187,9 @@ func (a *Accounts) appendRows(lines []cacheline.Address, parties []Parties) []ca
 	leaves, parents, accounts := a.tree.levels[0], a.tree.levels[1], uint(a.directory.count)
 	for _, p := range parties {
 		if debit, credit := uint(p.Debit-1), uint(p.Credit-1); max(debit, credit) < accounts {
-			*(*[linesPerLeg]cacheline.Address)(lines[count:]) = [...]cacheline.Address{
-				cacheline.Of(a.row(p.Debit)), cacheline.At(leaves, debit>>treeFanoutBits), cacheline.At(parents, debit>>(2*treeFanoutBits)),
-				cacheline.Of(a.row(p.Credit)), cacheline.At(leaves, credit>>treeFanoutBits), cacheline.At(parents, credit>>(2*treeFanoutBits)),
-			}
+			to := (*[linesPerLeg]cacheline.Address)(lines[count:]) // a literal would be copied by loads that span two stores, which stall
+			to[0], to[1], to[2] = cacheline.Of(a.row(p.Debit)), cacheline.At(leaves, debit>>treeFanoutBits), cacheline.At(parents, debit>>(2*treeFanoutBits))
+			to[3], to[4], to[5] = cacheline.Of(a.row(p.Credit)), cacheline.At(leaves, credit>>treeFanoutBits), cacheline.At(parents, credit>>(2*treeFanoutBits))
 			count += linesPerLeg
 		}
 	}
