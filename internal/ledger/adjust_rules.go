@@ -42,9 +42,9 @@ func (a *Accounts) decideAdjust(d *Decision, op *Op, c *Context) Outcome {
 	w := d.adjustment
 	t := op.adjustIn(w.changes[:0])
 	w.changes = t.Changes
-	hold := op.Hold()
+	hold := holdOf(op.terms, op.Party)
 	if !a.endHold(d, hold, c) {
-		return a.endingOf(hold, c)
+		return a.endingOf(hold.scoped(), c)
 	}
 	state := w.load(&d.hold)
 	if outcome := a.rightToChange(hold, w.successor.legs, t.sidesNeeded(), c); outcome != Applied {

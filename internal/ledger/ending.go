@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 )
 
 // A hold ends once: a [Resolve] posts or voids it, an [Adjust] leaves nothing, or it expires. The ledger then writes a record of its own, which has the hold's
@@ -111,15 +112,14 @@ func cutHoldParty(b []byte) (_ *Party, rest []byte) {
 }
 
 // Hold returns the hold that a valid operation names, if [Kind.NamesHold].
-func (op *Op) Hold() ScopedID { return holdOf(op.terms, op.Party) }
+func (op *Op) Hold() ScopedID { return holdOf(op.terms, op.Party).scoped() }
 
 // holdOf takes the terms of a [Resolve] or an [Adjust], which begin alike, and that operation's own party.
-func holdOf(terms []byte, own Party) ScopedID {
-	hold := ScopedID{ID(terms), own}
+func holdOf(terms []byte, party Party) holdName {
 	if terms[idBytes]&ofParty != 0 {
-		hold.Party, _, _ = readParty(terms[idBytes+1:])
+		party, _, _ = readParty(terms[idBytes+1:])
 	}
-	return hold
+	return nameOf((*ID)(terms), party)
 }
 
 func (op *Op) decodeResolve(b []byte) (rest []byte, ok bool) {
@@ -141,11 +141,23 @@ func (op *Op) describeResolve() string {
 
 // EndingKey returns the key under which the id index has the record that ends a hold. The key keeps
 // the date of a UUIDv7. A client may choose the same bytes as an id, so a search also checks the record's kind.
-func EndingKey(hold ScopedID) ID {
-	const mask = 0x00c2b2ae3d27d4eb
-	key := hold.Key()
-	binary.BigEndian.PutUint64(key[8:], binary.BigEndian.Uint64(key[8:])^mask)
+func EndingKey(hold ScopedID) (key ID) {
+	hold.name().putEndingKey(&key)
 	return key
+}
+
+func (n holdName) putEndingKey(key *ID) {
+	n = n.key()
+	n.high ^= bits.ReverseBytes64(0x00c2b2ae3d27d4eb)
+	n.putID(key)
+}
+
+// EndedHold tells which hold an applied decision has ended, and that hold's [EndingKey]. It also gives the hold's id to the record of the ending.
+func (d *Decision) EndedHold(hold *ScopedID, key *ID, ending *Op) {
+	name := d.hold.id.name()
+	name.put(hold)
+	name.putID(&ending.ID)
+	name.putEndingKey(key)
 }
 
 // Key returns the key under which the id index has the operation's record.
@@ -161,7 +173,7 @@ func (op *Op) Ending() Outcome {
 	switch {
 	case op.Kind != Resolve:
 		return HoldExpired
-	case op.Resolve().Action == Post:
+	case op.IsPost():
 		return HoldPosted
 	}
 	return HoldVoided
@@ -177,9 +189,9 @@ func (r *Record) Ending() Outcome {
 
 // decideResolve checks no account. The hold has reserved the funds and the room, and no account that it names can close.
 func (a *Accounts) decideResolve(d *Decision, op *Op, c *Context) Outcome {
-	hold := op.Hold()
+	hold := holdOf(op.terms, op.Party)
 	if !a.endHold(d, hold, c) {
-		return a.endingOf(hold, c)
+		return a.endingOf(hold.scoped(), c)
 	}
 	if outcome := a.rightToChange(hold, d.legs, payeeSide, c); outcome != Applied {
 		return outcome
@@ -195,16 +207,16 @@ func (a *Accounts) decideResolve(d *Decision, op *Op, c *Context) Outcome {
 }
 
 func (a *Accounts) decideExpiry(d *Decision, op *Op, c *Context) Outcome {
-	if !a.endHold(d, op.Scoped(), c) || c.Time < d.hold.expires {
+	if !a.endHold(d, nameOf(&op.ID, op.Party), c) || c.Time < d.hold.expires {
 		return UnknownHold
 	}
 	return Applied
 }
 
 // endHold adds the end of a hold to a decision's effects. It reports false if the hold is not open.
-func (a *Accounts) endHold(d *Decision, id ScopedID, c *Context) (open bool) {
+func (a *Accounts) endHold(d *Decision, name holdName, c *Context) (open bool) {
 	d.legs = d.legs[:0]
-	d.hold, open = a.findHold(&id, &d.row, &d.legs)
+	open = a.findHold(&d.hold, name, &d.row, &d.legs)
 	if open {
 		d.holdsAdded, d.holdLegs = -1, d.hold.row[d.hold.legsAt:d.hold.legsEnd]
 		if d.hold.adjusted() {

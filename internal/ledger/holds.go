@@ -29,10 +29,11 @@ type openHold struct {
 	link    *slot // see [holdTable.link]
 }
 
-// newOpenHold describes the row of a transaction in short form.
-func newOpenHold(op *Op, at Position, row []byte) openHold {
+// describe sets the hold to a transaction in short form, given its row.
+func (h *openHold) describe(op *Op, party Party, at Position, row []byte) {
 	memoBytes := 1 + min(len(op.Memo)>>7, 1) + len(op.Memo)
-	return openHold{holdKey: holdKey{op.expires(), at}, id: op.Scoped(), row: row, legsAt: uint16(len(row) - crc32.Size - memoBytes - len(op.terms))}
+	h.holdKey, h.row, h.legsAt = holdKey{op.expires(), at}, row, uint16(len(row)-crc32.Size-memoBytes-len(op.terms))
+	nameOf(&op.ID, party).put(&h.id)
 }
 
 func (h *openHold) checksum() uint32 {
@@ -63,12 +64,12 @@ func decodeHoldAt(b, made []byte, r *StoredRecord) (h openHold, ok bool) {
 		return h, false
 	}
 	r.Position = Position(position)
-	h = newOpenHold(&r.Op, r.Position, b[:len(b)-len(rest)+crc32.Size])
+	h.describe(&r.Op, r.Op.Party, r.Position, b[:len(b)-len(rest)+crc32.Size])
 	return h, h.intact()
 }
 
 // decideHold makes the row of a hold whose legs have passed their checks.
-func (a *Accounts) decideHold(d *Decision, op *Op, c *Context) Outcome {
+func (a *Accounts) decideHold(d *Decision, op *Op, logged []byte, c *Context) Outcome {
 	for i := range d.nets {
 		if n := &d.nets[i]; n.change.negative() && !wide(n.held).minus(n.change).fitsInt64() {
 			d.DeclinedAccount = a.directory.ID(n.account)
@@ -78,16 +79,15 @@ func (a *Accounts) decideHold(d *Decision, op *Op, c *Context) Outcome {
 	if int64(a.OpenHolds()) >= c.MaxHolds || a.holdBytes/meanHoldBytes >= max(c.MaxHolds, DefaultMaxHolds) || a.hasItsShareOfHolds(c) {
 		return TooManyHolds
 	}
-	short := *op
-	short.Party = c.Writer.party
-	if !short.shortLegs {
-		legs := appendShortLegs(nil, d.legs)
+	if !op.shortLegs {
+		legs, short := appendShortLegs(nil, d.legs), *op
 		short.terms, short.legsBytes, short.shortLegs = append(legs, op.afterLegs()...), uint16(len(legs)), true
+		op, logged = &short, nil
 	}
 	row := binary.AppendUvarint(d.row[:0], uint64(c.Position))
-	row = new(RecordEncoder).Append(row, &short, &Verdict{Outcome: Applied, Time: c.Time, Writer: c.Writer})
-	d.row = binary.LittleEndian.AppendUint32(row, crc32.Checksum(row, castagnoli))
-	d.hold, d.holdsAdded = newOpenHold(&short, c.Position, d.row), 1
+	row = new(RecordEncoder).Append(row, op, &Verdict{Outcome: Applied, Time: c.Time, Writer: c.Writer, Logged: logged})
+	d.row, d.holdsAdded = binary.LittleEndian.AppendUint32(row, crc32.Checksum(row, castagnoli)), 1
+	d.hold.describe(op, c.Writer.party, c.Position, d.row)
 	return Applied
 }
 
@@ -125,18 +125,19 @@ func (a *Accounts) changeHolds(d *Decision) {
 	}
 }
 
-// findHold copies the row of an open hold into a buffer, and appends the legs that remain of the hold to an empty list.
-func (a *Accounts) findHold(id *ScopedID, buffer *[]byte, legs *[]shortLeg) (h openHold, open bool) {
-	link := a.holds.link(id)
-	if link == nil {
-		return h, false
+// findHold sets h to an open hold, whose row it copies into a buffer. It appends the legs that remain of the hold to an empty list.
+func (a *Accounts) findHold(h *openHold, name holdName, buffer *[]byte, legs *[]shortLeg) (open bool) {
+	h.link = a.holds.link(name)
+	if h.link == nil {
+		return false
 	}
-	c := a.holds.cells.at(*link)
-	*buffer = a.holds.appendRow((*buffer)[:0], *link)
-	h = openHold{id: *id, row: *buffer, legsAt: uint16(c.legsAt), link: link}
-	if !h.intact() || int(h.legsAt) > len(h.row) {
+	c := a.holds.cells.at(*h.link)
+	*buffer = a.holds.appendRow((*buffer)[:0], *h.link)
+	h.row, h.legsAt = *buffer, c.legsAt
+	name.put(&h.id)
+	if !h.intact() || int(h.legsAt) > len(h.row) || !a.holds.list.isOpen(c.place) {
 		a.directory.reportCorruption()
-		return openHold{}, false
+		return false
 	}
 	position, _, _ := uvarint(h.row)
 	var rest []byte
@@ -146,11 +147,7 @@ func (a *Accounts) findHold(id *ScopedID, buffer *[]byte, legs *[]shortLeg) (h o
 	if h.adjusted() {
 		*legs = h.readRemainders(*legs)
 	}
-	if !a.holds.list.isOpen(c.place) {
-		a.directory.reportCorruption()
-		return openHold{}, false
-	}
-	return h, true
+	return true
 }
 
 // OpenHolds returns how many holds are open.
@@ -160,21 +157,22 @@ func (a *Accounts) OpenHolds() int { return a.holds.list.count }
 func (a *Accounts) ExtraHoldLegs() int64 { return a.extraLegs }
 
 // IsOpenHold reports whether a hold with an id is open.
-func (a *Accounts) IsOpenHold(id ScopedID) bool { return a.holds.link(&id) != nil }
+func (a *Accounts) IsOpenHold(id ScopedID) bool { return a.holds.link(id.name()) != nil }
 
 // IsOverdue reports whether a hold is open although a time has reached its deadline.
 func (a *Accounts) IsOverdue(id ScopedID, time int64) bool {
 	if due, _ := a.holds.list.earliest(time); due == nil {
 		return false
 	}
-	h, open := a.findHold(&id, new([]byte), new([]shortLeg))
-	return open && h.expires <= time
+	var h openHold
+	return a.findHold(&h, id.name(), new([]byte), new([]shortLeg)) && h.expires <= time
 }
 
 // OpenHold returns the record of an open hold with any remainder, or nil if no hold with that id is open.
 func (a *Accounts) OpenHold(id ScopedID) *Record {
 	var r StoredRecord
-	h, open := a.findHold(&id, new([]byte), new([]shortLeg))
+	var h openHold
+	open := a.findHold(&h, id.name(), new([]byte), new([]shortLeg))
 	if _, ok := decodeHold(h.row, &r); !open || !ok || !r.Expand(a.directory) {
 		return nil
 	}

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"encoding/binary"
 	"hash/maphash"
 	"math/bits"
 
@@ -102,23 +101,21 @@ func (r *holdRows) appendLines(lines []cacheline.Address, s slot) []cacheline.Ad
 	return append(lines, cacheline.Of(c), cacheline.Of(&c.data[len(c.data)-1]))
 }
 
-func (t *holdTable) bucket(id *ScopedID) *slot {
+func (t *holdTable) bucket(name holdName) *slot {
 	mask := slot(1)<<bits.Len32(uint32(t.buckets.last)) - 1
 	// This is the folded multiplication of wyhash. The library's hash takes any length, and three times as long.
-	high, low := bits.Mul64(binary.LittleEndian.Uint64(id.ID[:])^t.seeds[0], binary.LittleEndian.Uint64(id.ID[8:])^t.seeds[1])
-	i := slot(mix(high^low+uint64(id.Party))) & mask
-	if i >= t.buckets.last {
-		i &= mask >> 1 // that bucket has not been split off yet
-	}
-	return t.buckets.at(i + 1)
+	high, low := bits.Mul64(name.low^t.seeds[0], name.high^t.seeds[1])
+	i := slot(mix(high^low+uint64(name.party))) & mask
+	unsplit := slot((int64(t.buckets.last) - 1 - int64(i)) >> 63) // all ones if that bucket has not been split off yet; a branch would be mispredicted
+	return t.buckets.at(i&^(unsplit&^(mask>>1)) + 1)
 }
 
 // link returns the word that holds the first slot of a hold, or nil if there is no such hold.
-func (t *holdTable) link(id *ScopedID) *slot {
-	link := t.bucket(id)
+func (t *holdTable) link(name holdName) *slot {
+	link := t.bucket(name)
 	for left := t.list.count; left > 0 && t.cells.has(*link); left-- { // a flipped bit may have made a cycle
 		c := t.cells.at(*link)
-		if c.id == *id {
+		if c.id.name() == name {
 			return link
 		}
 		link = &c.chained
@@ -129,7 +126,8 @@ func (t *holdTable) link(id *ScopedID) *slot {
 func (t *holdTable) insert(h *openHold) {
 	first := t.cells.allocate()
 	c := t.cells.at(first)
-	c.id, c.legsAt = h.id, h.legsAt
+	h.id.name().put(&c.id)
+	c.legsAt = h.legsAt
 	for before, after := h.row[:c.idAt()], h.row[h.legsAt:]; ; c = t.cells.at(c.more) {
 		head := copy(c.data[:], before)
 		tail := copy(c.data[head:], after)
@@ -173,7 +171,7 @@ func (t *holdTable) splitBy(added slot) *slot {
 
 func (t *holdTable) chain(s slot) {
 	c := t.cells.at(s)
-	bucket := t.bucket(&c.id)
+	bucket := t.bucket(c.id.name())
 	c.chained, *bucket = *bucket, s
 }
 

@@ -240,7 +240,7 @@ func (a *Accounts) list(l *Lookahead, op *Op, named Parties) {
 	case Transaction, Guarded:
 		a.listTransaction(l, op)
 	case Resolve, Adjust:
-		l.resolves = append(l.resolves, listedResolve{op.Hold(), l.count - 1})
+		l.resolves = append(l.resolves, listedResolve{holdOf(op.terms, op.Party), l.count - 1})
 	case Amend, Cut, Expiry, HoldEnd, Assign:
 	}
 }

@@ -27,7 +27,7 @@ type Lookahead struct {
 type lookaheadMark struct{ parties, lines, held, entries int }
 
 type listedResolve struct {
-	hold ScopedID
+	hold holdName
 	op   int // its index among the listed operations
 }
 
@@ -72,7 +72,7 @@ func (a *Accounts) ListPlan(l *Lookahead, p *Plan) {
 				l.lines = a.directory.table.owners.appendLine(l.lines, p.legsOf(s)[0].Debit)
 			}
 			if p.terms(s)[s.legsSize] != 0 {
-				l.lines = append(l.lines, cacheline.Of(a.holds.bucket(new(p.Scoped(i)))))
+				l.lines = append(l.lines, cacheline.Of(a.holds.bucket(nameOf(p.ID(i), p.Party(i)))))
 			}
 		case Kind(s.form).NamesHold():
 			l.resolves = append(l.resolves, listedResolve{holdOf(p.terms(s), p.Party(i)), l.count - 1})
@@ -94,7 +94,7 @@ func (a *Accounts) listTransaction(l *Lookahead, op *Op) {
 		l.addLegs(l.legs)
 	}
 	if op.IsHold() {
-		l.lines = append(l.lines, cacheline.Of(a.holds.bucket(new(op.Scoped()))))
+		l.lines = append(l.lines, cacheline.Of(a.holds.bucket(nameOf(&op.ID, op.Party))))
 	}
 }
 
@@ -104,10 +104,12 @@ func (l *Lookahead) addLegs(legs []shortLeg) {
 	}
 }
 
-// Resolves yields the index of each listed resolve, and the hold that it names.
-func (l *Lookahead) Resolves(yield func(op int, hold *ScopedID) bool) {
+// EndingKeys yields the index of each listed resolve, and the [EndingKey] of the hold that it names. The key is valid until the next.
+func (l *Lookahead) EndingKeys(yield func(op int, key *ID) bool) {
+	var key ID
 	for i := range l.resolves {
-		if !yield(l.resolves[i].op, &l.resolves[i].hold) {
+		l.resolves[i].hold.putEndingKey(&key)
+		if !yield(l.resolves[i].op, &key) {
 			return
 		}
 	}
@@ -125,16 +127,16 @@ func (a *Accounts) FindHolds(l *Lookahead, notOpen func(op int, hold ScopedID)) 
 	var buckets [Stride]*slot
 	for resolves := range slices.Chunk(l.resolves, Stride) {
 		for i := range resolves {
-			buckets[i] = a.holds.bucket(&resolves[i].hold)
+			buckets[i] = a.holds.bucket(resolves[i].hold)
 		}
 		l.scratch = a.holds.warmChains(l.scratch, buckets[:len(resolves)], resolves)
 		for i := range resolves {
 			r := &resolves[i]
 			markThrough(r.op / WarmStride)
-			if c := a.holds.listChain(&l.entries, buckets[i], &r.hold); c != nil {
+			if c := a.holds.listChain(&l.entries, buckets[i], r.hold); c != nil {
 				a.listHold(l, c)
 			} else if notOpen != nil {
-				notOpen(r.op, r.hold)
+				notOpen(r.op, r.hold.scoped())
 			}
 		}
 	}
@@ -225,12 +227,12 @@ func (a *Accounts) warmLongTransaction(legs []shortLeg) {
 }
 
 // listChain returns the first cell of a hold, or nil, and lists the bucket and the cells that lead there.
-func (t *holdTable) listChain(lines *[]cacheline.Address, bucket *slot, id *ScopedID) *holdCell {
+func (t *holdTable) listChain(lines *[]cacheline.Address, bucket *slot, name holdName) *holdCell {
 	*lines = append(*lines, cacheline.Of(bucket))
 	for s, left := *bucket, t.list.count; left > 0 && t.cells.has(s); left-- {
 		c := t.cells.at(s)
 		*lines = append(*lines, cacheline.Of(c))
-		if c.id == *id {
+		if c.id.name() == name {
 			return c
 		}
 		s = c.chained
@@ -252,7 +254,7 @@ func (t *holdTable) warmChains(lines []cacheline.Address, buckets []*slot, resol
 		cacheline.Prefetch(lines)
 		for i, s := range next[:len(buckets)] {
 			next[i] = 0
-			if t.cells.has(s) && t.cells.at(s).id != resolves[i].hold {
+			if t.cells.has(s) && t.cells.at(s).id.name() != resolves[i].hold {
 				next[i] = t.cells.at(s).chained
 			}
 		}
@@ -272,7 +274,7 @@ func (a *Accounts) WarmExpiries(time int64) {
 	cacheline.Prefetch(l.scratch)
 	for _, s := range due {
 		l.next()
-		l.resolves = append(l.resolves, listedResolve{t.cells.at(s).id, l.count - 1})
+		l.resolves = append(l.resolves, listedResolve{t.cells.at(s).id.name(), l.count - 1})
 	}
 	a.FindHolds(l, nil)
 	for op := 0; op < l.count; op += WarmStride {

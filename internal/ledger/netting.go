@@ -16,9 +16,10 @@ func (a *Accounts) decideTransaction(d *Decision, op *Op, resolved *Resolved, c 
 	if op.IsHold() && c.Time >= op.expires() {
 		return HoldExpired
 	}
+	var logged []byte
 	switch {
 	case resolved != nil && resolved.legs != nil:
-		d.legs = append(d.legs[:0], resolved.legs...)
+		d.legs, logged = append(d.legs[:0], resolved.legs...), resolved.Logged
 	case op.shortLegs:
 		d.legs = decodeShortLegs(d.legs[:0], op.terms, MaxLegs)
 	default:
@@ -36,7 +37,7 @@ func (a *Accounts) decideTransaction(d *Decision, op *Op, resolved *Resolved, c 
 	}
 	if !op.IsHold() {
 		d.postNets()
-	} else if outcome := a.decideHold(d, op, c); outcome != Applied {
+	} else if outcome := a.decideHold(d, op, logged, c); outcome != Applied {
 		return outcome
 	}
 	// This check comes last, so that every other decline is the same with it as without.

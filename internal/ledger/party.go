@@ -3,6 +3,7 @@ package ledger
 import (
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"slices"
 )
 
@@ -30,9 +31,43 @@ func (s ScopedID) String() string {
 // its own inverse. A client may choose an id whose key is that of another party's id, so a search also compares the parties.
 //
 // Kept receipts store keys, so the transform must never change.
-func (s ScopedID) Key() ID {
-	binary.BigEndian.PutUint64(s.ID[8:], binary.BigEndian.Uint64(s.ID[8:])^uint64(s.Party)*0x9e3779b97f4a7c15>>2)
-	return s.ID
+func (s ScopedID) Key() (key ID) {
+	s.name().key().putID(&key)
+	return key
+}
+
+// A holdName is a [ScopedID] that the compiler keeps in registers. Each copy of a ScopedID that has just been put
+// together is a load that spans two stores. Such a load waits for all earlier stores, and so for their cache misses.
+type holdName struct {
+	low, high uint64 // the halves of the id, in little-endian order
+	party     Party
+}
+
+func nameOf(id *ID, party Party) holdName {
+	return holdName{binary.LittleEndian.Uint64(id[:8]), binary.LittleEndian.Uint64(id[8:]), party}
+}
+
+func (s *ScopedID) name() holdName { return nameOf(&s.ID, s.Party) }
+
+func (n holdName) putID(id *ID) {
+	binary.LittleEndian.PutUint64(id[:8], n.low)
+	binary.LittleEndian.PutUint64(id[8:], n.high)
+}
+
+func (n holdName) put(s *ScopedID) {
+	n.putID(&s.ID)
+	s.Party = n.party
+}
+
+func (n holdName) scoped() (s ScopedID) {
+	n.put(&s)
+	return s
+}
+
+// key is [ScopedID.Key].
+func (n holdName) key() holdName {
+	n.high ^= bits.ReverseBytes64(uint64(n.party) * 0x9e3779b97f4a7c15 >> 2)
+	return n
 }
 
 // Scoped returns some ids of the party's space.
@@ -93,12 +128,12 @@ func (t *AdjustTerms) sidesNeeded() (needed side) {
 
 // rightToChange returns Applied if the context's writer may change an open hold. A party must own the needed sides of every leg, and so
 // may see all that its record will show. A hold that is not the party's, and touches none of its accounts, does not exist for that party.
-func (a *Accounts) rightToChange(hold ScopedID, legs []shortLeg, needed side, c *Context) Outcome {
+func (a *Accounts) rightToChange(hold holdName, legs []shortLeg, needed side, c *Context) Outcome {
 	party := c.Writer.party
 	if party == 0 {
 		return Applied
 	}
-	involved, allowed := hold.Party == party, true
+	involved, allowed := hold.party == party, true
 	for _, leg := range legs {
 		owned := side(flagIf(a.directory.owner(leg.Debit) == party, byte(payerSide)) | flagIf(a.directory.owner(leg.Credit) == party, byte(payeeSide)))
 		involved, allowed = involved || owned != 0, allowed && owned&needed == needed

@@ -264,10 +264,13 @@ func (p *Plan) Expanded(i int, op *Op, accounts Directory) bool {
 
 // Decidable gives operation i as [Accounts.Decide] takes it, given the accounts that were open before the entry.
 func (p *Plan) Decidable(i int, op *Op, resolved *Resolved, accounts *Directory) {
-	named := p.Op(i, op)
-	*resolved = accounts.Resolve(op, named)
+	s, named := &p.steps[i], p.Op(i, op)
+	resolved.Parties, resolved.legs, resolved.Logged = accounts.resolve(op, named), nil, nil
 	if op.shortLegs && named.Known() {
-		resolved.legs = p.legsOf(&p.steps[i])
+		resolved.legs = p.legsOf(s)
+	}
+	if op.shortLegs || op.Kind.NamesHold() {
+		resolved.Logged = p.body[s.at-1 : s.memoAt()+int(s.memoSize)]
 	}
 }
 

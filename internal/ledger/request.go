@@ -106,7 +106,7 @@ func (r *Request) AppendKeys(ids [][16]byte) [][16]byte {
 func (r *Request) Resolves(yield func(place int, hold ScopedID) bool) {
 	for place := range r.Len() {
 		op := r.Op(place)
-		if Kind(op[0]).NamesHold() && len(op) > opHeaderBytes+idBytes && !yield(place, holdOf(op[opHeaderBytes:], r.Party)) {
+		if Kind(op[0]).NamesHold() && len(op) > opHeaderBytes+idBytes && !yield(place, holdOf(op[opHeaderBytes:], r.Party).scoped()) {
 			return
 		}
 	}

@@ -8,16 +8,21 @@ const Stride = 32
 type Resolved struct {
 	Parties            // of a transfer
 	legs    []shortLeg // of a transaction
+	Logged  []byte     // see [Verdict]
 }
 
 // Resolve prepares an operation from the log for [Accounts.Decide], given what [DecodeLogged] returned.
 // It expands an operation that names an ordinal which this directory lacks, so that the operation moves no money.
 func (d *Directory) Resolve(op *Op, named Parties) Resolved {
+	return Resolved{Parties: d.resolve(op, named)}
+}
+
+func (d *Directory) resolve(op *Op, named Parties) (ofTransfer Parties) {
 	switch {
-	case !d.Holds(named):
+	case int(max(named.Debit, named.Credit)) > d.count:
 		d.Expand(op, named)
 	case op.Kind == Transfer:
-		return Resolved{Parties: named}
+		return named
 	}
-	return Resolved{}
+	return Parties{}
 }

@@ -20,9 +20,9 @@ type entryRun struct {
 	detailBytes int
 
 	// These are working memory.
-	op       ledger.Op
-	resolved ledger.Resolved
-	details  []byte
+	op, ending ledger.Op
+	resolved   ledger.Resolved
+	details    []byte
 }
 
 // keysAhead is how many operations ahead of execution the slots of the id index are loaded.
@@ -138,9 +138,9 @@ func (x *planExecutor) run(i int, receipt *ledger.Receipt) {
 		s.makeCut(op.ID, c)
 	}
 	x.details = d.AppendDetails(x.details[:0])
-	x.record(op, &ledger.Verdict{Outcome: d.Outcome, Parties: x.resolved.Parties, Time: c.Time, Writer: c.Writer, Details: x.details})
+	x.record(op, &ledger.Verdict{Outcome: d.Outcome, Parties: x.resolved.Parties, Time: c.Time, Writer: c.Writer, Details: x.details, Logged: x.resolved.Logged})
 	if d.Ending != 0 && d.Outcome == ledger.Applied {
-		x.recordEnding(&ledger.Op{Kind: ledger.HoldEnd, ID: op.Hold().ID, Party: op.Hold().Party}, d.Ending, nil)
+		x.recordEnding(ledger.HoldEnd, d.Ending, nil)
 	}
 }
 
@@ -149,13 +149,20 @@ func (x *planExecutor) record(op *ledger.Op, v *ledger.Verdict) {
 	x.detailBytes += len(v.Details)
 }
 
-// recordEnding writes the record that ends a hold, which no client has sent.
-func (x *planExecutor) recordEnding(op *ledger.Op, ending ledger.Outcome, details []byte) {
-	x.inserter.Add((*[16]byte)(new(op.Key())))
-	x.record(op, &ledger.Verdict{Outcome: ledger.Applied, Time: x.context.Time, Writer: ledger.EndingWriter(op.Party), Details: details})
-	x.ended = append(x.ended, endedHold{op.Scoped(), ending})
-	if _, wanted := x.endedLegs[op.Scoped()]; wanted {
-		x.endedLegs[op.Scoped()] = x.state.accounts.HoldLegs(&x.state.decision)
+// recordEnding writes the record that ends the hold of the latest decision. No client has sent that record.
+func (x *planExecutor) recordEnding(kind ledger.Kind, ending ledger.Outcome, details []byte) {
+	x.ended = append(x.ended, endedHold{ending: ending})
+	d, hold := &x.state.decision, &x.ended[len(x.ended)-1].id
+	var key ledger.ID
+	d.EndedHold(hold, &key, &x.ending)
+	x.inserter.Add((*[16]byte)(&key))
+	x.ending.Kind = kind
+	x.record(&x.ending, &ledger.Verdict{Outcome: ledger.Applied, Time: x.context.Time, Writer: ledger.EndingWriter(hold.Party), Details: details})
+	if len(x.endedLegs) == 0 {
+		return
+	}
+	if _, wanted := x.endedLegs[*hold]; wanted {
+		x.endedLegs[*hold] = x.state.accounts.HoldLegs(d)
 	}
 }
 
@@ -221,6 +228,6 @@ func (x *planExecutor) expire(op *ledger.Op) bool {
 	}
 	s.accounts.Apply(&s.decision)
 	x.details = s.decision.AppendDetails(x.details[:0])
-	x.recordEnding(op, ledger.HoldExpired, x.details)
+	x.recordEnding(ledger.Expiry, ledger.HoldExpired, x.details)
 	return true
 }

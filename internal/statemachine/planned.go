@@ -88,8 +88,8 @@ func (x *planExecutor) listKeysAndAccounts(index *idindex.Index) {
 		}
 	}
 	x.endingKeys, x.warmedEndings = x.endingKeys[:0], 0
-	for op, hold := range x.lookahead.Resolves {
-		x.endingKeys = append(x.endingKeys, endingKey{op, index.KeyOf((*[16]byte)(new(ledger.EndingKey(*hold))))})
+	for op, key := range x.lookahead.EndingKeys {
+		x.endingKeys = append(x.endingKeys, endingKey{op, index.KeyOf((*[16]byte)(key))})
 	}
 }
 
