@@ -3,8 +3,6 @@ package ledger
 import (
 	"syscall"
 	"unsafe"
-
-	"golang.org/x/sys/unix"
 )
 
 // adviseHuge asks for huge pages behind memory that is all zeros, and gives back
@@ -19,7 +17,8 @@ func adviseHuge(zeros []byte) {
 
 // collapseEnds makes huge pages of the two that a block shares with its neighbours, from Linux 6.1 on. That changes no byte.
 func collapseEnds(block []byte) {
+	const madvCollapse = 25
 	for _, end := range []*byte{&block[0], &block[len(block)-1]} {
-		_, _, _ = unix.Syscall(unix.SYS_MADVISE, uintptr(unsafe.Pointer(end))&^(hugePageBytes-1), hugePageBytes, unix.MADV_COLLAPSE)
+		_, _, _ = syscall.Syscall(syscall.SYS_MADVISE, uintptr(unsafe.Pointer(end))&^(hugePageBytes-1), hugePageBytes, madvCollapse)
 	}
 }

@@ -19,6 +19,7 @@ type Lookahead struct {
 
 	held    []Parties           // of the legs of the open holds that the resolves name
 	entries []cacheline.Address // of those holds' buckets and cells, and of their groups in the list
+	key     ID                  // working memory
 	legs    []shortLeg          // working memory
 	scratch []cacheline.Address // working memory
 }
@@ -106,10 +107,9 @@ func (l *Lookahead) addLegs(legs []shortLeg) {
 
 // EndingKeys yields the index of each listed resolve, and the [EndingKey] of the hold that it names. The key is valid until the next.
 func (l *Lookahead) EndingKeys(yield func(op int, key *ID) bool) {
-	var key ID
 	for i := range l.resolves {
-		l.resolves[i].hold.putEndingKey(&key)
-		if !yield(l.resolves[i].op, &key) {
+		l.resolves[i].hold.putEndingKey(&l.key)
+		if !yield(l.resolves[i].op, &l.key) {
 			return
 		}
 	}
