@@ -58,27 +58,50 @@ func (e lookupError) Unwrap() error { return e.error }
 // complete replaces some records, which were read at a position, by what the archive knows. The second look-up is
 // at a later position, by which an id in doubt may have run. So only what was already true at the first position counts.
 func (l *lookup) complete(ids []byte, records []**Record, position uint64) error {
-	c, deadline, party := l.client, l.deadline, (*records[0]).Party
+	party := (*records[0]).Party
+	asked := variant{verb: pb.Verb_VERB_ARCHIVE_LOOKUPS, space: space{party, party != 0}}
+	return l.client.askArchive(l.ctx, l.deadline, asked, ids, len(records), func(p *page) {
+		for i, record := range records {
+			if found := p.found[i]; found == nil || found.Position != 0 && found.Position <= position {
+				*record = found
+			}
+		}
+	})
+}
+
+// errAskArchive ends the first part of a read of a hold, if the archive may know more.
+var errAskArchive = errors.New("the hold may be archived")
+
+// archivedHold reads a hold again, with the archive.
+func (c *Client) archivedHold(ctx context.Context, in space, id ID) (hold *HoldStatus, position uint64, err error) {
+	deadline, _ := ctx.Deadline()
+	err = c.askArchive(ctx, deadline, variant{verb: pb.Verb_VERB_ARCHIVE_HOLD, space: in}, id[:], 2, func(p *page) {
+		position = p.position
+		if found := (HoldStatus{p.found[0], p.found[1]}); found != (HoldStatus{}) {
+			hold = &found
+		}
+	})
+	return hold, position, err
+}
+
+// askArchive makes a request whose answer is some number of records. A deadline of zero is the default.
+func (c *Client) askArchive(ctx context.Context, deadline time.Time, asked variant, ids []byte, records int, visit func(*page)) error {
 	if deadline.IsZero() {
 		deadline = time.Now().Add(c.options.Timeout)
 	}
-	ctx, cancel := context.WithDeadline(l.ctx, deadline)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	err := c.archiveLookups.Acquire(ctx, 1)
 	if err == nil {
 		defer c.archiveLookups.Release(1)
 		err = pager{
-			variant: variant{verb: pb.Verb_VERB_ARCHIVE_LOOKUPS, space: space{party, party != 0}}, first: ids, deadline: deadline,
+			variant: asked, first: ids, deadline: deadline,
 			advance: func(*page) ([]byte, error) { return nil, nil },
 			visit: func(p *page) error {
-				if len(p.found) != len(records) {
+				if len(p.found) != records {
 					return errors.New("a replica has not answered for every id")
 				}
-				for i, record := range records {
-					if found := p.found[i]; found == nil || found.Position != 0 && found.Position <= position {
-						*record = found
-					}
-				}
+				visit(p)
 				return nil
 			},
 		}.run(ctx, c)

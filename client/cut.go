@@ -16,8 +16,8 @@ import (
 var (
 	// ErrNoCut means that no cut has been made with the id.
 	ErrNoCut = errors.New("no cut has that id")
-	// ErrCutExpired means that the cut is not among the latest four, and replicas keep no others. An id that has
-	// left no receipt gets this error even if it never made a cut, and the message then says so.
+	// ErrCutExpired means that the cut is neither among the latest four nor among the admins' latest four, and replicas keep no others.
+	// An id that has left no receipt gets this error even if it never made a cut, and the message then says so.
 	ErrCutExpired = errors.New("replicas keep only the latest four cuts")
 	// ErrWrongDigest means that the records and accounts that were read do not give the cut's digest.
 	ErrWrongDigest = errors.New("the digest does not match")

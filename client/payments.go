@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/ledger"
@@ -112,7 +113,7 @@ func (c *Client) Amend(ctx context.Context, amend Amend) (Receipt, error) {
 
 // A HoldStatus is what the cluster knows of a hold. At least one of its records is set.
 type HoldStatus struct {
-	Record *Record // the transaction, for [Record.Remaining]; nil if the hold has ended, and this record has expired from history
+	Record *Record // the transaction, for [Record.Remaining]; nil if the hold has ended, and this record has expired from history and is not archived
 	End    *Record // the Resolve, Adjust or expiry; nil while the hold is open
 }
 
@@ -141,15 +142,19 @@ func (h *HoldStatus) State() HoldState {
 }
 
 // GetHold finds a hold by the id of its transaction. The read is linearizable, like [Client.Balance].
-// The result is nil if no hold has the id, or if the hold's ending has expired from history.
+// The result is nil if no hold has the id, or if the hold's ending has expired from history and no archive has it.
 func (c *Client) GetHold(ctx context.Context, id ID) (hold *HoldStatus, position uint64, err error) {
 	return c.getHold(ctx, space{}, id)
 }
 
 func (c *Client) getHold(ctx context.Context, in space, id ID) (hold *HoldStatus, position uint64, err error) {
-	return first(await(ctx, c, func(deadline time.Time, done func([]*HoldStatus, uint64, error)) callRef {
+	hold, position, err = first(await(ctx, c, func(deadline time.Time, done func([]*HoldStatus, uint64, error)) callRef {
 		traits := callTraits{variant: variant{verb: pb.Verb_VERB_HOLDS, space: in}}
 		return c.batcher.enqueue(pb.Verb_VERB_LOOKUPS, c.deadlineOrDefault(deadline), traits, 1, len(id), holdsFunc(done),
 			func(b []byte) []byte { return append(b, id[:]...) })
 	}))
+	if errors.Is(err, errAskArchive) {
+		return c.archivedHold(ctx, in, id)
+	}
+	return hold, position, err
 }

@@ -156,7 +156,7 @@ func missingCut(id ledger.ID, record *ledger.Record, why error) *pb.Failure {
 	case errors.Is(why, statemachine.ErrNeverCut):
 		return failf(pb.Reason_REASON_NOT_FOUND, "no cut has the id %s", name)
 	case errors.Is(why, statemachine.ErrCutGone) || !record.Expired():
-		return failf(pb.Reason_REASON_EXPIRED, "cut %s is gone: replicas keep only the latest %d cuts", name, statemachine.KeptCuts)
+		return failf(pb.Reason_REASON_EXPIRED, "cut %s is gone: replicas keep only the latest %d cuts, and as many that an admin made", name, statemachine.KeptCuts)
 	}
 	return failf(pb.Reason_REASON_EXPIRED,
 		"%s is not among the latest %d cuts, and too much history has expired to tell whether it ever made one", name, statemachine.KeptCuts)

@@ -137,16 +137,21 @@ func (s *Server) completeLookup(ctx context.Context, t *tenant, understands uint
 	return completed, nil
 }
 
-func (s *Server) searchArchive(ctx context.Context, t *tenant, answer *replica.Answer) (_ []*ledger.Record, err error) {
+func (s *Server) searchArchive(ctx context.Context, t *tenant, answer *replica.Answer) ([]*ledger.Record, error) {
 	lookup := history.NewLookup(answer.Operations, answer.OperationsAt)
-	for done := false; !done && err == nil; {
-		done, err = s.takeStep(ctx, t, true, func(v *history.View) (bool, int, error) {
-			done, err := lookup.Step(v)
-			return done, 0, err
-		})
-	}
-	if err != nil {
+	if err := s.stepThroughArchive(ctx, t, lookup.Step); err != nil {
 		return nil, err
 	}
 	return lookup.Records, nil
+}
+
+// stepThroughArchive takes the steps of a search until it is done.
+func (s *Server) stepThroughArchive(ctx context.Context, t *tenant, step func(*history.View) (done bool, _ error)) (err error) {
+	for done := false; !done && err == nil; {
+		done, err = s.takeStep(ctx, t, true, func(v *history.View) (bool, int, error) {
+			done, err := step(v)
+			return done, 0, err
+		})
+	}
+	return err
 }

@@ -44,6 +44,7 @@ var partyVerbs = map[pb.Verb]bool{
 	pb.Verb_VERB_BALANCES:        true,
 	pb.Verb_VERB_LOOKUPS:         true,
 	pb.Verb_VERB_ARCHIVE_LOOKUPS: true,
+	pb.Verb_VERB_ARCHIVE_HOLD:    true,
 	pb.Verb_VERB_HOLDS:           true,
 	pb.Verb_VERB_READ_LOG:        true,
 	pb.Verb_VERB_READ_CUT:        true,
@@ -64,7 +65,7 @@ func (t *tenant) checkParty(request *pb.StreamRequest) *pb.Failure {
 	switch verb := request.GetVerb(); {
 	case t.party != 0 && !partyVerbs[verb]:
 		return failf(pb.Reason_REASON_DENIED, "a party may not send %v", verb)
-	case request.Party != nil && verb != pb.Verb_VERB_LOOKUPS && verb != pb.Verb_VERB_ARCHIVE_LOOKUPS && verb != pb.Verb_VERB_HOLDS:
+	case request.Party != nil && verb != pb.Verb_VERB_LOOKUPS && verb != pb.Verb_VERB_ARCHIVE_LOOKUPS && verb != pb.Verb_VERB_HOLDS && verb != pb.Verb_VERB_ARCHIVE_HOLD:
 		return failf(pb.Reason_REASON_INVALID, "%v takes no party", verb)
 	}
 	return nil

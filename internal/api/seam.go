@@ -75,6 +75,7 @@ type source interface {
 	readStatement(ctx context.Context, memory *reservation, seen *pb.Seen, q *statementQuery) (statementPage, error)
 	readPastBalance(ctx context.Context, memory *reservation, seen *pb.Seen, q *statementQuery) (*pb.GetBalanceResponse, error)
 	searchArchive(ctx context.Context, t *tenant, answer *replica.Answer) ([]*ledger.Record, error)
+	searchHold(ctx context.Context, t *tenant, id ledger.ScopedID) (foundHold, error)
 }
 
 // local is the [source] of a replica. Its other methods are the server's, in seen.go, pages.go, cut.go, statement.go and history.go.

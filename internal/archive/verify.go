@@ -40,6 +40,7 @@ type verifier struct {
 	Inventory
 	Report
 	scratch *blob.Store
+	onCut   func(ledger.ID, ledger.CutPage, *ledger.Accounts) // may be nil
 
 	replay     *statemachine.Replay // nil from a gap or a problem until the next snapshot
 	replayedTo order.Position
@@ -279,7 +280,12 @@ func (w *verifier) replayAt(p order.Position) *statemachine.Replay {
 		return nil
 	}
 	w.replay.Audits = true
-	w.replay.OnCut = func(id ledger.ID, at order.Position, digest [32]byte) { w.Cuts = append(w.Cuts, Cut{id, at, digest}) }
+	w.replay.OnCut = func(id ledger.ID, header ledger.CutPage, accounts *ledger.Accounts) {
+		w.Cuts = append(w.Cuts, Cut{id, header.Position, header.Digest})
+		if w.onCut != nil {
+			w.onCut(id, header, accounts)
+		}
+	}
 	return w.replay
 }
 

@@ -64,6 +64,8 @@ type Lookup struct {
 	// The search has covered every position before next whose record is later than coveredAfter. next is zero until the search begins.
 	next         ledger.Position
 	coveredAfter time.Time
+	// endingAfter, unless it is zero, is the position of the one hold that is sought. The search is then for that hold's ending.
+	endingAfter ledger.Position
 }
 
 // MayComplete reports whether the archive may know more than a look-up has found. The archive indexes only UUIDv7 ids.
@@ -176,6 +178,11 @@ func (l *Lookup) search(v *View) error {
 	if err != nil {
 		return err
 	}
+	for id := range l.sought {
+		if !statemachine.Dated(id.ID) { // only the ending of a hold is sought by such an id, and no list has it
+			p.list, p.Last = nil, min(p.Last, p.First+groupsInStep*groupRecords)
+		}
+	}
 	ranges := []postings.Range{p.Range}
 	if p.list != nil {
 		if ranges, err = l.groupsIn(&p); err != nil {
@@ -189,7 +196,7 @@ func (l *Lookup) search(v *View) error {
 	err = v.each(len(ranges), func(i int) error {
 		return v.scan(ranges[i], func(records []ledger.StoredRecord) {
 			for j := range records {
-				if r := &records[j]; l.sought[r.Op.Scoped()] != nil && !r.Op.Kind.EndsHold() && r.Position <= l.at {
+				if r := &records[j]; l.sought[r.Op.Scoped()] != nil && r.Op.Kind.EndsHold() == (l.endingAfter != 0) && l.endingAfter < r.Position && r.Position <= l.at {
 					r.Detach()
 					found[i] = append(found[i], *r)
 				}

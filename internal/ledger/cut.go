@@ -30,12 +30,24 @@ type CutPage struct {
 	PreviousDigest   [32]byte
 }
 
-func decideCut(c *Context) Outcome {
+// lastingCut is the details of an admin's cut, from cluster version 7. It is in the record because a replay of history knows no versions.
+const lastingCut = 1
+
+func (a *Accounts) decideCut(d *Decision, c *Context) Outcome {
 	if !c.MayCut {
 		return TooManyCuts
 	}
+	if c.MarksLastingCuts && a.directory.writer(c.Writer).Admin {
+		d.details = append(d.details, lastingCut)
+	}
 	return Applied
 }
+
+// Lasts reports, of an applied [Cut], whether only an admin's cut may evict it.
+func (d *Decision) Lasts() bool { return len(d.details) > 0 }
+
+// Lasts is [Decision.Lasts] for the record of an applied [Cut].
+func (r *StoredRecord) Lasts() bool { return len(r.details) > 0 }
 
 // A CutSource is a snapshot from which a cut is first hashed and then encoded, while execution goes on.
 type CutSource struct {

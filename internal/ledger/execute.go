@@ -22,6 +22,7 @@ type Context struct {
 	MayCut                bool
 	BoundsNets            bool // a transaction may change no account by more than 64 bits can show
 	RepeatsReferences     bool // the record that ends a hold has the hold's reference
+	MarksLastingCuts      bool // see [Decision.Lasts]
 	// Endings has [Record.Ending] for each hold that is not open, and whose ending history retains.
 	// It need have only the hold that a Resolve or an Adjust names.
 	Endings map[ScopedID]Outcome
@@ -169,6 +170,7 @@ func (r *StoredRecord) context() Context {
 	c := *Unbounded()
 	c.Position, c.Time, c.Writer = r.Position, r.Time, r.writer
 	c.RepeatsReferences = r.Op.Kind == Adjust || r.HoldReference != ""
+	c.MarksLastingCuts = r.Op.Kind == Cut && r.Lasts()
 	switch r.Outcome {
 	case TooManyAccounts, TooManyHolds, TooManyCuts:
 		c.MaxAccounts, c.MaxHolds, c.MayCut = 0, 0, false

@@ -211,7 +211,7 @@ func (a *Accounts) Decide(d *Decision, op *Op, resolved *Resolved, c *Context) {
 	case Assign:
 		d.Outcome = a.decideAssign(d, op)
 	case Cut:
-		d.Outcome = decideCut(c)
+		d.Outcome = a.decideCut(d, c)
 	case Expiry:
 		d.Outcome = a.decideExpiry(d, op, c)
 	case HoldEnd:

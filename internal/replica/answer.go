@@ -70,7 +70,7 @@ func (a *Answer) redact(q *Query, sight ledger.Sight) {
 			if r != nil {
 				shown = new(*r)
 			}
-			if shown != nil && !sight.Redact(shown) {
+			if shown != nil && !(q.KeepsExpired && shown.Expired()) && !sight.Redact(shown) {
 				shown = nil
 			}
 			a.digests[firstDigest+i] ^= shown.Digest() ^ r.Digest()

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/config"
@@ -117,6 +118,9 @@ var readsOfThePast = []partyCall{
 	{"LedgerService/Statement", `{"account": "a1", "understands": 7}`, 404, `there is no account a1`},
 	{"LedgerService/GetBalance", `{"account": "a2", "at": {"position": 11}}`, 200, `"balance":"10"`},
 	{"LedgerService/GetBalance", `{"account": "a1", "at": {"position": 11}}`, 200, nothing},
+	{"LedgerService/GetHold", `{"hold": {"id": "h1", "party": 1}, "understands": 7}`, 200, `"ACTION_POST"`},
+	{"LedgerService/GetHold", `{"hold": {"id": "h1", "party": 1}, "understands": 7}`, 200, `"transaction":{"hold"`},
+	{"LedgerService/GetHold", `{"hold": {"id": "x1", "party": 1}, "understands": 7}`, 200, nothing},
 	{"LedgerService/GetHold", `{"hold": {"id": "h2", "party": 1}, "understands": 7}`, 200, `"legs":[{"amount":"5","credit":"a2","debit":"a1"}]`},
 	{"LedgerService/GetHold", `{"hold": {"id": "h3", "party": 1}, "understands": 7}`, 200, nothing},
 	{"LedgerService/GetHold", `{"hold": {"id": "h4", "party": 1}, "understands": 7}`, 200, nothing},
@@ -135,7 +139,6 @@ func TestAPartyMovesAndSeesOnlyItsOwn(t *testing.T) {
 		{"LedgerService/Lookup", `{"id": "t1", "party": 1, "understands": 7}`, 403, `only its own ids`},
 		{"LedgerService/BatchLookup", `{"ids": ["t1"], "party": 0}`, 403, `only its own ids`},
 		{"LedgerService/Lookup", `{"id": "t1", "party": 65536}`, 400, `highest number`},
-		{"LedgerService/GetHold", `{"hold": {"id": "h1", "party": 1}, "understands": 7}`, 200, `"ACTION_POST"`},
 		{"LedgerService/ReadCut", `{"id": "secret-s1"}`, 404, `no cut has the id secret-s1"`},
 		{"LedgerService/Transfer", `{"id": "t1", "debit": "a2", "credit": "a1", "amount": 1}`, 200, `"duplicate":true`},
 		{"LedgerService/OpenAccount", `{"id": "mine", "currency": "EUR", "overdraft": -1}`, 403, `party-2`},
@@ -218,10 +221,19 @@ func TestAPartySeesOnlyItsOwnInTheArchive(t *testing.T) {
 		c.must(err)
 		return ops[0].ID
 	}
+	lapsed := client.Transaction{ID: client.NewID(), Legs: []client.Leg{{Debit: named("a1"), Credit: named("a3"), Amount: 1}}, Hold: &client.Hold{Expires: time.Now().Add(2 * time.Second)}}
+	receipt, err := payer.Transact(t.Context(), lapsed)
+	c.must(err)
 	early := pay()
+	var end uint64
+	c.eventually("the hold has expired", func() bool {
+		hold, at, _ := payer.GetHold(t.Context(), lapsed.ID)
+		end = at
+		return receipt.Outcome != client.Applied || hold != nil && hold.End != nil
+	})
 	c.eventually("the first payments have expired", func() bool {
 		pay()
-		return !slices.ContainsFunc(c.client.Status(t.Context()), func(r client.Report) bool { return r.Status.Oldest < 1000 })
+		return !slices.ContainsFunc(c.client.Status(t.Context()), func(r client.Report) bool { return r.Status.Oldest <= end })
 	})
 	c.checkPartyCalls(f, append([]partyCall{
 		{"LedgerService/Lookup", fmt.Sprintf(`{"id": "%v", "understands": 7}`, early), 200, nothing},
@@ -229,6 +241,15 @@ func TestAPartySeesOnlyItsOwnInTheArchive(t *testing.T) {
 	}, readsOfThePast...))
 	if record, _, err := payer.Lookup(t.Context(), early); err != nil || string(record.Op.Memo) != "secret" {
 		t.Errorf("the payer finds %+v, %v", record, err)
+	}
+	if hold, _, err := payer.GetHold(t.Context(), lapsed.ID); receipt.Outcome == client.Applied && (err != nil || hold.State() != client.StateExpired || hold.Record.Position != receipt.Position) {
+		t.Errorf("the payer finds the hold %+v, %v", hold, err)
+	}
+	if hold, _, err := other.GetHoldOf(t.Context(), 1, named("h1")); err != nil || hold.State() != client.StatePosted || hold.Record.Writer != "" {
+		t.Errorf("party 2 finds the hold %+v, %v", hold, err)
+	}
+	if hold, _, err := other.GetHoldOf(t.Context(), 1, lapsed.ID); err != nil || hold != nil {
+		t.Errorf("party 2 finds another's hold %+v, %v", hold, err)
 	}
 	if record, _, err := other.Lookup(t.Context(), named("t1")); err != nil || record.Op.Debit != named("a2") {
 		t.Errorf("party 2 finds %+v, %v", record, err)

@@ -12,7 +12,7 @@ import (
 )
 
 var (
-	// ErrNoCut says that no cut with an id is among the latest [KeptCuts].
+	// ErrNoCut says that no cut with an id is kept: see [KeptCuts].
 	ErrNoCut = errors.New("no cut with that id is kept")
 	// ErrNeverCut and ErrCutGone are the cases of ErrNoCut in which the log can tell whether the id ever made a cut.
 	ErrNeverCut = fmt.Errorf("%w, and none was made", ErrNoCut)
@@ -33,7 +33,7 @@ func (m *Machine) ReadCut(id ledger.ID, from uint64, maxBytes int) (page ledger.
 	if err != nil {
 		return page, err
 	}
-	page = ledger.CutPage{Position: c.position, Digest: c.digest, PreviousPosition: c.previousPosition, PreviousDigest: c.previousDigest}
+	page = c.header()
 	holds, accounts := stored.Contents.Table(c.holdsTable()), stored.Contents.Table(c.accountsTable())
 	rows := holds.Rows() + accounts.Rows()
 	next, room := int(min(from, uint64(rows))), max(maxBytes, 1)
@@ -65,6 +65,10 @@ func (m *Machine) ReadCut(id ledger.ID, from uint64, maxBytes int) (page ledger.
 		err = storage.ErrDamaged
 	}
 	return page, err
+}
+
+func (c *cut) header() ledger.CutPage {
+	return ledger.CutPage{Position: c.position, Digest: c.digest, PreviousPosition: c.previousPosition, PreviousDigest: c.previousDigest}
 }
 
 // OffsetInCut returns how many holds and accounts precede an account in a cut. For an account that was opened
@@ -141,7 +145,8 @@ func (m *Machine) readCutPart(table checkpoint.Table, row int, decode func(encod
 // whyNoCut returns the case of [ErrNoCut] for an id that is not among a snapshot's cuts.
 // A cut's body is only its id, so even a kept receipt shows whether it was a cut's.
 func (m *Machine) whyNoCut(snap *snapshot, id ledger.ID) error {
-	if len(snap.cuts) == 0 || snap.cuts[0].previousPosition == 0 {
+	evicted := lastEvicted(snap.cuts)
+	if evicted == 0 {
 		return ErrNeverCut // every cut is still kept
 	}
 	uses, _, err := m.lookup([]ledger.ScopedID{{ID: id}}, false)
@@ -149,7 +154,7 @@ func (m *Machine) whyNoCut(snap *snapshot, id ledger.ID) error {
 		return cmp.Or(err, ErrNoCut)
 	}
 	receipt := uses[0].answer(&ledger.Op{Kind: ledger.Cut, ID: id})
-	if receipt.Outcome == ledger.Applied && receipt.Position <= snap.cuts[0].previousPosition {
+	if receipt.Outcome == ledger.Applied && receipt.Position <= evicted {
 		return ErrCutGone
 	}
 	return ErrNeverCut

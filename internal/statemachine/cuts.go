@@ -16,7 +16,7 @@ import (
 // once it is written, and is confirmed, copied, scrubbed and repaired as any other part of a checkpoint is.
 
 const (
-	// KeptCuts is how many of the latest cuts can be read.
+	// KeptCuts is how many of the latest cuts can be read. As many of the latest lasting cuts can be read too.
 	KeptCuts = 4
 	// cutRowsPerMillisecond sets the least time from one cut to the next, by the accounts and the legs of open holds.
 	// BenchmarkCut shows several times that pace. So cuts can't keep other checkpoints from being written.
@@ -40,6 +40,7 @@ type cut struct {
 	position, previousPosition ledger.Position
 	nextAllowed                int64 // in Unix nanoseconds; see [replicatedState.mayCut]
 	digest, previousDigest     [32]byte
+	lasts                      bool // see [ledger.Decision.Lasts]
 
 	source *ledger.CutSource // until a checkpoint takes it
 }
@@ -66,8 +67,8 @@ func (s *replicatedState) mayCut(now int64, age time.Duration) bool {
 }
 
 // makeCut takes the snapshot for a cut that has just been applied, and decides whether its entry may make another.
-func (s *replicatedState) makeCut(id ledger.ID, c *ledger.Context) {
-	s.cuts.add(id, c.Position, c.Time, s.accounts.BeginCut(c.Position, id))
+func (s *replicatedState) makeCut(id ledger.ID, lasts bool, c *ledger.Context) {
+	s.cuts.add(id, lasts, c.Position, c.Time, s.accounts.BeginCut(c.Position, id))
 	// Backpressure acts only between entries. And a further cut would push out one that nobody could have read.
 	entryIsFull := s.rules().CountsLegs && len(s.cuts.fresh) >= KeptCuts
 	c.MayCut = !entryIsFull && s.mayCut(c.Time, s.applied.Age)
@@ -84,16 +85,41 @@ func (c *cuts) nextAllowed() int64 {
 	return c.kept[len(c.kept)-1].nextAllowed
 }
 
-func (c *cuts) add(id ledger.ID, at ledger.Position, now int64, source *ledger.CutSource) {
+func (c *cuts) add(id ledger.ID, lasts bool, at ledger.Position, now int64, source *ledger.CutSource) {
 	pause := cutPause(source.Len() + source.OpenHolds())
-	added := &cut{id: id, position: at, nextAllowed: now + int64(pause), source: source}
+	added := &cut{id: id, lasts: lasts, position: at, nextAllowed: now + int64(pause), source: source}
 	if len(c.kept) == 0 {
 		c.hasher, c.stagedTo = &cutHasher{digest: ledger.NewDigest([32]byte{})}, at
 	} else {
 		added.previousPosition = c.kept[len(c.kept)-1].position
 	}
-	c.kept = append(slices.Clone(c.kept[max(len(c.kept)+1-KeptCuts, 0):]), added)
+	c.kept = latestCuts(append(slices.Clip(c.kept), added))
 	c.fresh = append(c.fresh, added)
+}
+
+// latestCuts returns a new list with those of some cuts that are kept.
+func latestCuts(all []*cut) (kept []*cut) {
+	lasting := 0
+	for i, c := range slices.Backward(all) {
+		if c.lasts {
+			lasting++
+		}
+		if len(all)-i <= KeptCuts || c.lasts && lasting <= KeptCuts {
+			kept = append(kept, c)
+		}
+	}
+	slices.Reverse(kept)
+	return kept
+}
+
+// lastEvicted returns the position of the latest cut that is not kept, or zero.
+func lastEvicted(kept []*cut) ledger.Position {
+	for i, c := range slices.Backward(kept) {
+		if i == 0 || c.previousPosition != kept[i-1].position {
+			return c.previousPosition
+		}
+	}
+	return 0
 }
 
 const cutsTable = "cuts"
@@ -133,12 +159,19 @@ func (c *cuts) tables() checkpoint.StateSnapshot {
 	return state
 }
 
-// appendCuts encodes the one row of the table that lists the cuts.
+// appendCuts encodes the one row of the table that lists the cuts. If some of them last, it ends with a bit for each cut.
 func appendCuts(b, hashState []byte, kept []*cut) []byte {
 	b = binary.AppendUvarint(wire.AppendBytes(b, hashState), uint64(len(kept)))
-	for _, c := range kept {
+	var lasting uint64
+	for i, c := range kept {
+		if c.lasts {
+			lasting |= 1 << i
+		}
 		b = append(append(append(b, c.id[:]...), c.digest[:]...), c.previousDigest[:]...)
 		b = wire.AppendUvarints(b, uint64(c.position), uint64(c.previousPosition), uint64(c.nextAllowed))
+	}
+	if lasting != 0 {
+		b = binary.AppendUvarint(b, lasting)
 	}
 	return b
 }
@@ -154,6 +187,12 @@ func decodeCuts(row []byte) (cuts, error) {
 		in.Fill(c.previousDigest[:])
 		c.position, c.previousPosition, c.nextAllowed = ledger.Position(in.Uvarint()), ledger.Position(in.Uvarint()), int64(in.Uvarint())
 		decoded.kept, decoded.hasher.previous = append(decoded.kept, c), c.digest
+	}
+	if in.Len() > 0 {
+		lasting := in.Uvarint()
+		for i, c := range decoded.kept {
+			c.lasts = lasting>>i&1 != 0
+		}
 	}
 	in.Require(err == nil && len(decoded.kept) > 0)
 	if err := in.Finish(); err != nil {

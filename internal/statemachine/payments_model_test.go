@@ -22,7 +22,8 @@ type paymentsModel struct {
 }
 
 type modelCut struct {
-	id ledger.ID
+	id      ledger.ID
+	byAdmin bool
 	ledger.CutPage
 }
 
@@ -125,7 +126,7 @@ func (m *paymentsModel) submit(op ledger.Op, writer ledger.Writer, now int64, op
 	case ledger.Amend:
 		r.Outcome = m.amend(op.Amend())
 	default:
-		r.Outcome = m.cut(op.ID)
+		r.Outcome = m.cut(op.ID, r.Writer.Admin)
 	}
 	m.records = append(m.records, r)
 	if op.Kind == ledger.Resolve && r.Outcome == ledger.Applied {
@@ -254,7 +255,7 @@ func (m *paymentsModel) amend(t ledger.AmendTerms) ledger.Outcome {
 }
 
 // cut computes the digest as an auditor would.
-func (m *paymentsModel) cut(id ledger.ID) ledger.Outcome {
+func (m *paymentsModel) cut(id ledger.ID, byAdmin bool) ledger.Outcome {
 	page := ledger.CutPage{Position: m.next(), OpenHolds: append([]ledger.Record(nil), m.holds...), Accounts: m.view()}
 	var since []ledger.Record
 	if len(m.cuts) > 0 {
@@ -273,6 +274,6 @@ func (m *paymentsModel) cut(id ledger.ID) ledger.Outcome {
 		digest.AddAccount(&page.Accounts[i])
 	}
 	page.Digest = digest.Sum()
-	m.cuts = append(m.cuts, modelCut{id, page})
+	m.cuts = append(m.cuts, modelCut{id, byAdmin, page})
 	return ledger.Applied
 }

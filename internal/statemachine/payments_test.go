@@ -296,11 +296,16 @@ func (r *paymentsRun) compareStatements(s *Machine) {
 
 func (r *paymentsRun) compareCuts(s *Machine) {
 	seen := map[ledger.ID]bool{}
+	byAdmins := 0
 	for i, want := range slices.Backward(r.model.cuts) {
+		if want.byAdmin {
+			byAdmins++
+		}
+		lasts := want.byAdmin && byAdmins <= KeptCuts && s.state.rules().MarksLastingCuts
 		got, err := readWholeCut(s, want.id, oneOf(r.t, 200, 0, 1<<20))
 		switch {
 		case seen[want.id]: // the id was forgotten, and named a later cut
-		case i < len(r.model.cuts)-KeptCuts:
+		case i < len(r.model.cuts)-KeptCuts && !lasts:
 			r.requireEqual("the error for an old cut", errors.Is(err, ErrNoCut), true)
 		default:
 			check(r.t, err)

@@ -24,8 +24,8 @@ func ScanRecords(contents io.Reader, span segment.Span, visit func([]ledger.Stor
 type Replay struct {
 	// Audits says that each operation is executed again under all the rules. Otherwise its recorded outcome is trusted.
 	Audits bool
-	// OnCut, if set, is told the digest of each cut.
-	OnCut func(id ledger.ID, at ledger.Position, digest [32]byte)
+	// OnCut, if set, is given each cut's header, and the accounts while they are as the cut has them.
+	OnCut func(id ledger.ID, header ledger.CutPage, accounts *ledger.Accounts)
 
 	accounts *ledger.Accounts
 	cuts     *cuts
@@ -48,7 +48,7 @@ func (r *Replay) Apply(block []ledger.StoredRecord) error {
 			if err := r.apply(block[start:i+1], i-start); err != nil {
 				return err
 			}
-			r.makeCut(&c.Record)
+			r.makeCut(c)
 			start = i + 1
 		}
 	}
@@ -78,19 +78,22 @@ func (r *Replay) apply(records []ledger.StoredRecord, hashed int) error {
 	return nil
 }
 
-func (r *Replay) makeCut(record *ledger.Record) {
+func (r *Replay) makeCut(record *ledger.StoredRecord) {
 	c := r.cuts
-	c.add(record.Op.ID, record.Position, record.Time, r.accounts.BeginCut(record.Position, record.Op.ID))
+	c.add(record.Op.ID, record.Lasts(), record.Position, record.Time, r.accounts.BeginCut(record.Position, record.Op.ID))
 	made := c.kept[len(c.kept)-1]
 	for step, done := c.hasher.cutSteps(made, made.source), false; !done; {
 		done = step()
 	}
-	if len(c.fresh) > KeptCuts {
-		c.fresh[0].source.Release()
-		c.fresh = slices.Delete(c.fresh, 0, 1)
-	}
+	c.fresh = slices.DeleteFunc(c.fresh, func(each *cut) bool {
+		evicted := !slices.Contains(c.kept, each)
+		if evicted {
+			each.source.Release()
+		}
+		return evicted
+	})
 	if r.OnCut != nil {
-		r.OnCut(made.id, made.position, made.digest)
+		r.OnCut(made.id, made.header(), r.accounts)
 	}
 }
 

@@ -35,6 +35,7 @@ type cut struct {
 	id       ledger.ID
 	position ledger.Position
 	digest   [32]byte
+	lasts    bool // only an admin's cut evicts it
 	books.Contents
 }
 
@@ -110,7 +111,7 @@ func (m *model) enter(r ledger.Record, terms books.Terms) {
 	if !r.Op.Kind.EndsHold() {
 		m.uses[r.Op.ID] = append(m.uses[r.Op.ID], r.Position)
 	}
-	m.addToDigest(&entered)
+	m.addToDigest(&entered, terms)
 	if !applied {
 		return
 	}
@@ -140,9 +141,9 @@ func (m *model) addVersions(r *books.Record) {
 	}
 }
 
-func (m *model) addToDigest(r *books.Record) {
+func (m *model) addToDigest(r *books.Record, terms books.Terms) {
 	if r.Kind == books.Cut && r.Outcome == books.Applied {
-		c := cut{id: r.ID, position: m.position(), Contents: m.books.Contents()}
+		c := cut{id: r.ID, position: m.position(), lasts: terms.Admin && terms.Version >= 7, Contents: m.books.Contents()}
 		c.digest = c.Digest(m.digest, r.Position, r.ID)
 		m.cuts = append(m.cuts, c)
 		m.beginDigest(c.digest)
@@ -215,4 +216,10 @@ func sameRecord(a, b *ledger.Record) bool {
 	return a.DeclinedAccount == b.DeclinedAccount && slices.Equal(a.HoldLegs, b.HoldLegs) &&
 		a.HoldReference == b.HoldReference && bookRemainder(a.Remainder).Equal(bookRemainder(b.Remainder)) &&
 		slices.Equal(new(booked(a)).Append(first[:0]), new(booked(b)).Append(second[:0]))
+}
+
+// keptCuts returns the cuts that the schema says replicas keep.
+func (m *model) keptCuts() (kept []cut) {
+	lasting := slices.DeleteFunc(slices.Clone(m.cuts), func(c cut) bool { return !c.lasts })
+	return slices.Concat(lasting[max(len(lasting)-keptCuts, 0):], m.cuts[max(len(m.cuts)-keptCuts, 0):])
 }

@@ -110,9 +110,11 @@ type LedgerServiceClient interface {
 	BatchLookup(context.Context, *connect.Request[v1.BatchLookupRequest]) (*connect.Response[v1.BatchLookupResponse], error)
 	// Finds a hold, and the record that ended it, if any. The result reflects every write that was
 	// acknowledged before the call began. An open hold is found even after its record has expired from history.
+	// One that has ended is then sought in the archive, which may take seconds, and longer if its id is not a UUIDv7.
 	GetHold(context.Context, *connect.Request[v1.GetHoldRequest]) (*connect.Response[v1.GetHoldResponse], error)
 	// Returns one page of the accounts and open holds that a Cut has fixed. It finds every cut that was
-	// acknowledged before the call began. Replicas keep only the latest four cuts: for an older one, the call
+	// acknowledged before the call began. Replicas keep the latest four cuts and, from cluster version 7, the
+	// latest four that admins have made. For an older one, the call
 	// fails with REASON_EXPIRED, and for an id that made no cut, with REASON_NOT_FOUND. Once a cut has
 	// gone, an id that has left no receipt gets REASON_EXPIRED either way. A large cut takes some seconds to be
 	// stored. The call waits for 4 s of those, and then fails with REASON_NOT_READY.
@@ -336,9 +338,11 @@ type LedgerServiceHandler interface {
 	BatchLookup(context.Context, *connect.Request[v1.BatchLookupRequest]) (*connect.Response[v1.BatchLookupResponse], error)
 	// Finds a hold, and the record that ended it, if any. The result reflects every write that was
 	// acknowledged before the call began. An open hold is found even after its record has expired from history.
+	// One that has ended is then sought in the archive, which may take seconds, and longer if its id is not a UUIDv7.
 	GetHold(context.Context, *connect.Request[v1.GetHoldRequest]) (*connect.Response[v1.GetHoldResponse], error)
 	// Returns one page of the accounts and open holds that a Cut has fixed. It finds every cut that was
-	// acknowledged before the call began. Replicas keep only the latest four cuts: for an older one, the call
+	// acknowledged before the call began. Replicas keep the latest four cuts and, from cluster version 7, the
+	// latest four that admins have made. For an older one, the call
 	// fails with REASON_EXPIRED, and for an id that made no cut, with REASON_NOT_FOUND. Once a cut has
 	// gone, an id that has left no receipt gets REASON_EXPIRED either way. A large cut takes some seconds to be
 	// stored. The call waits for 4 s of those, and then fails with REASON_NOT_READY.
