@@ -1,6 +1,7 @@
 // This example runs a clearing house's day with the Go client: 50 banks, two currencies, and every
 // kind of operation. docs/payments.md explains each step. Start `ledgerlog dev`, and then:
 //
+//	for n in $(seq 0 13); do ledgerlog certs client bank-$n --role party-$((n + 1)) --config .ledgerlog-dev/cluster.toml; done
 //	go run ./examples/clearing [DAY]
 //
 // DAY names the business day, and is today's date by default. A second run of the same day pays
@@ -38,8 +39,9 @@ func main() {
 }
 
 const (
-	banks   = 50
-	funding = 1_000_000 // of each bank in each currency, in cents
+	banks       = 50
+	directBanks = 14        // the first banks connect with their own certificates, and the house pays for the others
+	funding     = 1_000_000 // of each bank in each currency, in cents
 )
 
 var currencies = []string{"EUR", "USD"}
@@ -47,9 +49,10 @@ var currencies = []string{"EUR", "USD"}
 // A day is one business day of the clearing house. Every id and body comes from the day's name or from
 // a receipt, and never from the clock or a present balance, so each run sends the same operations.
 type day struct {
-	payments   *client.Client // has the write role
-	operations *client.Client // has the admin role, which amendments need
-	name       string         // makes the day's ids differ from those of other days
+	payments   *client.Client              // has the write role, and so may debit any account
+	operations *client.Client              // has the admin role, which amendments and assignments need
+	bank       [directBanks]*client.Client // each is a party, which debits and reads only its own accounts
+	name       string                      // makes the day's ids differ from those of other days
 
 	began            time.Time // the time on the opening cut's receipt
 	opening, closing uint64    // the positions of the day's two cuts
@@ -67,6 +70,11 @@ func newDay(addresses []string, certs string) (d *day, err error) {
 	if d.payments, err = connect("write"); err != nil {
 		return nil, err
 	}
+	for n := range d.bank {
+		if d.bank[n], err = connect(fmt.Sprint("bank-", n)); err != nil {
+			return nil, err
+		}
+	}
 	d.operations, err = connect("admin")
 	return d, err
 }
@@ -75,11 +83,15 @@ func newDay(addresses []string, certs string) (d *day, err error) {
 func (d *day) run(ctx context.Context, out io.Writer) error {
 	defer d.payments.Close()
 	defer d.operations.Close()
+	for _, bank := range d.bank {
+		defer bank.Close()
+	}
 	for _, step := range []struct {
 		name string
 		run  func(context.Context) (string, error)
 	}{
 		{"onboard", d.onboard},
+		{"trespass", d.trespass},
 		{"reserve", d.reserve},
 		{"race", d.race},
 		{"fee", d.payWithFee},
@@ -111,6 +123,9 @@ func (d *day) id(key ...any) client.ID {
 	sum[6], sum[8] = 0x80|sum[6]&0x0f, 0x80|sum[8]&0x3f // a UUID of version 8
 	return client.ID(sum[:16])
 }
+
+// partyOf returns a bank's number as a party. Zero stands for no party.
+func partyOf(bank int) client.Party { return client.Party(bank + 1) }
 
 // euros and dollars return the accounts of a bank, or of one of the house's own books.
 func (d *day) euros(owner any) client.ID   { return d.id("EUR", owner) }

@@ -29,11 +29,12 @@ func (d *day) hold(key string, expires time.Time, legs ...client.Leg) client.Op 
 	return client.Transaction{ID: d.id(key), Legs: legs, Hold: &client.Hold{Expires: expires}}.Op()
 }
 
-func (d *day) resolve(key string, action client.Action) client.Op {
-	return client.Resolve{ID: d.id(key, action), Hold: d.id(key), Action: action}.Op()
+// resolve names the bank that placed the hold, because each party has ids of its own.
+func (d *day) resolve(payer int, key string, action client.Action) client.Op {
+	return client.Resolve{ID: d.id(key, action), Hold: d.id(key), HoldParty: new(partyOf(payer)), Action: action}.Op()
 }
 
-// onboard opens and funds the accounts, and fixes the day's opening balances.
+// onboard opens, funds and assigns the accounts, and fixes the day's opening balances.
 func (d *day) onboard(ctx context.Context) (string, error) {
 	var ops []client.Op
 	for _, code := range currencies {
@@ -43,27 +44,42 @@ func (d *day) onboard(ctx context.Context) (string, error) {
 		ops = append(ops, open("central bank", client.Unlimited), open("fees", 0), open("clearing", 0))
 		for bank := range banks {
 			fund := client.Transfer{ID: d.id("fund", code, bank), Debit: d.id(code, "central bank"), Credit: d.id(code, bank), Amount: funding}
-			ops = append(ops, open(bank, 0), fund.Op())
+			assign := client.Assign{ID: d.id("assign", code, bank), Account: d.id(code, bank), Party: partyOf(bank)}
+			ops = append(ops, open(bank, 0), fund.Op(), assign.Op())
 		}
 	}
-	cut, err := commit(ctx, d.payments, client.Applied, append(ops, client.Op{Kind: client.KindCut, ID: d.id("opening")})...)
+	cut, err := commit(ctx, d.operations, client.Applied, append(ops, client.Op{Kind: client.KindCut, ID: d.id("opening")})...)
 	d.opening, d.began = cut.Position, time.Unix(0, cut.Time)
 	return fmt.Sprintf("%d banks are funded in %v", banks, currencies), err
+}
+
+// trespass shows what a bank's certificate cannot do. Two banks may use the same id, and neither learns of the other's.
+func (d *day) trespass(ctx context.Context) (string, error) {
+	err := inOrder(ctx,
+		attempt{d.bank[10], d.transfer("theft", 11, 10, 100), client.NotOwner},
+		attempt{d.bank[10], d.transfer("payment 1", 10, 11, 100), client.Applied},
+		attempt{d.bank[11], d.transfer("payment 1", 11, 10, 100), client.Applied})
+	if err != nil {
+		return "", err
+	}
+	account, _, err := d.bank[10].Balance(ctx, d.euros(11))
+	return fmt.Sprintf("a bank cannot debit another's account, and sees it as %v", account), err
 }
 
 // reserve holds four payments. The payee's bank accepts one, rejects one, never answers one, and has until tomorrow for the last.
 func (d *day) reserve(ctx context.Context) (string, error) {
 	tomorrow, payment := d.began.Add(24*time.Hour), d.leg(0, 1, funding/4)
 	err := inOrder(ctx,
-		attempt{d.payments, d.hold("accepted", tomorrow, payment), client.Applied},
-		attempt{d.payments, d.hold("rejected", tomorrow, payment), client.Applied},
-		attempt{d.payments, d.hold("overnight", tomorrow, payment), client.Applied},
-		attempt{d.payments, d.transfer("held money", 0, 2, funding/2), client.InsufficientFunds},
-		attempt{d.payments, d.resolve("accepted", client.Post), client.Applied})
+		attempt{d.bank[0], d.hold("accepted", tomorrow, payment), client.Applied},
+		attempt{d.bank[0], d.hold("rejected", tomorrow, payment), client.Applied},
+		attempt{d.bank[0], d.hold("overnight", tomorrow, payment), client.Applied},
+		attempt{d.bank[0], d.transfer("held money", 0, 2, funding/2), client.InsufficientFunds},
+		attempt{d.bank[0], d.resolve(0, "accepted", client.Void), client.NotOwner}, // the payer has given its word
+		attempt{d.bank[1], d.resolve(0, "accepted", client.Post), client.Applied})
 	if err != nil {
 		return "", err
 	}
-	rejected, err := commit(ctx, d.payments, client.Applied, d.resolve("rejected", client.Void))
+	rejected, err := commit(ctx, d.bank[1], client.Applied, d.resolve(0, "rejected", client.Void))
 	if err != nil {
 		return "", err
 	}
@@ -73,21 +89,21 @@ func (d *day) reserve(ctx context.Context) (string, error) {
 
 // letExpire places a hold, waits for its expiry, and then tries to post it.
 func (d *day) letExpire(ctx context.Context, key string, expires time.Time, payment client.Leg) error {
-	receipt, err := commit(ctx, d.payments, client.Applied, d.hold(key, expires, payment))
+	receipt, err := commit(ctx, d.bank[0], client.Applied, d.hold(key, expires, payment))
 	if receipt.Outcome == client.HoldExpired {
 		return nil // the program was down until after the deadline, so nothing was reserved
 	}
 	for state := client.StateOpen; err == nil && state == client.StateOpen; time.Sleep(100 * time.Millisecond) {
-		state, err = d.stateOf(ctx, key)
+		state, err = d.stateOf(ctx, 0, key)
 	}
 	if err == nil {
-		_, err = commit(ctx, d.payments, client.HoldExpired, d.resolve(key, client.Post))
+		_, err = commit(ctx, d.bank[1], client.HoldExpired, d.resolve(0, key, client.Post))
 	}
 	return err
 }
 
-func (d *day) stateOf(ctx context.Context, key string) (client.HoldState, error) {
-	hold, _, err := d.payments.GetHold(ctx, d.id(key))
+func (d *day) stateOf(ctx context.Context, payer int, key string) (client.HoldState, error) {
+	hold, _, err := d.bank[payer].GetHold(ctx, d.id(key))
 	if err != nil {
 		return "", err
 	}
@@ -97,29 +113,29 @@ func (d *day) stateOf(ctx context.Context, key string) (client.HoldState, error)
 	return hold.State(), nil
 }
 
-// race posts and voids each of many holds at once, from two clients. The first ending wins, and the other learns which it was.
+// race has the payee's bank post, and the house void, each of many holds at once. The first ending wins, and the other learns which it was.
 func (d *day) race(ctx context.Context) (string, error) {
 	const races = 200
 	var group errgroup.Group
 	for i := range races {
 		group.Go(func() error {
 			key := fmt.Sprint("race ", i)
-			if _, err := commit(ctx, d.payments, client.Applied, d.hold(key, d.began.Add(24*time.Hour), d.leg(2, 3, 100))); err != nil {
+			if _, err := commit(ctx, d.bank[2], client.Applied, d.hold(key, d.began.Add(24*time.Hour), d.leg(2, 3, 100))); err != nil {
 				return err
 			}
 			group.Go(func() error { return d.tryEnding(ctx, d.operations, key, client.Void) })
-			return d.tryEnding(ctx, d.payments, key, client.Post)
+			return d.tryEnding(ctx, d.bank[3], key, client.Post)
 		})
 	}
 	return fmt.Sprintf("each of %d holds has ended once", races), group.Wait()
 }
 
 func (d *day) tryEnding(ctx context.Context, c *client.Client, key string, action client.Action) error {
-	receipts, err := submit(ctx, c, d.resolve(key, action))
+	receipts, err := submit(ctx, c, d.resolve(2, key, action))
 	if err != nil {
 		return err
 	}
-	state, err := d.stateOf(ctx, key)
+	state, err := d.stateOf(ctx, 2, key)
 	want := map[client.HoldState]map[client.Action]client.Outcome{
 		client.StatePosted: {client.Post: client.Applied, client.Void: client.HoldPosted},
 		client.StateVoided: {client.Post: client.HoldVoided, client.Void: client.Applied},
@@ -133,11 +149,12 @@ func (d *day) tryEnding(ctx context.Context, c *client.Client, key string, actio
 // payWithFee pays the payee and the fee together, or neither.
 func (d *day) payWithFee(ctx context.Context) (string, error) {
 	return "a payer who lacks the fee pays nothing", inOrder(ctx,
-		attempt{d.payments, d.transaction("E2E-0001", d.leg(4, 5, funding), d.leg(4, "fees", 20)), client.InsufficientFunds},
-		attempt{d.payments, d.transaction("E2E-0002", d.leg(4, 5, 1000), d.leg(4, "fees", 20)), client.Applied})
+		attempt{d.bank[4], d.transaction("E2E-0001", d.leg(4, 5, funding), d.leg(4, "fees", 20)), client.InsufficientFunds},
+		attempt{d.bank[4], d.transaction("E2E-0002", d.leg(4, 5, 1000), d.leg(4, "fees", 20)), client.Applied})
 }
 
-// exchange pays euros against dollars. Each leg has one currency, and both settle or neither does.
+// exchange pays euros against dollars, which only the house can do, since two banks pay.
+// Each leg has one currency, and both settle or neither does.
 func (d *day) exchange(ctx context.Context) (string, error) {
 	trade := func(reference string, euros, dollars int64) client.Op {
 		return d.transaction(reference, d.leg(6, 7, euros), client.Leg{Debit: d.dollars(7), Credit: d.dollars(6), Amount: dollars})
@@ -192,7 +209,7 @@ func (d *day) settle(ctx context.Context) (string, error) {
 func (d *day) returnPayment(ctx context.Context) (string, error) {
 	original := d.id("E2E-0002")
 	first := client.Transaction{ID: d.id(original, "return", 1), RefersTo: original, Legs: []client.Leg{d.leg(5, 4, 700)}}
-	again, err := commit(ctx, d.payments, client.Applied, first.Op(), first.Op())
+	again, err := commit(ctx, d.bank[5], client.Applied, first.Op(), first.Op())
 	return fmt.Sprintf("700 of 1000 went back, and the second copy is a duplicate: %v", again.Duplicate), err
 }
 
@@ -203,19 +220,19 @@ func (d *day) changeCap(ctx context.Context) (string, error) {
 	}
 	return "a bank beyond its new cap can be paid, and cannot pay", inOrder(ctx,
 		attempt{d.operations, setCap("grant", 0, funding), client.Applied},
-		attempt{d.payments, d.transfer("draw", 8, 9, funding*3/2), client.Applied},
+		attempt{d.bank[8], d.transfer("draw", 8, 9, funding*3/2), client.Applied},
 		attempt{d.operations, setCap("withdraw", 1, 0), client.Applied},
 		attempt{d.operations, setCap("delayed grant", 1, 2*funding), client.VersionConflict},
-		attempt{d.payments, d.transfer("draw again", 8, 9, 1), client.InsufficientFunds},
-		attempt{d.payments, d.transfer("repay", 9, 8, 1000), client.Applied})
+		attempt{d.bank[8], d.transfer("draw again", 8, 9, 1), client.InsufficientFunds},
+		attempt{d.bank[9], d.transfer("repay", 9, 8, 1000), client.Applied})
 }
 
 // freeze blocks the defaulter's debits, from one position on.
 func (d *day) freeze(ctx context.Context) (string, error) {
 	return "the defaulter can be paid, and cannot pay", inOrder(ctx,
 		attempt{d.operations, client.Amend{ID: d.id("freeze"), Account: d.euros(13), DebitsBlocked: new(true)}.Op(), client.Applied},
-		attempt{d.payments, d.transfer("flight", 13, 12, 1), client.DebitsBlocked},
-		attempt{d.payments, d.transfer("recovery", 12, 13, 500), client.Applied})
+		attempt{d.bank[13], d.transfer("flight", 13, 12, 1), client.DebitsBlocked},
+		attempt{d.bank[12], d.transfer("recovery", 12, 13, 500), client.Applied})
 }
 
 // closeAccount winds the defaulter down. Only an admin may debit the blocked account.
@@ -233,7 +250,7 @@ func (d *day) closeAccount(ctx context.Context) (string, error) {
 		attempt{d.operations, closeIt("close too soon"), client.AccountNotEmpty},
 		attempt{d.operations, d.transfer("sweep", 13, "central bank", account.Balance), client.Applied},
 		attempt{d.operations, closeIt("close"), client.Applied},
-		attempt{d.payments, d.transfer("stray", 12, 13, 1), client.AccountClosed})
+		attempt{d.bank[12], d.transfer("stray", 12, 13, 1), client.AccountClosed})
 }
 
 // loadBulkFile pays a file of a million lines. A line's id is a UUIDv7, the cheapest kind, made of the file's time and the line's number.

@@ -10,17 +10,17 @@ import (
 
 // find looks a payment up by its end-to-end reference, from which its id was derived.
 func (d *day) find(ctx context.Context) (string, error) {
-	record, _, err := d.payments.Lookup(ctx, d.id("E2E-0002"))
+	record, _, err := d.bank[4].Lookup(ctx, d.id("E2E-0002"))
 	if err != nil || record == nil {
 		return "", errors.Join(errors.New("the payment was not found"), err)
 	}
 	return fmt.Sprintf("%s has %d legs, and was written by the certificate %q", record.Op.Reference, len(record.Op.Legs), record.Writer), nil
 }
 
-// cutOff records an event that moves no money, and fixes the day's closing balances.
+// cutOff records an event that moves no money, and fixes the day's closing balances. Only an admin's cut evicts an admin's.
 func (d *day) cutOff(ctx context.Context) (string, error) {
 	event := client.Transaction{ID: d.id("cut-off"), Memo: []byte("the day is closed")}
-	cut, err := commit(ctx, d.payments, client.Applied, event.Op(), client.Op{Kind: client.KindCut, ID: d.id("closing")})
+	cut, err := commit(ctx, d.operations, client.Applied, event.Op(), client.Op{Kind: client.KindCut, ID: d.id("closing")})
 	d.closing = cut.Position
 	return "the books are fixed", err
 }

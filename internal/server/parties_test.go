@@ -18,15 +18,18 @@ import (
 
 // Parties 1, 2 and 3 own a1, a2 and a3. All that party 2 may not see has "secret" or "a3" in it.
 var partyBatches = [...]struct{ holder, operations, outcomes string }{
-	{"admin", `
+	{
+		"admin", `
 		{"openAccount": {"id": "secret-bank", "currency": "EUR", "overdraft": -1}}, {"openAccount": {"id": "a1", "currency": "EUR", "overdraft": 100}},
 		{"openAccount": {"id": "a2", "currency": "EUR", "overdraft": 100}}, {"openAccount": {"id": "a3", "currency": "EUR"}},
 		{"assign": {"id": "secret-s0", "account": "a2", "party": 3}},
 		{"assign": {"id": "secret-s1", "account": "a1", "party": 1}}, {"assign": {"id": "s2", "account": "a2", "party": 2}},
 		{"assign": {"id": "secret-s3", "account": "a3", "party": 3}}, {"assign": {"id": "secret-s4", "account": "nobody", "party": 2}},
 		{"transfer": {"id": "t1", "debit": "secret-bank", "credit": "a3", "amount": 7}}`,
-		"APPLIED APPLIED APPLIED APPLIED APPLIED APPLIED APPLIED APPLIED UNKNOWN_ACCOUNT APPLIED"},
-	{"bank-1", `
+		"APPLIED APPLIED APPLIED APPLIED APPLIED APPLIED APPLIED APPLIED UNKNOWN_ACCOUNT APPLIED",
+	},
+	{
+		"bank-1", `
 		{"transfer": {"id": "t1", "debit": "a1", "credit": "a2", "amount": 10, "memo": "rent"}},
 		{"transfer": {"id": "secret-t2", "debit": "a1", "credit": "a2", "amount": 5000}},
 		{"transfer": {"id": "secret-t3", "debit": "a2", "credit": "a1", "amount": 1}},
@@ -36,9 +39,11 @@ var partyBatches = [...]struct{ holder, operations, outcomes string }{
 		{"transaction": {"id": "h3", "legs": [{"debit": "a1", "credit": "a3", "amount": 6}], "hold": {"expires": "2100-01-01T00:00:00Z"}}},
 		{"transaction": {"id": "h4", "legs": [{"debit": "a1", "credit": "a3", "amount": 6}], "hold": {"expires": "2100-01-01T00:00:00Z"}}},
 		{"resolve": {"id": "secret-r0", "hold": {"id": "h1"}, "action": "ACTION_VOID"}}`,
-		"APPLIED INSUFFICIENT_FUNDS NOT_OWNER APPLIED APPLIED APPLIED APPLIED APPLIED NOT_OWNER"},
+		"APPLIED INSUFFICIENT_FUNDS NOT_OWNER APPLIED APPLIED APPLIED APPLIED APPLIED NOT_OWNER",
+	},
 	{"bank-3", `{"resolve": {"id": "secret-r1", "hold": {"id": "h4", "party": 1}, "action": "ACTION_POST"}}`, "APPLIED"},
-	{"bank-2", `
+	{
+		"bank-2", `
 		{"transfer": {"id": "t1", "debit": "a2", "credit": "a1", "amount": 1}},
 		{"transfer": {"id": "t1", "debit": "a2", "credit": "a1", "amount": 2}},
 		{"transfer": {"id": "t2", "debit": "a1", "credit": "a2", "amount": 1}},
@@ -50,7 +55,8 @@ var partyBatches = [...]struct{ holder, operations, outcomes string }{
 		{"resolve": {"id": "r4", "hold": {"id": "h2", "party": 1}, "action": "ACTION_POST"}},
 		{"resolve": {"id": "r5", "hold": {"id": "h3", "party": 1}, "action": "ACTION_VOID"}},
 		{"resolve": {"id": "r6", "hold": {"id": "h4", "party": 1}, "action": "ACTION_VOID"}}`,
-		"APPLIED ID_CONFLICT NOT_OWNER NOT_OWNER NOT_OWNER UNKNOWN_HOLD APPLIED HOLD_POSTED NOT_OWNER UNKNOWN_HOLD UNKNOWN_HOLD"},
+		"APPLIED ID_CONFLICT NOT_OWNER NOT_OWNER NOT_OWNER UNKNOWN_HOLD APPLIED HOLD_POSTED NOT_OWNER UNKNOWN_HOLD UNKNOWN_HOLD",
+	},
 	{"bank-2", `{"resolve": {"id": "r7", "hold": {"id": "h1", "party": 1}, "action": "ACTION_VOID"}}`, "HOLD_POSTED"},
 	{"admin", `{"cut": {"id": "c1"}}`, "APPLIED"},
 }

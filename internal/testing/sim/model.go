@@ -181,7 +181,7 @@ func booked(r *ledger.Record) books.Record {
 		t := r.Op.Amend()
 		op.Account, op.IfVersion, op.Overdraft = t.Account, t.IfVersion, t.Overdraft
 		op.DebitsBlocked, op.CreditsBlocked, op.Close = t.DebitsBlocked, t.CreditsBlocked, t.Close
-	case ledger.Cut, ledger.Expiry, ledger.HoldEnd:
+	case ledger.Cut, ledger.Expiry, ledger.HoldEnd, ledger.Assign:
 	}
 	result := books.Result{Outcome: books.Outcome(r.Outcome), DeclinedAccount: r.DeclinedAccount}
 	details := books.Details{HoldLegs: bookLegs(r.HoldLegs), HoldReference: r.HoldReference, Remainder: bookRemainder(r.Remainder), Swept: r.Swept}
