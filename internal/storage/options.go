@@ -84,6 +84,8 @@ type Thresholds struct {
 	// SampleStrideIDs is the distance between the ids that a search looks for first, to detect a
 	// batch that was sent again. A search of less than two strides takes no sample. The default is 64.
 	SampleStrideIDs int
+	// RecycledBytes is the size from which a deleted blob's file is overwritten by a new segment. The default is 16 MiB, which is more than a part of a checkpoint.
+	RecycledBytes int64
 	// Lists gives the widths of posting lists. Replicas that share an archive must agree on it.
 	Lists postings.Geometry
 }
@@ -110,6 +112,7 @@ func (o Options) WithDefaults() Options {
 	t.ParallelReadBytes = cmp.Or(t.ParallelReadBytes, 32<<10)
 	t.ParallelSearchPositions = cmp.Or(t.ParallelSearchPositions, 1<<20)
 	t.ParallelSearchIDs = cmp.Or(t.ParallelSearchIDs, 1024)
+	t.RecycledBytes = cmp.Or(t.RecycledBytes, 16<<20)
 	t.SampleStrideIDs = cmp.Or(t.SampleStrideIDs, 64)
 	return o
 }

@@ -7,13 +7,13 @@
 // one blob from several peers in any order, without trusting them. It can also resume after a
 // crash, with no record of progress but the bytes themselves.
 //
-// A blob's file is written under a temporary name, synced and renamed, and is never written again.
+// A blob's file is written under a temporary name, synced and renamed, and is never written again while anybody can read it as that blob.
 // Even a repair makes a new file, so replicas may share blobs by hard link. Bulk reads and writes
 // bypass the page cache, because the write-back of a large copy would delay the log's syncs.
 //
 // Start reading at ref.go for the names. write.go makes new blobs, download.go copies them from
 // peers, read.go and stream.go read them, and store.go lists and deletes them.
-// marks.go keeps the set of those that are corrupt or missing.
+// marks.go keeps the set of those that are corrupt or missing, and recycle.go reuses the files of those that are deleted.
 package blob
 
 import (
@@ -41,6 +41,10 @@ var (
 
 // A Store holds one replica's blobs. It is safe for concurrent use.
 type Store struct {
+	// MinRecycledBytes is the size from which the file of a collected blob may be recycled. Zero means that none is.
+	// Set it before any other use of the store.
+	MinRecycledBytes int64
+
 	fs vfs.FS
 
 	// namesMu is held while a file is created, renamed or collected, so that the collection and the
@@ -51,7 +55,8 @@ type Store struct {
 	mu          sync.Mutex
 	held        map[Ref]bool // the blobs that have a file
 	marks       Marks
-	writing     map[string]bool // the paths of open Writers and Downloads
+	writing     map[string]bool // the paths of open Writers and Downloads, and of spares
+	spares      []spare         // the files that wait to be recycled, oldest first
 	tempCount   int             // temporary files made so far, which numbers them
 	readers     [2]*readerCache // for vfs.Cached and vfs.Direct
 	readerDrops int             // counts the calls of dropReaders
@@ -84,14 +89,18 @@ func (s *Store) Has(ref Ref) bool {
 // partial download of a blob that is already held, and each temporary file. It spares files that
 // are open for writing. It calls keep just before each deletion.
 func (s *Store) Collect(keep func(Hash) bool) error {
+	room, err := s.limitSpares()
+	if err != nil {
+		return err
+	}
 	names, err := s.fs.List(dir)
 	for i := 0; err == nil && i < len(names); i++ {
-		err = s.collect(names[i], keep)
+		err = s.collect(names[i], keep, room)
 	}
 	return err
 }
 
-func (s *Store) collect(name string, keep func(Hash) bool) error {
+func (s *Store) collect(name string, keep func(Hash) bool, roomBytes int64) error {
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
 	base, partial := strings.CutSuffix(name, partialSuffix)
@@ -108,10 +117,14 @@ func (s *Store) collect(name string, keep func(Hash) bool) error {
 	if writing {
 		return nil
 	}
+	dispose := s.fs.Remove
 	if named && !partial {
+		if s.recyclable(ref, roomBytes) {
+			dispose = func(path string) error { return s.addSpare(path, ref.Size) }
+		}
 		s.replaced(ref, false)
 	}
-	if err := s.fs.Remove(path); !errors.Is(err, iofs.ErrNotExist) {
+	if err := dispose(path); !errors.Is(err, iofs.ErrNotExist) {
 		return err
 	}
 	return nil

@@ -25,8 +25,9 @@ type Writer struct {
 	written int64  // bytes in the file
 
 	// These are used only for a draft.
-	synced    int64 // bytes that Sync has made durable
-	inherited int64 // bytes that an earlier process wrote, and that are not written again
+	synced     int64 // bytes that Sync has made durable
+	recyclable bool  // the file may have bytes of an earlier blob
+	inherited  int64 // bytes that an earlier process wrote, and that are not written again
 }
 
 // Create starts a blob whose name is not yet known.
@@ -48,17 +49,20 @@ func (s *Store) newTempPath() string {
 // the number of intact bytes here. It must then write those same bytes again. They are hashed, but
 // not written to the disk a second time.
 func (s *Store) Draft(name string, chunkBytes int, intact int64) (*Writer, error) {
-	path := tempPath(name)
-	if intact > 0 {
-		w, err := s.newWriter(path, chunkBytes, s.fs.Open)
-		if err == nil {
-			w.inherited = intact
+	open := func(path string, mode vfs.Mode) (vfs.File, error) {
+		if intact > 0 {
+			if file, err := s.fs.Open(path, mode); !errors.Is(err, iofs.ErrNotExist) {
+				return file, err
+			}
 		}
-		if !errors.Is(err, iofs.ErrNotExist) {
-			return w, err
-		}
+		intact = 0
+		return s.recycle(path, mode)
 	}
-	return s.newWriter(path, chunkBytes, s.fs.Create)
+	w, err := s.newWriter(tempPath(name), chunkBytes, open)
+	if err == nil {
+		w.inherited, w.recyclable = intact, true
+	}
+	return w, err
 }
 
 func tempPath(name string) string { return dir + "/" + name + tempSuffix }
@@ -202,9 +206,24 @@ func (w *Writer) Commit() (Ref, error) {
 	if err := w.flush(); err != nil {
 		return Ref{}, err
 	}
+	if err := w.cutOffOldBytes(); err != nil {
+		return Ref{}, err
+	}
 	file := w.file
 	w.file = nil
 	return ref, w.store.publish(file, w.path, ref)
+}
+
+// cutOffOldBytes shortens a recycled file to what has been written.
+func (w *Writer) cutOffOldBytes() error {
+	if !w.recyclable {
+		return nil
+	}
+	size, err := w.file.Size()
+	if err == nil && size > w.written {
+		err = w.file.Truncate(w.written)
+	}
+	return err
 }
 
 // Abort discards the blob. After Commit it does nothing.

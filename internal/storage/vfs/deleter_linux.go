@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// truncateStepBytes is how much of a file one step frees.
+	// truncateStepBytes is how much of a file one step frees, and as much again for each backlogBytes in the queue.
+	// A discard takes about a millisecond whether it has 1 MiB or 8, so only larger steps clear a backlog.
 	truncateStepBytes = 1 << 20
+	maxStepFactor     = 16
 	// After each step, the deleter pauses for pauseFactor times the step's duration, up to
 	// maxPause. The pause is divided by one more for each backlogBytes in the queue.
 	pauseFactor  = 20
@@ -96,11 +98,14 @@ func (p *pacedDeleter) stepAndPause(step func() error) bool {
 	began := time.Now()
 	err := step()
 	pause := min(pauseFactor*time.Since(began), maxPause)
-	p.mu.Lock()
-	speedup := 1 + p.bytes/backlogBytes
-	p.mu.Unlock()
-	time.Sleep(pause / time.Duration(speedup))
+	time.Sleep(pause / time.Duration(p.speedup()))
 	return err == nil
+}
+
+func (p *pacedDeleter) speedup() int64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return 1 + p.bytes/backlogBytes
 }
 
 // truncateGradually frees all but the last step of a deleted file. It does nothing if anybody could
@@ -119,7 +124,7 @@ func (p *pacedDeleter) truncateGradually(d deletedFile) {
 	if err := syncDir(filepath.Dir(d.file.Name())); err != nil {
 		return
 	}
-	for size := d.size - truncateStepBytes; size > 0; size -= truncateStepBytes {
+	for size := d.size - truncateStepBytes; size > 0; size -= min(p.speedup(), maxStepFactor) * truncateStepBytes {
 		if ok := p.stepAndPause(func() error { return d.file.Truncate(size) }); !ok {
 			return
 		}

@@ -142,6 +142,7 @@ func (m *FS) Create(name string, mode vfs.Mode) (vfs.File, error) {
 	}
 	node := &inode{born: m.nextBirth()}
 	m.change(nameChange{to: name, node: node})
+	node.handles++
 	return &file{fs: m, node: node, name: name, mode: mode}, nil
 }
 
@@ -159,6 +160,7 @@ func (m *FS) Open(name string, mode vfs.Mode) (vfs.File, error) {
 	if mode&vfs.Recovering != 0 {
 		node.cache = nil
 	}
+	node.handles++
 	return &file{fs: m, node: node, name: name, mode: mode}, nil
 }
 

@@ -27,6 +27,7 @@ func (p *plan) drawThresholds(seed uint64) {
 		SampleStrideIDs:         pick(r, 0, 2, 2, 3),
 	}
 	p.replica.Store.Index.ParallelReadIDs = pick[uint64](r, 1, 1, 32)
+	p.replica.Store.Thresholds.RecycledBytes = pick[int64](r, 1, 1, 300)
 }
 
 // choose is the process's [work.Scheduler]. Each kind of concurrent work counts as a probe.

@@ -160,3 +160,5 @@ func (f *file) WillRead(offset int64, length int) {
 }
 
 func (f *file) Deleted() bool { return f.real != nil && f.real.Deleted() }
+
+func (f *file) Exclusive() bool { return false }
