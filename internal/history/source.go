@@ -49,8 +49,7 @@ func (v *View) collect(c *postings.Collector, r postings.Range, also func(ledger
 					c.Add(accountKey(effect.Account), at, sumsOf(&effect))
 				}
 			} else if record.Outcome == ledger.Applied {
-				c.AddFirst(accountKey(record.Parties.Debit), at, -record.Amount)
-				c.AddFirst(accountKey(record.Parties.Credit), at, record.Amount)
+				c.AddMove(accountKey(record.Parties.Debit), accountKey(record.Parties.Credit), at, record.Amount)
 			}
 		}
 		also(first, records)

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/ledgerlog/ledgerlog/internal/cacheline"
 	"github.com/ledgerlog/ledgerlog/internal/order"
 )
 
@@ -18,6 +19,9 @@ const (
 	// at most heldPostings, and a list that stays in memory takes at most heldListBytes.
 	heldPostings  = 16
 	heldListBytes = 32
+
+	// writtenPostings is how many postings are written between two looks at the step's limits.
+	writtenPostings = 32
 
 	noKey Key = math.MaxUint64 // is above every key
 )
@@ -172,16 +176,25 @@ func (c *Collector) readSlice() error {
 
 // writeSlice writes the next of the sorted postings. If those end a pass, it begins the next pass, or else finishes the list.
 func (c *Collector) writeSlice() error {
-	var gathered [128]posting // first, so that their cache misses overlap
-	count := min(len(gathered), len(c.unwritten))
-	for i, word := range c.unwritten[:count] {
-		gathered[i] = c.postings[word&indexMask]
+	count := min(writtenPostings, len(c.unwritten))
+	var lines [writtenPostings]cacheline.Address // the next slice's, so that its cache misses overlap with this work
+	ahead := c.unwritten[count:min(2*count, len(c.unwritten))]
+	for i, word := range ahead {
+		lines[i] = cacheline.At(c.postings, uint(word&indexMask))
 	}
-	for i := range gathered[:count] {
-		p := &gathered[i]
-		r := c.w.rowFor(p.key, 1)
-		r.offsets[r.count%maxRowPostings] = p.offset
-		r.count, r.sums = r.count+1, r.sums.plus(amounts{p.sum, c.rare[p.rare][0], c.rare[p.rare][1]})
+	cacheline.Prefetch(lines[:len(ahead)])
+	r, postings := &c.w.row, c.postings
+	for _, word := range c.unwritten[:count] {
+		p := &postings[word&indexMask]
+		if p.key != r.key || r.count == maxRowPostings {
+			c.w.beginRow(p.key)
+		}
+		r.offsets[uint(r.count)%maxRowPostings] = p.offset
+		r.count++
+		r.sums.first += p.sum
+		if p.rare != 0 {
+			r.sums = r.sums.plus(amounts{0, c.rare[p.rare][0], c.rare[p.rare][1]})
+		}
 	}
 	c.unwritten, c.offered = c.unwritten[count:], c.offered+count
 	switch {
@@ -200,9 +213,23 @@ func (c *Collector) Add(key Key, at order.Position, sums Sums) {
 	c.add(key, at, amounts{sums[0], sums[1], sums[2]})
 }
 
-// AddFirst is a faster [Collector.Add] for a posting that has only its first sum.
-func (c *Collector) AddFirst(key Key, at order.Position, sum int64) {
-	c.add(key, at, amounts{first: sum})
+// AddMove is a faster [Collector.Add] for two postings, between whose first sums an amount moves.
+func (c *Collector) AddMove(from, to Key, at order.Position, amount int64) {
+	switch count := len(c.postings); {
+	case !c.digested:
+		fromWeight, toWeight := weightOf(from), weightOf(to)
+		c.digest += digestOfSums(toWeight-fromWeight, amounts{first: amount}) + digestOfPosition(fromWeight, at) + digestOfPosition(toWeight, at)
+		c.offered += 2
+	case c.fromKey == 0 && c.endKey == noKey && count+2 < min(cap(c.postings), c.capacity):
+		c.postings = c.postings[:count+2]
+		pair, offset := (*[2]posting)(c.postings[count:]), uint32(at-c.w.First)
+		pair[0].key, pair[0].sum, pair[0].offset, pair[0].rare = from, -amount, offset, 0
+		pair[1].key, pair[1].sum, pair[1].offset, pair[1].rare = to, amount, offset, 0
+		c.keyBits, c.offered = c.keyBits|from|to, c.offered+2
+	default:
+		c.add(from, at, amounts{first: -amount})
+		c.add(to, at, amounts{first: amount})
+	}
 }
 
 func (c *Collector) add(key Key, at order.Position, sums amounts) {

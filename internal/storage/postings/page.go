@@ -83,6 +83,39 @@ func (b *pageBuffer) uvarint(at int) (value uint64, next int) {
 	return value, at + size
 }
 
+// offsets fills a slice with the running sums of some uvarints, from a start. It returns the last sum in full.
+func (b *pageBuffer) offsets(at int, offset uint64, offsets []uint32) (last uint64, next int) {
+	for i := range offsets {
+		word := binary.LittleEndian.Uint32(b[at : at+4])
+		if ends := 0x80808080 &^ word; ends != 0 {
+			word &= (ends ^ (ends - 1)) & 0x7f7f7f7f
+			word -= word & 0x7f007f00 >> 1
+			offset, at = offset+uint64(word-word>>16*(3<<14)), at+bits.TrailingZeros32(ends)>>3+1
+		} else {
+			var step uint64
+			if step, at = b.uvarint(at); at > bodyBytes {
+				break
+			}
+			offset += min(step, 1<<32)
+		}
+		offsets[i] = uint32(offset)
+	}
+	return offset, at
+}
+
+// putOffsets writes the steps between some offsets, from a start. It is the inverse of [pageBuffer.offsets].
+func (b *pageBuffer) putOffsets(at int, previous uint32, offsets []uint32) (next int) {
+	for _, offset := range offsets {
+		if step := offset - previous; step>>28 == 0 {
+			at = b.putShort(at, step)
+		} else {
+			at = b.putUvarint(at, uint64(step))
+		}
+		previous = offset
+	}
+	return at
+}
+
 func (b *pageBuffer) varint(at int) (value int64, next int) {
 	zigzag, next := b.uvarint(at)
 	return unzigzag(zigzag), next
@@ -91,12 +124,19 @@ func (b *pageBuffer) varint(at int) (value int64, next int) {
 func unzigzag(zigzag uint64) int64 { return int64(zigzag>>1) ^ -int64(zigzag&1) }
 
 func (b *pageBuffer) putUvarint(at int, value uint64) (next int) {
-	if value>>56 != 0 {
+	if value>>28 != 0 {
 		return at + binary.PutUvarint(b[at:], value)
 	}
-	word, size := wire.EncodeWord(value)
-	binary.LittleEndian.PutUint64(b[at:], word)
-	return at + size
+	return b.putShort(at, uint32(value))
+}
+
+// putShort writes a uvarint below 2²⁸, without a branch.
+func (b *pageBuffer) putShort(at int, value uint32) (next int) {
+	value += value &^ 0x3fff * 3 // these two lines spread the groups of seven bits
+	value += value & 0x3f803f80
+	top := bits.Len32(value|1) - 1
+	binary.LittleEndian.PutUint32(b[at:at+4], value|0x808080&(1<<(top&31)-1))
+	return at + top>>3 + 1
 }
 
 func (b *pageBuffer) putVarint(at int, value int64) (next int) {
@@ -153,10 +193,10 @@ func (d *decodedPage) decode(page []byte) (ok bool) {
 		}
 		key, offset = key+Key(keyStep), offset+offsetStep
 		offsets, offsetBits = append(offsets, uint32(offset)), offsetBits|offset
-		for left := head % maxRowPostings; left > 0 && at <= bodyBytes; left-- {
-			offsetStep, at = b.uvarint(at)
-			offset += offsetStep
-			offsets, offsetBits = append(offsets, uint32(offset)), offsetBits|offset
+		if left := int(head % maxRowPostings); left > 0 && at <= bodyBytes {
+			offsets = slices.Grow(offsets, left)[:len(offsets)+left]
+			offset, at = b.offsets(at, offset, offsets[len(offsets)-left:])
+			offsetBits |= offset
 		}
 		if head>>countBits != 0 {
 			r.sums, at = b.amounts(at, head>>countBits)

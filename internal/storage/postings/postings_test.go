@@ -212,3 +212,35 @@ func TestTheBytesOfListsNeverChange(t *testing.T) {
 		t.Errorf("the lists' hash is %s", got)
 	}
 }
+
+// A movingSource moves an amount between two keys at each position.
+type movingSource struct {
+	drawnSource
+	asPairs bool
+}
+
+func (s movingSource) Collect(c *Collector, r Range) error {
+	for p := r.First; p <= r.Last; p++ {
+		keys, sums := s.at(p)
+		if s.asPairs {
+			c.AddMove(keys[0], keys[1], p, sums[0])
+		} else {
+			c.Add(keys[0], p, Sums{-sums[0]})
+			c.Add(keys[1], p, Sums{sums[0]})
+		}
+	}
+	return nil
+}
+
+func TestAMoveIsItsTwoPostings(t *testing.T) {
+	var lists [2]*List
+	for i := range lists {
+		var err error
+		if lists[i], err = new(Collector).Make(movingSource{drawnSource{3, 500}, i == 0}, Range{1, 2000}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if lists[0].Descriptor != lists[1].Descriptor {
+		t.Errorf("moves gave %v, and postings %v", lists[0].Descriptor, lists[1].Descriptor)
+	}
+}

@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"slices"
-
-	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
 // A writer encodes sorted postings as the pages that page.go describes. It joins the postings of a key into rows, as far as they fit.
@@ -46,20 +44,14 @@ func (l *directoryLevel) add(entry []byte) {
 
 // add takes postings of one key that must stay in one row. It adds base to each of their offsets.
 func (w *writer) add(key Key, sums amounts, base uint32, offsets []uint32) {
-	r := w.rowFor(key, len(offsets))
-	for i, offset := range offsets {
-		r.offsets[(r.count+i)%maxRowPostings] = base + offset
-	}
-	r.count, r.sums = r.count+len(offsets), r.sums.plus(sums)
-}
-
-// rowFor returns the open row, once that row is of a key and has room for some postings.
-func (w *writer) rowFor(key Key, postings int) *openRow {
 	r := &w.row
-	if key != r.key || r.count+postings > maxRowPostings {
+	if key != r.key || r.count+len(offsets) > maxRowPostings {
 		w.beginRow(key)
 	}
-	return r
+	for i, offset := range offsets {
+		r.offsets[uint(r.count+i)%maxRowPostings] = base + offset
+	}
+	r.count, r.sums = r.count+len(offsets), r.sums.plus(sums)
 }
 
 // beginRow encodes the open row, and opens another.
@@ -77,15 +69,10 @@ func (w *writer) beginRow(key Key) {
 			previous = 0
 		}
 		b := &w.page
-		at := b.putUvarint(w.filled+1, uint64(r.key-w.key))
-		for _, offset := range r.offsets[:r.count] {
-			word, size := wire.EncodeWord(uint64(offset - previous))
-			binary.LittleEndian.PutUint64(b[at:], word)
-			at, previous = at+size, offset
-		}
+		at := b.putOffsets(b.putUvarint(w.filled+1, uint64(r.key-w.key)), previous, r.offsets[:r.count])
 		present, at := b.putAmounts(at, r.sums)
 		b[w.filled] = byte(r.count-1) | present<<countBits
-		w.filled, w.rows, w.key, w.offset = at, w.rows+1, r.key, previous
+		w.filled, w.rows, w.key, w.offset = at, w.rows+1, r.key, r.offsets[r.count-1]
 	}
 	before := amounts{}
 	if key == r.key {
