@@ -26,6 +26,7 @@ type Skimmer struct {
 	records []SkimmedRecord
 	whole   []StoredRecord // those that are not plain transfers
 	op      Op
+	lines   []cacheline.Address
 }
 
 // Skim is [DecodeRecords], but for the positions: result i has position first+skip+i.
@@ -76,17 +77,14 @@ func (s *Skimmer) Whole(r *SkimmedRecord) *StoredRecord {
 
 // Warm begins to load what [Skimmer.Expand] will need for some records, which are given by their indices.
 func (s *Skimmer) Warm(records []SkimmedRecord, indices []int, d *Directory) {
-	var lines [2 * Stride]cacheline.Address
-	for stride := range slices.Chunk(indices, Stride) {
-		count := 0
-		for _, i := range stride {
-			if p := records[i].Parties; d.has(p.Debit) && d.has(p.Credit) {
-				lines[count], lines[count+1] = cacheline.Of(d.attributes(p.Debit)), cacheline.Of(d.attributes(p.Credit))
-				count += 2
-			}
+	s.lines = s.lines[:0]
+	for _, i := range indices {
+		if p := records[i].Parties; d.has(p.Debit) && d.has(p.Credit) {
+			debit, credit := d.attributes(p.Debit), d.attributes(p.Credit) // a row may lie in two lines
+			s.lines = append(s.lines, cacheline.Of(debit), cacheline.Of(&debit.overdraft), cacheline.Of(credit), cacheline.Of(&credit.overdraft))
 		}
-		cacheline.Prefetch(lines[:count])
 	}
+	cacheline.Prefetch(s.lines)
 }
 
 // Expand returns a record's operation with its accounts' ids, or nil if the directory lacks one. The result is valid until the next call.
@@ -101,8 +99,7 @@ func (s *Skimmer) Expand(r *SkimmedRecord, d *Directory) *Op {
 		return nil
 	}
 	op := &s.op
-	op.Kind, op.ID, op.Amount, op.Memo = Transfer, r.ID, r.Amount, s.block[r.memoAt:r.memoEnd]
-	op.Debit = d.checked(r.Parties.Debit).id
-	op.Credit = d.checked(r.Parties.Credit).id
+	id, debit, credit := r.ID, d.checked(r.Parties.Debit).id, d.checked(r.Parties.Credit).id
+	op.Kind, op.ID, op.Debit, op.Credit, op.Amount, op.Memo = Transfer, id, debit, credit, r.Amount, s.block[r.memoAt:r.memoEnd]
 	return op
 }
