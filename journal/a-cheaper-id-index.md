@@ -20,6 +20,9 @@ A random id must miss the cache once in each memtable, once in the shared filter
 
 The shared filter let one id in 20 through, and each of those checked up to 36 runs. That was two misses for the average id, and more than the filter itself.
 
+**The budgets rose for this** (a491398d). A shared filter may take a sixteenth of the index's memory, so with more bits for each id it covers fewer flushes, and the other filters have less room. The budgets' index is tiny, and so compacted a little more:
+a replica wrote 172 bytes for each transfer and not 161, and 175 and not 170 with random ids. In return the gateways' reads for 1,000 random ids fell from 53 to 15, and a follower's heap from 987 bytes an operation to 880.
+
 | `BenchmarkAddSegment`, alternating | |
 |---|---|
 | Each insertion keeps its word's parity right, and each id is then tested | 108, 97 |
