@@ -93,7 +93,8 @@ func (b *pageBuffer) offsets(at int, offset uint64, offsets []uint32) (last uint
 			offset, at = offset+uint64(word-word>>16*(3<<14)), at+bits.TrailingZeros32(ends)>>3+1
 		} else {
 			var step uint64
-			if step, at = b.uvarint(at); at > bodyBytes {
+			step, at = b.uvarint(at)
+			if at > bodyBytes {
 				break
 			}
 			offset += min(step, 1<<32)
