@@ -22,6 +22,9 @@ const (
 	// the rest. Each therefore reports the worse of its latest figure and its average over
 	// memoryFactor times Tuning.Patience. The scenario "slow-disks" called for that.
 	memoryFactor = 3
+	// An average forgets a quorum's stalls within a lull of a few seconds, and the next burst may stall any one disk first.
+	// So a stall must also be slowFactor times a quorum's longest recent wait, which fades over peakFactor times Tuning.Patience.
+	peakFactor = 30
 	// turnsPerWrite is how often a write waits for the primary's loop: to be proposed, committed,
 	// executed and answered.
 	turnsPerWrite = 4
@@ -43,6 +46,8 @@ type diskCheck struct {
 	meanWait float64       // a long moving average of wait, in nanoseconds
 	stalled  bool          // they are late, and have waited for Tuning.DiskStall
 	verdict  verdict
+
+	quorumPeak float64 // a quorum's longest recent wait, in nanoseconds; at most Tuning.DiskStall
 }
 
 // update is given how long an entry takes to reach the disks of a quorum.
@@ -51,7 +56,11 @@ func (c *diskCheck) update(now, elapsed time.Duration, tuning Tuning, s *Sample,
 	c.wait = max(wait, c.watch.lastTook)
 	c.meanWait = movingAverage(c.meanWait, float64(c.wait), elapsed, memoryFactor*tuning.Patience)
 	late := s.Serving && wait/slowFactor >= quorumWait
-	c.stalled = late && wait > tuning.DiskStall && wait/stallFactor >= quorumWait
+	c.quorumPeak = movingAverage(c.quorumPeak, 0, elapsed, peakFactor*tuning.Patience)
+	if quorumWait < Unreachable {
+		c.quorumPeak = max(c.quorumPeak, float64(min(quorumWait, tuning.DiskStall)))
+	}
+	c.stalled = late && wait > tuning.DiskStall && wait/stallFactor >= quorumWait && wait/slowFactor >= time.Duration(c.quorumPeak)
 	// The peers' figures include their long averages, so a fault begins only if this disk's average is far worse too.
 	lasting := c.verdict.holds || time.Duration(c.meanWait)/slowFactor >= quorumWait
 	c.verdict.update(late && lasting && !cpuStarved, elapsed, tuning.Patience)

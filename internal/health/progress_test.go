@@ -18,6 +18,8 @@ type bench struct {
 	peers  [3]Beacon
 	dead   vsr.SlotSet
 
+	roundTrip time.Duration // to each peer
+
 	passes    func(vsr.Slot, TrialRequest) bool // whether a peer passes a trial; nil if it always does
 	requests  []TrialRequest
 	probes    []ProbeSend
@@ -26,7 +28,7 @@ type bench struct {
 }
 
 func newBench(leading bool) *bench {
-	b := &bench{Progress: NewProgress(newMonitor(), TuningFor(300*ms)), now: start}
+	b := &bench{Progress: NewProgress(newMonitor(), TuningFor(300*ms)), now: start, roundTrip: ms}
 	b.state = vsr.State{Sender: vsr.Sender{Voter: true}, InTouch: true, Leading: leading}
 	b.sample = Sample{State: &b.state, Serving: true}
 	for slot := range b.peers {
@@ -48,7 +50,7 @@ func (b *bench) run(span time.Duration, each func()) {
 				b.requests = append(b.requests, request)
 				peer.Progress.Result = TrialResult{request.Number, b.passes == nil || b.passes(slot, request)}
 			}
-			peer.Echo = b.now - ms
+			peer.Echo = b.now - b.roundTrip
 			b.Progress.peers.Receive(b.now, slot, *peer)
 		}
 		d := b.Tick(b.now, b.sample)
@@ -200,6 +202,37 @@ func TestAPrimaryHandsOverOnlyIfItsDiskAloneHasStalled(t *testing.T) {
 		b.run(time.Second, b.writing(commitLag, 60))
 		if b.reason != want {
 			t.Errorf("with commits after %d ticks, the reason is %q", commitLag, b.reason)
+		}
+	}
+}
+
+func TestAStallThatAQuorumHasLatelyHadDeposesNoPrimary(t *testing.T) {
+	for _, test := range []struct {
+		lull  time.Duration
+		ticks vsr.Index // of the primary's stall
+		want  Reason
+	}{{5 * time.Second, 60, ""}, {5 * time.Second, 85, DiskHasStalled}, {time.Minute, 60, DiskHasStalled}} {
+		b := newBench(true)
+		b.run(time.Second, func() { b.peers[1].Progress.DiskWait, b.peers[2].Progress.DiskWait = 300*ms, 300*ms })
+		b.run(test.lull, func() { b.peers[1].Progress.DiskWait, b.peers[2].Progress.DiskWait = 0, 0 })
+		b.run(time.Second, b.writing(1, test.ticks))
+		if b.reason != test.want {
+			t.Errorf("%+v: the reason is %q", test, b.reason)
+		}
+	}
+}
+
+func TestAQueueOnABusyPrimarysLinksIsNoDistance(t *testing.T) {
+	for _, test := range []struct {
+		roundTrip time.Duration
+		rate      int64
+		want      Reason
+	}{{5 * ms, 1e6, ""}, {5 * ms, 0, FartherFromQuorum}, {7 * ms, 1e6, FartherFromQuorum}} {
+		b := newBench(true)
+		b.roundTrip = test.roundTrip
+		b.run(time.Minute, b.committing(test.rate))
+		if b.reason != test.want {
+			t.Errorf("%+v: the reason is %q", test, b.reason)
 		}
 	}
 }
