@@ -40,3 +40,22 @@ func TestSmallBatchesWaitOnlyWhileAQueueStands(t *testing.T) {
 		}
 	}
 }
+
+func TestFewerRequestsAreInFlightTheLongerAQueueStands(t *testing.T) {
+	for took, want := range map[time.Duration]int{7 * ms: 8, 9 * ms: 5, 12 * ms: 4, 24 * ms: 2, 30 * ms: 1} {
+		var latency Latency
+		latency.Observe(3*ms, start)
+		now := start
+		for range 24 {
+			now += 10 * ms
+			latency.Observe(took, now)
+		}
+		sent := 0
+		for ShouldSend(Batch{Items: 1}, InFlight{sent, 3 * sent, now}, &latency, &ConcurrencyLimit{}, now) {
+			sent++
+		}
+		if sent != want {
+			t.Errorf("at a latency of %v, %d requests are in flight, and not %d", took, sent, want)
+		}
+	}
+}
