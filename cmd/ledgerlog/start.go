@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/config"
+	"github.com/ledgerlog/ledgerlog/internal/hugepages"
 	"github.com/ledgerlog/ledgerlog/internal/logqueue"
 	"github.com/ledgerlog/ledgerlog/internal/server"
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
@@ -67,6 +68,8 @@ func (v *startVerb) Run(ctx context.Context) error {
 	if v.AllowPlaintext {
 		cluster.Clients.Plaintext = config.PlaintextAnywhere
 	}
+	// Linux closes a dead process's sockets only after it has freed the memory, and the peers hold no election until then.
+	hugepages.ForHeap(2)
 	return server.Run(ctx, server.Options{
 		Config: cluster, ConfigPath: v.Config, Slot: v.Slot, Dir: v.Dir, ListenPeer: v.ListenPeer, ListenClient: v.ListenClient, Reload: hangups,
 		Watermark: v.Watermark, WatermarkOnDataDevice: v.OneDevice, AllowOldDisks: v.AllowOldDisks,
