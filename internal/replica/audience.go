@@ -36,6 +36,13 @@ func (r *Replica) directPeers() vsr.SlotSet {
 	return r.unqueued
 }
 
+// CriticalPeers returns the peers whose frames should leave first: those of the nearest quorum that are at other sites.
+// A commit waits for the longest of its round trips.
+func (r *Replica) CriticalPeers() vsr.SlotSet {
+	near := 2 * r.health.QuorumRTT(r.now)
+	return (r.direct &^ r.health.Neighbours(r.config.Slot)).Where(func(slot vsr.Slot) bool { return r.health.Peer(slot).RTT() <= near })
+}
+
 // soundVotersNear returns the peers at a slot's site, other than that slot, which vote and keep up.
 func (r *Replica) soundVotersNear(of vsr.Slot) vsr.SlotSet {
 	return (r.health.Neighbours(of) & r.direct).Where(func(slot vsr.Slot) bool { return r.health.Peer(slot).Eligible })

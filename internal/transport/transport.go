@@ -107,6 +107,7 @@ type Transport struct {
 	unauthenticated *preauth.Limiter // limits accepted connections until their handshake is complete
 
 	unpushed          [numClasses]atomic.Uint32 // the slots for which frames have been queued since the last Push
+	pushedFirst       atomic.Uint32             // see [Transport.PushFirst]
 	congestionRefused atomic.Bool               // the kernel has refused Config.CongestionControl
 
 	ctx     context.Context // ends when Close begins
@@ -224,13 +225,22 @@ func (t *Transport) Push() {
 		if t.unpushed[class].Load() == 0 {
 			continue
 		}
-		for slot := range vsr.SlotSet(t.unpushed[class].Swap(0)).All {
-			if c := t.peers[slot].dialled[class].Load(); c != nil {
-				c.push()
-			}
+		due, first := vsr.SlotSet(t.unpushed[class].Swap(0)), vsr.SlotSet(t.pushedFirst.Load())
+		t.pushTo(due&first, class)
+		t.pushTo(due&^first, class)
+	}
+}
+
+func (t *Transport) pushTo(peers vsr.SlotSet, class trafficClass) {
+	for slot := range peers.All {
+		if c := t.peers[slot].dialled[class].Load(); c != nil {
+			c.push()
 		}
 	}
 }
+
+// PushFirst makes [Transport.Push] write to some peers before the others. Each write takes tens of microseconds.
+func (t *Transport) PushFirst(peers vsr.SlotSet) { t.pushedFirst.Store(uint32(peers)) }
 
 // SendBulk is like [Transport.Send], but uses the bulk connection.
 func (t *Transport) SendBulk(to vsr.Slot, parts ...[]byte) { t.send(to, bulkClass, parts) }
