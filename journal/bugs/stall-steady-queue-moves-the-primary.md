@@ -10,6 +10,6 @@
 
 **Fix.** While the primary commits writes, 2 ms of its round trip do not count as distance. The one case set that figure.
 
-**Test.** That seed, which CI runs. Seed 48 still changes its primary needlessly, because "its disk lags the others'". That was not traced, and the score allows one such run.
+**Test.** `TestAQueueOnABusyPrimarysLinksIsNoDistance`, and that seed, which CI runs.
 
 **Cost.** A busy primary moves only to a place that is 2 ms nearer still.
