@@ -24,8 +24,8 @@ const (
 // trips don't show, such as a busy disk. The zero value is ready to use.
 //
 // The guard compares the present latency with a baseline, which it learns while no copy runs
-// at speed. If commits have slowed for some other reason, the guard corrects itself: the copy
-// falls toward its minimum rate, the baseline rises to the new latency, and the copy speeds up again.
+// at speed. Commits may slow for many other reasons, such as a failover, a surge or a busy host. So the
+// receiver answers an alarm with a [pause], and the latency in that pause is the new baseline.
 //
 // The commonest other reason is the loss of the very replica that is now copying, since commits
 // must then wait for a slower replica. So the baseline also takes in the latency at the start
@@ -37,9 +37,12 @@ type LatencyGuard struct {
 	baseline  time.Duration // moving average of the periods' median latencies
 	deviation time.Duration // moving average of the medians' distance from the baseline
 
-	slowRun  int // periods in a row that were too slow
-	copyRun  int // periods in a row with a copy at speed; zero if the last period had none
-	quietRun int // the length, in periods, of the latest run without a copy at speed
+	slowLatency time.Duration // moving average of the medians that were too slow; zero once a pause has explained them
+
+	atSpeed  bool // as of the last tick
+	slowRun  int  // periods in a row that were too slow
+	copyRun  int  // periods in a row with a copy at speed; zero if the last period had none
+	quietRun int  // the length, in periods, of the latest run without a copy at speed
 }
 
 // Tripped reports whether copies should slow down.
@@ -47,6 +50,10 @@ func (g *LatencyGuard) Tripped() bool { return g.slowRun >= slowPeriods }
 
 // Observe takes the worst commit latency of one tick, or zero if nothing committed.
 func (g *LatencyGuard) Observe(latency time.Duration, copyingAtSpeed bool) {
+	if g.atSpeed && !copyingAtSpeed && g.Tripped() {
+		g.ticks = 0 // a pause begins, and has time for only two periods
+	}
+	g.atSpeed = copyingAtSpeed
 	g.samples[g.ticks] = latency
 	g.ticks++
 	if g.ticks < guardTicks {
@@ -69,22 +76,56 @@ func (g *LatencyGuard) Observe(latency time.Duration, copyingAtSpeed bool) {
 		return
 	}
 	median := g.samples[(idleTicks+guardTicks)/2]
+	g.updateBaseline(median)
+	g.judge(median)
+}
+
+// allowance returns the rise above the baseline that a copy may cause.
+func (g *LatencyGuard) allowance() time.Duration {
+	return g.baseline/10 + latencyAllowance + 2*g.deviation
+}
+
+// updateBaseline takes in the median latency of a period.
+func (g *LatencyGuard) updateBaseline(median time.Duration) {
 	switch {
 	case g.baseline == 0:
 		g.baseline = median
 	case g.copyRun == 1 && g.quietRun >= quietPeriods:
 		g.baseline = max(g.baseline, median)
-	case !copyingAtSpeed:
+	case g.atSpeed:
+		if median < g.baseline-g.allowance() { // whatever raised the baseline has passed
+			g.baseline += (median - g.baseline) / 8
+		}
+	case g.slowLatency == 0:
 		g.deviation += ((median - g.baseline).Abs() - g.deviation) / 42
 		g.baseline += (median - g.baseline) / 8
+	case g.quietRun > 1: // in a pause's first period the copy's queues drain
+		// One period is a noisy sample. If it keeps most of the rise, the slow periods are the better measure.
+		if 3*(median-g.baseline) > 2*(g.slowLatency-g.baseline) {
+			median = g.slowLatency
+		}
+		g.baseline, g.slowLatency = max(g.baseline, median), 0
 	}
-	limit := g.baseline + g.baseline/10 + latencyAllowance + 2*g.deviation
-	switch {
-	case !copyingAtSpeed || median <= limit:
+}
+
+// judge counts a period that was too slow.
+func (g *LatencyGuard) judge(median time.Duration) {
+	limit := g.baseline + g.allowance()
+	if !g.atSpeed {
 		g.slowRun = 0
-	case median > 2*limit:
+		return
+	}
+	if median <= limit {
+		g.slowRun, g.slowLatency = 0, 0
+		return
+	}
+	if g.slowRun == 0 {
+		g.slowLatency = median
+	}
+	g.slowLatency += (median - g.slowLatency) / 4
+	if median > 2*limit {
 		g.slowRun += verySlowWeight
-	default:
+	} else {
 		g.slowRun++
 	}
 }

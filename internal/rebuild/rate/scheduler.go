@@ -52,11 +52,12 @@ type Scheduler struct {
 	Paced   Pacer         // for the archive
 	timeout time.Duration // the shortest wait before a request or a poll is taken for lost
 	flows   []*Flow
+	pause   pause
+	stalls  stallMeter
 
 	amplification float64 // the bytes that must be fetched for each new byte of log
 
 	startedAt     time.Duration // when polling last began
-	tickedAt      time.Duration // when Tick last ran
 	fallbackUntil time.Duration // until then the primary is in the Follower class
 }
 
@@ -78,7 +79,7 @@ func (s *Scheduler) AddFlow(near bool) *Flow {
 
 // Start notes that the receiver begins to poll its donors. Their earlier reports become stale.
 func (s *Scheduler) Start(now time.Duration) {
-	s.startedAt, s.tickedAt = now, now
+	s.startedAt, s.stalls = now, stallMeter{tickedAt: now}
 	for _, f := range s.flows {
 		f.freshUntil = 0
 	}
@@ -91,7 +92,13 @@ func (s *Scheduler) Observe(now time.Duration, f *Flow, report Report) bool {
 	if forEarlierProcess || report.Sent < max(s.startedAt, f.report.Sent) {
 		return false
 	}
-	f.observe(now, now-report.Sent)
+	// An answer may have waited for this process. It then shows only as much of a queue as that wait cannot explain.
+	trip, stall := now-report.Sent, s.stalls.since(now, report.Sent)
+	if base := f.controller.baseTrip(); stall == 0 || base == 0 {
+		f.observe(now, trip)
+	} else if trip-stall > base {
+		f.observe(now, trip-stall)
+	}
 	f.report = report
 	f.freshUntil = now + FreshTimeouts*s.timeout
 	return true
@@ -149,9 +156,12 @@ func (s *Scheduler) share(f *Flow) float64 {
 	return f.weight() / weights
 }
 
+// Paused reports whether nothing may be requested now. See [pause].
+func (s *Scheduler) Paused(now time.Duration) bool { return now < s.pause.until }
+
 // AtSpeed reports whether the copy runs at more than twice its minimum total rate.
 func (s *Scheduler) AtSpeed(now time.Duration) bool {
-	return s.totalRate()+s.Paced.Rate() > 2*s.minTotalRate(now)
+	return !s.Paused(now) && s.totalRate()+s.Paced.Rate() > 2*s.minTotalRate(now)
 }
 
 // PendingRequests returns the number of outstanding requests to all donors.
@@ -207,25 +217,31 @@ func (s *Scheduler) activate(now time.Duration, f *Flow) {
 // Tick times out requests and updates every rate.
 //
 // A flow has one input besides its round trips, which tells it to back off. Its rate then decays.
-// The caller sets backpressure if its own commits are slow, or if it can't store or index the data
-// as fast as it arrives. A flow also backs off if commits are slow at its donor, or at the primary.
-func (s *Scheduler) Tick(now time.Duration, backpressure bool) {
-	elapsed := min(now-s.tickedAt, maxElapsed)
-	s.tickedAt = now
-	primarySlow := s.anyFresh(now, func(f *Flow) bool { return f.report.Leading && f.report.CommitsSlow })
-	s.Paced.tick(now, elapsed, backpressure || primarySlow, s.minTotalRate(now))
+// Every flow backs off if the receiver is backlogged, because it can't store or index the data as fast as it arrives,
+// or if commits are slow at the receiver or at the primary. One flow does if commits are slow at its donor.
+func (s *Scheduler) Tick(now time.Duration, commitsSlow, backlogged bool) {
+	elapsed := min(s.stalls.tick(now), maxElapsed)
+	commitsSlow = commitsSlow || s.anyFresh(now, func(f *Flow) bool { return f.report.Leading && f.report.CommitsSlow })
+	s.considerPause(now, commitsSlow)
+	paused := s.Paused(now)
+	s.Paced.tick(now, elapsed, backlogged || commitsSlow && !paused, s.minTotalRate(now))
 	for _, f := range s.flows {
 		rateLimited := f.rateLimited(now)
+		f.ownStall = min(s.stalls.longest, s.timeout/2)
+		if s.stalls.endedAt == now {
+			f.postpone(s.stalls.latest)
+		}
 		stalled := f.expire(now)
 		if stalled {
 			f.Distrust(now)
 		}
 		f.active = f.active && (f.Busy() || now-f.requestedAt < IdleTime)
-		f.backingOff = backpressure || primarySlow || f.report.CommitsSlow
+		f.backingOff = backlogged || (commitsSlow || f.report.CommitsSlow) && !paused
 		switch {
 		case !f.active:
 		case f.backingOff:
 			f.controller.backOff(1 - decay*elapsed.Seconds())
+		case paused: // the path is empty, so its round trips say nothing about the rate
 		case rateLimited:
 			f.controller.adjust(now, elapsed, s.gain(f))
 		default:
@@ -236,6 +252,22 @@ func (s *Scheduler) Tick(now time.Duration, backpressure bool) {
 		}
 	}
 	s.applyLimits(now)
+}
+
+// considerPause pauses the copy to test an alarm that would slow most of it. commitsSlow is an alarm for every flow.
+func (s *Scheduler) considerPause(now time.Duration, commitsSlow bool) {
+	var alarmedRate float64
+	var trip time.Duration
+	for _, f := range s.flows {
+		if f.Fresh(now) {
+			trip = max(trip, f.controller.baseTrip())
+			if f.active && f.report.CommitsSlow {
+				alarmedRate += f.controller.rate
+			}
+		}
+	}
+	alarmed := commitsSlow || alarmedRate > s.totalRate()/2
+	s.pause.tick(now, alarmed && s.AtSpeed(now) && !s.Limits.Unthrottled, min(trip, s.timeout))
 }
 
 // gain returns the factor by which f's growth is multiplied, which is above 1 while f has less

@@ -28,14 +28,22 @@ type path struct {
 	slowCommitsAt [slots]bool
 	buffer        time.Duration // if set, the longest that the queue can be: TCP holds back the rest
 
-	scheduler *Scheduler
-	donors    []donor // nearest first
-	rng       *rand.Rand
-	now       time.Duration
-	queue     float64 // bytes
-	asked     [slots][]RequestID
-	credit    [slots]float64
-	arrives   map[time.Duration][]func()
+	runTime, stopTime time.Duration                        // the mean spells in which the receiver has a processor, and has none
+	commitLatency     func(copyRate float64) time.Duration // if set, the guard watches it
+
+	stopped, tickDue, ticking bool
+	switchAt                  time.Duration // when stopped next changes
+	inbox                     []func()      // has arrived at a stopped receiver
+	guard                     LatencyGuard
+	tickBytes                 float64 // sent since the last tick
+	scheduler                 *Scheduler
+	donors                    []donor // nearest first
+	rng                       *rand.Rand
+	now                       time.Duration
+	queue                     float64 // bytes
+	asked                     [slots][]RequestID
+	credit                    [slots]float64
+	arrives                   map[time.Duration][]func()
 }
 
 type donor struct {
@@ -78,17 +86,24 @@ func (p *path) run(d time.Duration) (r pathResult) {
 	var delays []time.Duration
 	var total float64
 	for end := p.now + d; p.now < end; p.now += step {
-		for _, arrive := range p.arrives[p.now] {
-			arrive()
-		}
+		p.schedule()
+		p.inbox = append(p.inbox, p.arrives[p.now]...)
 		delete(p.arrives, p.now)
-		if p.now%tick == 0 {
-			p.scheduler.Tick(p.now, p.commitsSlow || p.backlogged)
+		if !p.stopped {
+			for _, arrive := range p.inbox {
+				arrive()
+			}
+			p.inbox = nil
+		}
+		if p.ticking {
+			p.scheduler.Tick(p.now, p.commitsSlow || p.guard.Tripped(), p.backlogged)
+			p.observeCommits()
 		}
 		delay := time.Duration(p.queue / p.capacity * 1e9)
 		for _, donor := range p.donors {
 			if p.limits[donor.slot] > 0 {
 				sent := p.drive(donor, delay)
+				p.tickBytes += sent
 				p.queue, total, r.bySlot[donor.slot] = p.queue+sent, total+sent, r.bySlot[donor.slot]+sent
 			}
 		}
@@ -101,6 +116,26 @@ func (p *path) run(d time.Duration) (r pathResult) {
 		r.bySlot[slot] /= total
 	}
 	return r
+}
+
+// schedule decides whether the receiver has a processor in this step, and whether it ticks. A tick that it has missed comes late.
+func (p *path) schedule() {
+	if mean := p.runTime; p.stopTime > 0 && p.now >= p.switchAt {
+		p.stopped = !p.stopped
+		if p.stopped {
+			mean = p.stopTime
+		}
+		p.switchAt = p.now + time.Duration(p.rng.ExpFloat64()*float64(mean))
+	}
+	p.tickDue = p.tickDue && !p.ticking || p.now%tick == 0
+	p.ticking = p.tickDue && !p.stopped
+}
+
+func (p *path) observeCommits() {
+	if p.commitLatency != nil {
+		p.guard.Observe(p.commitLatency(p.tickBytes/tick.Seconds()), p.scheduler.AtSpeed(p.now))
+	}
+	p.tickBytes = 0
 }
 
 // drive polls one donor, asks it for chunks, and returns what it sends in one step.
@@ -116,10 +151,10 @@ func (p *path) drive(donor donor, delay time.Duration) (sent float64) {
 	if p.noise != nil && p.now%tick == 0 {
 		arrival += p.noise(slot)
 	}
-	if o := (Report{Sent: p.now, LogRate: int64(p.logRate), CommitsSlow: p.slowCommitsAt[slot], OutsideQuorum: p.outsideQuorum[slot]}); p.now%tick == 0 {
+	if o := (Report{Sent: p.now, LogRate: int64(p.logRate), CommitsSlow: p.slowCommitsAt[slot], OutsideQuorum: p.outsideQuorum[slot]}); p.ticking {
 		p.arrives[arrival] = append(p.arrives[arrival], func() { p.scheduler.Observe(p.now, donor.Flow, o) })
 	}
-	for donor.Fresh(p.now) && donor.HasRoom() {
+	for !p.stopped && donor.Fresh(p.now) && donor.HasRoom() && !p.scheduler.Paused(p.now) {
 		request := p.scheduler.Request(p.now, donor.Flow, pathChunk)
 		p.asked[slot] = append(p.asked[slot], request.RequestID)
 	}
@@ -437,4 +472,33 @@ func TestACopyStartsQuicklyAndWithLittleQueue(t *testing.T) {
 		}
 		p.run(2*time.Second).expect(t, 0.85, test.queue)
 	}
+}
+
+func TestAReceiverDoesNotTakeItsOwnStallsForAFullLink(t *testing.T) {
+	for _, test := range []struct {
+		runs, stops time.Duration // in milliseconds
+		use         float64
+	}{{2, 2, 0.9}, {1, 4, 0.9}, {20, 20, 0.85}, {50, 50, 0.8}, {200, 50, 0.9}, {25, 75, 0.4}} {
+		for _, donors := range [][]int{{4}, {1, 2, 4}} {
+			p := newPath(gigabit, donors...)
+			p.runTime, p.stopTime = test.runs*time.Millisecond, test.stops*time.Millisecond
+			t.Logf("it runs for %v and stops for %v", p.runTime, p.stopTime)
+			p.run(5 * time.Second)
+			p.run(20*time.Second).expect(t, test.use, 10*time.Millisecond)
+		}
+	}
+}
+
+// A donor that is stopped for half of the time delivers half of any rate.
+func TestADonorsStallsDoNotWearItsRateDown(t *testing.T) {
+	const spell = 50 * time.Millisecond
+	p := newPath(gigabit, 1)
+	p.run(5 * time.Second)
+	for range 100 {
+		p.limits[1] = 1
+		p.run(spell)
+		p.limits[1] = unlimited
+		p.run(spell)
+	}
+	p.run(spell).expect(t, 0.8, 10*time.Millisecond)
 }

@@ -1,0 +1,45 @@
+package rate
+
+import (
+	"testing"
+	"time"
+)
+
+// After a failover, commits may wait for a far site, and then the primary may move once more.
+func TestCommitsThatSlowForAnotherReasonCostACopyLittle(t *testing.T) {
+	for _, latencies := range [][]time.Duration{{25}, {8}, {12, 25}, {25, 5, 25}} {
+		p := newPath(gigabit, 1, 4)
+		latency := 5 * time.Millisecond
+		p.commitLatency = func(float64) time.Duration { return latency*9/10 + time.Duration(p.rng.Int64N(int64(latency/5))) }
+		p.run(2 * time.Second)
+		full := p.run(3 * time.Second).use
+		var lost float64
+		for _, milliseconds := range latencies {
+			latency = milliseconds * time.Millisecond
+			lost += 2 * (full - p.run(2*time.Second).use)
+		}
+		lost += 8 * (full - p.run(8*time.Second).use)
+		t.Logf("latencies of %d ms cost %.2f s", latencies, lost)
+		if lost > 0.7*float64(len(latencies)) {
+			t.Error("that is too much")
+		}
+	}
+}
+
+// A disk is full at some rate, and commits then wait behind the copy.
+func TestPausesDoNotExcuseACopyThatSlowsCommits(t *testing.T) {
+	const diskRate = gigabit / 2
+	p := newPath(gigabit, 1, 4)
+	p.commitLatency = func(copyRate float64) time.Duration {
+		if copyRate > diskRate {
+			return 25 * time.Millisecond
+		}
+		return 5 * time.Millisecond
+	}
+	p.run(20 * time.Second)
+	r := p.run(20 * time.Second)
+	t.Logf("the copy used %.2f of the link, and the baseline is %v", r.use, p.guard.baseline)
+	if r.use > 0.6 || r.use < 0.4 || p.guard.baseline > 6*time.Millisecond {
+		t.Error("want about half of the link, and the baseline unchanged")
+	}
+}
