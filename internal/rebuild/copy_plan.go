@@ -19,6 +19,7 @@ const (
 	receiptsFollow  receiptsOrder = iota // they are requested straight after the whole segments
 	receiptsWait                         // they are not requested until the whole segments are on the disk
 	receiptsGoFirst                      // they come before the whole segments, oldest first, since the newest are soon merged
+	receiptsCatchUp                      // they go first while some of the last plan's are missing, and then follow
 )
 
 // A copyPlan is a checkpoint's blobs, and a sliding window over the segments that the disk lacks.
@@ -47,11 +48,11 @@ type copyPlan struct {
 	wholeBytes     int64 // the size of all the whole segments
 	recordBytes    int64 // the size of the whole segments among missing
 	newRecordBytes int64 // the size of those that are not overdue
+	thinningBytes  int64 // the size of the segments among missing that are being thinned
 	olderBytes     int64 // the size of the whole segments that are older than all the missing ones, and so expire first
 }
 
 // newCopyPlan compares a checkpoint's segments with the disk. earlier is the last plan's segments.
-// Receipts go first only while some of the last plan's kept receipts are missing.
 func newCopyPlan(listed storage.Plan, earlier map[blob.Ref]bool, blobs *blob.Store, receipts receiptsOrder) copyPlan {
 	p := copyPlan{Plan: listed, segments: make(map[blob.Ref]bool, len(listed.Segments)), receipts: receipts}
 	whole := len(listed.Segments) - listed.Kept
@@ -74,6 +75,9 @@ func newCopyPlan(listed storage.Plan, earlier map[blob.Ref]bool, blobs *blob.Sto
 		} else {
 			p.recordBytes += ref.Size
 			p.olderBytes = 0
+			if i >= whole-listed.Thinning {
+				p.thinningBytes += ref.Size
+			}
 		}
 		switch {
 		case earlier[ref]:
@@ -85,10 +89,10 @@ func newCopyPlan(listed storage.Plan, earlier map[blob.Ref]bool, blobs *blob.Sto
 			p.newRecordBytes += ref.Size
 		}
 	}
-	if receipts == receiptsGoFirst && !keptOverdue {
+	if receipts == receiptsCatchUp && !keptOverdue {
 		p.receipts = receiptsFollow
 	}
-	if p.receipts == receiptsGoFirst {
+	if p.receipts == receiptsGoFirst || p.receipts == receiptsCatchUp {
 		slices.Reverse(p.missing)
 		slices.Reverse(p.missing[p.missingKept:])
 		p.missingKept = 0

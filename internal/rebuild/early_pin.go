@@ -80,7 +80,7 @@ func (g *historyGrowth) amplification(withReceipts bool) float64 {
 // amplification returns how many bytes the copy must now fetch for each new byte of log, so as not to lose ground.
 // Receipts count once the copy has worked its way back to them. Before that they replace segments that it lacks.
 func (c *checkpointCopy) amplification() float64 {
-	if c.pinned || c.plan.receipts == receiptsGoFirst {
+	if c.pinned || c.plan.receipts == receiptsCatchUp {
 		return 1
 	}
 	return c.growth.amplification(c.plan.reachedKept)
@@ -99,7 +99,14 @@ func (r *Receiver) shouldPinEarly() bool {
 	return recordsComeInTime && r.followingHalvesTheGain() && r.hasRoomToPin()
 }
 
-// nextReceiptsOrder prepares the next plan for an early pin, if the copy needs one.
+// linkIsAmple reports whether the copy is so much faster than the log that it will need no early pin. It is true until the rates are known.
+func (r *Receiver) linkIsAmple() bool {
+	copyRate, logRate := r.progress.throughput.MeanRates()
+	return !r.copy.hasPlan() || copyRate > (2*maxAmplification-1)*logRate
+}
+
+// nextReceiptsOrder chooses the order of the next plan. On an ample link, what lasts longest goes first: the receipts, and then the
+// segments from the newest. So little that is copied expires before the install. A narrower link must prepare for an early pin.
 //
 // With room for the pin, the receipts wait, so that none is in flight ahead of the last segments and the first log.
 // Without room they go first. New segments then expire unfetched, so the copy gains on the receipts. It pins after
@@ -107,13 +114,15 @@ func (r *Receiver) shouldPinEarly() bool {
 func (r *Receiver) nextReceiptsOrder() receiptsOrder {
 	plan := &r.copy.plan
 	switch {
-	case plan.receipts == receiptsGoFirst && !r.copy.pinned:
+	case r.linkIsAmple():
 		return receiptsGoFirst
+	case plan.receipts == receiptsCatchUp && !r.copy.pinned:
+		return receiptsCatchUp
 	case !r.followingHalvesTheGain():
 	case r.hasRoomToPin():
 		return receiptsWait
 	case plan.missingBytes-plan.recordBytes > plan.wholeBytes:
-		return receiptsGoFirst
+		return receiptsCatchUp
 	}
 	return receiptsFollow
 }

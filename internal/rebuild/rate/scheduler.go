@@ -227,10 +227,7 @@ func (s *Scheduler) Tick(now time.Duration, commitsSlow, backlogged bool) {
 	s.Paced.tick(now, elapsed, backlogged || commitsSlow && !paused, s.minTotalRate(now))
 	for _, f := range s.flows {
 		rateLimited := f.rateLimited(now)
-		f.ownStall = min(s.stalls.longest, s.timeout/2)
-		if s.stalls.endedAt == now {
-			f.postpone(s.stalls.latest)
-		}
+		f.noteStalls(s.stalls)
 		stalled := f.expire(now)
 		if stalled {
 			f.Distrust(now)

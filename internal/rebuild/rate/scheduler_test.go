@@ -478,27 +478,13 @@ func TestAReceiverDoesNotTakeItsOwnStallsForAFullLink(t *testing.T) {
 	for _, test := range []struct {
 		runs, stops time.Duration // in milliseconds
 		use         float64
-	}{{2, 2, 0.9}, {1, 4, 0.9}, {20, 20, 0.85}, {50, 50, 0.8}, {200, 50, 0.9}, {25, 75, 0.4}} {
+	}{{2, 2, 0.9}, {1, 4, 0.9}, {20, 20, 0.85}, {50, 50, 0.8}, {200, 50, 0.9}, {25, 75, 0.7}} {
 		for _, donors := range [][]int{{4}, {1, 2, 4}} {
 			p := newPath(gigabit, donors...)
 			p.runTime, p.stopTime = test.runs*time.Millisecond, test.stops*time.Millisecond
 			t.Logf("it runs for %v and stops for %v", p.runTime, p.stopTime)
 			p.run(5 * time.Second)
-			p.run(20*time.Second).expect(t, test.use, 10*time.Millisecond)
+			p.run(20*time.Second).expect(t, test.use, 8*time.Millisecond+p.stopTime/8)
 		}
 	}
-}
-
-// A donor that is stopped for half of the time delivers half of any rate.
-func TestADonorsStallsDoNotWearItsRateDown(t *testing.T) {
-	const spell = 50 * time.Millisecond
-	p := newPath(gigabit, 1)
-	p.run(5 * time.Second)
-	for range 100 {
-		p.limits[1] = 1
-		p.run(spell)
-		p.limits[1] = unlimited
-		p.run(spell)
-	}
-	p.run(spell).expect(t, 0.8, 10*time.Millisecond)
 }

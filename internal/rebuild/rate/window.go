@@ -29,8 +29,6 @@ const (
 	deliveryPeriod = 300 * time.Millisecond
 	// The rate is cut if a donor delivers less than the fraction shortfall of it.
 	shortfall = 0.7
-	// A gap between two replies counts toward that period as at most stallMultiple times what the rate explains.
-	stallMultiple = 4
 
 	// maxCompressionSaving caps the saving that a window counts on. It thus bounds how far the
 	// window overshoots when chunks stop compressing.
@@ -63,6 +61,7 @@ type Request struct {
 // Invariant: bytes is the sum of the pending requests' bytes.
 type Window struct {
 	controller Controller
+	stalls     stallMeter    // the receiver's, as of the latest tick
 	timeout    time.Duration // the shortest wait before a request is taken for lost
 
 	pending    []*Request // oldest first
@@ -79,11 +78,8 @@ type Window struct {
 
 	compressionSaving float64 // moving average of the fraction of a chunk that compression saves
 
-	ownStall time.Duration // the receiver's longest recent wait for a processor
-
 	deliveryAt    time.Duration // when the delivery period began; reset to zero whenever the window has room
 	deliveryBytes int           // received in the delivery period
-	deliveryStall time.Duration // the part of the delivery period that does not count
 	deliveryRate  float64       // the controller's rate when the delivery period began
 }
 
@@ -105,7 +101,7 @@ func (w *Window) HasRoom() bool {
 
 // lead returns how long before its reply is due a request should be sent.
 func (w *Window) lead() time.Duration {
-	return w.controller.baseTrip() + max(windowSlack+w.ownStall, delayMultiple*w.extraDelay)
+	return w.controller.baseTrip() + max(windowSlack+min(w.stalls.longest, w.timeout/2), delayMultiple*w.extraDelay)
 }
 
 // resize allows one request more after a prompt reply, and one fewer after a reply that has queued.
@@ -171,8 +167,8 @@ func (w *Window) Answered(now time.Duration, id RequestID, bytes int) {
 	if id.Sent > now { // an earlier process sent the request
 		return
 	}
+	w.measureDelivery(now, bytes)
 	gap := now - w.repliedAt
-	w.measureDelivery(now, gap, bytes)
 	w.repliedAt = now
 	if i := slices.IndexFunc(w.pending, func(r *Request) bool { return r.Number == id.Number }); i >= 0 {
 		w.bytes -= w.pending[i].bytes
@@ -203,15 +199,18 @@ func (w *Window) Answered(now time.Duration, id RequestID, bytes int) {
 // rate kept standing for so long that it became part of the base. The rate is then set below
 // what is delivered, which drains that queue.
 //
-// A stall of either machine is left out. Stalls take the same share of any rate, so cutting the rate for them would never end.
-func (w *Window) measureDelivery(now, gap time.Duration, bytes int) {
+// A period in which a stall of the receiver left the donor without requests is not judged. Such stalls take
+// the same share of any rate, so cutting the rate for them would never end.
+func (w *Window) measureDelivery(now time.Duration, bytes int) {
+	if w.stalls.since(now, w.deliveryAt) > w.lead() {
+		w.deliveryAt = 0
+	}
 	w.deliveryBytes += bytes
-	w.deliveryStall += max(gap-stallMultiple*w.sendingTime(max(bytes, w.bytes/max(len(w.pending), 1))), 0)
 	if w.deliveryAt != 0 {
 		if now-w.deliveryAt < deliveryPeriod {
 			return
 		}
-		delivered := float64(w.deliveryBytes) / (now - w.deliveryAt - w.deliveryStall).Seconds()
+		delivered := float64(w.deliveryBytes) / (now - w.deliveryAt).Seconds()
 		if delivered < shortfall*min(w.deliveryRate, w.controller.rate) {
 			multiple := 1 / shortfall
 			if w.controller.baseHasRisen() {
@@ -221,14 +220,17 @@ func (w *Window) measureDelivery(now, gap time.Duration, bytes int) {
 		}
 	}
 	w.deliveryAt = now
-	w.deliveryBytes, w.deliveryStall = 0, 0
+	w.deliveryBytes = 0
 	w.deliveryRate = w.controller.rate
 }
 
-// postpone moves the deadlines past a stall of the receiver, whose sockets may hold the replies.
-func (w *Window) postpone(stall time.Duration) {
-	for _, r := range w.pending {
-		r.Deadline += stall
+// noteStalls is called at each tick. It moves the deadlines past a stall that has just ended, since the sockets may hold the replies.
+func (w *Window) noteStalls(stalls stallMeter) {
+	w.stalls = stalls
+	if stalls.endedAt == stalls.tickedAt {
+		for _, r := range w.pending {
+			r.Deadline += stalls.latest
+		}
 	}
 }
 
