@@ -3,8 +3,8 @@
 // four needs:
 //
 //   - A replica that is a little behind pulls the log from its peers.
-//   - A replica whose next entry no peer still has copies a checkpoint: first the segments,
-//     newest first, and then the state together with the log that follows it.
+//   - A replica whose next entry no peer still has copies a checkpoint: first the kept receipts and
+//     the segments, newest first, and then the state together with the log that follows it.
 //   - A replica with a corrupt blob fetches the bad chunks again.
 //   - A replica that is blocked by corruption which no peer can repair copies a newer checkpoint.
 //
@@ -21,7 +21,7 @@
 //
 //   - peers.go: which peer holds what, and which to ask;
 //   - archive.go: the archive as one more donor;
-//   - copy_phase.go, copy_plan.go, receipt_growth.go and copy.go: copying a checkpoint;
+//   - copy_phase.go, copy_plan.go, early_pin.go and copy.go: copying a checkpoint;
 //   - download.go, download_queue.go, chunks.go, small_blobs.go and repair_list.go: fetching blobs, for a copy or a repair;
 //   - pull.go, range_queue.go and staging_queue.go: fetching log entries;
 //   - disk_space.go: staying within the disk's free space, and making more;
