@@ -65,6 +65,8 @@ func (c *fedCluster) pay(transfers int) {
 		client.Transaction{ID: client.NewID(), Legs: leg, Memo: []byte("it's \x00 100%")}.Op(),
 		client.Transaction{ID: posted, Legs: leg, Hold: later}.Op(),
 		client.Transaction{ID: voided, Legs: leg, Hold: later}.Op(),
+		client.Adjust{ID: client.NewID(), Hold: posted, Changes: []client.Change{{Reserve: 5, Capture: 20}}}.Op(),
+		client.Guarded{Transaction: client.Transaction{ID: client.NewID()}, Sweep: &client.Sweep{Debit: testcluster.Alice, Credit: testcluster.Bank, Keep: 3}}.Op(),
 		client.Resolve{ID: client.NewID(), Hold: posted, Action: client.Post}.Op(),
 		client.Resolve{ID: client.NewID(), Hold: voided, Action: client.Void}.Op(),
 		client.Transfer{ID: client.NewID(), Debit: testcluster.Alice, Credit: testcluster.Bank, Amount: 1e12}.Op(), // declined

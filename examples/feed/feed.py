@@ -39,6 +39,8 @@ def moved(record: pb.Record) -> Iterable[pb.Leg | pb.TransferRequest]:
     operation = record.operation
     if record.outcome != pb.OUTCOME_APPLIED:
         return []
+    if record.HasField("moved"):  # an adjustment, or a guarded transaction
+        return record.moved.legs
     if operation.HasField("transfer"):
         return [operation.transfer]
     if operation.HasField("transaction") and not operation.transaction.HasField("hold"):

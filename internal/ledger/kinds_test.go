@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-// everyKind has an operation of each kind that a client may send, with every field set.
+// everyKind has an operation of each kind that a client may send at cluster version 6, with every field set.
 func everyKind() []*Op {
 	memo := []byte("memo")
 	return []*Op{
@@ -17,6 +17,17 @@ func everyKind() []*Op {
 		valid(NewResolve(ID{3}, ResolveTerms{Hold: ID{2}, Action: Void, Memo: memo})),
 		valid(NewAmend(ID{4}, AmendTerms{Account: numbered(1), IfVersion: new(uint64(7)), Overdraft: new(int64(Unlimited)), CreditsBlocked: new(true), Close: true, Memo: memo})),
 		{Kind: Cut, ID: ID{5}},
+	}
+}
+
+// laterKinds is everyKind for cluster version 7.
+func laterKinds() []*Op {
+	memo := []byte("memo")
+	return []*Op{
+		valid(NewAdjust(ID{6}, AdjustTerms{Hold: ID{2}, Changes: []Change{{1, -300, 2}, {0, 5, 0}}, Expires: 1 << 61, Memo: memo})),
+		valid(NewGuarded(ID{7}, TransactionTerms{Legs: []Leg{leg(1, 2, 300)}, Memo: memo, Reference: "é"}, Guard{
+			[]Condition{{numbered(1), UnheldValue, Bound{true, -400}, Bound{true, 5}}}, Sweep{numbered(2), numbered(3), 7, Bound{true, 200}},
+		})),
 	}
 }
 
@@ -82,7 +93,7 @@ func TestTheLargestTransactionFitsItsBounds(t *testing.T) {
 // FuzzEveryKind requires that whatever decodes is what a constructor makes, so that equal operations have equal bytes.
 // It must also come back from the short form, and execute.
 func FuzzEveryKind(f *testing.F) {
-	for _, op := range everyKind() {
+	for _, op := range append(everyKind(), laterKinds()...) {
 		b := op.Append(nil)
 		for at := range b {
 			f.Add(b[:at+1])
@@ -109,6 +120,12 @@ func FuzzEveryKind(f *testing.F) {
 			}
 		case Resolve:
 			made = valid(NewResolve(op.ID, op.Resolve()))
+		case Guarded:
+			if again, err := NewGuarded(op.ID, op.Transaction(), op.Guard()); err == nil || !strings.HasPrefix(err.Error(), "leg ") {
+				made = valid(again, err)
+			}
+		case Adjust:
+			made = valid(NewAdjust(op.ID, op.Adjust()))
 		case Amend:
 			made = valid(NewAmend(op.ID, op.Amend()))
 		default:
