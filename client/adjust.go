@@ -87,7 +87,7 @@ func (op *Op) adjust() (_ ledger.Op, err error) {
 		terms.Changes[i] = ledger.Change(c)
 	}
 	if !a.Expires.IsZero() {
-		if terms.Expires, err = streamcodec.HoldDeadline(a.Expires); err != nil {
+		if terms.Expires, err = streamcodec.LaterDeadline(a.Expires); err != nil {
 			return ledger.Op{}, err
 		}
 	}

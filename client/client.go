@@ -153,6 +153,7 @@ type Client struct {
 	http    func() *http.Client // for the admin service; made on first use
 	// archiveLookups is a semaphore of maxArchiveLookups.
 	archiveLookups *semaphore.Weighted
+	pageReader     atomic.Pointer[Client] // see [Client.readOnePage]; nil until the first
 	recent         atomic.Pointer[recentPosition]
 	watchlist      *pki.Watchlist // the replicas that the client or its readers have heard to be revoked
 

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"time"
 
@@ -15,7 +14,7 @@ import (
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
-// ErrNoAccount means that the account of a statement has never been opened.
+// ErrNoAccount means that the account of a statement or of a list of holds has never been opened.
 var ErrNoAccount = errors.New("there is no such account")
 
 // A Point is a position or a time in the log. The zero Point is neither, and stands for a default.
@@ -94,8 +93,8 @@ func (c *Client) Statement(ctx context.Context, query StatementQuery, visit func
 			})
 		},
 	}.run(ctx, c)
-	if errors.Is(err, causes[pb.Reason_REASON_NOT_FOUND]) && !begun {
-		return callError(false, fmt.Errorf("%v: %w", query.Account, ErrNoAccount))
+	if !begun {
+		return orNoAccount(err, query.Account)
 	}
 	return err
 }

@@ -45,6 +45,14 @@ func (d *goDriver) run(command string) string {
 			return nameOf(err, "none")
 		}
 		return outcomeName(record.Outcome)
+	case "remaining":
+		hold, _, err := d.ledger.GetHold(d.cluster.Context(), d.id(words[1]))
+		d.cluster.Must(err)
+		return fmt.Sprint(hold.Record.Remaining().Legs[0].Amount)
+	case "latest":
+		page, err := d.ledger.Activity(d.cluster.Context(), client.ActivityQuery{Account: d.id(words[1])})
+		d.cluster.Must(err)
+		return fmt.Sprint(page.Lines[0].Change.Balance)
 	case "flood":
 		return d.flood(int(d.number(words[1])), d.id(words[2]), d.id(words[3]))
 	}
@@ -75,6 +83,11 @@ func (d *goDriver) operation(words []string) client.Op {
 	switch id := d.id(words[1]); words[0] {
 	case "open":
 		return client.Op{Kind: client.KindOpenAccount, ID: id, Currency: client.Currency([]byte(words[2])), Overdraft: d.number(words[3])}
+	case "hold":
+		legs := []client.Leg{{Debit: d.id(words[2]), Credit: d.id(words[3]), Amount: d.number(words[4])}}
+		return client.Transaction{ID: id, Legs: legs, Hold: &client.Hold{Expires: time.Unix(1<<32, 0)}}.Op()
+	case "capture":
+		return client.Adjust{ID: id, Hold: d.id(words[2]), Changes: []client.Change{{Capture: d.number(words[3])}}}.Op()
 	case "freeze":
 		return client.Amend{ID: id, Account: d.id(words[2]), DebitsBlocked: new(true)}.Op()
 	default:

@@ -31,6 +31,9 @@ public class Driver {
           }
           case "balance" -> ledger.account(words[1]).map(account -> "" + account.getBalance()).orElse("none");
           case "lookup" -> ledger.lookup(words[1]).map(found -> name(found.getOutcome())).orElse("none");
+          case "remaining" -> "" + ledger.read(GetHoldRequest.newBuilder().setHold(Ref.newBuilder().setId(words[1])).build(), GetHoldResponse.parser())
+              .getHold().getRemainder().getLegs(0).getAmount();
+          case "latest" -> "" + ledger.read(ActivityRequest.newBuilder().setAccount(words[1]).build(), ActivityResponse.parser()).getLines(0).getChange();
           case "flood" -> flood(Integer.parseInt(words[1]), words[2], words[3]);
           default -> Arrays.stream(line.split("; ")).map(each -> submit(each.split(" "))).toList().stream()
               .map(result -> result.handle((receipt, error) -> describe(error)).join()).collect(Collectors.joining("; "));
@@ -46,6 +49,11 @@ public class Driver {
     switch (words[0]) {
       case "open" -> operation.getOpenAccountBuilder().setId(words[1]).setCurrency(words[2]).setOverdraft(Long.parseLong(words[3]));
       case "transfer" -> operation.getTransferBuilder().setId(words[1]).setDebit(words[2]).setCredit(words[3]).setAmount(Long.parseLong(words[4]));
+      case "hold" -> operation.getTransactionBuilder().setId(words[1])
+          .addLegs(Leg.newBuilder().setDebit(words[2]).setCredit(words[3]).setAmount(Long.parseLong(words[4])))
+          .getHoldBuilder().getExpiresBuilder().setSeconds(1L << 32);
+      case "capture" -> operation.getAdjustBuilder().setId(words[1]).setHold(Ref.newBuilder().setId(words[2]))
+          .addChangesBuilder().setCapture(Long.parseLong(words[3]));
       case "freeze" -> operation.getAmendBuilder().setId(words[1]).setAccount(words[2]).setDebitsBlocked(true);
       default -> throw new IllegalArgumentException(words[0]);
     }

@@ -17,6 +17,11 @@ def operation(words: list[str]) -> tuple[pb.Operation, int | None]:
         case ["transfer", id, debit, credit, amount, *after]:
             transfer = pb.TransferRequest(id=id, debit=debit, credit=credit, amount=int(amount))
             return pb.Operation(transfer=transfer), int(after[0]) if after else None
+        case ["hold", id, debit, credit, amount]:
+            legs = [pb.Leg(debit=debit, credit=credit, amount=int(amount))]
+            return pb.Operation(transaction=pb.Transaction(id=id, legs=legs, hold=pb.Hold(expires={"seconds": 1 << 32}))), None
+        case ["capture", id, hold, amount]:
+            return pb.Operation(adjust=pb.Adjust(id=id, hold=pb.Ref(id=hold), changes=[pb.Adjust.Change(capture=int(amount))])), None
         case ["freeze", id, account]:
             return pb.Operation(amend=pb.Amend(id=id, account=account, debits_blocked=True)), None
     raise ValueError(words)
@@ -52,6 +57,10 @@ def run(ledger: ledgerlog.Client, line: str) -> str:
         case ["lookup", id]:
             record = ledger.lookup(id)
             return name(record.outcome) if record else "none"
+        case ["remaining", id]:
+            return str(ledger.read("GetHold", pb.GetHoldRequest(hold=pb.Ref(id=id)), pb.GetHoldResponse).hold.remainder.legs[0].amount)
+        case ["latest", id]:
+            return str(ledger.read("Activity", pb.ActivityRequest(account=id), pb.ActivityResponse).lines[0].change)
         case ["flood", count, debit, credit]:
             return flood(ledger, int(count), debit, credit)
     results = [ledger.submit(op, after=after) for op, after in [operation(each.split()) for each in line.split(";")]]

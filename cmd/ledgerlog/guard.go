@@ -1,8 +1,10 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"os"
 	"regexp"
 	"strings"
 
@@ -65,6 +67,19 @@ func (f *sweepFlags) sweep() (*client.Sweep, error) {
 		s.Keep = int64(*f.Keep)
 	}
 	return s, nil
+}
+
+// sweptBy looks up how much an applied sweep has moved. If it cannot, it says so, and returns zero.
+func sweptBy(ctx context.Context, c *client.Client, op client.Op, receipt client.Receipt) int64 {
+	if op.Guard == nil || op.Guard.Sweep == nil || receipt.Outcome != client.Applied {
+		return 0
+	}
+	record, _, err := c.Lookup(ctx, op.ID)
+	if err != nil || record == nil || record.Expired() {
+		fmt.Fprintf(os.Stderr, "ledgerlog: the swept amount could not be read, and is not shown: try `ledgerlog lookup %v`\n", op.ID)
+		return 0
+	}
+	return record.Swept
 }
 
 type condition struct {

@@ -14,11 +14,12 @@ import (
 )
 
 type holdVerb struct {
-	Place  placeVerb    `cmd:"" help:"Reserve the money of some legs, and move none yet."`
-	Post   postVerb     `cmd:"" help:"Move the money that a hold has reserved."`
-	Void   voidVerb     `cmd:"" help:"Free the money that a hold has reserved."`
-	Adjust adjustVerb   `cmd:"" help:"Increase, extend, release or capture a hold, in whole or in part."`
-	Show   showHoldVerb `cmd:"" help:"Show a hold, and how it has ended."`
+	Place  placeVerb     `cmd:"" help:"Reserve the money of some legs, and move none yet."`
+	Post   postVerb      `cmd:"" help:"Move the money that a hold has reserved."`
+	Void   voidVerb      `cmd:"" help:"Free the money that a hold has reserved."`
+	Adjust adjustVerb    `cmd:"" help:"Increase, extend, release or capture a hold, in whole or in part."`
+	Show   showHoldVerb  `cmd:"" help:"Show a hold, and how it has ended."`
+	List   listHoldsVerb `cmd:"" help:"List the open holds that an account pays or is paid by, newest first."`
 }
 
 type placeVerb struct {

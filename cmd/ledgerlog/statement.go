@@ -109,6 +109,10 @@ type statementLine struct {
 	currency string
 }
 
+func lineOf(l *client.StatementLine, account client.ID, currency string) *statementLine {
+	return &statementLine{entryOf(&l.Record), l.Change.Balance, l.After.Balance, l.Change.Held, l.After.Held, account, currency}
+}
+
 func (l *statementLine) String() string {
 	text := fmt.Sprintf("%+12d %13d  %v", l.Change, l.Balance, l.entry)
 	if l.HeldChange != 0 {

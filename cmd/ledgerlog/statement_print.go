@@ -53,10 +53,7 @@ func (p *statementPrinter) printBalance(b statementBalance) error {
 }
 
 func (p *statementPrinter) printLines(lines []client.StatementLine, currency string) error {
-	return p.printRows(len(lines), func(i int) statementRow {
-		l := &lines[i]
-		return &statementLine{entryOf(&l.Record), l.Change.Balance, l.After.Balance, l.Change.Held, l.After.Held, p.account, currency}
-	})
+	return p.printRows(len(lines), func(i int) statementRow { return lineOf(&lines[i], p.account, currency) })
 }
 
 func (p *statementPrinter) printRows(count int, row func(i int) statementRow) error {

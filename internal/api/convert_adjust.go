@@ -20,7 +20,7 @@ func parseAdjust(adjust *pb.Adjust) (ledger.Op, error) {
 	terms.HoldParty, err = parseParty("hold.party", partyOfRef(adjust.GetHold()))
 	err = errors.Join(parseID(&id, "id", adjust.GetId()), parseID(&terms.Hold, "hold.id", adjust.GetHold().GetId()), err)
 	if expires := adjust.GetExpires(); err == nil && expires != nil {
-		terms.Expires, err = streamcodec.HoldDeadline(expires.AsTime())
+		terms.Expires, err = streamcodec.LaterDeadline(expires.AsTime())
 	}
 	if err != nil {
 		return ledger.Op{}, err

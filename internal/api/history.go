@@ -30,11 +30,11 @@ type historyStep func(*history.View) (done bool, records int, _ error)
 // inSteps runs a read of history to its end. Each step waits for a turn of its own, so a long read delays no other.
 // A step that meets expired history is run again with the archive, if there is one.
 // After an error, a step may still be running, so the caller must not touch what the steps change.
-func (s *Server) inSteps(ctx context.Context, t *tenant, step historyStep) error {
+func (s *Server) inSteps(ctx context.Context, t *tenant, format pageFormat, step historyStep) error {
 	for {
-		done, err := s.takeStep(ctx, t, false, step)
+		done, err := s.takeStep(ctx, t, format, false, step)
 		if s.mayBeArchived(err) {
-			done, err = s.takeStep(ctx, t, true, step)
+			done, err = s.takeStep(ctx, t, format, true, step)
 		}
 		if _, ok := errors.AsType[history.RangeError](err); ok {
 			return invalidRead(err)
@@ -50,14 +50,14 @@ func (s *Server) mayBeArchived(err error) bool {
 	return expired && s.backend.HasArchive()
 }
 
-func (s *Server) takeStep(ctx context.Context, t *tenant, withArchive bool, step historyStep) (done bool, _ error) {
+func (s *Server) takeStep(ctx context.Context, t *tenant, format pageFormat, withArchive bool, step historyStep) (done bool, _ error) {
 	queue := s.pages
 	if withArchive {
 		queue = s.archivePages
 	}
 	ctx, cancel := queue.withIdleTimeout(ctx) // ends the requests of a step that has been given up
 	defer cancel()
-	return takeTurn(ctx, queue, t, messagePages, func() (done bool, records int, err error) {
+	return takeTurn(ctx, queue, t, format, func() (done bool, records int, err error) {
 		err = s.backend.ReadHistory(ctx, withArchive, func(v *history.View) (err error) {
 			done, records, err = step(v)
 			return err
@@ -148,7 +148,7 @@ func (s *Server) searchArchive(ctx context.Context, t *tenant, answer *replica.A
 // stepThroughArchive takes the steps of a search until it is done.
 func (s *Server) stepThroughArchive(ctx context.Context, t *tenant, step func(*history.View) (done bool, _ error)) (err error) {
 	for done := false; !done && err == nil; {
-		done, err = s.takeStep(ctx, t, true, func(v *history.View) (bool, int, error) {
+		done, err = s.takeStep(ctx, t, messagePages, true, func(v *history.View) (bool, int, error) {
 			done, err := step(v)
 			return done, 0, err
 		})

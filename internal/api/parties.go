@@ -31,6 +31,9 @@ var partyPaths = map[string]bool{
 	rpc.LedgerServiceReadLogProcedure:         true,
 	rpc.LedgerServiceTailProcedure:            true,
 	rpc.LedgerServiceStatementProcedure:       true,
+	rpc.LedgerServiceActivityProcedure:        true,
+	rpc.LedgerServiceListAccountsProcedure:    true,
+	rpc.LedgerServiceListHoldsProcedure:       true,
 	rpc.LedgerServiceStreamProcedure:          true,
 	streamcodec.UpgradePath:                   true,
 	reflectionV1:                              true,
@@ -49,6 +52,9 @@ var partyVerbs = map[pb.Verb]bool{
 	pb.Verb_VERB_READ_LOG:        true,
 	pb.Verb_VERB_READ_CUT:        true,
 	pb.Verb_VERB_STATEMENT:       true,
+	pb.Verb_VERB_ACTIVITY:        true,
+	pb.Verb_VERB_LIST_ACCOUNTS:   true,
+	pb.Verb_VERB_LIST_HOLDS:      true,
 	pb.Verb_VERB_PAST_BALANCE:    true,
 }
 

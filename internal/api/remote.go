@@ -185,10 +185,13 @@ func (r remote) readCut(ctx context.Context, memory *reservation, q *cutQuery) (
 	return page, nil
 }
 
-func (r remote) readStatement(ctx context.Context, memory *reservation, seen *pb.Seen, q *statementQuery) (statementPage, error) {
+func (r remote) readStatement(ctx context.Context, memory *reservation, seen *pb.Seen, q *statementQuery, format pageFormat) (statementPage, error) {
 	request := &pb.StreamRequest{Verb: pb.Verb_VERB_STATEMENT, Payload: q.packed}
+	if q.newestFirst {
+		request.Verb = pb.Verb_VERB_ACTIVITY
+	}
 	page := &statementPage{StatementResponse: new(pb.StatementResponse)}
-	err := r.fetch(ctx, memory, seen, PageRequest{request, 0, true}, false, func(response *pb.StreamResponse, list *streamcodec.Unpacker) int {
+	err := r.fetch(ctx, memory, seen, PageRequest{request, 0, format == messagePages}, false, func(response *pb.StreamResponse, list *streamcodec.Unpacker) int {
 		list.Message(page.StatementResponse)
 		for line := (history.Line{}); list.More() && list.Record(&line.Record); line = (history.Line{}) {
 			line.Change, line.HeldChange, line.Balance, line.Held = list.Amount(), list.Amount(), list.Amount(), list.Amount()

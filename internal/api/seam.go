@@ -72,13 +72,14 @@ type source interface {
 
 	readPage(ctx context.Context, memory *reservation, q *pageQuery) (logPage, error)
 	readCut(ctx context.Context, memory *reservation, q *cutQuery) (*ledger.CutPage, error)
-	readStatement(ctx context.Context, memory *reservation, seen *pb.Seen, q *statementQuery) (statementPage, error)
+	readStatement(ctx context.Context, memory *reservation, seen *pb.Seen, q *statementQuery, format pageFormat) (statementPage, error)
 	readPastBalance(ctx context.Context, memory *reservation, seen *pb.Seen, q *statementQuery) (*pb.GetBalanceResponse, error)
+	readList(ctx context.Context, memory *reservation, seen *pb.Seen, q *listQuery) (*listPage, error)
 	searchArchive(ctx context.Context, t *tenant, answer *replica.Answer) ([]*ledger.Record, error)
 	searchHold(ctx context.Context, t *tenant, id ledger.ScopedID) (foundHold, error)
 }
 
-// local is the [source] of a replica. Its other methods are the server's, in seen.go, pages.go, cut.go, statement.go and history.go.
+// local is the [source] of a replica. Its other methods are the server's, in seen.go, pages.go, cut.go, statement.go, lists.go and history.go.
 type local struct{ *Server }
 
 func (s local) startWrite(t *tenant, _ Connection, w replica.Write, done func([]ledger.Receipt, error)) {

@@ -24,10 +24,10 @@ func unpackStatementQuery(request *pb.StreamRequest) (*statementQuery, *pb.Failu
 	return parseStatement(message)
 }
 
-func (s *session) readStatement(r reply) *pb.Failure {
-	return sendPage(s, r, unpackStatementQuery, func(r *reply, query *statementQuery) int {
+func (s *session) readStatement(r reply, unpack func(*pb.StreamRequest) (*statementQuery, *pb.Failure)) *pb.Failure {
+	return sendPage(s, r, unpack, func(r *reply, query *statementQuery) int {
 		var page statementPage
-		page, r.err = s.server.source.readStatement(s.server.closed, s.memory, r.request.GetSeen(), query)
+		page, r.err = s.server.source.readStatement(s.server.closed, s.memory, r.request.GetSeen(), query, s.pages.format)
 		if r.err != nil {
 			return 0
 		}

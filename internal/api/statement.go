@@ -25,7 +25,7 @@ const (
 	statementPageTime = time.Second
 )
 
-var errWrongStatementToken = errors.New("page is not a next_page of this account's statement in this log: leave it out to start again")
+var errWrongStatementToken = errors.New("page is not a next_page of this account's statement or activity in this log: leave it out to start again")
 
 // A statementQuery asks for a page of a statement, or for the balance at through.
 type statementQuery struct {
@@ -33,6 +33,7 @@ type statementQuery struct {
 	from, through history.Point
 	lines         uint32 // the most in the page
 	token         []byte // empty for the first page
+	newestFirst   bool   // the query is for activity
 	packed        []byte // the request as the batch stream takes it, for a front to pass on
 }
 
@@ -78,12 +79,17 @@ func (s ledgerService) Statement(ctx context.Context, r *connect.Request[pb.Stat
 	if f != nil {
 		return nil, rpcError(f)
 	}
+	return respond(s.showStatement(ctx, query, r.Msg.GetUnderstands()))
+}
+
+// showStatement reads a page for a single call.
+func (s *Server) showStatement(ctx context.Context, query *statementQuery, understands uint32) (*pb.StatementResponse, error) {
 	memory := callerOf(ctx).memory
-	page, err := s.source.readStatement(ctx, memory, nil, query)
+	page, err := s.source.readStatement(ctx, memory, nil, query, messagePages)
 	if err != nil {
 		return nil, rpcError(readFailure(err))
 	}
-	if f := checkLinesUnderstood(r.Msg.GetUnderstands(), page.lines); f != nil {
+	if f := checkLinesUnderstood(understands, page.lines); f != nil {
 		return nil, rpcError(f)
 	}
 	if !memory.Take(costOfLines(page.lines)) {
@@ -95,7 +101,7 @@ func (s ledgerService) Statement(ctx context.Context, r *connect.Request[pb.Stat
 	if err := page.verify(); err != nil {
 		return nil, rpcError(readFailure(err))
 	}
-	return respond(page.StatementResponse, nil)
+	return page.StatementResponse, nil
 }
 
 func costOfLines(lines []history.Line) (cost int) {
@@ -106,31 +112,30 @@ func costOfLines(lines []history.Line) (cost int) {
 }
 
 // readStatement returns a page of a statement. Every page begins with a linearizable read, so that this replica has all of its records.
-func (s *Server) readStatement(ctx context.Context, memory *reservation, seen *pb.Seen, q *statementQuery) (statementPage, error) {
+func (s *Server) readStatement(ctx context.Context, memory *reservation, seen *pb.Seen, q *statementQuery, format pageFormat) (statementPage, error) {
 	ctx, end, err := s.beginPage(ctx, memory, seen)
 	if err != nil {
 		return statementPage{}, err
 	}
 	defer end()
-	anchor, err := s.readAnchor(ctx, memory.tenant, q.account)
+	anchor, err := s.readExisting(ctx, memory.tenant, q.account)
 	if err != nil {
 		return statementPage{}, err
-	}
-	if anchor.Account == nil {
-		return statementPage{}, failureError{failf(pb.Reason_REASON_NOT_FOUND, "there is no account %s", streamcodec.FormatID(q.account))}
 	}
 	log := s.backend.LogID()
 	limits := history.PageLimits{Lines: int(min(q.lines, statementPageBytes)), Bytes: statementPageBytes}
 	statement := history.NewStatement(anchor, q.from, q.through, limits)
 	if len(q.token) > 0 {
 		cursor, ok := history.ParseToken(q.token, log, q.account)
-		if !ok {
+		if !ok || cursor.NewestFirst != q.newestFirst {
 			return statementPage{}, invalidRead(errWrongStatementToken)
 		}
 		statement = history.ResumeStatement(anchor, cursor, limits)
+	} else if q.newestFirst {
+		statement = history.NewActivity(anchor, q.through, limits)
 	}
 	began := time.Now()
-	err = s.inSteps(ctx, memory.tenant, func(v *history.View) (done bool, records int, err error) {
+	err = s.inSteps(ctx, memory.tenant, format, func(v *history.View) (done bool, records int, err error) {
 		before := len(statement.Lines)
 		done, err = statement.Step(v)
 		return done || statement.MayEnd() && time.Since(began) > statementPageTime, max(len(statement.Lines)-before, 0), err
@@ -138,9 +143,10 @@ func (s *Server) readStatement(ctx context.Context, memory *reservation, seen *p
 	if err != nil {
 		return statementPage{}, err
 	}
+	from, opening := statement.Start()
 	response := &pb.StatementResponse{
-		Currency: anchor.Account.Currency.String(), From: uint64(statement.From), Through: uint64(statement.Through), AtEnd: statement.AtEnd,
-		OpeningBalance: statement.Opening.Balance, OpeningHeld: statement.Opening.Held,
+		Currency: anchor.Account.Currency.String(), From: uint64(from), Through: uint64(statement.Through), AtEnd: statement.AtEnd,
+		OpeningBalance: opening.Balance, OpeningHeld: opening.Held,
 		ClosingBalance: statement.Closing.Balance, ClosingHeld: statement.Closing.Held, LogId: log.String(),
 	}
 	if !statement.Finished() {
@@ -161,7 +167,7 @@ func (s *Server) readPastBalance(ctx context.Context, memory *reservation, seen 
 		return nil, err
 	}
 	statement := history.NewPastBalance(anchor, q.through)
-	err = s.inSteps(ctx, memory.tenant, func(v *history.View) (bool, int, error) {
+	err = s.inSteps(ctx, memory.tenant, messagePages, func(v *history.View) (bool, int, error) {
 		done, err := statement.Step(v)
 		return done, 0, err
 	})
@@ -183,6 +189,15 @@ func (s *Server) readAnchor(ctx context.Context, t *tenant, account ledger.ID) (
 		return history.Anchor{}, err
 	}
 	return history.Anchor{Account: answer.Accounts[0], At: answer.AccountsAt, Viewer: t.party}, nil
+}
+
+// readExisting is readAnchor for an account that must exist.
+func (s *Server) readExisting(ctx context.Context, t *tenant, account ledger.ID) (history.Anchor, error) {
+	anchor, err := s.readAnchor(ctx, t, account)
+	if err == nil && anchor.Account == nil {
+		err = failureError{failf(pb.Reason_REASON_NOT_FOUND, "there is no account %s", streamcodec.FormatID(account))}
+	}
+	return anchor, err
 }
 
 const endOfDay = 24*time.Hour - 1

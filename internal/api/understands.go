@@ -78,3 +78,6 @@ func checkHoldAnswerUnderstood(understands uint32, answer *replica.Answer) *pb.F
 	}
 	return nil
 }
+
+// newestUnderstood is what the caller of Activity, ListAccounts or ListHolds understands. Those calls came with cluster version 7.
+const newestUnderstood = streamcodec.AdjustVersion

@@ -111,7 +111,7 @@ func TestStatementsAgreeWithAPlainScan(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t, seed, int64(seed%2*30_000))
-			for range 100 {
+			for round := range 100 {
 				f.grow()
 				f.list(pick(f, 0, 5, 100))
 				switch f.IntN(25) {
@@ -124,6 +124,9 @@ func TestStatementsAgreeWithAPlainScan(t *testing.T) {
 					f.checkStatement(f.view, f.machine.State().Oldest)
 				}
 				f.checkActivity(f.view, f.machine.State().Oldest)
+				if round%25 == 24 {
+					f.checkHolds()
+				}
 			}
 		})
 	}

@@ -139,6 +139,12 @@ func TestAFrontAnswersEveryCallAsAReplicaDoes(t *testing.T) {
 		{"Statement", `{"account": "alice"}`, 200},
 		{"Statement", fmt.Sprintf(`{"account": "alice", "limit": 2, "logId": %q}`, c.client.LogID()), 200},
 		{"Statement", `{"account": "nobody"}`, 404},
+		{"Activity", `{"account": "alice", "limit": 2}`, 200},
+		{"Activity", `{"account": "nobody"}`, 404},
+		{"ListAccounts", `{"limit": 1}`, 200},
+		{"ListAccounts", `{"party": 65536}`, 400},
+		{"ListHolds", `{"account": "alice"}`, 200},
+		{"ListHolds", `{"account": "alice", "page": "AAAA"}`, 400},
 	}
 	for _, http2 := range []bool{false, true} {
 		call := c.jsonCaller("write", http2)
@@ -175,6 +181,10 @@ func (c *cluster) readEverything(address string) (all []any) {
 	c.must(reader.ReadLog(ctx, client.LogQuery{}, func(page client.LogPage) error { keep(page.Records, page.Next, nil); return nil }))
 	c.must(reader.ReadCut(ctx, id("c1"), func(page client.CutPage) error { keep(page, 0, nil); return nil }))
 	c.must(reader.Statement(ctx, client.StatementQuery{Account: id("alice"), PageLines: 2}, func(page client.StatementPage) error { keep(page, 0, nil); return nil }))
+	keepPage := func(page any, err error) { keep(page, 0, err) }
+	keepPage(reader.Activity(ctx, client.ActivityQuery{Account: id("alice")}))
+	keepPage(reader.ListAccounts(ctx, 0, client.Paging{Limit: 1}))
+	keepPage(reader.ListHolds(ctx, id("bank"), client.Paging{}))
 	return all
 }
 

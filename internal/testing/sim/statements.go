@@ -75,6 +75,10 @@ func (w *world) readPast(p *process) {
 		w.readOldRecords(p)
 		w.lookUpInArchive(p)
 	}
+	if w.plan.adjustments > 0 {
+		w.readActivityPage(p, w.busyAccount(), history.Cursor{})
+		w.listHolds(p, w.busyAccount())
+	}
 	s, a, b := w.wholeStatement(), w.anyPosition(), w.anyPosition()
 	if w.chance(0.7) {
 		s.from, s.wantFrom = w.anyPoint(min(a, b), false)
@@ -151,16 +155,9 @@ func (w *world) checkStatementPage(p *process, s *statementRead, page *history.S
 	}
 	lines := page.Lines
 	for ; want.Next < page.Next && !want.Finished(); want.Next++ {
-		r, before, after := &m.records[want.Next-1], m.balance(s.account, want.Next-1), m.balance(s.account, want.Next)
-		if r.Outcome != ledger.Applied || !slices.Contains(new(booked(r)).Named(), books.ID(s.account)) {
-			continue
+		if m.isLine(s.account, want.Next) {
+			lines = w.checkLine(p, s.account, want.Next, lines)
 		}
-		amounts := [...]int64{after.Balance - before.Balance, after.Held - before.Held, after.Balance, after.Held}
-		if len(lines) == 0 || !sameRecord(&lines[0].Record, r) || amounts != [...]int64{lines[0].Change, lines[0].HeldChange, lines[0].Balance, lines[0].Held} {
-			violate(order, "%v's statement of %v lacks position %d with the amounts %v, and goes on with %+v", p, s.account, r.Position, amounts, lines[:min(len(lines), 1)])
-		}
-		w.probes["sim: statement has a line of the kind "+r.Op.Kind.String()]++
-		lines = lines[1:]
 	}
 	want.Running = m.balance(s.account, want.Next-1)
 	if page.Cursor != want || len(lines) > 0 {
@@ -169,6 +166,23 @@ func (w *world) checkStatementPage(p *process, s *statementRead, page *history.S
 	if s.onlyBalance {
 		w.probes["sim: past balance is read"]++
 	}
+}
+
+func (m *model) isLine(account ledger.ID, at ledger.Position) bool {
+	r := &m.records[at-1]
+	return r.Outcome == ledger.Applied && slices.Contains(new(booked(r)).Named(), books.ID(account))
+}
+
+// checkLine checks that some lines begin with that of a position, and returns the others.
+func (w *world) checkLine(p *process, account ledger.ID, at ledger.Position, lines []history.Line) []history.Line {
+	m := w.oracle.reference
+	r, before, after := &m.records[at-1], m.balance(account, at-1), m.balance(account, at)
+	amounts := [...]int64{after.Balance - before.Balance, after.Held - before.Held, after.Balance, after.Held}
+	if len(lines) == 0 || !sameRecord(&lines[0].Record, r) || amounts != [...]int64{lines[0].Change, lines[0].HeldChange, lines[0].Balance, lines[0].Held} {
+		violate(order, "%v's statement of %v lacks position %d with the amounts %v, and goes on with %+v", p, account, at, amounts, lines[:min(len(lines), 1)])
+	}
+	w.probes["sim: statement has a line of the kind "+r.Op.Kind.String()]++
+	return lines[1:]
 }
 
 // requireStatements checks that every replica of a healed cluster lists its history, and serves a statement from those lists.

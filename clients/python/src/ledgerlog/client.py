@@ -1,5 +1,6 @@
 """The client, and its ids."""
 
+import copy
 import os
 import time
 from collections.abc import Iterator, Sequence
@@ -17,7 +18,8 @@ from ledgerlog.v1 import ledger_pb2 as pb
 UNLIMITED = -1  # as an overdraft
 
 _Response = TypeVar("_Response", bound=Message)
-_UNARY_READS = {"GetBalance", "Lookup", "BatchGetBalance", "BatchLookup", "GetHold", "ReadCut", "ReadLog", "Statement"}
+_UNARY_READS = {"GetBalance", "Lookup", "BatchGetBalance", "BatchLookup", "GetHold", "ReadCut", "ReadLog", "Statement",
+                "Activity", "ListAccounts", "ListHolds"}
 # A replica sends a heartbeat each second, but may wait 8 s for the archive.
 _TAIL_IDLE_SECONDS = 10.0
 
@@ -83,9 +85,12 @@ class Client:
         return response.record if response.HasField("record") else None
 
     def read(self, method: str, request: Message, response: type[_Response]) -> _Response:
-        """Makes any read of LedgerService, such as read("Statement", request, StatementResponse)."""
+        """Makes any read of LedgerService, such as read("Statement", request, StatementResponse). It sets `understands`, unless you have."""
         if method not in _UNARY_READS or (request.DESCRIPTOR.name, response.DESCRIPTOR.name) != (method + "Request", method + "Response"):
             raise ValueError(f"give one of {sorted(_UNARY_READS)}, with its own request and response")
+        if "understands" in request.DESCRIPTOR.fields_by_name and not getattr(request, "understands"):
+            request = copy.copy(request)
+            setattr(request, "understands", UNDERSTANDS)
         deadline, seconds, failures = time.monotonic() + self._timeout, ATTEMPT_SECONDS, 0
         while True:
             try:

@@ -80,6 +80,13 @@ const (
 	LedgerServiceTailProcedure = "/ledgerlog.v1.LedgerService/Tail"
 	// LedgerServiceStatementProcedure is the fully-qualified name of the LedgerService's Statement RPC.
 	LedgerServiceStatementProcedure = "/ledgerlog.v1.LedgerService/Statement"
+	// LedgerServiceActivityProcedure is the fully-qualified name of the LedgerService's Activity RPC.
+	LedgerServiceActivityProcedure = "/ledgerlog.v1.LedgerService/Activity"
+	// LedgerServiceListAccountsProcedure is the fully-qualified name of the LedgerService's
+	// ListAccounts RPC.
+	LedgerServiceListAccountsProcedure = "/ledgerlog.v1.LedgerService/ListAccounts"
+	// LedgerServiceListHoldsProcedure is the fully-qualified name of the LedgerService's ListHolds RPC.
+	LedgerServiceListHoldsProcedure = "/ledgerlog.v1.LedgerService/ListHolds"
 	// LedgerServiceStreamProcedure is the fully-qualified name of the LedgerService's Stream RPC.
 	LedgerServiceStreamProcedure = "/ledgerlog.v1.LedgerService/Stream"
 )
@@ -133,6 +140,14 @@ type LedgerServiceClient interface {
 	// If neither the replicas nor the archive have all history since the statement's start, the call fails with
 	// OUT_OF_RANGE and REASON_EXPIRED. For an account that was never opened, it fails with REASON_NOT_FOUND.
 	Statement(context.Context, *connect.Request[v1.StatementRequest]) (*connect.Response[v1.StatementResponse], error)
+	// Returns one page of an account's statement, newest line first. It fails as Statement does, so the page
+	// after the oldest history that is left fails with REASON_EXPIRED.
+	Activity(context.Context, *connect.Request[v1.ActivityRequest]) (*connect.Response[v1.ActivityResponse], error)
+	// Returns one page of accounts, in the order of their opening. Each page is read as BatchGetBalance is.
+	ListAccounts(context.Context, *connect.Request[v1.ListAccountsRequest]) (*connect.Response[v1.ListAccountsResponse], error)
+	// Returns one page of the open holds that an account pays or is paid by, newest first. A hold that was acknowledged before the
+	// first call began, and that stays open, is on exactly one page. For an account that was never opened, it fails with REASON_NOT_FOUND.
+	ListHolds(context.Context, *connect.Request[v1.ListHoldsRequest]) (*connect.Response[v1.ListHoldsResponse], error)
 	// The batch stream: pipelined writes and reads in a packed encoding, for high rates. See
 	// stream.proto.
 	Stream(context.Context) *connect.BidiStreamForClient[v1.StreamRequest, v1.StreamResponse]
@@ -221,6 +236,24 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("Statement")),
 			connect.WithClientOptions(opts...),
 		),
+		activity: connect.NewClient[v1.ActivityRequest, v1.ActivityResponse](
+			httpClient,
+			baseURL+LedgerServiceActivityProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("Activity")),
+			connect.WithClientOptions(opts...),
+		),
+		listAccounts: connect.NewClient[v1.ListAccountsRequest, v1.ListAccountsResponse](
+			httpClient,
+			baseURL+LedgerServiceListAccountsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("ListAccounts")),
+			connect.WithClientOptions(opts...),
+		),
+		listHolds: connect.NewClient[v1.ListHoldsRequest, v1.ListHoldsResponse](
+			httpClient,
+			baseURL+LedgerServiceListHoldsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("ListHolds")),
+			connect.WithClientOptions(opts...),
+		),
 		stream: connect.NewClient[v1.StreamRequest, v1.StreamResponse](
 			httpClient,
 			baseURL+LedgerServiceStreamProcedure,
@@ -244,6 +277,9 @@ type ledgerServiceClient struct {
 	readLog         *connect.Client[v1.ReadLogRequest, v1.ReadLogResponse]
 	tail            *connect.Client[v1.TailRequest, v1.TailResponse]
 	statement       *connect.Client[v1.StatementRequest, v1.StatementResponse]
+	activity        *connect.Client[v1.ActivityRequest, v1.ActivityResponse]
+	listAccounts    *connect.Client[v1.ListAccountsRequest, v1.ListAccountsResponse]
+	listHolds       *connect.Client[v1.ListHoldsRequest, v1.ListHoldsResponse]
 	stream          *connect.Client[v1.StreamRequest, v1.StreamResponse]
 }
 
@@ -307,6 +343,21 @@ func (c *ledgerServiceClient) Statement(ctx context.Context, req *connect.Reques
 	return c.statement.CallUnary(ctx, req)
 }
 
+// Activity calls ledgerlog.v1.LedgerService.Activity.
+func (c *ledgerServiceClient) Activity(ctx context.Context, req *connect.Request[v1.ActivityRequest]) (*connect.Response[v1.ActivityResponse], error) {
+	return c.activity.CallUnary(ctx, req)
+}
+
+// ListAccounts calls ledgerlog.v1.LedgerService.ListAccounts.
+func (c *ledgerServiceClient) ListAccounts(ctx context.Context, req *connect.Request[v1.ListAccountsRequest]) (*connect.Response[v1.ListAccountsResponse], error) {
+	return c.listAccounts.CallUnary(ctx, req)
+}
+
+// ListHolds calls ledgerlog.v1.LedgerService.ListHolds.
+func (c *ledgerServiceClient) ListHolds(ctx context.Context, req *connect.Request[v1.ListHoldsRequest]) (*connect.Response[v1.ListHoldsResponse], error) {
+	return c.listHolds.CallUnary(ctx, req)
+}
+
 // Stream calls ledgerlog.v1.LedgerService.Stream.
 func (c *ledgerServiceClient) Stream(ctx context.Context) *connect.BidiStreamForClient[v1.StreamRequest, v1.StreamResponse] {
 	return c.stream.CallBidiStream(ctx)
@@ -361,6 +412,14 @@ type LedgerServiceHandler interface {
 	// If neither the replicas nor the archive have all history since the statement's start, the call fails with
 	// OUT_OF_RANGE and REASON_EXPIRED. For an account that was never opened, it fails with REASON_NOT_FOUND.
 	Statement(context.Context, *connect.Request[v1.StatementRequest]) (*connect.Response[v1.StatementResponse], error)
+	// Returns one page of an account's statement, newest line first. It fails as Statement does, so the page
+	// after the oldest history that is left fails with REASON_EXPIRED.
+	Activity(context.Context, *connect.Request[v1.ActivityRequest]) (*connect.Response[v1.ActivityResponse], error)
+	// Returns one page of accounts, in the order of their opening. Each page is read as BatchGetBalance is.
+	ListAccounts(context.Context, *connect.Request[v1.ListAccountsRequest]) (*connect.Response[v1.ListAccountsResponse], error)
+	// Returns one page of the open holds that an account pays or is paid by, newest first. A hold that was acknowledged before the
+	// first call began, and that stays open, is on exactly one page. For an account that was never opened, it fails with REASON_NOT_FOUND.
+	ListHolds(context.Context, *connect.Request[v1.ListHoldsRequest]) (*connect.Response[v1.ListHoldsResponse], error)
 	// The batch stream: pipelined writes and reads in a packed encoding, for high rates. See
 	// stream.proto.
 	Stream(context.Context, *connect.BidiStream[v1.StreamRequest, v1.StreamResponse]) error
@@ -445,6 +504,24 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("Statement")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceActivityHandler := connect.NewUnaryHandler(
+		LedgerServiceActivityProcedure,
+		svc.Activity,
+		connect.WithSchema(ledgerServiceMethods.ByName("Activity")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceListAccountsHandler := connect.NewUnaryHandler(
+		LedgerServiceListAccountsProcedure,
+		svc.ListAccounts,
+		connect.WithSchema(ledgerServiceMethods.ByName("ListAccounts")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceListHoldsHandler := connect.NewUnaryHandler(
+		LedgerServiceListHoldsProcedure,
+		svc.ListHolds,
+		connect.WithSchema(ledgerServiceMethods.ByName("ListHolds")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceStreamHandler := connect.NewBidiStreamHandler(
 		LedgerServiceStreamProcedure,
 		svc.Stream,
@@ -477,6 +554,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceTailHandler.ServeHTTP(w, r)
 		case LedgerServiceStatementProcedure:
 			ledgerServiceStatementHandler.ServeHTTP(w, r)
+		case LedgerServiceActivityProcedure:
+			ledgerServiceActivityHandler.ServeHTTP(w, r)
+		case LedgerServiceListAccountsProcedure:
+			ledgerServiceListAccountsHandler.ServeHTTP(w, r)
+		case LedgerServiceListHoldsProcedure:
+			ledgerServiceListHoldsHandler.ServeHTTP(w, r)
 		case LedgerServiceStreamProcedure:
 			ledgerServiceStreamHandler.ServeHTTP(w, r)
 		default:
@@ -534,6 +617,18 @@ func (UnimplementedLedgerServiceHandler) Tail(context.Context, *connect.Request[
 
 func (UnimplementedLedgerServiceHandler) Statement(context.Context, *connect.Request[v1.StatementRequest]) (*connect.Response[v1.StatementResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.LedgerService.Statement is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) Activity(context.Context, *connect.Request[v1.ActivityRequest]) (*connect.Response[v1.ActivityResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.LedgerService.Activity is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) ListAccounts(context.Context, *connect.Request[v1.ListAccountsRequest]) (*connect.Response[v1.ListAccountsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.LedgerService.ListAccounts is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) ListHolds(context.Context, *connect.Request[v1.ListHoldsRequest]) (*connect.Response[v1.ListHoldsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ledgerlog.v1.LedgerService.ListHolds is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) Stream(context.Context, *connect.BidiStream[v1.StreamRequest, v1.StreamResponse]) error {

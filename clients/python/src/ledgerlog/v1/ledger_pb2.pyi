@@ -61,6 +61,37 @@ class Account(_message.Message):
     version: int
     def __init__(self, id: _Optional[str] = ..., currency: _Optional[str] = ..., overdraft: _Optional[int] = ..., balance: _Optional[int] = ..., held: _Optional[int] = ..., version: _Optional[int] = ..., debits_blocked: bool = ..., credits_blocked: bool = ..., closed: bool = ..., party: _Optional[int] = ...) -> None: ...
 
+class ActivityRequest(_message.Message):
+    __slots__ = ["account", "end", "limit", "page"]
+    ACCOUNT_FIELD_NUMBER: _ClassVar[int]
+    END_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    PAGE_FIELD_NUMBER: _ClassVar[int]
+    account: str
+    end: Point
+    limit: int
+    page: bytes
+    def __init__(self, account: _Optional[str] = ..., end: _Optional[_Union[Point, _Mapping]] = ..., limit: _Optional[int] = ..., page: _Optional[bytes] = ...) -> None: ...
+
+class ActivityResponse(_message.Message):
+    __slots__ = ["balance", "currency", "held", "lines", "log_id", "next_page", "through"]
+    BALANCE_FIELD_NUMBER: _ClassVar[int]
+    CURRENCY_FIELD_NUMBER: _ClassVar[int]
+    FROM_FIELD_NUMBER: _ClassVar[int]
+    HELD_FIELD_NUMBER: _ClassVar[int]
+    LINES_FIELD_NUMBER: _ClassVar[int]
+    LOG_ID_FIELD_NUMBER: _ClassVar[int]
+    NEXT_PAGE_FIELD_NUMBER: _ClassVar[int]
+    THROUGH_FIELD_NUMBER: _ClassVar[int]
+    balance: int
+    currency: str
+    held: int
+    lines: _containers.RepeatedCompositeFieldContainer[StatementLine]
+    log_id: str
+    next_page: bytes
+    through: int
+    def __init__(self, lines: _Optional[_Iterable[_Union[StatementLine, _Mapping]]] = ..., next_page: _Optional[bytes] = ..., currency: _Optional[str] = ..., through: _Optional[int] = ..., balance: _Optional[int] = ..., held: _Optional[int] = ..., log_id: _Optional[str] = ..., **kwargs) -> None: ...
+
 class Adjust(_message.Message):
     __slots__ = ["changes", "expires", "finish", "hold", "id", "memo", "memo_data"]
     class Change(_message.Message):
@@ -269,6 +300,46 @@ class Legs(_message.Message):
     LEGS_FIELD_NUMBER: _ClassVar[int]
     legs: _containers.RepeatedCompositeFieldContainer[Leg]
     def __init__(self, legs: _Optional[_Iterable[_Union[Leg, _Mapping]]] = ...) -> None: ...
+
+class ListAccountsRequest(_message.Message):
+    __slots__ = ["limit", "page", "party"]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    PAGE_FIELD_NUMBER: _ClassVar[int]
+    PARTY_FIELD_NUMBER: _ClassVar[int]
+    limit: int
+    page: bytes
+    party: int
+    def __init__(self, party: _Optional[int] = ..., page: _Optional[bytes] = ..., limit: _Optional[int] = ...) -> None: ...
+
+class ListAccountsResponse(_message.Message):
+    __slots__ = ["accounts", "next_page", "position"]
+    ACCOUNTS_FIELD_NUMBER: _ClassVar[int]
+    NEXT_PAGE_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    accounts: _containers.RepeatedCompositeFieldContainer[Account]
+    next_page: bytes
+    position: int
+    def __init__(self, accounts: _Optional[_Iterable[_Union[Account, _Mapping]]] = ..., position: _Optional[int] = ..., next_page: _Optional[bytes] = ...) -> None: ...
+
+class ListHoldsRequest(_message.Message):
+    __slots__ = ["account", "limit", "page"]
+    ACCOUNT_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    PAGE_FIELD_NUMBER: _ClassVar[int]
+    account: str
+    limit: int
+    page: bytes
+    def __init__(self, account: _Optional[str] = ..., page: _Optional[bytes] = ..., limit: _Optional[int] = ...) -> None: ...
+
+class ListHoldsResponse(_message.Message):
+    __slots__ = ["holds", "next_page", "position"]
+    HOLDS_FIELD_NUMBER: _ClassVar[int]
+    NEXT_PAGE_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    holds: _containers.RepeatedCompositeFieldContainer[Record]
+    next_page: bytes
+    position: int
+    def __init__(self, holds: _Optional[_Iterable[_Union[Record, _Mapping]]] = ..., position: _Optional[int] = ..., next_page: _Optional[bytes] = ...) -> None: ...
 
 class LookupRequest(_message.Message):
     __slots__ = ["after", "id", "party", "understands"]

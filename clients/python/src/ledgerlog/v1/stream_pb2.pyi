@@ -27,10 +27,13 @@ REASON_UNSAFE: Reason
 REASON_UNSPECIFIED: Reason
 REASON_WRONG_FOUNDER: Reason
 REASON_WRONG_LOG: Reason
+VERB_ACTIVITY: Verb
 VERB_ARCHIVE_HOLD: Verb
 VERB_ARCHIVE_LOOKUPS: Verb
 VERB_BALANCES: Verb
 VERB_HOLDS: Verb
+VERB_LIST_ACCOUNTS: Verb
+VERB_LIST_HOLDS: Verb
 VERB_LOOKUPS: Verb
 VERB_PAST_BALANCE: Verb
 VERB_PING: Verb
@@ -129,6 +132,14 @@ class Health(_message.Message):
     revoked_replicas: bytes
     slot: int
     def __init__(self, readiness: _Optional[_Union[Readiness, str]] = ..., log_id: _Optional[bytes] = ..., slot: _Optional[int] = ..., degraded: bool = ..., addresses: _Optional[_Iterable[str]] = ..., removed_slots: _Optional[_Iterable[int]] = ..., predecessor_log_id: _Optional[bytes] = ..., predecessor_position: _Optional[int] = ..., keeps_all_history: bool = ..., keeps_ids: bool = ..., revoked_replicas: _Optional[bytes] = ..., fronts: _Optional[_Union[Fronts, _Mapping]] = ...) -> None: ...
+
+class ListPage(_message.Message):
+    __slots__ = ["next_page", "position"]
+    NEXT_PAGE_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    next_page: bytes
+    position: int
+    def __init__(self, position: _Optional[int] = ..., next_page: _Optional[bytes] = ...) -> None: ...
 
 class PastHorizon(_message.Message):
     __slots__ = ["age_micros", "horizon"]

@@ -1,5 +1,6 @@
 package io.github.ledgerlog;
 
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
@@ -39,7 +40,8 @@ public final class Client implements AutoCloseable {
 
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final Set<String> READS =
-      Set.of("GetBalance", "Lookup", "BatchGetBalance", "BatchLookup", "GetHold", "ReadCut", "ReadLog", "Statement");
+      Set.of("GetBalance", "Lookup", "BatchGetBalance", "BatchLookup", "GetHold", "ReadCut", "ReadLog", "Statement",
+          "Activity", "ListAccounts", "ListHolds");
 
   /**
    * What {@link #connect} may be told.
@@ -142,12 +144,16 @@ public final class Client implements AutoCloseable {
     return response.hasRecord() ? Optional.of(response.getRecord()) : Optional.empty();
   }
 
-  /** Makes any read of LedgerService, such as {@code read(statementRequest, StatementResponse.parser())}. */
+  /** Makes any read of LedgerService, such as {@code read(statementRequest, StatementResponse.parser())}. It sets {@code understands}, unless you have. */
   public <T extends Message> T read(Message request, Parser<T> response) {
     String method = request.getDescriptorForType().getName().replaceFirst("Request$", "");
     try {
       if (!READS.contains(method) || !response.parseFrom(new byte[0]).getDescriptorForType().getName().equals(method + "Response")) {
         throw new IllegalArgumentException("give the request of one of " + READS + ", with the parser of its own response");
+      }
+      FieldDescriptor understands = request.getDescriptorForType().findFieldByName("understands");
+      if (understands != null && !request.hasField(understands)) {
+        request = request.toBuilder().setField(understands, Batcher.UNDERSTANDS).build();
       }
       return response.parseFrom(retry(method, request.toByteArray()));
     } catch (InvalidProtocolBufferException e) {
