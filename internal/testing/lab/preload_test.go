@@ -33,3 +33,14 @@ func TestTrimmingTheCacheSparesANewEntry(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// The fingerprint is part of a preload's key in the cache.
+func TestTwoPreloadsHaveOneFingerprint(t *testing.T) {
+	first, err := formatFingerprint(t.Context(), t.TempDir()+"/first")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if second, err := formatFingerprint(t.Context(), t.TempDir()+"/second"); err != nil || second != first {
+		t.Errorf("got %s, and then %s, %v", first, second, err)
+	}
+}
