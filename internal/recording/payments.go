@@ -285,6 +285,7 @@ type Account struct {
 	Overdraft, Balance, Held              int64
 	Version                               uint64
 	DebitsBlocked, CreditsBlocked, Closed bool
+	Party                                 uint16
 }
 
 // Holding returns what a recording keeps of a read of account n.

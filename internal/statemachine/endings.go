@@ -48,7 +48,7 @@ func (x *planExecutor) listWantedLegs() {
 			continue
 		}
 		for i := range e.plan.Len() {
-			if party := e.plan.Party(i); party != 0 && e.plan.Kind(i) == ledger.Resolve {
+			if party := e.plan.Party(i); party != 0 && e.plan.Kind(i).NamesHold() {
 				e.plan.Op(i, &x.op)
 				if hold := x.op.Hold(); hold.Party != party {
 					x.endedLegs[hold] = nil

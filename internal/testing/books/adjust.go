@@ -173,10 +173,12 @@ func (b *Books) adjust(h *hold, r *Record) {
 }
 
 // declineConditions finds the first condition that does not hold.
-func (b *Books) declineConditions(conditions []Condition) reasons {
-	for _, c := range conditions {
+func (b *Books) declineConditions(op *Op) reasons {
+	for _, c := range op.Conditions {
 		a := b.accounts[c.Account]
-		if a == nil {
+		if op.Party != 0 && b.Owner(c.Account) != op.Party {
+			return reasons{{NotOwner, c.Account}}
+		} else if a == nil {
 			return reasons{{UnknownAccount, c.Account}}
 		}
 		value := map[Value]int64{BalanceValue: a.Balance, UnheldValue: a.Balance - a.Held, VersionValue: int64(a.Version)}[c.Value]
@@ -224,6 +226,9 @@ func (op *Op) WithSweep(amount int64) []Leg {
 
 // Named returns the accounts that an applied record names, and so the statements on which it is a line. An account may come twice.
 func (r *Record) Named() []ID {
+	if r.Kind == Assign {
+		return nil
+	}
 	named := []ID{r.Account}
 	if r.Kind == Opening {
 		named[0] = r.ID

@@ -18,11 +18,13 @@ type Books struct {
 	// Partial says that the ledger has accounts or holds whose records the books are not given.
 	Partial bool
 
-	accounts map[ID]*account
-	opened   []*account // in order
-	open     map[ID]*hold
-	queue    deadlines // the open holds
-	ended    map[ID]Ending
+	accounts  map[ID]*account
+	opened    []*account   // in order
+	open      map[ID]*hold // by [Key], as are the other maps of holds
+	queue     deadlines    // the open holds
+	ended     map[ID]Ending
+	endedLegs map[ID][]Leg  // that remained
+	holdsOf   map[Party]int // how many are open
 
 	unmarked     *Record     // an applied Resolve or Adjust whose HoldEnd must come next
 	overdueSince int64       // the time of the first record that was written while an expiry was due, or zero
@@ -66,7 +68,10 @@ func (t Terms) mayBeFromVersion6() bool { return t.Version == 0 || t.isFromVersi
 
 // New returns the books of an empty ledger.
 func New() *Books {
-	return &Books{accounts: map[ID]*account{}, open: map[ID]*hold{}, ended: map[ID]Ending{}, outOfTurn: map[ID]bool{}}
+	return &Books{
+		accounts: map[ID]*account{}, open: map[ID]*hold{}, ended: map[ID]Ending{}, outOfTurn: map[ID]bool{},
+		endedLegs: map[ID][]Leg{}, holdsOf: map[Party]int{},
+	}
 }
 
 // Enter judges the log's next record, and makes its changes. After an error the books are as if the record had been declined.
@@ -103,9 +108,9 @@ func (b *Books) holdOf(r *Record) *hold {
 	switch {
 	case r.Outcome != Applied:
 	case r.Kind == Resolve || r.Kind == Adjust:
-		return b.open[r.Hold]
+		return b.open[r.HoldKey()]
 	case r.Kind == Expiry:
-		return b.open[r.ID]
+		return b.open[r.Key()]
 	}
 	return nil
 }
@@ -134,7 +139,7 @@ const expiryLimit = 5 * time.Second
 func (b *Books) checkTurn(r *Record, terms Terms) error {
 	resolve := b.unmarked
 	b.unmarked = nil
-	if (resolve != nil) != (r.Kind == HoldEnd) || resolve != nil && (r.ID != resolve.Hold || r.Position != resolve.Position+1) {
+	if (resolve != nil) != (r.Kind == HoldEnd) || resolve != nil && (r.Key() != resolve.HoldKey() || r.Position != resolve.Position+1) {
 		return fmt.Errorf("the record of kind %c for %x breaks the rule that a hold's end directly follows each applied resolve", r.Kind, r.ID)
 	}
 	due := len(b.queue) > 0 && b.queue[0].deadline() <= r.Time
@@ -143,14 +148,14 @@ func (b *Books) checkTurn(r *Record, terms Terms) error {
 		return fmt.Errorf("%d holds have expired ahead of others that were due, and no resolve of that entry names them", len(b.outOfTurn))
 	}
 	if r.Kind == Resolve || r.Kind == Adjust {
-		delete(b.outOfTurn, r.Hold)
+		delete(b.outOfTurn, r.HoldKey())
 	}
-	h := b.open[r.ID]
+	h := b.open[r.Key()]
 	dueBehindAnother := h != nil && h.deadline() <= r.Time && b.queue[0] != h
 	switch {
 	case r.Kind == Expiry && dueBehindAnother && terms.mayBeFromVersion6():
-		b.outOfTurn[r.ID], b.outOfTurnAt = true, r.Time
-	case r.Kind == Expiry && (!due || b.queue[0].ID != r.ID):
+		b.outOfTurn[r.Key()], b.outOfTurnAt = true, r.Time
+	case r.Kind == Expiry && (!due || b.queue[0].Key() != r.Key()):
 		return fmt.Errorf("hold %x expires, but is not the first open hold whose time has passed", r.ID)
 	case r.Kind == Expiry || !due:
 		b.overdueSince = 0
@@ -175,6 +180,8 @@ func (b *Books) apply(r *Record) {
 		set(&a.Overdraft, r.Overdraft)
 		set(&a.DebitsBlocked, r.DebitsBlocked)
 		set(&a.CreditsBlocked, r.CreditsBlocked)
+	case r.Kind == Assign:
+		b.accounts[r.Account].Party = r.AssignedTo
 	case r.Kind == Cut:
 		if r.Time != b.cutTime {
 			b.cutsAtOnce = 0
@@ -183,9 +190,10 @@ func (b *Books) apply(r *Record) {
 		b.cutTime, b.cutRows = r.Time, len(b.opened)+len(b.open)
 		b.mostExtraLegs = b.extraLegs
 	case r.Expires != 0:
-		b.open[r.ID] = &hold{Record: *r, changedAt: r.Position}
-		heap.Push(&b.queue, b.open[r.ID])
+		b.open[r.Key()] = &hold{Record: *r, changedAt: r.Position}
+		heap.Push(&b.queue, b.open[r.Key()])
 		b.reserve(r.Legs, 1)
+		b.holdsOf[r.Party]++
 	default:
 		b.move(r.WithSweep(r.Swept))
 	}
@@ -222,7 +230,7 @@ func (b *Books) reserve(legs []Leg, sign int) {
 }
 
 func (b *Books) end(h *hold, by *Record) {
-	delete(b.open, h.ID)
+	delete(b.open, h.Key())
 	heap.Remove(&b.queue, h.place)
 	b.reserve(h.reserved(), -1)
 	ending := Ending{h.Position, by.Position, HoldExpired}
@@ -235,7 +243,8 @@ func (b *Books) end(h *hold, by *Record) {
 	} else if by.Kind == Adjust && by.Remainder.Captured {
 		ending.Outcome = HoldPosted
 	}
-	b.ended[h.ID] = ending
+	b.ended[h.Key()], b.endedLegs[h.Key()] = ending, h.reserved()
+	b.holdsOf[h.Party]--
 }
 
 // Account returns an account, if it exists.
@@ -246,7 +255,7 @@ func (b *Books) Account(id ID) (Account, bool) {
 	return Account{}, false
 }
 
-// Hold returns the positions of a hold and of its end. Each is zero if there is no such record.
+// Hold returns the positions of a hold and of its end, given its [Key]. Each is zero if there is no such record.
 func (b *Books) Hold(id ID) Ending {
 	if h := b.open[id]; h != nil {
 		return Ending{Hold: h.Position}
@@ -263,11 +272,11 @@ func (b *Books) Remainder(id ID) *Remainder {
 }
 
 // NextToExpire returns the id of the open hold that is first to expire, or zero if none is open.
-func (b *Books) NextToExpire() ID {
+func (b *Books) NextToExpire() (ID, Party) {
 	if len(b.queue) == 0 {
-		return ID{}
+		return ID{}, 0
 	}
-	return b.queue[0].ID
+	return b.queue[0].ID, b.queue[0].Party
 }
 
 // Contents returns what a cut would now have, in its order.

@@ -42,7 +42,7 @@ func (c Contents) Digest(h hash.Hash, position uint64, id ID) [32]byte {
 	for _, a := range c.Accounts {
 		e = append(append(e[:0], 'A').id(a.ID), a.Currency[:]...)
 		e = e.number(a.Overdraft).number(a.Balance).number(a.Held).number(int64(a.Version))
-		e = e.flag(a.DebitsBlocked).flag(a.CreditsBlocked).flag(a.Closed)
+		e = e.flag(a.DebitsBlocked).flag(a.CreditsBlocked).flag(a.Closed).party(a.Party)
 		h.Write(e)
 	}
 	return [32]byte(h.Sum(nil))
@@ -54,7 +54,10 @@ func (r *Record) Append(b []byte) []byte { return append(encoding(b), 'R').recor
 type encoding []byte
 
 func (e encoding) record(r *Record) encoding {
-	e = append(e.number(int64(r.Position)).number(r.Time), byte(r.Outcome)).text(r.Writer).id(r.ID)
+	e = append(e.number(int64(r.Position)).number(r.Time), byte(r.Outcome)).text(r.Writer).id(r.ID).party(r.Party)
+	if r.HoldParty != nil {
+		e = append(e, 'q').count(int(*r.HoldParty))
+	}
 	e = append(e, byte(r.Kind))
 	switch r.Kind {
 	case Opening:
@@ -83,6 +86,8 @@ func (e encoding) record(r *Record) encoding {
 		e = optional(e, r.Overdraft, encoding.number)
 		e = optional(e, r.DebitsBlocked, encoding.flag)
 		e = optional(e, r.CreditsBlocked, encoding.flag).flag(r.Close).text(r.Memo)
+	case Assign:
+		e = e.id(r.Account).count(int(r.AssignedTo)).text(r.Memo)
 	case Expiry:
 		e = e.legs(r.HoldLegs)
 	case Cut, HoldEnd:
@@ -95,6 +100,13 @@ func (e encoding) count(n int) encoding    { return binary.BigEndian.AppendUint1
 func (e encoding) id(id ID) encoding       { return append(e, id[:]...) }
 func (e encoding) text(s string) encoding  { return append(e.count(len(s)), s...) }
 func (e encoding) leg(l Leg) encoding      { return e.id(l.Debit).id(l.Credit).number(l.Amount) }
+
+func (e encoding) party(party Party) encoding {
+	if party == 0 {
+		return e
+	}
+	return append(e, 'P').count(int(party))
+}
 
 func (e encoding) legs(legs []Leg) encoding {
 	e = e.count(len(legs))

@@ -18,6 +18,7 @@ const (
 	Cut         Kind = 'c'
 	Adjust      Kind = 'j'
 	Guarded     Kind = 'g'
+	Assign      Kind = 's'
 	Expiry      Kind = 'e'
 	HoldEnd     Kind = 'n'
 )
@@ -54,6 +55,7 @@ const (
 	ExceedsHold
 	HoldNotAdjustable
 	ConditionFailed
+	NotOwner
 )
 
 // Unlimited is the overdraft of an account whose balance has no lower limit.
@@ -67,9 +69,10 @@ type Leg struct {
 
 // An Op is an operation of any kind. The fields of other kinds are zero.
 type Op struct {
-	Kind Kind
-	ID   ID // for an Expiry or a HoldEnd, the hold's
-	Memo string
+	Kind  Kind
+	ID    ID    // for an Expiry or a HoldEnd, the hold's
+	Party Party // in whose space the id lies
+	Memo  string
 
 	Currency  [3]byte // of an Opening
 	Overdraft *int64  // of an Opening or an Amend
@@ -86,10 +89,12 @@ type Op struct {
 	Finish  bool
 	Until   int64 // its deadline in Unix nanoseconds, or zero
 
-	Hold ID   // that a Resolve or an Adjust names
-	Post bool // the Resolve posts its hold, and otherwise voids it
+	Hold      ID     // that a Resolve or an Adjust names
+	HoldParty *Party // of that hold, if the operation gives it
+	Post      bool   // the Resolve posts its hold, and otherwise voids it
 
-	Account                       ID // that an Amend changes
+	Account                       ID // that an Amend or an Assign changes
+	AssignedTo                    Party
 	IfVersion                     *uint64
 	DebitsBlocked, CreditsBlocked *bool
 	Close                         bool
@@ -133,4 +138,5 @@ type Account struct {
 	Overdraft, Balance, Held              int64
 	Version                               uint64
 	DebitsBlocked, CreditsBlocked, Closed bool
+	Party                                 Party
 }

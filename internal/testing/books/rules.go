@@ -49,10 +49,15 @@ func (b *Books) Results(r *Record, terms Terms) []Result {
 		if r.Expires != 0 {
 			must.add(r.Time >= r.Expires, HoldExpired, ID{})
 			limit(terms.MaxHolds, len(b.open), TooManyHolds)
+			must.add(r.Party != 0 && terms.MaxHolds > 0 && len(b.open)+b.holdsOf[r.Party] >= terms.MaxHolds, TooManyHolds, ID{})
 		}
 	case Resolve, Adjust:
-		ending, ended := b.ended[r.Hold]
-		if h := b.open[r.Hold]; h != nil {
+		ending, ended := b.ended[r.HoldKey()]
+		ended = ended && b.knowsOf(&r.Op, b.endedLegs[r.HoldKey()])
+		if h := b.open[r.HoldKey()]; h != nil {
+			if refused := b.declineStranger(h, &r.Op); refused != nil {
+				return refused
+			}
 			must.add(r.Time >= h.deadline(), HoldExpired, ID{})
 			if must == nil && r.Kind == Adjust {
 				must = b.declineAdjust(h, &r.Op, terms)
@@ -61,6 +66,8 @@ func (b *Books) Results(r *Record, terms Terms) []Result {
 			must.add(ended, ending.Outcome, ID{})
 			must.add(!ended || ending.End < terms.Oldest, UnknownHold, ID{})
 		}
+	case Assign:
+		must.add(b.accounts[r.Account] == nil, UnknownAccount, ID{})
 	case Amend:
 		must = b.declineAmend(&r.Op)
 	case Cut: // the documents don't say whether the previous cut's rows count, or this one's
@@ -79,13 +86,16 @@ func (b *Books) Results(r *Record, terms Terms) []Result {
 
 // declinePayment tests any conditions, then the legs with any sweep, and then the limits.
 func (b *Books) declinePayment(op *Op, terms Terms) (must, may reasons) {
-	if failed := b.declineConditions(op.Conditions); failed != nil {
+	if failed := b.declineConditions(op); failed != nil {
 		return failed, nil
 	}
 	swept, fits := b.swept(op)
 	legs := op.WithSweep(swept)
-	must = b.declineLegs(legs, terms)
-	if !fits {
+	must = b.declineForeignDebits(op)
+	if must == nil {
+		must = b.declineLegs(legs, terms)
+	}
+	if !fits && (op.Party == 0 || b.Owner(op.Sweep.Debit) == op.Party) {
 		must.add(true, Overflow, op.Sweep.Debit)
 	}
 	if must != nil {

@@ -20,14 +20,17 @@ func (w *world) drawsNewKind() bool {
 // newAdjustment favours the open holds, and amounts near their remainders.
 func (w *world) newAdjustment(id ledger.ID, memo []byte) (ledger.Op, error) {
 	r, reference := w.rand, w.oracle.reference
-	terms := ledger.AdjustTerms{Hold: w.anyHold(), Memo: memo, Finish: w.chance(0.15)}
+	hold := w.anyHold()
+	terms := ledger.AdjustTerms{Memo: memo, Finish: w.chance(0.15)}
 	if open := reference.books.Contents().Holds; len(open) > 0 && w.chance(0.7) {
-		terms.Hold = pick(r, open...).ID
+		picked := pick(r, open...)
+		hold = ledger.ScopedID{ID: picked.ID, Party: ledger.Party(picked.Party)}
 	}
+	terms.Hold, terms.HoldParty = w.nameHold(hold)
 	legs := []ledger.Leg{{Amount: 100}}
-	if open := reference.openHold(terms.Hold, reference.position()); open != nil {
+	if open := reference.openHold(keyOf(hold), reference.position()); open != nil {
 		legs = open.Op.Transaction().Legs
-		if m := reference.remainder(terms.Hold, reference.position()); m != nil {
+		if m := reference.remainder(keyOf(hold), reference.position()); m != nil {
 			legs = m.Legs
 		}
 	}
@@ -51,7 +54,7 @@ func (w *world) newAdjustment(id ledger.ID, memo []byte) (ledger.Op, error) {
 func (w *world) newGuard(hold bool) (g ledger.Guard) {
 	r := w.rand
 	for range pick(r, 0, 1, 1, 2, 3) {
-		c := ledger.Condition{Account: w.busyAccount(), Value: pick(r, ledger.BalanceValue, ledger.UnheldValue, ledger.VersionValue)}
+		c := ledger.Condition{Account: w.anyPayer(w.busyAccount()), Value: pick(r, ledger.BalanceValue, ledger.UnheldValue, ledger.VersionValue)}
 		a, _ := w.oracle.reference.books.Account(c.Account)
 		value := [...]int64{a.Balance, a.Balance - a.Held, int64(a.Version)}[c.Value-ledger.BalanceValue]
 		bound := ledger.Bound{Set: true, Limit: value + pick[int64](r, 0, 0, 0, 0, 1, -1)}
@@ -62,7 +65,7 @@ func (w *world) newGuard(hold bool) (g ledger.Guard) {
 		g.Conditions = append(g.Conditions, c)
 	}
 	if !hold && w.chance(0.7) {
-		g.Sweep = ledger.Sweep{Debit: w.busyAccount(), Credit: w.busyAccount(), Keep: pick[int64](r, 0, 0, 0, 50, -50, -500, math.MinInt64, math.MaxInt64)}
+		g.Sweep = ledger.Sweep{Debit: w.anyPayer(w.busyAccount()), Credit: w.busyAccount(), Keep: pick[int64](r, 0, 0, 0, 50, -50, -500, math.MinInt64, math.MaxInt64)}
 		g.Sweep.AtMost = ledger.BoundOf(pick(r, nil, nil, new(r.Int64N(200))))
 	}
 	return g
@@ -90,12 +93,12 @@ func (m *model) asOpenHold(hold *ledger.Record, at ledger.Position) *ledger.Reco
 		return nil
 	}
 	shown := *hold
-	shown.Remainder = m.remainder(hold.Op.ID, at)
+	shown.Remainder = m.remainder(keyOf(hold.Op.Scoped()), at)
 	return &shown
 }
 
 func bookAdjust(op *books.Op, t ledger.AdjustTerms) {
-	op.Hold, op.Finish, op.Until = t.Hold, t.Finish, t.Expires
+	op.Hold, op.HoldParty, op.Finish, op.Until = t.Hold, (*books.Party)(t.HoldParty), t.Finish, t.Expires
 	for _, c := range t.Changes {
 		op.Changes = append(op.Changes, books.Change(c))
 	}

@@ -271,14 +271,16 @@ func (w *world) requireRecovery() {
 	for slot := range w.everyone().each {
 		w.require("every replica takes a write", w.retryUntilAnswered(slot, w.writing(w.newAccount())))
 	}
-	var ids []ledger.ID
+	var ids []ledger.ScopedID
 	for _, o := range w.clients.sent {
-		ids = append(ids, o.ID)
+		ids = append(ids, o.Scoped())
 	}
 	for slot := range w.everyone().each {
-		for part := range slices.Chunk(ids, streamcodec.MaxIDs) { // the most that one call may ask for
-			query := replica.Query{Operations: part, Accounts: w.clients.accounts}
-			w.require("every replica answers for every id", w.retryUntilAnswered(slot, func(p *process) *request { return w.read(p, query) }))
+		for _, space := range w.spaces() {
+			for part := range slices.Chunk(idsIn(space, ids), streamcodec.MaxIDs) { // the most that one call may ask for
+				query := replica.Query{Operations: part, Space: space, Accounts: w.clients.accounts}
+				w.require("every replica answers for every id", w.retryUntilAnswered(slot, func(p *process) *request { return w.read(p, query) }))
+			}
 		}
 	}
 	w.requirePayments()

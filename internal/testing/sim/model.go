@@ -22,6 +22,8 @@ type model struct {
 	remainders map[ledger.ID][]remainderVersion
 	cuts       []cut
 	digest     hash.Hash // of the next cut, so far
+
+	lastAssigned ledger.Position
 }
 
 // A version is an account from a position on.
@@ -97,9 +99,9 @@ func (m *model) openHold(id ledger.ID, at ledger.Position) *ledger.Record {
 // enter gives a record the next position, and has the books judge its outcome. The model supplies its details, and a hold's end.
 func (m *model) enter(r ledger.Record, terms books.Terms) {
 	r.Position, terms.Admin = m.position()+1, r.Writer.Admin
-	applied, hold := r.Outcome == ledger.Applied, r.Op.ID
+	applied, hold := r.Outcome == ledger.Applied, keyOf(r.Op.Scoped())
 	if r.Op.Kind.NamesHold() {
-		hold = r.Op.Hold().ID
+		hold = keyOf(r.Op.Hold())
 	}
 	entered := booked(&r)
 	entered.Details = m.books.DetailsOf(&entered, terms)
@@ -109,7 +111,7 @@ func (m *model) enter(r ledger.Record, terms books.Terms) {
 	}
 	m.records = append(m.records, r)
 	if !r.Op.Kind.EndsHold() {
-		m.uses[r.Op.ID] = append(m.uses[r.Op.ID], r.Position)
+		m.uses[entered.Key()] = append(m.uses[entered.Key()], r.Position)
 	}
 	m.addToDigest(&entered, terms)
 	if !applied {
@@ -123,18 +125,20 @@ func (m *model) enter(r ledger.Record, terms books.Terms) {
 	switch {
 	case r.Op.Kind == ledger.OpenAccount:
 		m.opened = append(m.opened, r.Op.ID)
+	case r.Op.Kind == ledger.Assign:
+		m.lastAssigned = r.Position
 	case entered.Expires != 0:
 		m.holds[hold] = append(m.holds[hold], m.books.Hold(hold))
 	case ends:
 		m.holds[hold][len(m.holds[hold])-1] = m.books.Hold(hold)
 	}
 	if ends && r.Op.Kind.NamesHold() {
-		m.enter(ledger.Record{Time: r.Time, Outcome: ledger.Applied, Op: ledger.Op{Kind: ledger.HoldEnd, ID: hold}}, terms)
+		m.enter(ledger.Record{Time: r.Time, Outcome: ledger.Applied, Op: ledger.Op{Kind: ledger.HoldEnd, ID: r.Op.Hold().ID, Party: r.Op.Hold().Party}}, terms)
 	}
 }
 
 func (m *model) addVersions(r *books.Record) {
-	for _, id := range r.Named() {
+	for _, id := range append(r.Named(), r.Account) {
 		if a, exists := m.books.Account(id); exists && a != m.account(id, m.position()) {
 			m.accounts[id] = append(m.accounts[id], version{m.position(), a})
 		}
@@ -155,12 +159,12 @@ func (m *model) addToDigest(r *books.Record, terms books.Terms) {
 var bookKinds = [...]books.Kind{
 	ledger.OpenAccount: books.Opening, ledger.Transfer: books.Transfer, ledger.Transaction: books.Transaction, ledger.Resolve: books.Resolve,
 	ledger.Amend: books.Amend, ledger.Cut: books.Cut, ledger.Expiry: books.Expiry, ledger.HoldEnd: books.HoldEnd,
-	ledger.Adjust: books.Adjust, ledger.Guarded: books.Guarded,
+	ledger.Adjust: books.Adjust, ledger.Guarded: books.Guarded, ledger.Assign: books.Assign,
 }
 
 // booked converts a record to the books' types.
 func booked(r *ledger.Record) books.Record {
-	op := books.Op{Kind: bookKinds[r.Op.Kind], ID: r.Op.ID, Memo: string(r.Op.Memo)}
+	op := books.Op{Kind: bookKinds[r.Op.Kind], ID: r.Op.ID, Party: books.Party(r.Op.Party), Memo: string(r.Op.Memo)}
 	switch r.Op.Kind {
 	case ledger.OpenAccount:
 		op.Currency, op.Overdraft = r.Op.Currency, new(r.Op.Overdraft)
@@ -176,12 +180,15 @@ func booked(r *ledger.Record) books.Record {
 		bookAdjust(&op, r.Op.Adjust())
 	case ledger.Resolve:
 		t := r.Op.Resolve()
-		op.Hold, op.Post = t.Hold, t.Action == ledger.Post
+		op.Hold, op.HoldParty, op.Post = t.Hold, (*books.Party)(t.HoldParty), t.Action == ledger.Post
 	case ledger.Amend:
 		t := r.Op.Amend()
 		op.Account, op.IfVersion, op.Overdraft = t.Account, t.IfVersion, t.Overdraft
 		op.DebitsBlocked, op.CreditsBlocked, op.Close = t.DebitsBlocked, t.CreditsBlocked, t.Close
-	case ledger.Cut, ledger.Expiry, ledger.HoldEnd, ledger.Assign:
+	case ledger.Assign:
+		t := r.Op.Assign()
+		op.Account, op.AssignedTo = t.Account, books.Party(t.Party)
+	case ledger.Cut, ledger.Expiry, ledger.HoldEnd:
 	}
 	result := books.Result{Outcome: books.Outcome(r.Outcome), DeclinedAccount: r.DeclinedAccount}
 	details := books.Details{HoldLegs: bookLegs(r.HoldLegs), HoldReference: r.HoldReference, Remainder: bookRemainder(r.Remainder), Swept: r.Swept}
@@ -202,7 +209,7 @@ func bookAccount(a *ledger.Account) books.Account {
 	}
 	return books.Account{
 		ID: a.ID, Currency: a.Currency, Overdraft: a.Overdraft, Balance: a.Balance, Held: a.Held,
-		Version: a.Version, DebitsBlocked: a.DebitsBlocked, CreditsBlocked: a.CreditsBlocked, Closed: a.Closed,
+		Version: a.Version, DebitsBlocked: a.DebitsBlocked, CreditsBlocked: a.CreditsBlocked, Closed: a.Closed, Party: books.Party(a.Party),
 	}
 }
 

@@ -74,6 +74,9 @@ func (w *world) readPast(p *process) {
 	if w.plan.bucket != nil {
 		w.readOldRecords(p)
 		w.lookUpInArchive(p)
+		if len(w.clients.holds) > 0 {
+			w.readHoldInArchive(p)
+		}
 	}
 	if w.plan.adjustments > 0 {
 		w.readActivityPage(p, w.busyAccount(), history.Cursor{})

@@ -1,0 +1,1 @@
+../../internal/testing/books/parties.go
