@@ -328,6 +328,6 @@ func (s Sum) Hold(r Record) Sum {
 
 // Account adds an account.
 func (s Sum) Account(a Account) Sum {
-	rest := [8]byte{a.Currency[0], a.Currency[1], a.Currency[2], bit(a.DebitsBlocked, 0), bit(a.CreditsBlocked, 0), bit(a.Closed, 0)}
+	rest := [8]byte{a.Currency[0], a.Currency[1], a.Currency[2], bit(a.DebitsBlocked, 0), bit(a.CreditsBlocked, 0), bit(a.Closed, 0), byte(a.Party), byte(a.Party >> 8)}
 	return s.bytes(a.ID[:]).bytes(rest[:]).add(uint64(a.Overdraft), uint64(a.Balance), uint64(a.Held), a.Version)
 }

@@ -55,7 +55,7 @@ func (w *world) listHolds(p *process, account ledger.ID) {
 		search := history.NewHoldSearch(account, a.AccountsAt+1, pick(w.rand, 2, 100))
 		w.inSteps(p, search.Step, func(error) {
 			for _, h := range w.oracle.reference.books.Contents().Holds {
-				made := ledger.MadeHold{ScopedID: ledger.ScopedID{ID: h.ID}, Position: ledger.Position(h.Position)}
+				made := ledger.MadeHold{ScopedID: ledger.ScopedID{ID: h.ID, Party: ledger.Party(h.Party)}, Position: ledger.Position(h.Position)}
 				onThisPage := made.Position <= a.AccountsAt && (!search.More || made.Position >= search.Found[len(search.Found)-1].Position)
 				if onThisPage && h.Remainder == nil && slices.Contains(h.Named(), books.ID(account)) && !slices.Contains(search.Found, made) {
 					violate(order, "%v lists the open holds of %v as %v, without %v", p, account, search.Found, made)

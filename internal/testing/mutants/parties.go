@@ -1,0 +1,24 @@
+package main
+
+// These mutants let a party move, use up or see what is another's, or let an end of day go too soon.
+func init() {
+	judgedBy := func(tests ...string) func(name, file, old, new string) {
+		return func(name, file, old, new string) {
+			mutants = append(mutants, mutant{name: name, tests: tests, patches: []patch{{file, old, new}}})
+		}
+	}
+	served, simulated := judgedBy("./internal/server", "-run=APartyMoves"), judgedBy(simulator, "-run=TestPaymentSeeds")
+	archived := judgedBy("./internal/server", "-run=APartySees")
+	served("party-debits-any-account", "ledger/party.go", `a.directory.owner(o) == c.Writer.party`, `o != 0`)
+	served("party-ends-any-hold", "ledger/party.go", `case !allowed:`, `case !allowed && false:`)
+	served("party-learns-of-an-open-hold", "ledger/party.go", `case !involved:`, `case !involved && false:`)
+	served("party-learns-of-an-ending", "ledger/party.go", `ending == 0 || hidden`, `ending == 0 || hidden && false`)
+	served("party-sees-every-leg", "ledger/sight.go", `t.Legs = s.ownLegs(t.Legs)`, ``)
+	served("party-sees-a-decline", "ledger/sight.go", `if r.Outcome != Applied {`, `if r.Outcome == 0 {`)
+	served("party-sees-any-balance", "replica/answer.go", `account.Party != q.Viewer`, `false`)
+	served("party-looks-up-any-id", "api/parties.go", `*space != caller && !holds`, `*space != caller && !holds && false`)
+	archived("party-sees-any-archived-hold", "api/archived_hold.go", `!sight.Redact(found.end)`, `false`)
+	simulated("party-answers-for-an-equal-key", "statemachine/search.go", `op.Party == party`, `(op.Party == party || true)`)
+	simulated("party-tests-any-account", "ledger/guarded.go", `!a.mayDebit(o, context)`, `context == nil`)
+	simulated("writer-evicts-an-admins-cut", "statemachine/cuts.go", ` || c.lasts && lasting <= KeptCuts`, ``)
+}
