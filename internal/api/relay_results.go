@@ -15,7 +15,7 @@ import (
 
 // results returns the call's result in the form that packs and verifies itself.
 func (b *relayedBatch) results(c *relayedCall) reply {
-	return reply{verb: c.Verb, receipts: c.receipts, answer: c.answer, packed: c.body, ids: c.ids, checksum: c.Checksum, understands: b.reply.understands}
+	return reply{verb: c.Verb, receipts: c.receipts, answer: c.answer, packed: c.body, ids: c.ids, checksum: c.Checksum, understands: b.reply.understands, toFront: true}
 }
 
 func (c *relayedCall) position() ledger.Position {

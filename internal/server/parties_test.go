@@ -260,6 +260,12 @@ func TestAPartySeesOnlyItsOwnInTheArchive(t *testing.T) {
 	if hold, _, err := other.GetHoldOf(t.Context(), 1, named("h1")); err != nil || hold.State() != client.StatePosted || hold.Record.Writer != "" {
 		t.Errorf("party 2 finds the hold %+v, %v", hold, err)
 	}
+	if hold, _, err := c.clientAt("read", f.address).GetHoldOf(t.Context(), 1, named("h1")); err != nil || hold == nil || hold.Record.Writer != "bank-1" {
+		t.Errorf("an auditor finds the hold %+v through a front, %v", hold, err)
+	}
+	if _, body := c.jsonCaller("read", true)(f.address, "LedgerService/GetHold", `{"hold": {"id": "h1", "party": 1}, "understands": 7}`); body["hold"] == nil || body["end"] == nil {
+		t.Errorf("an auditor finds %v through a front", body)
+	}
 	if hold, _, err := other.GetHoldOf(t.Context(), 1, lapsed.ID); err != nil || hold != nil {
 		t.Errorf("party 2 finds another's hold %+v, %v", hold, err)
 	}
