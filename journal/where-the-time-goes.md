@@ -109,3 +109,13 @@ So the questions about fronts stay open. No voter was wiped while sessions were 
 The next step needs no more machines: starve one front's threads in the lab, with stock clients.
 
 **While the history was filled,** without delays or caps and with half of the ids random, 1.2 million transfers a second were offered. The cluster committed 1.12 million, and refused the rest, in spells of several seconds.
+
+## The third question for separate machines
+
+A saturated front now refuses and sends its connections away, and stock clients leave one that hangs. Real grpc-go clients still fill one machine at a fraction of the load. So three questions remain:
+
+1. **Does the steady gap between 40,000 sessions and 40 connections close, when generators, fronts and replicas share no cores?**
+2. **How long does grpc-go take to leave a front whose machine falls silent?**
+3. **Do sessions scale with the number of fronts, and what do more fronts cost the replicas?**
+
+That needs five machines for the replicas, ten for generators, and ten small ones for fronts. History plays no part, so the runs are short.
