@@ -10,6 +10,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/recording"
 	"github.com/ledgerlog/ledgerlog/internal/testing/checker"
+	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
 // A plant changes some calls or records of a sound recording. The checker must then report a rule.
@@ -126,5 +127,15 @@ func TestPaymentsPassAndEachPlantedViolationIsFound(t *testing.T) {
 	defer sound.Close()
 	for _, p := range paymentPlants(recording.NewScript(sound.Meta.Shape)) {
 		p.check(t, sound, b.Plan.RecordingDir)
+	}
+}
+
+// Other clients of a shared ledger send kinds of operation that the load does not.
+func TestEveryOutcomeThatTheLogHoldsIsRecordable(t *testing.T) {
+	unrecorded := []pb.Outcome{pb.Outcome_OUTCOME_UNSPECIFIED, pb.Outcome_OUTCOME_ID_CONFLICT, pb.Outcome_OUTCOME_ID_EXPIRED, pb.Outcome_OUTCOME_ID_IN_DOUBT}
+	for number, name := range pb.Outcome_name {
+		if recording.Outcome(number).Recordable() == slices.Contains(unrecorded, pb.Outcome(number)) {
+			t.Errorf("Recordable is wrong about %s", name)
+		}
 	}
 }

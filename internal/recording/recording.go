@@ -63,16 +63,14 @@ const (
 	_
 	idExpired // stored in place of [Call.Expired]
 
-	// The outcomes of payments lie between these two.
-	debitsBlocked
-	tooManyCuts Outcome = 23
-
 	idInDoubt Outcome = 24 // stored in place of [Call.InDoubt]
+
+	lastOutcome Outcome = 28 // the schema's highest. Those of payments have no names here.
 )
 
 // Recordable reports whether a record in the log can have the outcome.
 func (o Outcome) Recordable() bool {
-	return o >= Applied && o < IDConflict || o >= debitsBlocked && o <= tooManyCuts
+	return o >= Applied && o <= lastOutcome && o != IDConflict && o != idExpired && o != idInDoubt
 }
 
 func (o Outcome) String() string {
