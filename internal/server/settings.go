@@ -17,8 +17,8 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
-// foundingSettings returns what `init` would write into the log.
-func foundingSettings(c *config.Cluster) (statemachine.Settings, error) {
+// FoundingSettings returns what `init` would write into the log.
+func FoundingSettings(c *config.Cluster) (statemachine.Settings, error) {
 	s := statemachine.DefaultSettings()
 	s.SegmentBytes = cmp.Or(int64(c.Log.SegmentSize), s.SegmentBytes)
 	s.CheckpointBytes = cmp.Or(int64(c.Log.CheckpointInterval), s.CheckpointBytes)

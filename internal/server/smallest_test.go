@@ -42,7 +42,7 @@ func (k numericKey) minimize(t *testing.T, c *config.Cluster) {
 	value := reflect.ValueOf(c).Elem().FieldByIndex(k.index)
 	accepts := func(n int) bool {
 		value.SetInt(int64(n))
-		_, err := foundingSettings(c)
+		_, err := FoundingSettings(c)
 		return err == nil && c.Validate() == nil
 	}
 	accepted := 1

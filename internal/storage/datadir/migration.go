@@ -70,5 +70,8 @@ func checkNotFilling(disk vfs.FS) error {
 	if slices.Contains(names, restoreMarker) {
 		return ErrRestoring
 	}
+	if slices.Contains(names, importMarker) {
+		return ErrImporting
+	}
 	return err
 }

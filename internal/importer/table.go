@@ -1,0 +1,117 @@
+package importer
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// A File is a CSV file whose first row names its columns.
+type File struct {
+	Name string // for errors
+	io.Reader
+}
+
+// A LineError is the fault of one line of a file.
+type LineError struct {
+	File string
+	Line int // counted from 1
+	Err  error
+}
+
+func (e *LineError) Error() string { return fmt.Sprintf("%s, line %d: %v", e.File, e.Line, e.Err) }
+func (e *LineError) Unwrap() error { return e.Err }
+
+// A column is a field that a table may have, with the headings that stand for it. The first is its name.
+type column struct {
+	headings []string
+	required bool
+}
+
+// A table reads the rows of a file, one at a time.
+type table struct {
+	name    string
+	reader  *csv.Reader
+	indexes []int    // of each wanted column in a row, or -1
+	ignored []string // the other headings
+	row     []string
+	line    int // on which the row begins
+}
+
+// openTable reads the header. A byte order mark may say that the file is UTF-8 or UTF-16.
+func openTable(file File, separator rune, columns []column) (*table, error) {
+	t := &table{name: file.Name, reader: csv.NewReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop))), line: 1}
+	t.reader.Comma, t.reader.ReuseRecord = separator, true
+	if found, err := t.next(); err != nil {
+		return nil, err
+	} else if !found {
+		return nil, t.fault(errors.New("the file is empty: its first line must name the columns"))
+	}
+	t.indexes = slices.Repeat([]int{-1}, len(columns))
+	for at, heading := range t.row {
+		heading = strings.TrimSpace(heading)
+		switch i := slices.IndexFunc(columns, func(c column) bool { return slices.Contains(c.headings, strings.ToLower(heading)) }); {
+		case i >= 0 && t.indexes[i] >= 0:
+			return nil, t.fault(fmt.Errorf("%q and %q are both the column %q: remove or rename one", t.row[t.indexes[i]], heading, columns[i].headings[0]))
+		case i >= 0:
+			t.indexes[i] = at
+		case heading != "":
+			t.ignored = append(t.ignored, heading)
+		}
+	}
+	for i, c := range columns {
+		if c.required && t.indexes[i] < 0 {
+			return nil, t.fault(fmt.Errorf("there is no column %q among %.80q: the first line must name the columns, and --separator must say what is between them", c.headings[0], t.row))
+		}
+	}
+	return t, nil
+}
+
+// next moves to the next row that is not empty, and reports whether there is one.
+func (t *table) next() (found bool, err error) {
+	for !found {
+		t.row, err = t.reader.Read()
+		malformed, isMalformed := errors.AsType[*csv.ParseError](err)
+		switch {
+		case errors.Is(err, io.EOF):
+			return false, nil
+		case isMalformed:
+			t.line = malformed.StartLine
+		case err != nil:
+			return false, fmt.Errorf("read %s: %w", t.name, err)
+		default:
+			t.line, _ = t.reader.FieldPos(0)
+		}
+		found = slices.ContainsFunc(t.row, func(field string) bool { return strings.TrimSpace(field) != "" })
+		switch {
+		case found && errors.Is(err, csv.ErrFieldCount):
+			return false, t.fault(fmt.Errorf("there are %d fields, and the header has %d: write amounts in digits alone, and put a field with a %q in quotation marks",
+				len(t.row), t.reader.FieldsPerRecord, t.reader.Comma))
+		case isMalformed && !errors.Is(err, csv.ErrFieldCount):
+			return false, t.fault(fmt.Errorf("%w: put the whole field in quotation marks and double those within it, or check --separator", malformed.Err))
+		case slices.ContainsFunc(t.row, func(field string) bool { return !utf8.ValidString(field) }):
+			return false, t.fault(errors.New(`the text is not UTF-8: save the file as "CSV UTF-8"`))
+		}
+	}
+	return true, nil
+}
+
+// text returns a column of the row as it is, or nothing if the file lacks the column.
+func (t *table) text(column int) string {
+	if t.indexes[column] < 0 {
+		return ""
+	}
+	return t.row[t.indexes[column]]
+}
+
+// word is text without the space around it.
+func (t *table) word(column int) string { return strings.TrimSpace(t.text(column)) }
+
+func (t *table) fault(err error) error { return &LineError{t.name, t.line, err} }
