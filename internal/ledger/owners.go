@@ -15,6 +15,7 @@ import (
 // The column has no snapshots. Checkpoints and cuts use the list of all assignments, which is only appended to.
 type ownerColumn struct {
 	pages atomic.Pointer[[]*ownerPage] // the list is copied on write
+	arena arena[ownerPage]
 }
 
 const ownerPageAccounts = 4096
@@ -51,7 +52,7 @@ func (c *ownerColumn) set(o Ordinal, party Party) {
 			pages = slices.Clone(*old)
 		}
 		pages = append(pages, make([]*ownerPage, max(int(o/ownerPageAccounts)+1-len(pages), 0))...)
-		pages[o/ownerPageAccounts] = new(ownerPage)
+		pages[o/ownerPageAccounts] = c.arena.next()
 		c.pages.Store(&pages)
 	}
 	c.cell(o).Store(uint32(party)<<16 | uint32(party))

@@ -23,15 +23,12 @@ type thinnedDates struct {
 	ofParties partyDates
 }
 
-// note takes in the id of a record that has a time in Unix nanoseconds. It leaves far unsorted, until [thinnedDates.with].
+// note takes in the id of a record that has a time in Unix nanoseconds. It leaves the covers unsorted, until [thinnedDates.with].
 func (d *thinnedDates) note(scoped ledger.ScopedID, at int64) {
 	id := scoped.ID
 	switch second := secondOf(id); {
 	case Dated(id) && scoped.Party != 0 && second >= unixSecond(at, maxIDLead):
-		if d.ofParties == nil {
-			d.ofParties = partyDates{}
-		}
-		d.ofParties[scoped.Party] = max(d.ofParties[scoped.Party], second)
+		d.ofParties.add(scoped.Party, secondRange{second, second})
 	case !Dated(id) || datedAhead(id, at):
 	case second > unixSecond(at, maxIDLag):
 		d.far = append(d.far, secondRange{second, second})
@@ -70,8 +67,10 @@ func (d *thinnedDates) checkWord() uint64 {
 	for _, r := range d.far {
 		word ^= uint64(r.first) ^ uint64(r.last)<<24
 	}
-	for party, second := range d.ofParties {
-		word ^= uint64(party)<<48 ^ uint64(second)
+	for party, cover := range d.ofParties {
+		for _, r := range cover {
+			word ^= uint64(party)<<48 ^ uint64(r.first) ^ uint64(r.last)<<12
+		}
 	}
 	return word
 }
@@ -82,7 +81,9 @@ func (d *thinnedDates) append(b []byte) []byte {
 		b = wire.AppendUvarints(b, uint64(r.first), uint64(r.last))
 	}
 	for _, party := range slices.Sorted(maps.Keys(d.ofParties)) {
-		b = wire.AppendUvarints(b, uint64(party), uint64(d.ofParties[party]))
+		for _, r := range d.ofParties[party] {
+			b = wire.AppendUvarints(b, uint64(party), uint64(r.first), uint64(r.last))
+		}
 	}
 	return b
 }
@@ -94,26 +95,31 @@ func readThinnedDates(in *wire.Reader) (d thinnedDates) {
 		d.far = append(d.far, secondRange{int64(in.Uvarint()), int64(in.Uvarint())})
 	}
 	for in.Len() > 0 && in.Err() == nil {
-		if d.ofParties == nil {
-			d.ofParties = partyDates{}
-		}
-		party := ledger.Party(in.Uvarint())
-		d.ofParties[party] = int64(in.Uvarint())
+		d.ofParties.add(ledger.Party(in.Uvarint()), secondRange{int64(in.Uvarint()), int64(in.Uvarint())})
 	}
 	return d
 }
 
-// partyDates has the latest second, in Unix time, of each party's thinned ids that were dated ahead of their records.
-// Snapshots share the map, so only a [sieveShare] changes its own.
-type partyDates map[ledger.Party]int64
+// partyDates has the seconds of each party's thinned ids that were dated ahead of their records.
+// Snapshots share the map, so only a map that is still being made may change.
+type partyDates map[ledger.Party]secondsCover
+
+// add leaves the party's ranges unsorted.
+func (d *partyDates) add(party ledger.Party, ranges ...secondRange) {
+	if *d == nil {
+		*d = partyDates{}
+	}
+	(*d)[party] = append((*d)[party], ranges...)
+}
 
 func (d partyDates) with(more partyDates) partyDates {
 	if len(more) == 0 {
 		return d
 	}
-	all := maps.Clone(more)
-	for party, second := range d {
-		all[party] = max(all[party], second)
+	all := partyDates{}
+	maps.Copy(all, d)
+	for party, ranges := range more {
+		all[party] = d[party].with(ranges)
 	}
 	return all
 }
