@@ -144,7 +144,12 @@ func (a *Accounts) checkGrowth(w *adjustment, extends bool, c *Context) (Outcome
 	} else if !grows {
 		return Applied, 0
 	}
-	return a.checkIncreases(w, extends)
+	if c.Writer.party != 0 { // as in [Accounts.checkNetsFor]
+		if outcome, o := a.checkIncreases(w, extends, false); outcome != Applied {
+			return outcome, o
+		}
+	}
+	return a.checkIncreases(w, extends, true)
 }
 
 // overflowingTotal returns the first account whose legs would add up to more than a line of a statement can show, or zero.
@@ -160,7 +165,7 @@ func (w *adjustment) overflowingTotal() Ordinal {
 }
 
 // checkIncreases applies the limits to each account's net increase. With extends, each payer that still has a remainder needs the funds too.
-func (a *Accounts) checkIncreases(w *adjustment, extends bool) (outcome Outcome, declined Ordinal) {
+func (a *Accounts) checkIncreases(w *adjustment, extends, payees bool) (outcome Outcome, declined Ordinal) {
 	n, outcome := &w.successor.netting, Applied
 	var remains [2 * MaxLegs]bool
 	if extends {
@@ -174,7 +179,7 @@ func (a *Accounts) checkIncreases(w *adjustment, extends bool) (outcome Outcome,
 		r := a.checkedRow(net.account)
 		s, after := a.standingAt(net.account, r), wide(r.balance).plus(net.change)
 		if !w.payers[i] {
-			if !after.plus(int128{low: s.incoming}).fitsInt64() {
+			if payees && !after.plus(int128{low: s.incoming}).fitsInt64() {
 				return Overflow, net.account
 			}
 			continue

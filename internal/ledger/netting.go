@@ -67,7 +67,7 @@ func (a *Accounts) checkLegs(d *Decision, op *Op, c *Context) (Outcome, ID) {
 		}
 	}
 	d.sumLegs()
-	outcome, o := a.checkNets(d.nets)
+	outcome, o := a.checkNetsFor(c, d.nets)
 	if outcome != Applied {
 		return outcome, a.directory.ID(o)
 	}

@@ -107,6 +107,19 @@ func (a *Accounts) foreignDebit(d *Decision, op *Op, c *Context) (account ID, fo
 	}
 }
 
+// checkNetsFor is [Accounts.checkNets], but checks a party's payers first. Whether a payee would overflow shows that
+// payee's balance, so a party must have the money before it is told.
+func (a *Accounts) checkNetsFor(c *Context, nets []net) (Outcome, Ordinal) {
+	outcome, declined := a.checkNets(nets)
+	if outcome == Overflow && c.Writer.party != 0 {
+		payers := slices.DeleteFunc(slices.Clone(nets), func(n net) bool { return !n.change.negative() })
+		if own, payer := a.checkNets(payers); own != Applied {
+			return own, payer
+		}
+	}
+	return outcome, declined
+}
+
 // A side is a set of the two sides of a hold's legs.
 type side uint8
 

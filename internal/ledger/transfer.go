@@ -110,10 +110,8 @@ func (a *Accounts) checkTransfer(p Parties, debit, credit *accountRow, amount in
 	switch {
 	case !a.mayDebit(p.Debit, c):
 		return NotOwner
-	case !plain || p.Debit == p.Credit || !sameCurrency(debit, credit):
+	case !plain || p.Debit == p.Credit || !sameCurrency(debit, credit) || overflows(debit, credit, amount):
 		return a.checkLeg(p, amount, c)
-	case overflows(debit, credit, amount):
-		return Overflow
 	case a.overdrawn(p.Debit, debit, debit.balance-amount):
 		return InsufficientFunds
 	}
@@ -123,7 +121,7 @@ func (a *Accounts) checkTransfer(p Parties, debit, credit *accountRow, amount in
 func (a *Accounts) checkLeg(p Parties, amount int64, c *Context) Outcome {
 	outcome, _ := a.checkParties(p, c)
 	if outcome == Applied {
-		outcome, _ = a.checkNets([]net{{account: p.Debit, change: wide(-amount)}, {account: p.Credit, change: wide(amount)}})
+		outcome, _ = a.checkNetsFor(c, []net{{account: p.Debit, change: wide(-amount)}, {account: p.Credit, change: wide(amount)}})
 	}
 	return outcome
 }

@@ -162,6 +162,15 @@ func TestAPartyMovesAndSeesOnlyItsOwn(t *testing.T) {
 		{"AdminService/GetMembership", `{}`, 403, ``},
 	}, readsOfThePast...))
 
+	// An amount that would overflow another's balance must look like any other that the party lacks.
+	const most = `"debit": "a2", "credit": "a3", "amount": "9223372036854775807"`
+	c.checkPartyCalls(f, []partyCall{
+		{"LedgerService/Transfer", `{"id": "p1", ` + most + `}`, 200, `INSUFFICIENT_FUNDS`},
+		{"LedgerService/Submit", `{"operations": [{"transaction": {"id": "p2", "legs": [{` + most + `}]}}]}`, 200, `INSUFFICIENT_FUNDS`},
+		{"LedgerService/Submit", `{"operations": [{"transaction": {"id": "p3", "legs": [{"debit": "a2", "credit": "a3", "amount": 1}], "hold": {"expires": "2100-01-01T00:00:00Z"}}},
+			{"adjust": {"id": "p4", "hold": {"id": "p3"}, "changes": [{"reserve": "9223372036854775806"}]}}]}`, 200, `INSUFFICIENT_FUNDS`},
+	})
+
 	// A grant of a certificate's name is no grant of its party.
 	if code, body := c.jsonCaller("bank-1", true)(f.address, "LedgerService/Transfer", `{"id": "t9", "debit": "a1", "credit": "a2", "amount": 1}`); code != http.StatusForbidden {
 		t.Errorf("a front wrote for party 1: %v", body)

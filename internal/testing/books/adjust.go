@@ -140,7 +140,12 @@ func (b *Books) declineAdjust(h *hold, op *Op, terms Terms) (must reasons) {
 	for _, leg := range extended {
 		increases = append(increases, Leg{leg.Debit, leg.Credit, 0})
 	}
-	return append(must, b.declineIncreases(increases, extended)...)
+	limits := b.declineIncreases(increases, extended)
+	ofPayers := slices.DeleteFunc(slices.Clone(limits), func(r Result) bool { return isPaid(Leg{Debit: r.DeclinedAccount}) })
+	if op.Party != 0 && len(ofPayers) > 0 { // as in declinePartysPayers
+		limits = ofPayers
+	}
+	return append(must, limits...)
 }
 
 // declineIncreases applies the limits to the net change in what a hold reserves. The payers of the extended legs need the funds even without an increase.

@@ -57,6 +57,18 @@ func (b *Books) declineForeignDebits(op *Op) (must reasons) {
 	return must
 }
 
+// declinePartysPayers returns the reasons that lie with a party's own payers. It must be given one of those, if there is one,
+// since a payee's overflow would show it that payee's balance.
+func (b *Books) declinePartysPayers(op *Op, legs []Leg) (must reasons) {
+	for _, c := range b.netChanges(legs) {
+		if op.Party != 0 && c.net.negative() {
+			must.add(c.overflows(), Overflow, c.ID)
+			must.add(!c.overflows() && c.lacksFunds(), InsufficientFunds, c.ID)
+		}
+	}
+	return must
+}
+
 // knowsOf reports whether the party of a Resolve or an Adjust may learn of the hold that it names, given the hold's legs.
 func (b *Books) knowsOf(op *Op, legs []Leg) bool {
 	return op.Party == 0 || op.Party == op.HoldSpace() || VisibleLegs(legs, op.Party, b.Owner) != nil

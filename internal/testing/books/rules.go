@@ -101,6 +101,9 @@ func (b *Books) declinePayment(op *Op, terms Terms) (must, may reasons) {
 	if must != nil {
 		return must, nil
 	}
+	if must = b.declinePartysPayers(op, legs); must != nil {
+		return must, nil
+	}
 	return b.declineNetChanges(legs, op.Expires != 0, terms)
 }
 
