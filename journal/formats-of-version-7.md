@@ -23,11 +23,10 @@ So one decoder reads the segments of every version, and `legacy` needs only the 
 | Byte | Meaning | |
 |---|---|---|
 | 1 to 10 | Today's kinds, and their short forms | built |
-| 11 | `Adjust` | |
-| 12, 13 | `Guarded`, and its short form | |
-| 14 | `Assign` | |
-| 15 | A resolve of a hold whose id is in another party's space | |
-| 16 to 63 | Free | |
+| 11 | `Adjust` | built |
+| 12, 13 | `Guarded`, and its short form | built |
+| 14 | `Assign` | built |
+| 15 to 63 | Free | |
 | 64 added to any of those | The latest writer's tag holds for this operation | built |
 | 0x80 | The runs of `after` that begin an entry | built |
 | 0x81 | A note of what two members have [already searched](no-payment-waits-for-anothers-read.md) | built |
@@ -53,31 +52,24 @@ Outcome 24 is "id in doubt" (*built*). 25 is `EXCEEDS_HOLD`, 26 `HOLD_NOT_ADJUST
 
 ## Parties and fronts belong to the writer
 
-A writer's row gains a party and a front. The tag that spells out a new writer has five low bits, of which one is used, for an admin. Bit 2 says that a party's number follows, and bit 4 that a front's name does (*built*).
-After its first record a writer is an ordinal, so a party's transfer is no longer than anybody's, through a front or not.
+A writer's row gains a party and a front. The tag that spells out a new writer has five low bits, of which one is used, for an admin. Bit 4 says that a front's name follows (*built*).
+Every tag of a party begins with 0xE2, 0 and the party's number (*built*). [Parties](parties-have-their-own-ids.md) weighs the options for their ids. These forms are all built:
 
-| For a party's own ids | Result |
-|---|---|
-| An id ends with the party's number | Banks bring their own UUIDs, so they could not use them. |
-| Hash the party into the id | Two ids could collide, and a UUIDv7 would lose its date. |
-| Keys of 18 bytes | Every ledger would pay for them, in the index and in kept receipts. |
-| **The index's hash is seeded with the party, and a candidate matches only if its record's writer has that party** | Chosen. The index already names only candidates. Party zero is every other role, and keeps today's keys. |
-
-That choice has these consequences.
-
-- A kept receipt of a party sets the top bit of its outcome, and ends with the party's number. Old files have no such bit.
-- An open hold is found by its party and id, and a record that ends a hold names the hold's party if that is not zero.
+- The index's key for a party's id is that id with a mask of the party on its low 62 bits. Party zero is every other role, and keeps today's keys.
+- A kept receipt of a party sets the top bit of its outcome, and has the party's number. Old files have no such bit.
+- A resolve or an adjustment sets the top bit of its action or flags if the hold's party follows. So kind 15 is not needed.
+- An open hold is found by its party and id. The record that ends it has a tag with that party and no writer.
 - Accounts and cuts stay in one space, since no party opens or cuts.
-- Closed seconds and forgotten dates are shared. A second closes only once it has left retention, so that harms no other party. But one party's ids from the future would put another's new ids in doubt under `retain-ids`, so a party's id that is dated over five seconds ahead must count as undated.
+- Closed seconds are shared. A second closes only once it has left retention, so that harms no other party. The seconds of forgotten ids from fast clocks are kept for each party.
 
 ## Checkpoints and the state hash
 
 | Change | |
 |---|---|
 | [The hash of every segment](the-log-holds-every-segments-hash.md), and the dates of forgotten ids | built |
-| A table `owners`, and the remainders of adjusted holds. A table with no rows is not stored. | |
+| A table `assignments`, and the remainders of adjusted holds. A table with no rows is not stored. | built |
 | The open holds are [a keyed table of rows, and a list of the live positions](holds-are-written-once.md). | built |
-| A cut's row says whether an admin made it. | |
+| The record of an admin's cut has [one byte of details](an-end-of-day-that-lasts.md), and the list of cuts ends with a bit for each if any has. | built |
 | The running hash takes in each block's CRC, so that a record is encoded once and not twice. The prototype gained 9% from that. | built |
 | A thinning owes up to four times its bytes, so that it can be [spread over more time](one-background-scheduler.md). | built |
 | The hash tree and SHA-256 stay. Dropping the tree gained nothing measurable, and a faster hash of blobs would let clients craft collisions. | |

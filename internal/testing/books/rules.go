@@ -101,8 +101,8 @@ func (b *Books) declinePayment(op *Op, terms Terms) (must, may reasons) {
 	if must != nil {
 		return must, nil
 	}
-	if must = b.declinePartysPayers(op, legs); must != nil {
-		return must, nil
+	if own := b.declinePartysPayers(op, legs); own != nil {
+		return own, nil
 	}
 	return b.declineNetChanges(legs, op.Expires != 0, terms)
 }
