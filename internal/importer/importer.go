@@ -183,7 +183,7 @@ func (r *run) execute(b *batch) error {
 		}
 	}
 	state := r.machine.State()
-	r.result.Position, r.result.Accounts = state.Position, int64(state.Accounts)
+	r.result.Position, r.result.Accounts = state.Position, state.Accounts
 	r.Advanced(r.result)
 	return state.Corruption
 }
