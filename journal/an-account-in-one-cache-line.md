@@ -33,6 +33,23 @@ The live heap, in bytes, after opening accounts one by one and then making a qua
 | Ten million accounts: 862f73da, and now | 71.3, 70.2 | 260, 247 | 396, 254 |
 | One million, where the blocks that are allocated ahead show | 78.3, 82.4 | 343, 309 | 544, 376 |
 
+**The second row was a loss.** Each of three arenas allocated its next block of 4 MiB as soon as it began one. It now waits until 1 MiB is left.
+`BenchmarkMemory` then gave these bytes, with holds of one leg. [Version 6 keeps a heap](holds-are-written-once.md) that adds 29 bytes to a hold.
+
+| Accounts | 30,000 | 100,000 | 300,000 | 600,000 | 1 million | 1.5 million | 3 million | 10 million |
+|---|---|---|---|---|---|---|---|---|
+| An account at 862f73da | 74.8 | 129.4 | 120.4 | 92.2 | 78.3 | 83.1 | 77.4 | 71.2 |
+| … at 1a9a015a | 72.7 | 84.5 | 96.0 | 85.1 | 78.2 | 76.1 | 72.3 | 68.5 |
+| A hold at 862f73da | 295 | 517 | 485 | 387 | 343 | 343 | 301 | 281 |
+| … at version 7 | 278 | 497 | 347 | 305 | 277 | 277 | 268 | 263 |
+
+## Are checks of 8 bits enough?
+
+The promise is about one flipped bit, and has the same words as at 862f73da. `TestEveryFlippedBitOfAnAccountIsFoundByItsFirstUse` flips each bit of a row and of the attributes.
+Two flipped bits pass a byte's parity one time in 8, where they passed one time in 16 for a balance and in 32 for attributes. But no answer rests on those checks alone.
+A read of an account adds it up to the hash tree's root in 64 bits. A wrong outcome changes the state hash. A transfer's ids are mapped back through the table.
+So the promise is as wide as before, and we did not widen the checks.
+
 ## Tuning
 
 One process alternated the settings from one batch to the next, since separate runs on a busy machine differ by more than these do. Medians of ns an operation, among ten million accounts with Zipf's law:

@@ -39,7 +39,8 @@ A restart and a restore still encode twice, since no peer compares their checksu
 `legacy.Stages` decide, hash and record the operations of versions 1 to 6. `TestBothExecutorsGiveTheSameReceiptsAndCheckpoints` gives both executors the same random logs, and only the running hash may differ.
 Both use one parser, one search and one set of the ledger's rules, so that test cannot find a fault in those. The transcript of 862f73da can.
 
-The schedule that ends each entry is still shared, and still asks the table of rules: for the form of a manifest, for thinning, and for the pause between cuts. Those answers are constant from version 6 on.
+Each version also names its schedule, and version 7's asks for no version. Both schedules call the same code for retention, thinning, the timeline and the pause between cuts.
+That code still reads the table of rules, since a second copy would be worse than a constant answer.
 
 ## Figures
 
@@ -82,7 +83,6 @@ So a transfer's five random lines cost about 40 ns there before any work, and we
 
 ## Not done
 
-- **The heap of deadlines** is kept exact at every resolve, because its order is in version 6's checkpoints. A checkpoint also copies nearly all its pages. We estimate a fourteenth of the mix for both.
-- **Every checkpoint writes every open hold.** Checkpoints took 6% of a follower's time in `capacity-payments`.
+- The heap of deadlines and the checkpoints of open holds [have since been replaced](holds-are-written-once.md).
 - **Receipts** are 40 bytes of new memory for each operation, also on a replica that answers for only a fifth of them.
 - **A linear hash of balances and standings** would save most of the tree's multiplications, but the upgrade would have to hash every account again.

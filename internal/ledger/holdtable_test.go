@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"unsafe"
 )
 
 // Thousands of holds make the buckets split, the heap and the tree deep, and every structure several pages long.
@@ -62,5 +63,38 @@ func TestManyHoldsExpireInOrderAndSnapshotsKeepThem(t *testing.T) {
 	}
 	if a.OpenHolds() != 0 || !a.standings.empty() || a.Directory().Corruption() != nil {
 		t.Errorf("%d holds are left, or a standing, or %v", a.OpenHolds(), a.Directory().Corruption())
+	}
+}
+
+// The state hash shows a hold that expires late or out of turn. The list must only keep the replica running until then.
+func TestAFlippedBitInTheListOfHoldsEndsNoHoldEarly(t *testing.T) {
+	const holds, due = 2*groupHolds + 10, 70
+	parts := func(l *holdList) [][]byte {
+		g := &l.groups[0]
+		return [][]byte{bytesOf(unsafe.Slice(&g.open, 1)), bytesOf(unsafe.Slice(&g.listed, 1)), bytesOf(g.entries[:1]), bytesOf(l.winners[0]), bytesOf(l.winners[1])}
+	}
+	holding := func() *Accounts {
+		a, c := populated(2), Unbounded()
+		for ; c.Position <= holds; c.Position++ {
+			a.Execute(hold(numbered(int(c.Position)), int64(c.Position), leg(1, 2, 1)), new(Resolved), c)
+		}
+		return a
+	}
+	for part, memory := range parts(&holding().holds.list) {
+		for bit := 0; bit < 8*len(memory); bit += 3 {
+			a := holding()
+			parts(&a.holds.list)[part][bit/8] ^= 1 << (bit % 8)
+			a.Snapshot().AppendHolds(nil, 0, holds)
+			a.WarmExpiries(due)
+			op, isDue := a.DueExpiry(due)
+			for isDue && a.Execute(&op, nil, &Context{Time: due}) == Applied {
+				op, isDue = a.DueExpiry(due)
+			}
+			for n := due + 1; n <= holds; n++ {
+				if !a.IsOpenHold(ScopedID{ID: numbered(n)}) {
+					t.Fatalf("with bit %d of part %d flipped, hold %d has ended early", bit, part, n)
+				}
+			}
+		}
 	}
 }

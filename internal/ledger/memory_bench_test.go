@@ -20,6 +20,7 @@ func BenchmarkMemory(b *testing.B) {
 	for _, count := range []int{30_000, 100_000, 300_000, 600_000, 1_000_000, 1_500_000, 3_000_000, 10_000_000} {
 		b.Run(fmt.Sprint("accounts=", count), func(b *testing.B) {
 			empty, a, c := heap(), NewAccounts(), Unbounded()
+			a.ForgetHeapOrder()
 			for n := 1; n <= count; n++ {
 				a.Execute(&Op{Kind: OpenAccount, ID: numbered(n), Currency: Currency{'E', 'U', 'R'}, Overdraft: Unlimited}, new(Resolved), c)
 			}
