@@ -20,6 +20,7 @@ So the copy was slowest exactly when two replicas were down.
 
 An alarm that returns within 3 s lowers the rate as before. In the model (`pause_test.go`), one rise of the latency costs 0.22 s of the link, and two rises 2 s apart cost 0.96.
 A copy that does slow commits keeps the baseline unchanged, and is held to 0.55 of the link by a disk that is full at 0.5.
+After its first pause, a copy pauses once a minute, which costs 0.5%. Otherwise a baseline that a passing cause had raised would excuse the copy for hours.
 
 ## The receiver's stalls wore its rate down
 

@@ -50,8 +50,8 @@ func (g *LatencyGuard) Tripped() bool { return g.slowRun >= slowPeriods }
 
 // Observe takes the worst commit latency of one tick, or zero if nothing committed.
 func (g *LatencyGuard) Observe(latency time.Duration, copyingAtSpeed bool) {
-	if g.atSpeed && !copyingAtSpeed && g.Tripped() {
-		g.ticks = 0 // a pause begins, and has time for only two periods
+	if g.atSpeed && !copyingAtSpeed {
+		g.ticks = 0 // a pause may have begun, and has time for only two periods
 	}
 	g.atSpeed = copyingAtSpeed
 	g.samples[g.ticks] = latency
@@ -96,6 +96,8 @@ func (g *LatencyGuard) updateBaseline(median time.Duration) {
 		if median < g.baseline-g.allowance() { // whatever raised the baseline has passed
 			g.baseline += (median - g.baseline) / 8
 		}
+	case g.quietRun == 2 && median < g.baseline-g.allowance():
+		g.baseline, g.slowLatency = median+g.allowance()/2, 0
 	case g.slowLatency == 0:
 		g.deviation += ((median - g.baseline).Abs() - g.deviation) / 42
 		g.baseline += (median - g.baseline) / 8

@@ -9,6 +9,8 @@ const (
 	calmTime = 3 * time.Second
 	// An alarm that outlasts stubbornTime, in which the rate halves, is tested again.
 	stubbornTime = time.Second
+	// After a pause there is one in each retestTime. A baseline that a pause has raised could otherwise excuse the copy for hours.
+	retestTime = time.Minute
 )
 
 // A pause is a controlled experiment, like BBR's ProbeRTT. When commits become slow, the receiver requests nothing for a moment,
@@ -21,21 +23,20 @@ type pause struct {
 	alarmedSince time.Duration // since when every tick outside a pause has had an alarm; zero if the last had none
 }
 
-// tick begins a pause if one is due. The trip is the longest round trip to a guard.
+// tick begins a pause if one is due. It is called only while the copy runs at speed. The trip is the longest round trip to a guard.
 func (p *pause) tick(now time.Duration, alarmed bool, trip time.Duration) {
-	if now < p.until {
-		return
-	}
-	if !alarmed {
+	due := p.until != 0 && now-p.until > retestTime
+	if alarmed {
+		if p.alarmedSince == 0 {
+			p.alarmedSince = now
+		}
+		isNew := p.alarmedAt == 0 || now-p.alarmedAt > calmTime
+		due = due || isNew || now-p.alarmedSince > stubbornTime
+		p.alarmedAt = now
+	} else {
 		p.alarmedSince = 0
-		return
 	}
-	isNew := p.alarmedAt == 0 || now-p.alarmedAt > calmTime
-	p.alarmedAt = now
-	if p.alarmedSince == 0 {
-		p.alarmedSince = now
-	}
-	if isNew || now-p.alarmedSince > stubbornTime {
+	if due {
 		p.until, p.alarmedSince = now+pauseTime+trip, 0
 	}
 }

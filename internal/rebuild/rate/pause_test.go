@@ -26,20 +26,37 @@ func TestCommitsThatSlowForAnotherReasonCostACopyLittle(t *testing.T) {
 	}
 }
 
-// A disk is full at some rate, and commits then wait behind the copy.
-func TestPausesDoNotExcuseACopyThatSlowsCommits(t *testing.T) {
-	const diskRate = gigabit / 2
-	p := newPath(gigabit, 1, 4)
-	p.commitLatency = func(copyRate float64) time.Duration {
+// latencyOnADiskOf models a disk that is full at some rate. Commits then wait behind the copy.
+func latencyOnADiskOf(diskRate float64) func(copyRate float64) time.Duration {
+	return func(copyRate float64) time.Duration {
 		if copyRate > diskRate {
 			return 25 * time.Millisecond
 		}
 		return 5 * time.Millisecond
 	}
+}
+
+func TestPausesDoNotExcuseACopyThatSlowsCommits(t *testing.T) {
+	p := newPath(gigabit, 1, 4)
+	p.commitLatency = latencyOnADiskOf(gigabit / 2)
 	p.run(20 * time.Second)
 	r := p.run(20 * time.Second)
 	t.Logf("the copy used %.2f of the link, and the baseline is %v", r.use, p.guard.baseline)
 	if r.use > 0.6 || r.use < 0.4 || p.guard.baseline > 6*time.Millisecond {
 		t.Error("want about half of the link, and the baseline unchanged")
+	}
+}
+
+func TestABaselineThatAPassingCauseHasRaisedDoesNotExcuseTheCopyForLong(t *testing.T) {
+	p := newPath(gigabit, 1, 4)
+	latency := 5 * time.Millisecond
+	p.commitLatency = func(float64) time.Duration { return latency }
+	p.run(5 * time.Second)
+	latency = 25 * time.Millisecond
+	p.run(5 * time.Second)
+	p.commitLatency = latencyOnADiskOf(gigabit / 2)
+	p.run(retestTime)
+	if r := p.run(10 * time.Second); r.use > 0.6 {
+		t.Errorf("the copy used %.2f of the link, and the baseline is %v", r.use, p.guard.baseline)
 	}
 }

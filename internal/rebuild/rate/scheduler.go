@@ -79,7 +79,7 @@ func (s *Scheduler) AddFlow(near bool) *Flow {
 
 // Start notes that the receiver begins to poll its donors. Their earlier reports become stale.
 func (s *Scheduler) Start(now time.Duration) {
-	s.startedAt, s.stalls = now, stallMeter{tickedAt: now}
+	s.startedAt, s.stalls, s.pause = now, stallMeter{tickedAt: now}, pause{}
 	for _, f := range s.flows {
 		f.freshUntil = 0
 	}
@@ -253,6 +253,10 @@ func (s *Scheduler) Tick(now time.Duration, commitsSlow, backlogged bool) {
 
 // considerPause pauses the copy to test an alarm that would slow most of it. commitsSlow is an alarm for every flow.
 func (s *Scheduler) considerPause(now time.Duration, commitsSlow bool) {
+	if !s.AtSpeed(now) || s.Limits.Unthrottled {
+		s.pause.alarmedSince = 0
+		return
+	}
 	var alarmedRate float64
 	var trip time.Duration
 	for _, f := range s.flows {
@@ -263,8 +267,7 @@ func (s *Scheduler) considerPause(now time.Duration, commitsSlow bool) {
 			}
 		}
 	}
-	alarmed := commitsSlow || alarmedRate > s.totalRate()/2
-	s.pause.tick(now, alarmed && s.AtSpeed(now) && !s.Limits.Unthrottled, min(trip, s.timeout))
+	s.pause.tick(now, commitsSlow || alarmedRate > s.totalRate()/2, min(trip, s.timeout))
 }
 
 // gain returns the factor by which f's growth is multiplied, which is above 1 while f has less
