@@ -41,4 +41,4 @@ The second change also serves dated ids, and a rebuild, which indexes all that i
 
 The search is cache misses: half its time is spent in the prefetch instruction. Writing is the seven filters, the sort, and clearing fresh memory, in that order.
 
-In a profile of `capacity-random`, on 18 saturated cores, the search cost 220 ns an id in `checkRuns` alone. Runs that a replica opens at its start have no shared filter until their partition next splits, so each is checked in turn.
+In a profile of `capacity-random`, on 18 saturated cores, the search cost 220 ns an id in `checkRuns` alone. [A later round](one-filter-for-the-whole-index.md) took that up.

@@ -76,7 +76,13 @@ func (r *run) corrupt() bool { return !r.sound() }
 
 // sum returns the check word of the lists, and of the derived fields that a search uses.
 func (set *runSet) sum() uint64 {
-	sum := set.partitioned.first + set.partitioned.end + uint64(len(set.covered))
+	sum := set.partitioned.first + set.partitioned.end + uint64(len(set.covered)+len(set.shares))
+	for _, s := range set.shares {
+		sum += addressOf(s.filter)
+		if s.partitioned {
+			sum++
+		}
+	}
 	for _, s := range set.covered {
 		sum += s.first + s.end
 	}

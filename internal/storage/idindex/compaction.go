@@ -73,13 +73,13 @@ func (x *Index) compact() (more bool, err error) {
 	x.publishBacklog(need, idle)
 	switch {
 	case idle:
-		if !bg.flushWaits {
+		if !bg.awaitsCredit {
 			x.pacer.idle()
 		}
 		return false, nil
 	case !need.urgent && len(bg.compactions) > 0 && bg.compactions[0].frees:
 		return true, x.advanceCompactions(1, 1) // without credit, since a full disk takes no new ids
-	case !need.urgent && (bg.flushWaits || !x.pacer.allows()):
+	case !need.urgent && (bg.awaitsCredit || !x.pacer.allows()):
 		return false, nil
 	case plan != nil:
 		return true, x.startCompaction(plan)

@@ -21,6 +21,8 @@
 // happen only when memory is short. They bring the cost of a new id down to about one read with
 // almost no memory, and to a quarter of a read with four bits for each retained id.
 //
+// While memory is ample, the shared filter is widened to cover the partitions too (widening.go).
+//
 // Time-ordered ids (UUIDv7) need none of that. Each run records the times in its ids, and a lookup
 // skips the runs that hold no id from the same second (timeline.go).
 //

@@ -39,20 +39,33 @@ type merger struct {
 }
 
 // refill makes m.ready non-empty, unless the sources have ended.
-func (m *merger) refill() (err error) {
-	fixedBits := m.partition.prefixBits() + m.sliceBits // the leading bits that a slice's hashes share
-	for len(m.ready) == 0 && m.nextSlice < 1<<m.sliceBits {
-		lastHash := m.partition.firstHash() | key(m.nextSlice)<<(64-fixedBits) | ^key(0)>>fixedBits
-		m.nextSlice++
-		m.gathered = m.gathered[:0]
-		for _, s := range m.sources {
-			if m.gathered, err = s.appendSlice(m.gathered, lastHash); err != nil {
-				return err
-			}
+func (m *merger) refill() error {
+	for len(m.ready) == 0 && !m.ended() {
+		entries, err := m.gather()
+		if err != nil {
+			return err
 		}
-		m.ready = m.sort(m.gathered, fixedBits)
+		m.ready = m.sort(entries, m.fixedBits())
 	}
 	return nil
+}
+
+func (m *merger) ended() bool { return m.nextSlice >= 1<<m.sliceBits }
+
+// fixedBits returns how many leading bits the hashes of a slice share.
+func (m *merger) fixedBits() uint { return m.partition.prefixBits() + m.sliceBits }
+
+// gather returns the entries of the next slice, unsorted.
+func (m *merger) gather() (_ []entry, err error) {
+	lastHash := m.partition.firstHash() | key(m.nextSlice)<<(64-m.fixedBits()) | ^key(0)>>m.fixedBits()
+	m.nextSlice++
+	m.gathered = m.gathered[:0]
+	for _, s := range m.sources {
+		if m.gathered, err = s.appendSlice(m.gathered, lastHash); err != nil {
+			return nil, err
+		}
+	}
+	return m.gathered, nil
 }
 
 // sort returns a slice's entries in order. After one pass of bucket sort, an insertion sort has

@@ -21,13 +21,30 @@ type runSet struct {
 	sample *run
 
 	// The other fields are derived from the lists.
-	generation  uint64   // counts the changes
-	covered     coverage // the positions that are indexed for every hash
-	partitioned span     // the least span that includes all partitioned runs
+	generation  uint64        // counts the changes
+	covered     coverage      // the positions that are indexed for every hash
+	partitioned span          // the least span that includes all partitioned runs
+	shares      []filterShare // one for each shared filter of a run with random ids, and one for no filter
 	count       int
 	bytes       int64
 	ids         [classes]int64 // including expired ids that no compaction has dropped yet
 	check       uint64         // see checkword.go
+}
+
+// A filterShare describes the runs that have one shared filter, which may be nil.
+type filterShare struct {
+	filter      *sharedFilter
+	partitioned bool // some of the runs are
+}
+
+func (set *runSet) uses(sf *sharedFilter) bool {
+	return slices.ContainsFunc(set.shares, func(s filterShare) bool { return s.filter == sf })
+}
+
+func (set *runSet) noteShare(r *run) {
+	if r.sections[random].ids > 0 && !set.uses(r.shared) {
+		set.shares = append(set.shares, filterShare{r.shared, r.partition != unpartitioned}) // partitioned runs come first
+	}
 }
 
 func (set *runSet) all() iter.Seq[*run] {
@@ -100,7 +117,7 @@ func (set *runSet) prune(firstWanted uint64) {
 // summarize updates the totals, and each run's latest time.
 func (set *runSet) summarize() {
 	set.generation++
-	set.partitioned, set.count, set.bytes, set.ids = span{}, 0, 0, [classes]int64{}
+	set.partitioned, set.shares, set.count, set.bytes, set.ids = span{}, set.shares[:0], 0, 0, [classes]int64{}
 	for p := range set.lists {
 		var latest timeBucket
 		for _, r := range set.lists[p] {
@@ -111,6 +128,7 @@ func (set *runSet) summarize() {
 			if r.partition != unpartitioned {
 				set.partitioned = cmp.Or(set.partitioned, r.span).union(r.span)
 			}
+			set.noteShare(r)
 			set.count++
 			set.bytes += r.blocks() * int64(r.blockBytes)
 			for c := range classes {

@@ -3,6 +3,8 @@ package idindex
 import (
 	"math/bits"
 	"slices"
+
+	"github.com/ledgerlog/ledgerlog/internal/cacheline"
 )
 
 const (
@@ -23,10 +25,11 @@ const (
 // of hash. A flush therefore writes it from start to end.
 //
 // Invariant: the filter holds every random id of each run that points to it.
-// After a restart those runs are checked one by one, until tiered compactions have merged them.
+// While memory is ample, all runs point to one such filter: see widening.go. Otherwise the runs of a restart are checked
+// one by one, until tiered compactions have merged them.
 type sharedFilter struct {
 	filter
-	room int64 // ids that may still be added; only Work uses this field
+	capacity, room int64 // in ids; only Work uses these fields
 }
 
 // sharedFilterFor returns the shared filter to which a flush should add its random ids, or nil.
@@ -40,19 +43,29 @@ func (x *Index) sharedFilterFor(ids int64) *sharedFilter {
 	if ids == 0 || capacity < 2*ids {
 		return nil
 	}
-	blocks := filterBlocksFor(capacity*sharedFilterBitsPerID/filterBitsPerID, x.disk.blockBytes)
-	sf := &sharedFilter{newFilter(maxFilters, unpartitioned, blocks, x.disk.blockBytes), capacity - ids}
+	sf := x.newSharedFilter(capacity)
+	sf.room -= ids
 	bg.sharedFilters = append(bg.sharedFilters, sf)
 	return sf
 }
 
-// freeSharedFilters frees the shared filters that no run and no flush points to, and returns the
+func (x *Index) newSharedFilter(capacity int64) *sharedFilter {
+	blocks := filterBlocksFor(capacity*sharedFilterBitsPerID/filterBitsPerID, x.disk.blockBytes)
+	return &sharedFilter{newFilter(maxFilters, unpartitioned, blocks, x.disk.blockBytes), capacity, capacity}
+}
+
+// freeSharedFilters frees the shared filters that nothing points to, and returns the
 // memory of the others. The caller holds x.mu.
 func (x *Index) freeSharedFilters() (keptBytes int64) {
 	bg := &x.background
+	all := x.runs.ids[random]
+	var filling *sharedFilter // which widening has made, or adds to
+	if n := len(bg.sharedFilters); n > 0 && all > 0 && 2*all <= x.budget.wideIDs() {
+		filling = bg.sharedFilters[n-1]
+	}
 	bg.sharedFilters = slices.DeleteFunc(bg.sharedFilters, func(sf *sharedFilter) bool {
-		uses := func(r *run) bool { return r.shared == sf }
-		if bg.flush != nil && uses(bg.flush.run) || slices.ContainsFunc(x.runs.lists[unpartitioned], uses) {
+		inRuns := x.runs.uses(sf)
+		if sf == filling || inRuns || bg.flush != nil && bg.flush.run.shared == sf || bg.widening != nil && bg.widening.filter == sf {
 			keptBytes += int64(len(sf.bytes))
 			return false
 		}
@@ -78,12 +91,20 @@ func (sf *sharedFilter) addConcurrently(entries []entry) {
 	if !sf.sound() {
 		return // no search uses the filter any more
 	}
-	words := asWords[uint64](sf.bytes)
-	for i := range entries {
-		index, mask := sf.locate(entries[i].hash)
-		word := words[index]
-		added := mask &^ word
-		words[index] = word ^ added ^ odd(added)<<filterParityBit // a corrupt word stays corrupt
+	p := probes{words: asWords[uint64](sf.bytes)}
+	for len(entries) > 0 {
+		group := entries[:min(len(entries), groupSize)]
+		for i := range group {
+			index, mask := sf.locate(group[i].hash)
+			p.set(i, index, mask)
+		}
+		cacheline.PrefetchForWrite(p.lines[:len(group)])
+		for i := range group {
+			word := &p.words[p.indexes[i]]
+			added := p.masks[i] &^ *word
+			*word = *word ^ added ^ odd(added)<<filterParityBit // a corrupt word stays corrupt
+		}
+		entries = entries[len(group):]
 	}
 }
 
@@ -118,8 +139,9 @@ func (sf *sharedFilter) keepMatches(passed, lookups []lookup) (_ []lookup, corru
 }
 
 // sharedPassRate returns the fraction of new random ids that get past the run's shared filter.
+// Compactions and the other filters are planned as if there were no widening, since a restart or a shortage of memory undoes it.
 func (r *run) sharedPassRate() float64 {
-	if r.shared == nil {
+	if !r.flushedShared {
 		return 1
 	}
 	return sharedFilterPassRate
