@@ -42,7 +42,8 @@ func (s *session) readStatement(r reply, unpack func(*pb.StreamRequest) (*statem
 }
 
 func packStatement(summary *pb.StatementResponse, lines []history.Line, understands uint32) ([]byte, error) {
-	list := streamcodec.Packer{Understands: max(understands, streamcodec.PaymentsVersion)}
+	const usualLineBytes = 96
+	list := streamcodec.Packer{Bytes: make([]byte, 0, len(lines)*usualLineBytes), Understands: max(understands, streamcodec.PaymentsVersion)}
 	err := list.Message(summary)
 	for i := range lines {
 		line := &lines[i]

@@ -12,8 +12,8 @@ import (
 
 // This file reads an account's records newest first. account.go reads them oldest first.
 
-// firstScanRecords is how many unlisted records a backward search scans at first. It doubles that each time, so a busy account needs little.
-const firstScanRecords = 1024
+// A backward search scans few unlisted records at first, and twice as many each time, so a busy account needs little.
+const firstScanRecords, maxScanRecords = 512, 4096
 
 // findBefore returns the account's last records before a position, newest first and up to a limit, and the first position that it has covered.
 // It does at most a step's work. It stops at the account's opening, and never goes from retained history into the archive.
@@ -30,7 +30,7 @@ func (a accountReader) findBefore(end ledger.Position, limit int) (found account
 		switch {
 		case err != nil:
 		case p.list == nil:
-			p.First, width = p.Last-min(width, p.Width())+1, 2*width
+			p.First, width = p.Last-min(width, p.Width())+1, min(2*width, maxScanRecords)
 			part, err = a.scanAll(p.Range)
 		default:
 			part, err = a.lastInList(p, limit-len(found.records))

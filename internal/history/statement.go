@@ -312,7 +312,13 @@ func (s *Statement) addLines(a accountReader, found accountRecords) (added int, 
 	if err != nil {
 		return 0, err
 	}
-	s.Lines = slices.Grow(s.Lines, len(records))
+	more := len(records)
+	if len(s.Lines) >= stepLines { // the page is likely to fill, and to copy it at each step would take a fifth of its time
+		more = max(more, min(s.room.Lines, s.room.Bytes/lineBytes))
+	}
+	if len(records) > cap(s.Lines)-len(s.Lines) {
+		s.Lines = slices.Grow(s.Lines, more)
+	}
 	for i := range records {
 		if viewer := s.anchor.Viewer; viewer != 0 && !a.Retained.Directory().SightOf(viewer).With(s.anchor.Account.ID).Redact(&records[i]) {
 			return 0, storage.ErrDamaged // each line touches the account
