@@ -42,13 +42,13 @@ Every new kind takes the envelope, which has a length, so code that only skims h
 | Record | Details |
 |---|---|
 | A resolve or an expiry | The hold's legs, as today, and then its reference if it has one. Old records end after the legs, so they stay valid. |
-| `Adjust` | The legs that moved, the change in each reservation, and the hold's reference. A `HoldEnd` follows if the hold has ended. |
+| `Adjust` | The hold's deadline, each leg with its remainders before and after, and the hold's reference. The operation has the captures. A `HoldEnd` follows if the hold has ended. |
 | `Guarded` | The swept amount, or the account whose condition failed. |
 
 The reference is stored again, at up to 65 bytes, because the hold's own record may have expired. Looking it up for each line of a statement would also cost a read.
 A hold without a reference pays nothing.
 
-Outcome 24 is "id in doubt" (*built*). 25 is `EXCEEDS_HOLD`, 26 `HOLD_NOT_ADJUSTABLE`, 27 `CONDITION_FAILED` and 28 `NOT_OWNER`. The batch stream has room for 63.
+Outcome 24 is "id in doubt". 25 is `EXCEEDS_HOLD`, 26 `HOLD_NOT_ADJUSTABLE`, 27 `CONDITION_FAILED` and 28 `NOT_OWNER`. The batch stream has room for 63.
 
 ## Parties and fronts belong to the writer
 
@@ -67,7 +67,7 @@ Every tag of a party begins with 0xE2, 0 and the party's number (*built*). [Part
 | Change | |
 |---|---|
 | [The hash of every segment](the-log-holds-every-segments-hash.md), and the dates of forgotten ids | built |
-| A table `assignments`, and the remainders of adjusted holds. A table with no rows is not stored. | built |
+| A table `assignments`. A table with no rows is not stored. The remainders of an adjusted hold are [in its row](an-adjustment-replaces-the-row.md). | built |
 | The open holds are [a keyed table of rows, and a list of the live positions](holds-are-written-once.md). | built |
 | The record of an admin's cut has [one byte of details](an-end-of-day-that-lasts.md), and the list of cuts ends with a bit for each if any has. | built |
 | The running hash takes in each block's CRC, so that a record is encoded once and not twice. The prototype gained 9% from that. | built |
