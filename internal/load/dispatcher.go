@@ -67,7 +67,7 @@ func (d *dispatcher) take(pacer int, spent []scheduledCall, until time.Duration)
 	return queue
 }
 
-// resolveLater schedules the resolves of a hold, on the hold's connection. A retry of the hold is followed by retries of those.
+// resolveLater schedules the adjustment and the resolves of a hold, on the hold's connection. A retry of the hold is followed by retries of those.
 func (d *dispatcher) resolveLater(hold *recording.Call, due time.Duration, connection int) {
 	script := d.schedule.script
 	due += time.Duration(script.Shape.Payments.ResolveSeconds * float64(time.Second))
@@ -77,6 +77,7 @@ func (d *dispatcher) resolveLater(hold *recording.Call, due time.Duration, conne
 		}
 	}
 	post, void := script.Resolves(hold.Subject)
+	add(script.IsAdjusted(hold.Subject), recording.Adjust)
 	add(post, recording.Post)
 	add(void, recording.Void)
 }

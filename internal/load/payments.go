@@ -17,7 +17,7 @@ func (w Workload) hasPayments() bool { return w.Payments != recording.Payments{}
 // paymentCost returns what payments add to a pacer's work for each first-time write, in transfers. A payment
 // counts as three, because one pacer fell 0.6 s behind at 240,000 holds and resolves a second.
 func (w Workload) paymentCost() float64 {
-	return 2*(w.Payments.Transactions+w.Payments.Holds) + 3*w.Payments.Holds
+	return 2*(w.Payments.Transactions+w.Payments.Holds) + 3*w.Payments.Holds*(1+w.Payments.Adjusted)
 }
 
 // paymentSpace is the memory that one operation of a call reuses.
@@ -33,6 +33,8 @@ func (p *paymentSpace) toClient() client.Op {
 		return client.Resolve{ID: p.ID, Hold: p.Hold, Action: client.Post, Memo: p.Memo}.Op()
 	case recording.Void:
 		return client.Resolve{ID: p.ID, Hold: p.Hold, Action: client.Void, Memo: p.Memo}.Op()
+	case recording.Adjust:
+		return client.Op{Kind: client.KindAdjust, ID: p.ID, HoldID: p.Hold, Adjustment: toAdjustment(p.Adjustment), Memo: p.Memo}
 	case recording.MakeCut:
 		return client.Op{Kind: client.KindCut, ID: p.ID}
 	case recording.Amend:
@@ -52,7 +54,11 @@ func (p *paymentSpace) toClient() client.Op {
 		if p.Kind == recording.Hold {
 			p.hold.Expires, t.Hold = time.Unix(0, p.Expires), &p.hold
 		}
-		return t.Op()
+		op := t.Op()
+		if p.Guard != (recording.Guard{}) {
+			op.Kind, op.Guard = client.KindGuarded, toGuard(p.Guard)
+		}
+		return op
 	}
 }
 
@@ -66,12 +72,15 @@ func fromLegs(legs []client.Leg) (converted []recording.Leg) {
 // identifyPayment leaves the kind as that of an opening, and so garbles the body, if the record has what no script sends.
 func identifyPayment(script *recording.Script, r *client.Record) (uint64, recording.Body) {
 	op, a := &r.Op, r.Op.Amendment
-	p := recording.Payment{ID: op.ID, Legs: fromLegs(op.Legs), Memo: op.Memo, Hold: op.HoldID}
+	guard, scripted := fromGuard(op.Guard)
+	p := recording.Payment{ID: op.ID, Legs: fromLegs(op.Legs), Memo: op.Memo, Hold: op.HoldID, Guard: guard}
 	switch {
-	case op.Reference != "" || op.RefersTo != client.ID{}:
+	case op.Reference != "" || op.RefersTo != client.ID{} || !scripted:
+	case op.Adjustment != nil && len(op.Adjustment.Changes) <= 1:
+		p.Kind, p.Adjustment = recording.Adjust, fromAdjustment(op.Adjustment)
 	case op.Hold != nil:
 		p.Kind, p.Expires = recording.Hold, op.Hold.Expires.UnixNano()
-	case op.Kind == client.KindTransaction:
+	case op.Kind == client.KindTransaction || op.Kind == client.KindGuarded:
 		p.Kind = recording.Transaction
 	case op.Action == client.Post:
 		p.Kind = recording.Post

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/recording"
 	"github.com/ledgerlog/ledgerlog/internal/testing/checker"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
@@ -88,6 +89,16 @@ func paymentPlants(script *recording.Script) []plant {
 				r.Outcome, r.Declined = recording.Applied, 0
 			}
 		}),
+		inLog("a capture exceeds its hold", func(_ recording.Kind, r *recording.Record) {
+			if r.Outcome == recording.Outcome(client.ExceedsHold) {
+				r.Outcome = recording.Applied
+			}
+		}),
+		inLog("a false condition is passed over", func(_ recording.Kind, r *recording.Record) {
+			if r.Outcome == recording.Outcome(client.ConditionFailed) {
+				r.Outcome, r.Declined = recording.Applied, 0
+			}
+		}),
 		inLog("a hold expires early", func(kind recording.Kind, r *recording.Record) {
 			if kind == recording.Expiry {
 				r.Time = script.Shape.Pace.Began
@@ -117,7 +128,7 @@ func TestPaymentsPassAndEachPlantedViolationIsFound(t *testing.T) {
 	w.Duration.Duration *= 3
 	w.Payments = recording.Payments{
 		Transactions: 0.3, Holds: 0.5, Amendments: 0.03, Legs: 3, Voided: 0.2, Abandoned: 0.2, Contested: 0.2,
-		HoldSeconds: 1.5, ResolveSeconds: 0.05, CutSeconds: 0.5,
+		HoldSeconds: 1.5, ResolveSeconds: 0.05, CutSeconds: 0.5, Adjusted: 0.5, Guarded: 0.3,
 	}
 	b.Plan.CertificateName, b.Plan.RecordingDir = "admin", t.TempDir()
 	_, err := b.Run(t.Context())

@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// Payments say which of a script's operations are of the kinds that cluster version 5 added. The zero value has none.
+// Payments say which of a script's operations are of the kinds that cluster versions 5 and 7 added. The zero value has none.
 type Payments struct {
 	// These are shares of the first-time writes. The rest are transfers.
 	Transactions float64 `json:"transactions" toml:"transactions"`
@@ -22,6 +22,9 @@ type Payments struct {
 	Voided    float64 `json:"voided" toml:"voided"`
 	Abandoned float64 `json:"abandoned" toml:"abandoned"`
 	Contested float64 `json:"contested" toml:"contested"`
+	// Adjusted is the share of holds that get an adjustment. Guarded is that of transactions and holds that have a [Guard].
+	Adjusted float64 `json:"adjusted" toml:"adjusted"`
+	Guarded  float64 `json:"guarded" toml:"guarded"`
 	// HoldSeconds is the time from a hold to its deadline, and ResolveSeconds the time from a hold to its resolve.
 	HoldSeconds    float64 `json:"hold_seconds" toml:"hold_seconds"`
 	ResolveSeconds float64 `json:"resolve_seconds" toml:"resolve_seconds"`
@@ -75,9 +78,9 @@ func (s *Script) secondsTo(n uint64) float64 {
 const maxLegs = 256
 
 func (p Payments) validate() error {
-	for _, shares := range [][3]float64{{p.Transactions, p.Holds, p.Amendments}, {p.Voided, p.Abandoned, p.Contested}} {
+	for _, shares := range [][3]float64{{p.Transactions, p.Holds, p.Amendments}, {p.Voided, p.Abandoned, p.Contested}, {p.Adjusted}, {p.Guarded}} {
 		if !(slices.Min(shares[:]) >= 0 && shares[0]+shares[1]+shares[2] <= 1) {
-			return errors.New("payments: transactions, holds and amendments are shares, and together at most 1; so are voided, abandoned and contested")
+			return errors.New("payments: transactions, holds and amendments are shares, and together at most 1; so are voided, abandoned and contested; adjusted and guarded are shares too")
 		}
 	}
 	switch {
@@ -94,7 +97,7 @@ func (p Payments) validate() error {
 // A Kind is what an operation does.
 type Kind uint8
 
-// The kinds. The last four follow from a hold, and only the cluster writes the last two.
+// The kinds. The last five follow from a hold, and only the cluster writes the last two.
 const (
 	Opening Kind = iota
 	Transfer
@@ -104,6 +107,7 @@ const (
 	Hold
 	Post
 	Void
+	Adjust
 	Expiry
 	HoldEnd
 )
@@ -111,7 +115,7 @@ const (
 // sequelStride separates the number of a hold from the numbers of the operations that follow from that hold.
 const sequelStride = Unsent / 8
 
-// Sequel returns the number of a hold's post, void, expiry or end.
+// Sequel returns the number of a hold's post, void, adjustment, expiry or end.
 func Sequel(hold uint64, kind Kind) uint64 { return hold + uint64(kind-Hold)*sequelStride }
 
 // HoldOf is the inverse of Sequel. It leaves the number of any other operation that is sent as it is.
@@ -162,9 +166,11 @@ type Payment struct {
 	Legs []Leg
 	Memo []byte
 
-	Expires   int64 // of a Hold, in Unix nanoseconds
-	Hold      ID    // of a Post or a Void
-	Amendment Amendment
+	Expires    int64 // of a Hold, in Unix nanoseconds
+	Hold       ID    // of a Post, a Void or an Adjust
+	Amendment  Amendment
+	Adjustment Adjustment
+	Guard      Guard // of a Transaction or a Hold
 }
 
 // A Leg is one movement of money.
@@ -186,10 +192,13 @@ func (s *Script) Payment(n uint64, body Body, p *Payment) {
 	*p = Payment{Kind: s.Kind(n), ID: s.ID(n), Legs: p.Legs[:0], Memo: p.Memo[:0]}
 	switch p.Kind {
 	case Hold:
-		p.Expires = s.Shape.Pace.Began + int64((s.secondsTo(n)+s.Shape.Payments.HoldSeconds)*float64(time.Second))
-		p.Legs = s.appendLegs(p.Legs, n)
+		p.Expires = s.deadline(n)
+		fallthrough
 	case Transaction:
 		p.Legs = s.appendLegs(p.Legs, n)
+		p.Guard = s.guard(n, p)
+	case Adjust:
+		p.Hold, p.Adjustment = s.ID(HoldOf(n)), s.adjustment(HoldOf(n), s.Legs(n))
 	case Amend:
 		p.Amendment = s.amendment(n)
 	case Post, Void:
@@ -204,6 +213,10 @@ func (s *Script) Payment(n uint64, body Body, p *Payment) {
 	} else if body == Changed {
 		p.Memo[0]++
 	}
+}
+
+func (s *Script) deadline(hold uint64) int64 {
+	return s.Shape.Pace.Began + int64((s.secondsTo(hold)+s.Shape.Payments.HoldSeconds)*float64(time.Second))
 }
 
 // appendLegs draws each leg as a transfer is drawn. In half of the transactions, each payee pays the next leg, so that net changes matter.
@@ -235,7 +248,8 @@ func (s *Script) amendment(n uint64) Amendment {
 	return a
 }
 
-// IdentifyPayment is [Script.Identify] for a record of another kind. It also compares the legs of any hold that the record ends.
+// IdentifyPayment is [Script.Identify] for a record of another kind. It also compares the legs of any hold that the record ends,
+// unless an adjustment may have changed those. The checker's model then computes them, and the digests of cuts cover them.
 func (s *Script) IdentifyPayment(p *Payment, outcome Outcome, holdLegs []Leg) (n uint64, body Body) {
 	n, ok := s.number(p.ID)
 	if !ok {
@@ -247,6 +261,9 @@ func (s *Script) IdentifyPayment(p *Payment, outcome Outcome, holdLegs []Leg) (n
 	var want Payment
 	if endsHold := p.Kind > Hold && p.Kind != HoldEnd && outcome == Applied; endsHold {
 		s.Payment(HoldOf(n), Original, &want)
+		if p.Kind != Adjust && s.IsAdjusted(HoldOf(n)) {
+			want.Legs = slices.Clone(holdLegs)
+		}
 	}
 	if !slices.Equal(holdLegs, want.Legs) {
 		return n, Garbled
@@ -260,14 +277,14 @@ func (s *Script) IdentifyPayment(p *Payment, outcome Outcome, holdLegs []Leg) (n
 	return n, Garbled
 }
 
-// Party returns where transaction n first names an account: 1 for the first leg's debit, 2 for its credit, and so on.
+// Party returns where transaction n, or its hold, first names an account: 1 for the first leg's debit, 2 for its credit, and so on.
 // The zero id gives zero, and an id that no leg names gives a number beyond the last leg's.
 func (s *Script) Party(n uint64, account ID) uint16 {
 	if account == (ID{}) {
 		return 0
 	}
 	var parties []ID
-	for _, leg := range s.appendLegs(nil, n) {
+	for _, leg := range s.Legs(n) {
 		parties = append(parties, leg.Debit, leg.Credit)
 	}
 	return uint16(1 + slices.Index(append(parties, account), account))
@@ -275,7 +292,7 @@ func (s *Script) Party(n uint64, account ID) uint16 {
 
 func (p *Payment) equal(q *Payment) bool {
 	return p.Kind == q.Kind && p.ID == q.ID && p.Expires == q.Expires && p.Hold == q.Hold && p.Amendment == q.Amendment &&
-		slices.Equal(p.Legs, q.Legs) && bytes.Equal(p.Memo, q.Memo)
+		p.Adjustment == q.Adjustment && p.Guard == q.Guard && slices.Equal(p.Legs, q.Legs) && bytes.Equal(p.Memo, q.Memo)
 }
 
 // An Account is all that a read shows of an account.

@@ -67,7 +67,7 @@ var kinds = [...]struct {
 	recording.Opening: {"openings", books.Opening}, recording.Transfer: {"transfers", books.Transfer},
 	recording.Transaction: {"transactions", books.Transaction}, recording.Amend: {"amendments", books.Amend}, recording.MakeCut: {"cuts", books.Cut},
 	recording.Hold: {"holds", books.Transaction}, recording.Post: {"posts", books.Resolve}, recording.Void: {"voids", books.Resolve},
-	recording.Expiry: {"expiries", books.Expiry}, recording.HoldEnd: {"hold_ends", books.HoldEnd},
+	recording.Adjust: {"adjustments", books.Adjust}, recording.Expiry: {"expiries", books.Expiry}, recording.HoldEnd: {"hold_ends", books.HoldEnd},
 }
 
 func (m *paymentModel) enter(position uint64, s step) error {
@@ -82,8 +82,15 @@ func (m *paymentModel) enter(position uint64, s step) error {
 	} else if r.Outcome == 0 { // preloaded, and never read
 		r.Result = m.books.Results(&r, terms)[0]
 	}
+	n := s.held.operation()
+	if r.Kind == books.Guarded || m.script.Kind(n) > recording.Hold && m.script.IsAdjusted(recording.HoldOf(n)) {
+		r.Details = m.books.DetailsOf(&r, terms) // no witness could know them
+	}
 	if r.Outcome == books.Applied && position > m.meta.Preloaded {
-		m.applied[kinds[m.script.Kind(s.held.operation())].name]++
+		m.applied[kinds[m.script.Kind(n)].name]++
+		if r.Kind == books.Guarded {
+			m.applied["guarded"]++
+		}
 	}
 	err := m.books.Enter(&r, terms)
 	if r.Kind == books.Cut && r.Outcome == books.Applied {
@@ -139,10 +146,23 @@ func (m *paymentModel) record(position uint64, held cell) books.Record {
 	}
 	m.script.Payment(n, held.body(), p)
 	r.Op = books.Op{Kind: kinds[kind].Kind, ID: p.ID, Memo: string(p.Memo), Legs: bookLegs(p.Legs), Expires: p.Expires, Hold: p.Hold, Post: kind == recording.Post}
-	if party := int(m.declined.load(position)) - 1; party >= 2*len(p.Legs) {
+	named := p.Legs
+	if a := p.Adjustment; kind == recording.Adjust {
+		named, r.Finish, r.Until = m.script.Legs(n), a.Finish, a.Expires
+		if a.Reserve|a.Capture != 0 {
+			r.Changes = []books.Change{{Leg: a.Leg, Reserve: a.Reserve, Capture: a.Capture}}
+		}
+	}
+	if g := p.Guard; g != (recording.Guard{}) {
+		r.Kind, r.Conditions = books.Guarded, []books.Condition{{Account: g.Account, Value: books.UnheldValue, AtLeast: new(int64)}}
+		if g.SweepTo != (recording.ID{}) {
+			r.Sweep = &books.Sweep{Debit: g.Account, Credit: g.SweepTo, AtMost: &g.SweepAtMost}
+		}
+	}
+	if party := int(m.declined.load(position)) - 1; party >= 2*len(named) {
 		r.DeclinedAccount = p.ID // which is no account
 	} else if party >= 0 {
-		r.DeclinedAccount = [...]recording.ID{p.Legs[party/2].Debit, p.Legs[party/2].Credit}[party%2]
+		r.DeclinedAccount = [...]recording.ID{named[party/2].Debit, named[party/2].Credit}[party%2]
 	}
 	if a := p.Amendment; kind == recording.Amend {
 		r.Account, r.Overdraft, r.DebitsBlocked, r.CreditsBlocked, r.Close = a.Account, new(a.Overdraft), new(a.DebitsBlocked), new(a.CreditsBlocked), a.Close
