@@ -119,3 +119,33 @@ A saturated front now refuses and sends its connections away, and stock clients 
 3. **Do sessions scale with the number of fronts, and what do more fronts cost the replicas?**
 
 That needs five machines for the replicas, ten for generators, and ten small ones for fronts. History plays no part, so the runs are short.
+
+## At 1ce41ac8, with real grpc-go through fronts
+
+The replicas and generators had eight cores each. Each of ten machines of four cores ran two fronts of one thread, and its tunnel took one more core. Round trips were 2 and 12 ms.
+**The hosts again stole up to 60% of a machine,** and tunnels dropped packets. All runs are unchecked, at 120,000 transfers a second unless a row says otherwise.
+
+**1. The steady gap does not close on such machines.** Three alternating pairs. A cell is the median second's p50 / p99 in ms, for the median generator of the primary's site.
+
+| | 40 connections to replicas | 40,000 sessions through 20 fronts | Failed writes through fronts |
+|---|---|---|---|
+| First | 17 / 32 | 17 / 52 | 0 |
+| Second | 21 / 38 | 32 / 223 | 0 |
+| Third | 13 / 22 | 43 / 261 | 3,088 of 2.4 million, all in the other large site |
+
+The median is the same if the fronts' hosts steal little, as in the first pair. A front took 50 µs a call on an undisturbed machine, and 75 on a disturbed one. The replicas took 1.1 to 1.6 cores either way.
+
+**2. A silent front machine cost more than its silence.** One of the four in the primary's site was cut off for 14 s. Its two fronts were the only two of one session in 28, which the manual advises against, so p99 was the deadline of 10 s
+throughout, and does not show when the other sessions had left. **But p99 stayed over a second for 30 s after the machine had returned,** and a later spell began by itself. 56,000 of 12 million writes failed.
+The starved fronts had sent connections away, and grpc-go dialled the same front again at once. Two of them accepted 135,000 and 204,000 connections, where a sound one accepted about 60,000, but refused only 8,000 and 18,000 calls.
+
+**3. Fronts scale in proportion as far as the generators could show.** Each front had 16,000 connections and 2,000 writes a second.
+
+| Sessions | Fronts | Cores of the busiest replica | Median p99 in the primary's site, ms | Failed writes |
+|---|---|---|---|---|
+| 80,000 | 10 | 1.1 | 108 | 0 |
+| 160,000 | 20 | 1.2 | 51 | 3 of 1.2 million |
+| 480,000, grpc-go | 60 | 1.2 | The generators were full, with 96,000 connections each, and sent 15 s late | Most |
+| 480,000, the thin client | 60 | 1.3 | 424 | 1.3% there; more where a generator sent late |
+
+So sixty fronts cost the replicas no more than twenty, and a front holds 16,000 connections in 0.45 GB. A million sessions, and 450,000 single reads a second, were not tried.
