@@ -70,6 +70,9 @@ func (n holdName) key() holdName {
 	return n
 }
 
+// mask is what [ScopedID.Key] applies to the low half of an id.
+func (p Party) mask() uint64 { return uint64(p) * 0x9e3779b97f4a7c15 >> 2 }
+
 // Scoped returns some ids of the party's space.
 func (p Party) Scoped(ids ...ID) []ScopedID {
 	scoped := make([]ScopedID, len(ids))

@@ -203,7 +203,9 @@ func (p *Plan) Key(i int) *ID {
 func (p *Plan) listKeys() {
 	p.keys = slices.Grow(p.keys, len(p.steps))[:len(p.steps)]
 	for i := range p.keys {
-		p.keys[i] = p.Scoped(i).Key()
+		id, key := p.ID(i), &p.keys[i] // by words, since a copy of a whole ScopedID would wait for its stores
+		binary.BigEndian.PutUint64(key[:], binary.BigEndian.Uint64(id[:]))
+		binary.BigEndian.PutUint64(key[8:], binary.BigEndian.Uint64(id[8:])^p.Party(i).mask())
 	}
 }
 
