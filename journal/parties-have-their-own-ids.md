@@ -39,13 +39,29 @@ A party may look up only its own ids, since the answer about an expired id has n
 ## What an independent check and the simulator found
 
 - An adjustment did not load the legs of an ended hold, which decide whether a party may learn of the ending. A resolve in the same group of entries did load them, so the outcome depended on how a replica grouped its entries.
-- Overflow was checked before funds. So a party with no money could find any balance, by bisecting between the two declines. A party's own payers are now checked first.
+- Overflow was checked before funds. So a party with no money could find any balance, by bisecting between the two declines. A party's own payers are now checked first, and it can use at most 2^53 of an overdraft. It would need a thousand such accounts to reach an overflow.
 
 ## What still shows
 
-Positions show the ledger's volume, and a declined credit shows the payee's state. A party with an unlimited overdraft can still make a balance overflow.
+Positions show the ledger's volume, and a declined credit shows the payee's state.
 
 ## Cost
 
-`BenchmarkParty` sends a party's and a writer's transfers in turns to one store, with ten million accounts that the party owns. In batches of 100, a party's transfer takes 10% to 15% longer in `Apply`.
-It was 20% to 24% until the owners were given huge pages. The owner's word is one more cache miss.
+The goal was at most 5% more than a writer's transfer. All these ran on a busy machine, with a party and a writer in turns. The party owned every account, which is the worst case for the caches.
+
+| Party over writer | Runs |
+|---|---|
+| Processor time of three replicas and the client in one process, a million accounts, batches of 100 | 0.99, 1.03, 0.97 |
+| The same, with one transfer to a call | 1.00, 1.06, 0.96 |
+| `BenchmarkParty`: ten million accounts, batches of 100, from the gateway's shortening to the receipts | 1.05 skewed, 1.05 uniform |
+| The same, in `Apply` alone | 1.14, 1.13 |
+
+So the goal holds for a cluster, and not for the serial lane alone, where the owner's word is one more cache miss of about 35 ns. Huge pages for the owners took that lane from 1.20 and 1.24, and computing keys by words took the third row from 1.08 to 1.18.
+Only a larger row could remove the miss, and every ledger would pay for that.
+
+| Through the Go client, with a million accounts | A writer | A party with all accounts | A party with one |
+|---|---|---|---|
+| A whole cut | 0.35 s | 0.61 s | 0.40 s |
+| A million records of the log | 1.1 s | 2.1 s | 0.13 s |
+
+An assignment takes 0.5 ms, as any write does. A party's page of a cut or of the log is filtered, and not indexed, so a small party's read costs the replica as much as a scan.

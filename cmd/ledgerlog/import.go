@@ -22,13 +22,14 @@ import (
 )
 
 type importVerb struct {
-	Dir       string `arg:"" type:"path" help:"A new data directory, for one replica."`
-	Accounts  string `required:"" placeholder:"FILE" help:"A CSV file with the columns id and currency, and perhaps overdraft, opened and party."`
-	History   string `placeholder:"FILE" help:"A CSV file, oldest first, with the columns time, debit, credit and amount, and perhaps id, currency, memo, reference and leg. Lines whose legs are 1, 2 and so on are one transaction."`
-	Separator string `default:"," placeholder:"CHARACTER" help:"What is between the fields, such as ';' or tab. By default a comma."`
-	Zone      string `placeholder:"NAME" help:"The time zone, such as UTC or Europe/Berlin, of the times that give none."`
-	Slot      *uint8 `placeholder:"N" help:"The replica that will start on the directory. By default the first member."`
-	Config    string `short:"c" env:"LEDGERLOG_CONFIG" placeholder:"FILE" help:"The cluster's description. By default ./cluster.toml."`
+	Dir       string   `arg:"" type:"path" help:"A new data directory, for one replica."`
+	Accounts  string   `required:"" placeholder:"FILE" help:"A CSV file with the columns id and currency, and perhaps overdraft, opened, party and balance. The history must lead to that balance."`
+	History   string   `placeholder:"FILE" help:"A CSV file, oldest first, with the columns time, debit, credit and amount, and perhaps id, currency, memo, reference and leg. Lines whose legs are 1, 2 and so on are one transaction."`
+	Ignore    []string `placeholder:"COLUMN" help:"The other columns of either file, which are otherwise refused."`
+	Separator string   `default:"," placeholder:"CHARACTER" help:"What is between the fields, such as ';' or tab. By default a comma."`
+	Zone      string   `placeholder:"NAME" help:"The time zone, such as UTC or Europe/Berlin, of the times that give none."`
+	Slot      *uint8   `placeholder:"N" help:"The replica that will start on the directory. By default the first member."`
+	Config    string   `short:"c" env:"LEDGERLOG_CONFIG" placeholder:"FILE" help:"The cluster's description. By default ./cluster.toml."`
 }
 
 func (v *importVerb) Run(ctx context.Context) error {
@@ -54,9 +55,6 @@ func (v *importVerb) Run(ctx context.Context) error {
 	}
 	fmt.Printf("Imported %d accounts and %d payments in %v. The new log is %v, and ends at position %d.\n",
 		result.Accounts, result.Payments, time.Since(began).Round(time.Millisecond), o.Log, result.Position)
-	if len(result.Ignored) > 0 {
-		fmt.Printf("These columns were not read: %q.\n", result.Ignored)
-	}
 	printFoundingStep(o.Slot, o.Log)
 	if o.Settings.RetainBytes != 0 || o.Settings.RetainAge != 0 {
 		fmt.Println("The log keeps all history, so that none expires before it is archived. Apply the cluster file's limits afterwards, with `ledgerlog set retention`.")
@@ -70,7 +68,7 @@ func (v *importVerb) options() (o importer.Options, err error) {
 		return o, err
 	}
 	o = importer.Options{
-		Now: time.Now(), Cluster: cluster.Name, Membership: cluster.Membership(),
+		Ignore: v.Ignore, Now: time.Now(), Cluster: cluster.Name, Membership: cluster.Membership(),
 		Machine: statemachine.Options{Index: idindex.Options{MemoryBytes: int64(cluster.Storage.IndexMemory), Secret: mathrand.Uint64()}},
 	}
 	_, _ = rand.Read(o.Log[:]) // never fails

@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -25,6 +26,7 @@ import (
 type Options struct {
 	Accounts, History File           // History may have no reader
 	Separator         rune           // between the fields of both
+	Ignore            []string       // the headings of columns that are not to be read
 	Zone              *time.Location // of the times that have none; nil refuses those
 	Now               time.Time
 
@@ -44,7 +46,6 @@ type Options struct {
 type Result struct {
 	Accounts, Payments int64
 	Position           ledger.Position
-	Ignored            []string // the headings of the columns that were not read
 }
 
 // writer is the name that imported records have.
@@ -93,16 +94,14 @@ func (r *run) fill(ctx context.Context, disk vfs.FS) error {
 func (r *run) openFiles() (accounts []account, payments *history, err error) {
 	payments = &history{options: &r.Options}
 	if r.History.Reader != nil {
-		if payments.table, err = openTable(r.History, r.Separator, paymentColumns); err != nil {
+		if payments.table, err = r.openTable(r.History, paymentColumns); err != nil {
 			return nil, nil, err
 		}
-		r.result.Ignored = payments.ignored
 	}
-	t, err := openTable(r.Accounts, r.Separator, accountColumns)
+	t, err := r.openTable(r.Accounts, accountColumns)
 	if err != nil {
 		return nil, nil, err
 	}
-	r.result.Ignored = slices.Concat(t.ignored, r.result.Ignored)
 	if accounts, err = r.readAccounts(t); err == nil && len(accounts) == 0 {
 		err = t.fault(errors.New("no account follows the header"))
 	}
@@ -127,6 +126,9 @@ func (r *run) build(ctx context.Context, accounts []account, payments *history) 
 	if err := r.executeFiles(ctx, accounts, payments); err != nil {
 		return err
 	}
+	if err := r.reconcile(accounts); err != nil {
+		return err
+	}
 	state := r.machine.State()
 	settings = state.Settings.Successor(0)
 	settings.CheckpointBytes = r.Settings.CheckpointBytes
@@ -135,6 +137,29 @@ func (r *run) build(ctx context.Context, accounts []account, payments *history) 
 	}
 	err := salvage.BeginLog(r.machine, r.Log, r.last.View, statemachine.Predecessor{}, salvage.PresentOf(roster, settings))
 	return cmp.Or(err, r.machine.State().Corruption)
+}
+
+// reconcile compares the balances that the file of accounts states with those that the history has given.
+func (r *run) reconcile(accounts []account) error {
+	accounts = slices.DeleteFunc(accounts, func(a account) bool { return !a.statesBalance })
+	slices.SortFunc(accounts, func(a, b account) int { return a.line - b.line })
+	for some := range slices.Chunk(accounts, batchOps) {
+		ids := make([]ledger.ID, len(some))
+		for i := range some {
+			ids[i] = some[i].id
+		}
+		found, _, err := r.machine.Accounts(ids)
+		if err != nil {
+			return err
+		}
+		for i, a := range some {
+			if found[i].Balance != a.balance {
+				return &LineError{r.Accounts.Name, a.line, fmt.Errorf(
+					"the balance is %d, and the history gives %d: a balance that is brought forward needs a payment of its own, from an account with an unlimited overdraft", a.balance, found[i].Balance)}
+			}
+		}
+	}
+	return nil
 }
 
 // executeFiles is a pipeline: one goroutine reads the files, and this one executes.

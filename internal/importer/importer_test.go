@@ -76,7 +76,7 @@ func TestFilesAsSpreadsheetsSaveThem(t *testing.T) {
 	history, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("Date;From;To;Amount;Leg;Memo;Currency\r\n" +
 		"2020-01-31 13:00;bank;ann;100;;\"für \"\"Januar\"\"\r\nund mehr\";eur\r\n\r\n2020-07-01;ann;late;60;1;rent;\r\n2020-07-01;ann;bank;1;2;;\r\n2020-07-01;late;ann;5;1;;")
 	o := optionsFor(accounts, history)
-	o.Separator, o.Zone = ';', time.FixedZone("east", 3600)
+	o.Separator, o.Zone, o.Ignore = ';', time.FixedZone("east", 3600), []string{"name"}
 	want := `2020-01-31 12:00:00 open-account 0 "" import
 2020-01-31 12:00:00 open-account 0 "" import
 2020-01-31 12:00:00 assign 0 "" import
@@ -101,6 +101,10 @@ func TestTheFirstBadLineIsNamedAndNothingIsLeft(t *testing.T) {
 		{someAccounts + "eve,EUR,-1\n", header, "a.csv, line 6: overdraft"},
 		{"id,currency,party\nann,EUR,65536\n", header, "a.csv, line 2: party"},
 		{"id,currency,overdraft,opened\nbank,EUR,100,\nann,EUR,,2021-01-01T00:00Z\n", header + wages, "h.csv, line 2: account ann is not in the file of accounts, or is opened later"},
+		{"id,currency,overdraft,balance\nbank,EUR,100,-100\nann,EUR,,99\n", header + wages, "a.csv, line 3: the balance is 99, and the history gives 100"},
+		{someAccounts, "time,from,to,amount,Ccy,status\n", `h.csv, line 1: the columns ["Ccy" "status"] are not known`},
+		{someAccounts, "time,from,to,amount,\n2020-01-31T11:00:00Z,bank,ann,1,000\n", "h.csv, line 2: a column without a heading"},
+		{someAccounts, "time,from,to,amount,memo\n2020-01-31T11:00:00Z,bank,ann,5,\"oops\n2020-01-31T11:00:00Z,bank,ann,7,5 inch\"\n", "h.csv, line 2: a quotation mark makes"},
 		{someAccounts, header + wages + wages, "h.csv, line 3: the id w1 has been used"},
 		{someAccounts, header + "2020-01-31T12:00:00Z,bob,bank,ann,1\n", "h.csv, line 2: the id bob has been used"},
 		{someAccounts, header + wages + "2020-01-31T11:00:00Z,w2,bank,ann,1\n", "h.csv, line 3: \"2020-01-31T11:00:00Z\" is earlier"},

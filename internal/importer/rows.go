@@ -23,11 +23,13 @@ const (
 	accountOverdraft
 	accountOpened
 	accountParty
+	accountBalance
 )
 
 var accountColumns = []column{
 	accountID: {[]string{"id", "account"}, true}, accountCurrency: {[]string{"currency"}, true},
 	accountOverdraft: {headings: []string{"overdraft"}}, accountOpened: {headings: []string{"opened"}}, accountParty: {headings: []string{"party"}},
+	accountBalance: {headings: []string{"balance"}},
 }
 
 const (
@@ -50,12 +52,14 @@ var paymentColumns = []column{
 
 // An account is a row of the file of accounts.
 type account struct {
-	id        ledger.ID
-	currency  ledger.Currency
-	party     ledger.Party
-	overdraft int64
-	opened    int64 // in Unix nanoseconds; zero for when the history begins
-	line      int
+	id            ledger.ID
+	currency      ledger.Currency
+	party         ledger.Party
+	statesBalance bool
+	balance       int64 // after all the history
+	overdraft     int64
+	opened        int64 // in Unix nanoseconds; zero for when the history begins
+	line          int
 }
 
 func (a *account) opening() ledger.Op {
@@ -97,6 +101,12 @@ func (o *Options) parseAccount(t *table) (a account, err error) {
 		return a, fmt.Errorf("party: give a number from 1 to 65535, or nothing, not %q", t.word(accountParty))
 	}
 	a.party = ledger.Party(party)
+	if text := t.word(accountBalance); text != "" {
+		a.statesBalance = true
+		if a.balance, err = strconv.ParseInt(text, 10, 64); err != nil {
+			return a, fmt.Errorf("balance: %q is not a whole number of minor units: for 25.00, write 2500", text)
+		}
+	}
 	if text := t.word(accountOpened); text != "" {
 		if a.opened, err = o.parseTime(text, 0); err != nil {
 			return a, fmt.Errorf("opened: %w", err)

@@ -39,22 +39,23 @@ type column struct {
 type table struct {
 	name    string
 	reader  *csv.Reader
-	indexes []int    // of each wanted column in a row, or -1
-	ignored []string // the other headings
+	indexes []int // of each wanted column in a row, or -1
+	unnamed []int // the indexes of the columns with no heading
 	row     []string
 	line    int // on which the row begins
 }
 
 // openTable reads the header. A byte order mark may say that the file is UTF-8 or UTF-16.
-func openTable(file File, separator rune, columns []column) (*table, error) {
+func (o *Options) openTable(file File, columns []column) (*table, error) {
 	t := &table{name: file.Name, reader: csv.NewReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop))), line: 1}
-	t.reader.Comma, t.reader.ReuseRecord = separator, true
+	t.reader.Comma, t.reader.ReuseRecord = o.Separator, true
 	if found, err := t.next(); err != nil {
 		return nil, err
 	} else if !found {
 		return nil, t.fault(errors.New("the file is empty: its first line must name the columns"))
 	}
 	t.indexes = slices.Repeat([]int{-1}, len(columns))
+	var unknown []string
 	for at, heading := range t.row {
 		heading = strings.TrimSpace(heading)
 		switch i := slices.IndexFunc(columns, func(c column) bool { return slices.Contains(c.headings, strings.ToLower(heading)) }); {
@@ -62,14 +63,19 @@ func openTable(file File, separator rune, columns []column) (*table, error) {
 			return nil, t.fault(fmt.Errorf("%q and %q are both the column %q: remove or rename one", t.row[t.indexes[i]], heading, columns[i].headings[0]))
 		case i >= 0:
 			t.indexes[i] = at
-		case heading != "":
-			t.ignored = append(t.ignored, heading)
+		case heading == "":
+			t.unnamed = append(t.unnamed, at)
+		case !slices.ContainsFunc(o.Ignore, func(ignored string) bool { return strings.EqualFold(ignored, heading) }):
+			unknown = append(unknown, heading)
 		}
 	}
 	for i, c := range columns {
 		if c.required && t.indexes[i] < 0 {
 			return nil, t.fault(fmt.Errorf("there is no column %q among %.80q: the first line must name the columns, and --separator must say what is between them", c.headings[0], t.row))
 		}
+	}
+	if unknown != nil { // such a column may say that a payment failed, or is in another currency
+		return nil, t.fault(fmt.Errorf("the columns %.80q are not known: give each a name from --help or, if it changes no payment, name it in --ignore", unknown))
 	}
 	return t, nil
 }
@@ -96,11 +102,20 @@ func (t *table) next() (found bool, err error) {
 				len(t.row), t.reader.FieldsPerRecord, t.reader.Comma))
 		case isMalformed && !errors.Is(err, csv.ErrFieldCount):
 			return false, t.fault(fmt.Errorf("%w: put the whole field in quotation marks and double those within it, or check --separator", malformed.Err))
+		case found && slices.ContainsFunc(t.unnamed, func(at int) bool { return strings.TrimSpace(t.row[at]) != "" }):
+			return false, t.fault(errors.New("a column without a heading has a value: give that column a heading"))
+		case slices.ContainsFunc(t.row, t.hidesRow):
+			return false, t.fault(errors.New("a quotation mark makes the next line a part of a field: remove the mark, or the field's line break"))
 		case slices.ContainsFunc(t.row, func(field string) bool { return !utf8.ValidString(field) }):
 			return false, t.fault(errors.New(`the text is not UTF-8: save the file as "CSV UTF-8"`))
 		}
 	}
 	return true, nil
+}
+
+// hidesRow reports whether a field may be the end of one row and the start of a later one, between two stray quotation marks.
+func (t *table) hidesRow(field string) bool {
+	return strings.Contains(field, "\n") && strings.Count(field, string(t.reader.Comma)) >= t.reader.FieldsPerRecord-1
 }
 
 // text returns a column of the row as it is, or nothing if the file lacks the column.

@@ -165,6 +165,7 @@ func (w *adjustment) overflowingTotal() Ordinal {
 }
 
 // checkIncreases applies the limits to each account's net increase. With extends, each payer that still has a remainder needs the funds too.
+// Without payees, it checks only the payers, and as a party's.
 func (a *Accounts) checkIncreases(w *adjustment, extends, payees bool) (outcome Outcome, declined Ordinal) {
 	n, outcome := &w.successor.netting, Applied
 	var remains [2 * MaxLegs]bool
@@ -183,6 +184,9 @@ func (a *Accounts) checkIncreases(w *adjustment, extends, payees bool) (outcome 
 				return Overflow, net.account
 			}
 			continue
+		}
+		if !payees && net.change.negative() && a.isBeyondAnyParty(net.account, net.change) {
+			return InsufficientFunds, net.account
 		}
 		lowest := after.minus(wide(s.held))
 		if !lowest.fitsInt64() || !wide(s.held).minus(net.change).fitsInt64() {

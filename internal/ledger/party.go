@@ -66,7 +66,7 @@ func (n holdName) scoped() (s ScopedID) {
 
 // key is [ScopedID.Key].
 func (n holdName) key() holdName {
-	n.high ^= bits.ReverseBytes64(uint64(n.party) * 0x9e3779b97f4a7c15 >> 2)
+	n.high ^= bits.ReverseBytes64(n.party.mask())
 	return n
 }
 
@@ -110,17 +110,26 @@ func (a *Accounts) foreignDebit(d *Decision, op *Op, c *Context) (account ID, fo
 	}
 }
 
-// checkNetsFor is [Accounts.checkNets], but checks a party's payers first. Whether a payee would overflow shows that
-// payee's balance, so a party must have the money before it is told.
+// maxPartyOverdraft bounds the overdraft that a party can use, in minor units. Whether a payee would overflow shows that
+// payee's balance. So a party's payers are checked first, and no party has anywhere near the money to make a balance overflow.
+const maxPartyOverdraft = 1 << 53
+
+// checkNetsFor is [Accounts.checkNets], with the rule of [maxPartyOverdraft].
 func (a *Accounts) checkNetsFor(c *Context, nets []net) (Outcome, Ordinal) {
-	outcome, declined := a.checkNets(nets)
-	if outcome == Overflow && c.Writer.party != 0 {
-		payers := slices.DeleteFunc(slices.Clone(nets), func(n net) bool { return !n.change.negative() })
-		if own, payer := a.checkNets(payers); own != Applied {
-			return own, payer
+	for i := 0; c.Writer.party != 0 && i < len(nets); i++ {
+		if n := &nets[i]; n.change.negative() && a.isBeyondAnyParty(n.account, n.change) {
+			return InsufficientFunds, n.account
+		} else if n.change.negative() {
+			if outcome, payer := a.checkNets(nets[i : i+1]); outcome != Applied {
+				return outcome, payer
+			}
 		}
 	}
-	return outcome, declined
+	return a.checkNets(nets)
+}
+
+func (a *Accounts) isBeyondAnyParty(payer Ordinal, change int128) bool {
+	return wide(a.Balance(payer)).plus(change).minus(wide(a.standingOf(payer).held)).plus(wide(maxPartyOverdraft)).negative()
 }
 
 // A side is a set of the two sides of a hold's legs.

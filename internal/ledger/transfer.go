@@ -112,7 +112,7 @@ func (a *Accounts) checkTransfer(p Parties, debit, credit *accountRow, amount in
 		return NotOwner
 	case !plain || p.Debit == p.Credit || !sameCurrency(debit, credit) || overflows(debit, credit, amount):
 		return a.checkLeg(p, amount, c)
-	case a.overdrawn(p.Debit, debit, debit.balance-amount):
+	case a.overdrawn(p.Debit, debit, debit.balance-amount) || debit.balance-amount < -maxPartyOverdraft && c.Writer.party != 0:
 		return InsufficientFunds
 	}
 	return Applied

@@ -162,9 +162,12 @@ func TestAPartyMovesAndSeesOnlyItsOwn(t *testing.T) {
 		{"AdminService/GetMembership", `{}`, 403, ``},
 	}, readsOfThePast...))
 
-	// An amount that would overflow another's balance must look like any other that the party lacks.
+	// An amount that would overflow another's balance must look like any other that the party lacks, whatever its overdraft.
+	_, err := c.client.Amend(t.Context(), client.Amend{ID: client.NewID(), Account: named("a2"), Overdraft: new(int64(client.Unlimited))})
+	c.must(err)
 	const most = `"debit": "a2", "credit": "a3", "amount": "9223372036854775807"`
 	c.checkPartyCalls(f, []partyCall{
+		{"LedgerService/Transfer", `{"id": "p0", "debit": "a2", "credit": "a3", "amount": "9000000000000000000"}`, 200, `INSUFFICIENT_FUNDS`},
 		{"LedgerService/Transfer", `{"id": "p1", ` + most + `}`, 200, `INSUFFICIENT_FUNDS`},
 		{"LedgerService/Submit", `{"operations": [{"transaction": {"id": "p2", "legs": [{` + most + `}]}}]}`, 200, `INSUFFICIENT_FUNDS`},
 		{"LedgerService/Submit", `{"operations": [{"transaction": {"id": "p3", "legs": [{"debit": "a2", "credit": "a3", "amount": 1}], "hold": {"expires": "2100-01-01T00:00:00Z"}}},
@@ -182,7 +185,7 @@ func TestAPartyMovesAndSeesOnlyItsOwn(t *testing.T) {
 	if records, _, err := auditor.LookupsOf(t.Context(), 1, []client.ID{named("t1")}, nil); err != nil || records[0].Party != 1 || records[0].Writer != "bank-1" {
 		t.Errorf("an auditor found %+v, %v", records, err)
 	}
-	_, err := c.client.Assign(t.Context(), client.Assign{ID: client.NewID(), Account: named("a2")})
+	_, err = c.client.Assign(t.Context(), client.Assign{ID: client.NewID(), Account: named("a2")})
 	c.must(err)
 	c.checkPartyCalls(f, []partyCall{
 		{"LedgerService/GetBalance", `{"id": "a2"}`, 200, nothing},

@@ -141,6 +141,9 @@ func (b *Books) declineAdjust(h *hold, op *Op, terms Terms) (must reasons) {
 		increases = append(increases, Leg{leg.Debit, leg.Credit, 0})
 	}
 	limits := b.declineIncreases(increases, extended)
+	for _, c := range b.netChanges(increases) {
+		limits.add(op.Party != 0 && !isPaid(Leg{Debit: c.ID}) && c.isBeyondAnyParty(), InsufficientFunds, c.ID)
+	}
 	ofPayers := slices.DeleteFunc(slices.Clone(limits), func(r Result) bool { return isPaid(Leg{Debit: r.DeclinedAccount}) })
 	if op.Party != 0 && len(ofPayers) > 0 { // as in declinePartysPayers
 		limits = ofPayers

@@ -57,16 +57,19 @@ func (b *Books) declineForeignDebits(op *Op) (must reasons) {
 	return must
 }
 
-// declinePartysPayers returns the reasons that lie with a party's own payers. It must be given one of those, if there is one,
+// declinePartysPayers names the payers of a party that lack the funds. That must be its decline if there is any,
 // since a payee's overflow would show it that payee's balance.
 func (b *Books) declinePartysPayers(op *Op, legs []Leg) (must reasons) {
 	for _, c := range b.netChanges(legs) {
 		if op.Party != 0 && c.net.negative() {
-			must.add(c.overflows(), Overflow, c.ID)
-			must.add(!c.overflows() && c.lacksFunds(), InsufficientFunds, c.ID)
+			must.add(c.lacksFunds() || c.isBeyondAnyParty(), InsufficientFunds, c.ID)
 		}
 	}
 	return must
+}
+
+func (c change) isBeyondAnyParty() bool {
+	return c.net.negative() && c.extreme().plus(sumOf(1<<53)).negative()
 }
 
 // knowsOf reports whether the party of a Resolve or an Adjust may learn of the hold that it names, given the hold's legs.

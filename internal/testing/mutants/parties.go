@@ -13,7 +13,7 @@ func init() {
 	served("party-ends-any-hold", "ledger/party.go", `case !allowed:`, `case !allowed && false:`)
 	served("party-learns-of-an-open-hold", "ledger/party.go", `case !involved:`, `case !involved && false:`)
 	served("party-learns-of-an-ending", "ledger/party.go", `ending == 0 || hidden`, `ending == 0 || hidden && false`)
-	served("party-probes-a-balance", "ledger/party.go", `outcome == Overflow && c.Writer.party != 0`, `outcome == 0 && c.Writer.party != 0`)
+	served("party-probes-a-balance", "ledger/party.go", `c.Writer.party != 0 && i < len(nets)`, `c == nil && i < len(nets)`)
 	served("party-sees-every-leg", "ledger/sight.go", `t.Legs = s.ownLegs(t.Legs)`, ``)
 	served("party-sees-a-decline", "ledger/sight.go", `if r.Outcome != Applied {`, `if r.Outcome == 0 {`)
 	served("party-sees-any-balance", "replica/answer.go", `account.Party != q.Viewer`, `false`)
