@@ -399,6 +399,9 @@ func (c *cluster) settle() {
 			c.forgetful = nil
 			for _, slot := range c.all() {
 				l := &c.lineages[slot]
+				if l.restored { // a replaced disk is seated as a new one, so its image stays replaced
+					c.renew(slot)
+				}
 				l.seated, l.restored = l.present, false
 			}
 			c.writeConfig()
