@@ -37,16 +37,18 @@ func (a *Accounts) decideCut(d *Decision, c *Context) Outcome {
 	if !c.MayCut {
 		return TooManyCuts
 	}
-	if c.MarksLastingCuts && a.directory.writer(c.Writer).Admin {
+	if a.CutLasts(c) {
 		d.details = append(d.details, lastingCut)
 	}
 	return Applied
 }
 
-// Lasts reports, of an applied [Cut], whether only an admin's cut may evict it.
-func (d *Decision) Lasts() bool { return len(d.details) > 0 }
+// CutLasts reports whether only an admin's cut may evict a cut that is made in a context.
+func (a *Accounts) CutLasts(c *Context) bool {
+	return c.MarksLastingCuts && a.directory.writer(c.Writer).Admin
+}
 
-// Lasts is [Decision.Lasts] for the record of an applied [Cut].
+// Lasts is [Accounts.CutLasts] for the record of an applied [Cut].
 func (r *StoredRecord) Lasts() bool { return len(r.details) > 0 }
 
 // A CutSource is a snapshot from which a cut is first hashed and then encoded, while execution goes on.

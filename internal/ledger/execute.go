@@ -22,7 +22,7 @@ type Context struct {
 	MayCut                bool
 	BoundsNets            bool // a transaction may change no account by more than 64 bits can show
 	RepeatsReferences     bool // the record that ends a hold has the hold's reference
-	MarksLastingCuts      bool // see [Decision.Lasts]
+	MarksLastingCuts      bool // see [Accounts.CutLasts]
 	// Endings has [Record.Ending] for each hold that is not open, and whose ending history retains.
 	// It need have only the hold that a Resolve or an Adjust names.
 	Endings map[ScopedID]Outcome

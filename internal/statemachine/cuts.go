@@ -40,7 +40,7 @@ type cut struct {
 	position, previousPosition ledger.Position
 	nextAllowed                int64 // in Unix nanoseconds; see [replicatedState.mayCut]
 	digest, previousDigest     [32]byte
-	lasts                      bool // see [ledger.Decision.Lasts]
+	lasts                      bool // see [ledger.Accounts.CutLasts]
 
 	source *ledger.CutSource // until a checkpoint takes it
 }
@@ -67,8 +67,8 @@ func (s *replicatedState) mayCut(now int64, age time.Duration) bool {
 }
 
 // makeCut takes the snapshot for a cut that has just been applied, and decides whether its entry may make another.
-func (s *replicatedState) makeCut(id ledger.ID, lasts bool, c *ledger.Context) {
-	s.cuts.add(id, lasts, c.Position, c.Time, s.accounts.BeginCut(c.Position, id))
+func (s *replicatedState) makeCut(id ledger.ID, c *ledger.Context) {
+	s.cuts.add(id, s.accounts.CutLasts(c), c.Position, c.Time, s.accounts.BeginCut(c.Position, id))
 	// Backpressure acts only between entries. And a further cut would push out one that nobody could have read.
 	entryIsFull := s.rules().CountsLegs && len(s.cuts.fresh) >= KeptCuts
 	c.MayCut = !entryIsFull && s.mayCut(c.Time, s.applied.Age)

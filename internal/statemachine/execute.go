@@ -135,7 +135,7 @@ func (x *planExecutor) run(i int, receipt *ledger.Receipt) {
 	s.accounts.Apply(d)
 	receipt.Outcome, receipt.DeclinedAccount = d.Outcome, d.DeclinedAccount
 	if op.Kind == ledger.Cut && d.Outcome == ledger.Applied {
-		s.makeCut(op.ID, d.Lasts(), c)
+		s.makeCut(op.ID, c)
 	}
 	x.details = d.AppendDetails(x.details[:0])
 	x.record(op, &ledger.Verdict{Outcome: d.Outcome, Parties: x.resolved.Parties, Time: c.Time, Writer: c.Writer, Details: x.details, Logged: x.resolved.Logged})

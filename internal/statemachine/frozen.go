@@ -90,5 +90,5 @@ func (x *frozenExecutor) AppendRecord(op *ledger.Op, v *ledger.Verdict) (digest 
 
 func (x *frozenExecutor) MayHaveLost(id ledger.ID) bool           { return x.state.spent.mayHaveLost(id) }
 func (x *frozenExecutor) AddToHash(word uint64)                   { x.state.hash.add(word) }
-func (x *frozenExecutor) MakeCut(id ledger.ID, c *ledger.Context) { x.state.makeCut(id, false, c) }
+func (x *frozenExecutor) MakeCut(id ledger.ID, c *ledger.Context) { x.state.makeCut(id, c) }
 func (x *frozenExecutor) ReportLostHold()                         { x.state.history.Corruption().Report(errLostHold) }

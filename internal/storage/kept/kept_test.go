@@ -29,6 +29,7 @@ func newSample(rng *rand.Rand, count int, gap func() uint64) *sample {
 		r.Position += order.Position(gap())
 		r.Time += rng.Int64N(2) * rng.Int64N(1e6)
 		r.Digest, r.Outcome = rng.Uint32(), uint8(rng.Uint32())
+		r.Outcome, r.Space = r.Outcome%hasSpace, uint16(r.Digest)*uint16(r.Outcome/248) // one in 32 has a space
 		s.receipts = append(s.receipts, r)
 		b.Add(&r)
 	}
