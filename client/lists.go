@@ -52,7 +52,7 @@ func (c *Client) Activity(ctx context.Context, query ActivityQuery) (ActivityPag
 	}
 	s := p.statement
 	currency, err := ParseCurrency(s.GetCurrency())
-	return ActivityPage{p.lines, s.GetNextPage(), currency, s.GetFrom(), s.GetThrough(), Money{s.GetClosingBalance(), s.GetClosingHeld()}}, err
+	return ActivityPage{p.lines.unpack(), s.GetNextPage(), currency, s.GetFrom(), s.GetThrough(), Money{s.GetClosingBalance(), s.GetClosingHeld()}}, err
 }
 
 // An AccountsPage is a part of the list of accounts.

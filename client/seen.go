@@ -68,9 +68,7 @@ func (a *answer) evidence() evidence {
 	for i := range a.page.records {
 		shown.addRecords(&a.page.records[i])
 	}
-	for i := range a.page.lines {
-		shown.addRecords(&a.page.lines[i].Record)
-	}
+	shown.add(a.page.lines.shown)
 	return shown
 }
 

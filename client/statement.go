@@ -88,7 +88,7 @@ func (c *Client) Statement(ctx context.Context, query StatementQuery, visit func
 				return err
 			}
 			return visit(StatementPage{
-				Currency: currency, From: s.GetFrom(), Through: s.GetThrough(), AtEnd: s.GetAtEnd(), Lines: p.lines,
+				Currency: currency, From: s.GetFrom(), Through: s.GetThrough(), AtEnd: s.GetAtEnd(), Lines: p.lines.unpack(),
 				Opening: Money{s.GetOpeningBalance(), s.GetOpeningHeld()}, Closing: Money{s.GetClosingBalance(), s.GetClosingHeld()},
 			})
 		},
@@ -130,15 +130,35 @@ func (c *Client) PastBalance(ctx context.Context, id ID, at Point) (balance *Pas
 	return balance, position, err
 }
 
-// packedLineBytes is the usual least size of a packed line, and maxLinesAhead the most lines that a page is expected to have.
-const packedLineBytes, maxLinesAhead = 60, 4096
+// packedLines are the lines of a page, which have been checked. To convert them takes several times
+// as long, so that waits until the next page has been asked for.
+type packedLines struct {
+	list  streamcodec.Unpacker // at the first line
+	count int
+	shown evidence
+}
 
-func (p *page) decodeStatement(list *streamcodec.Unpacker, size int) {
+func (p *page) decodeStatement(list *streamcodec.Unpacker) {
 	p.statement = new(pb.StatementResponse)
 	list.Message(p.statement)
-	var found ledger.Record
-	for p.lines = make([]StatementLine, 0, min(size/packedLineBytes, maxLinesAhead)); list.More() && list.Record(&found); {
-		p.lines = append(p.lines, StatementLine{Change: Money{list.Amount(), list.Amount()}, After: Money{list.Amount(), list.Amount()}})
-		p.lines[len(p.lines)-1].set(&found)
+	p.lines.list = *list
+	for found := (ledger.Record{}); list.More() && list.Record(&found); p.lines.count++ {
+		readMoney(list)
+		p.lines.shown.addRecord(uint64(found.Position), found.Time)
 	}
+}
+
+func readMoney(list *streamcodec.Unpacker) (change, after Money) {
+	return Money{list.Amount(), list.Amount()}, Money{list.Amount(), list.Amount()}
+}
+
+func (p packedLines) unpack() []StatementLine {
+	var found ledger.Record
+	lines := make([]StatementLine, p.count)
+	for i := range lines {
+		p.list.Record(&found)
+		lines[i].set(&found)
+		lines[i].Change, lines[i].After = readMoney(&p.list)
+	}
+	return lines
 }
