@@ -10,7 +10,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/blackbox/pb"
 )
 
-// This file has the rules on statements, past balances and reads of the archive.
+// This file has the rules on statements, activity, past balances and reads of the archive.
 
 // addLines adds a record that the books have just entered to the statements of the accounts that it names.
 func (k *checker) addLines(b *books.Books, r *books.Record, e Entry) {
@@ -71,7 +71,7 @@ func (k *checker) checkPast() {
 func (k *checker) checkGone(c *Call) {
 	expired := k.checkExpiry(c.Via, c.Oldest, c.End)
 	start := c.Past.Start
-	if c.Kind == pastBalance {
+	if c.Kind != statement {
 		start = c.Past.End
 	}
 	if start.Position >= c.Oldest || expired < len(k.log) && start.Time >= k.log[expired].Time {
@@ -84,11 +84,16 @@ func (k *checker) checkAnswerAboutThePast(c *Call) {
 	got, account := c.Past, idOf(c.Op.ID)
 	last := k.lastLine(account, c.Position)
 	right := k.endsAt(c, c.Position, got.End) && got.Closing == last.After
-	if c.Kind == pastBalance {
+	lines := k.linesThrough(account, c.Position)
+	lines = lines[min(len(k.linesThrough(account, got.From-1)), len(lines)):]
+	switch c.Kind {
+	case pastBalance:
 		right = right && c.Found == (last.Position != 0)
-	} else {
-		lines := k.linesThrough(account, c.Position)
-		lines = lines[min(len(k.linesThrough(account, got.From-1)), len(lines)):]
+	case activity:
+		newestFirst := slices.Clone(lines)
+		slices.Reverse(newestFirst)
+		right = right && slices.Equal(got.Lines, newestFirst)
+	default:
 		starts := got.Start == Point{} || got.From == got.Start.Position || got.Start.Time != 0 && k.endsAt(c, got.From-1, Point{Time: got.Start.Time - 1})
 		right = right && starts && got.Opening == k.lastLine(account, got.From-1).After && slices.Equal(got.Lines, lines)
 		k.tested["lines of statements"] += len(lines)

@@ -46,6 +46,8 @@ func pastPlants() (plants []plant) {
 		{"stale-read", func(_ *Record, c, _ *Call) { c.Position, c.Past.Closing.Held, c.Past.Lines = 7, 20, c.Past.Lines[:1] }},
 		{"retention", func(_ *Record, c, _ *Call) { refuse(c, pb.Reason_REASON_EXPIRED, 7) }},
 		{"archive", func(r *Record, c, _ *Call) { r.Archived = true; refuse(c, pb.Reason_REASON_EXPIRED, 7) }},
+		{activity, func(_ *Record, c, _ *Call) { c.Kind = activity }},
+		{activity, func(_ *Record, c, _ *Call) { c.Kind, c.Past.Lines = activity, c.Past.Lines[1:] }},
 		{pastBalance, func(_ *Record, _, c *Call) { c.Position, c.Past.Closing.Held = 8, 0 }},
 		{pastBalance, func(_ *Record, _, c *Call) { c.Position = 6 }},
 		{pastBalance, func(_ *Record, _, c *Call) { refuse(c, pb.Reason_REASON_EXPIRED, 6) }},

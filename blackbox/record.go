@@ -81,6 +81,7 @@ const (
 
 	statement   = "statement" // all its pages
 	pastBalance = "past-balance"
+	activity    = "activity" // its first pages
 )
 
 // What a call may be told.

@@ -14,7 +14,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/blackbox/pb"
 )
 
-// This file has the part of the load that reads statements and past balances. past.go has their rules.
+// This file has the part of the load that reads statements, activity and past balances. past.go has their rules.
 
 // A Past is a question about the past, and its answer. A past balance has only End, and is answered by Closing.
 type Past struct {
@@ -63,7 +63,10 @@ func (l *load) askAboutThePast() {
 		c := Call{Kind: pick(statement, statement, pastBalance), Op: Op{ID: account}, Start: l.now(), Past: new(Past)}
 		c.Past.End = pick(Point{Position: last.Position}, Point{Time: last.Time + rand.Int64N(2)})
 		var err error
-		if c.Kind == statement {
+		if (*earlierPath == "" || l.rolled.Load()) && rand.N(4) == 0 {
+			c.Kind, c.Past.End = activity, pick(c.Past.End, Point{})
+			err = l.readActivity(&c)
+		} else if c.Kind == statement {
 			c.Past.Start, c.Past.End = pick(Point{}, Point{Position: first.Position}, Point{Time: first.Time - rand.Int64N(2)}), pick(c.Past.End, Point{})
 			err = l.readStatement(&c)
 		} else {
@@ -139,14 +142,8 @@ func (l *load) readStatement(c *Call) error {
 		if err != nil {
 			return err
 		}
-		for _, line := range resp.Lines {
-			past.Lines = append(past.Lines, Line{entryOf(line.Record), Money{line.Change, line.HeldChange}, Money{line.Balance, line.Held}})
-		}
-		for len(u.rest) > 0 {
-			past.Lines = append(past.Lines, Line{*cmp.Or(u.record(), new(Entry)), Money{u.signed(), u.signed()}, Money{u.signed(), u.signed()}})
-		}
-		if u.bad {
-			return errMalformed
+		if err := past.addLines(resp.Lines, u); err != nil {
+			return err
 		}
 		request.Page, resp.Lines, resp.NextPage = resp.NextPage, nil, nil
 		if first != nil {
@@ -156,5 +153,45 @@ func (l *load) readStatement(c *Call) error {
 	}
 	c.Position, past.From, past.AtEnd = first.Through, first.From, first.AtEnd
 	past.Opening, past.Closing = Money{first.OpeningBalance, first.OpeningHeld}, Money{first.ClosingBalance, first.ClosingHeld}
+	return nil
+}
+
+func (p *Past) addLines(lines []*pb.StatementLine, u *unpacker) error {
+	for _, line := range lines {
+		p.Lines = append(p.Lines, Line{entryOf(line.Record), Money{line.Change, line.HeldChange}, Money{line.Balance, line.Held}})
+	}
+	for len(u.rest) > 0 {
+		p.Lines = append(p.Lines, Line{*cmp.Or(u.record(), new(Entry)), Money{u.signed(), u.signed()}, Money{u.signed(), u.signed()}})
+	}
+	if u.bad {
+		return errMalformed
+	}
+	return nil
+}
+
+// readActivity reads up to five pages, each at any replica. If a later page fails, the answer is the pages before it.
+func (l *load) readActivity(c *Call) error {
+	request, past := &pb.ActivityRequest{Account: c.Op.ID, End: c.Past.End.message(), Limit: pick[uint32](0, 3, 25)}, c.Past
+	for page := 0; page == 0 || page < 5 && len(request.Page) > 0; page++ {
+		resp := new(pb.StatementResponse) // as on the batch stream
+		u, err := l.ask(c, pb.Verb_VERB_ACTIVITY, request, resp, func(ctx context.Context, client pb.LedgerServiceClient) (proto.Message, error) {
+			r, err := client.Activity(ctx, request)
+			return &pb.StatementResponse{
+				Lines: r.GetLines(), NextPage: r.GetNextPage(), From: r.GetFrom(), Through: r.GetThrough(), ClosingBalance: r.GetBalance(), ClosingHeld: r.GetHeld(),
+			}, err
+		})
+		if err != nil && page > 0 && failureOf(err).GetReason() != pb.Reason_REASON_INVALID {
+			break
+		} else if err != nil {
+			return err
+		}
+		if err := past.addLines(resp.Lines, u); err != nil {
+			return err
+		}
+		c.Position, past.From, past.Closing, request.Page = resp.Through, resp.From, Money{resp.ClosingBalance, resp.ClosingHeld}, resp.NextPage
+		if len(request.Page) == 0 {
+			past.From = 1 // no line may be left
+		}
+	}
 	return nil
 }
