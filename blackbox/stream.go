@@ -115,7 +115,8 @@ func (s *stream) send(ctx context.Context, r *request) error {
 	}
 	resp, err := s.exchange(ctx, req)
 	if resp.GetArchived() {
-		resp, err = s.exchange(ctx, &pb.StreamRequest{Verb: pb.Verb_VERB_ARCHIVE_LOOKUPS, Payload: req.Payload, Understands: req.Understands})
+		verb := map[pb.Verb]pb.Verb{pb.Verb_VERB_LOOKUPS: pb.Verb_VERB_ARCHIVE_LOOKUPS, pb.Verb_VERB_HOLDS: pb.Verb_VERB_ARCHIVE_HOLD}[req.Verb]
+		resp, err = s.exchange(ctx, &pb.StreamRequest{Verb: verb, Payload: req.Payload, Understands: req.Understands})
 	}
 	if err != nil {
 		return err
