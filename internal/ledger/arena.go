@@ -102,9 +102,6 @@ func prefaultedBlock[T any](count int) []T {
 			bytes[at] = 0
 		}
 	})
-	if len(bytes) >= hugePageBytes {
-		collapseEnds(bytes)
-	}
 	return s
 }
 

@@ -3,5 +3,3 @@
 package ledger
 
 func adviseHuge([]byte) {}
-
-func collapseEnds([]byte) {}
