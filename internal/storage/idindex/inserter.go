@@ -1,6 +1,10 @@
 package idindex
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"github.com/ledgerlog/ledgerlog/internal/cacheline"
+)
 
 // A Key is a first computation of an id's hash. An [Inserter] computes the hash again before it relies on the key.
 type Key = key
@@ -112,12 +116,16 @@ func (x *Index) onAdded(added span, capacity int) {
 	x.forget(added)
 }
 
-// Warm begins to load the slots of some keys.
+// listAhead is how many keys ahead the memtable's list is loaded. A store that misses holds up all later stores: 6% of a transfer's execution.
+const listAhead = 40
+
+// Warm begins to load the slots of some keys, and the room for later keys in the list.
 func (in *Inserter) Warm(keys []Key) {
 	if in.t == nil && !in.lock() {
 		return
 	}
 	in.t.warm(keys, true)
+	cacheline.PrefetchForWrite([]cacheline.Address{cacheline.At(in.t.all, uint(in.added+listAhead)), cacheline.At(in.t.all, uint(in.added+listAhead+8))})
 	for _, t := range in.older {
 		t.warm(keys, false)
 	}
