@@ -47,6 +47,21 @@ The second reading and the audits are what keeps a flipped bit out of a list. Le
 **History that is written once,** with segments that point into the log's files, would save 58 of about 320 bytes that a replica writes for each transfer at the reference load. But a segment's bytes are the same on every replica, and are
 named by their hash, while a log's files differ between replicas and hold retries and no outcomes. Copies, repairs and the archive all rely on that name.
 
+## A second attempt at the lists
+
+The fast paths for steps of up to four bytes, one call for a transfer's two postings, and a prefetch in the leaf's writer took `BenchmarkLists`, with skewed accounts, from 269 to 237 ns, side by side on a busy machine. No stored byte changed.
+A decoder for steps of one or two bytes alone gave 249. The profile is still flat, at about 650 instructions for each transfer:
+
+| ns | Stage |
+|---|---|
+| 75 | Reading and skimming the records, twice, and the digest |
+| 27 | The leaf's sort |
+| 45 | Encoding the leaf, and its audit |
+| 62 | The merge: decoding, the tournament, encoding, and the audit |
+
+Leaves that stay unencoded would reach about 150, and a skimmer in assembly about 120, by that table. Neither was built: at three million transfers a second that is still 5% of a saturated machine, so lists would go on yielding at the peak, and the only gain would be a faster catch-up.
+Only lists that are made once, or that are checked against a peer's in place of the second reading and the audits, can be much cheaper. Both need new messages.
+
 ## What binds now
 
 Lists are the largest part of the background work, and a replica still puts them off while execution has a backlog. Thinning of random ids is spread over the accounts' cache misses, the digest of each body, and SHA-256 of the receipts.
