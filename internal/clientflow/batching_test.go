@@ -57,5 +57,8 @@ func TestFewerRequestsAreInFlightTheLongerAQueueStands(t *testing.T) {
 		if sent != want {
 			t.Errorf("at a latency of %v, %d requests are in flight, and not %d", took, sent, want)
 		}
+		if !ShouldSend(Batch{Items: smallBatch}, InFlight{minInFlight - 1, 10_000, now}, &latency, &ConcurrencyLimit{}, now) {
+			t.Errorf("at a latency of %v, a batch that is not small waits", took)
+		}
 	}
 }

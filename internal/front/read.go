@@ -2,6 +2,8 @@ package front
 
 import (
 	"context"
+	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -18,11 +20,15 @@ type read struct {
 	call
 	done   func(replica.Answer, error)
 	answer replica.Answer
+	only   ledger.ID // the payload of most reads
 }
+
+var reads = sync.Pool{New: func() any { return new(read) }} // like [writes]
 
 // Read implements [api.Upstream]. A query has accounts or operations, but not both.
 func (f *Front) Read(caller *api.Caller, seen *pb.Seen, q replica.Query, done func(replica.Answer, error)) {
-	c, now := &read{done: done}, f.now()
+	c, now := reads.Get().(*read), f.now()
+	c.done = done
 	ids, class := q.Operations, &f.lookups
 	switch {
 	case len(q.Accounts) > 0:
@@ -33,7 +39,7 @@ func (f *Front) Read(caller *api.Caller, seen *pb.Seen, q replica.Query, done fu
 		c.Verb = pb.Verb_VERB_LOOKUPS
 	}
 	// The checksum is of the ids themselves, which the port checks again once it has the answer.
-	c.Payload = make([]byte, 0, len(ids)*len(ledger.ID{}))
+	c.Payload = slices.Grow(c.only[:0], len(ids)*len(ledger.ID{}))
 	for i := range ids {
 		c.Checksum = c.Checksum.Extend(ids[i][:])
 		c.Payload = append(c.Payload, ids[i][:]...)
@@ -79,9 +85,11 @@ func (c *read) accept(a *streamcodec.RelayedAnswer) bool {
 func (c *read) end(f *pb.Failure) {
 	if f != nil {
 		c.done(replica.Answer{}, api.ErrorOf(f))
-		return
+	} else {
+		c.done(c.answer, nil)
 	}
-	c.done(c.answer, nil)
+	*c = read{call: call{answered: c.answered}}
+	reads.Put(c)
 }
 
 // Page implements [api.Upstream].

@@ -178,3 +178,23 @@ func TestTheReturnAfterTheShortestEjectionBeginsANewRunOfSwitches(t *testing.T) 
 		t.Errorf("the next switch must wait for %v", s.notBefore.Since(now))
 	}
 }
+
+func TestABusyClientAllowsASilentFrontNoTimeForTheClustersQueue(t *testing.T) {
+	for toFront, want := range map[bool]linkState{false: healthy, true: unresponsive} {
+		withFixture(t, func(t *testing.T, f *fixture) {
+			l := f.open(0)
+			l.conn.socket.toFront = toFront
+			for i := range 2 * busyResponses {
+				latency, now := min(time.Duration(1+100*i)*ms, 400*ms), f.clock.Now()
+				f.RequestSent(l, pb.Verb_VERB_SUBMIT, 1, now)
+				f.ObserveLatency(l, pb.Verb_VERB_SUBMIT, now.Add(-latency), now)
+				l.RequestEnded(pb.Verb_VERB_SUBMIT, 1, now)
+			}
+			f.RequestSent(l, pb.Verb_VERB_SUBMIT, 1, f.clock.Now())
+			f.sleep(pingAfter + baseTimeout + 20*ms)
+			if f.state != want || l.challenged == 0 {
+				t.Errorf("with toFront %t, the link's state is %d, and it was pinged at %d", toFront, f.state, l.challenged)
+			}
+		})
+	}
+}

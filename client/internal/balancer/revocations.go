@@ -16,6 +16,7 @@ type guardedSocket struct {
 	net.Conn
 	watchlist   *pki.Watchlist
 	certificate *x509.Certificate    // set by the TLS handshake
+	toFront     bool                 // that certificate is a front's
 	presented   presentedCertificate // the client's own, also set by the handshake
 	isStream    bool                 // it carries a batch stream, on which the replica announces changes of its list
 	revoked     atomic.Pointer[error]
@@ -37,6 +38,8 @@ func (s *guardedSocket) checkRevocations(config *tls.Config) {
 			}
 		}
 		s.certificate = state.PeerCertificates[0]
+		server, _ := pki.Identify(s.certificate)
+		s.toFront = server.Role == pki.RoleFront
 		if !state.DidResume { // a resumed session repeats an old statement
 			s.watchlist.Hear(s.certificate, state.OCSPResponse)
 		}
