@@ -97,7 +97,7 @@ func (c unaryCall) answerPaced(err error, answer func()) {
 	if errors.Is(err, replica.ErrNotReady) {
 		c.server.redirect.refusals.Add(1)
 	}
-	if c.socket.shedIfSaturated(err) { // the client cannot send more here, so it need not be slowed down
+	if c.socket.redirectsAtOnce(err) {
 		c.run(answer)
 		return
 	}

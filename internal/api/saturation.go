@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/preauth"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
@@ -19,11 +18,12 @@ const (
 	answersPerRefusal = 3 // at least, roughly
 	// calmPeriods without a refusal end the limit.
 	calmPeriods = 20
-	// closedPeriods after its last refusal, a front still turns most new connections away. By then gRPC's
-	// back-off has spread out the clients that were sent away, whose handshakes would saturate the front again.
-	closedPeriods = 60
-	// laggingHandshakeGap lets little but health checks in while the threads lag. At the usual gap, handshakes took most of a starved front's time.
-	laggingHandshakeGap = 50 * time.Millisecond
+
+	// A connection's return costs a front as much as ten seconds of its calls. So only a saturation that has lasted shedPeriods sheds any.
+	shedPeriods = 60
+	// The gap between handshakes, while the connections that were shed come back.
+	longestHandshakeGap  = 50 * time.Millisecond
+	shortestHandshakeGap = 250 * time.Microsecond
 )
 
 // frontSaturated is the one overload that another server can take at once, so gRPC gets it as UNAVAILABLE.
@@ -38,22 +38,25 @@ var errSaturated = ErrorOf(frontSaturated)
 // the kernel's buffers, where no other limit sees them. So it watches how long its threads take to get to a socket. While
 // they lag, every tenant has the same allowance of calls in each period, which is max-min fair, and AIMD sets that allowance.
 //
-// A refusal costs a front most of what an answer does, so refusals alone cannot end a saturation. The front also sheds the
-// HTTP/2 connection of each refused call, and turns most new connections away. A client's later calls then go to its other front.
+// A refusal costs a front most of what an answer does, so refusals alone may not end a saturation. If one lasts, the front also sheds
+// the HTTP/2 connection of each refused call, whose client then uses its other front. Such a client dials again at once, so
+// the front paces handshakes by its lag. It fails none, because gRPC's back-off would then keep the client away for long.
 type saturation struct {
 	allowance atomic.Uint64 // a float64; zero while calls are not even counted
 	period    atomic.Uint32
 	lag       atomic.Int64 // as last measured, in nanoseconds
 	refusals  atomic.Int64 // since the process started
-	closedFor atomic.Int32 // periods, to most new connections
+	shedding  atomic.Bool
 
 	// In this period:
 	admitted, refused atomic.Int64
 	busiest           atomic.Uint32 // the calls of the tenant that has made the most
 
 	// Only follow uses the rest.
-	late, calm int  // periods in a row
-	draining   bool // the lag's last change was a fall
+	late, calm   int           // periods in a row
+	draining     bool          // the lag's last change was a fall
+	lasted       int           // rises with each late period, and falls twice as fast
+	handshakeGap time.Duration // or zero
 }
 
 // A callCount is one tenant's calls in a period. It has the period's number in its upper half.
@@ -90,10 +93,8 @@ func (s *saturation) follow(lag time.Duration) {
 	admitted, refused, busiest := s.admitted.Swap(0), s.refused.Swap(0), s.busiest.Swap(0)
 	s.refusals.Add(refused)
 	s.calm++
-	s.closedFor.Store(max(s.closedFor.Load()-1, 0))
 	if refused > 0 {
 		s.calm = 0
-		s.closedFor.Store(closedPeriods)
 	}
 	switch limiting := s.late >= latePeriods; {
 	case lag > lagTarget && !limiting:
@@ -116,26 +117,37 @@ func (s *saturation) follow(lag time.Duration) {
 		s.late, allowance = 0, 0
 	}
 	s.allowance.Store(math.Float64bits(allowance))
+	s.followShedding(lag)
 }
 
-// handshakeGap returns the least time between two handshakes, or zero.
-func (s *saturation) handshakeGap() time.Duration {
-	switch {
-	case s.closedFor.Load() == 0:
-		return 0
-	case time.Duration(s.lag.Load()) > lagTarget/2:
-		return laggingHandshakeGap
+func (s *saturation) followShedding(lag time.Duration) {
+	if lag > lagTarget {
+		s.lasted = min(s.lasted+1, shedPeriods)
+	} else {
+		s.lasted = max(s.lasted-2, 0)
 	}
-	return preauth.SheddingGap
+	shedding := s.lasted == shedPeriods && !s.draining
+	s.shedding.Store(shedding)
+	switch {
+	case shedding:
+		s.handshakeGap = longestHandshakeGap
+	case lag > lagTarget/2:
+		s.handshakeGap = min(s.handshakeGap*3/2, longestHandshakeGap)
+	case s.handshakeGap > shortestHandshakeGap:
+		s.handshakeGap = s.handshakeGap * 7 / 8
+	default:
+		s.handshakeGap = 0
+	}
 }
 
-// shedIfSaturated asks an HTTP/2 client to leave if its call has been refused for saturation, and reports whether it has asked.
-func (c *clientConn) shedIfSaturated(err error) bool {
+// redirectsAtOnce reports whether a failure is a saturated front's, to an HTTP/2 client. Holding that refusal back
+// would only keep the client from its other front. If the front is shedding connections, it sheds this one.
+func (c *clientConn) redirectsAtOnce(err error) bool {
 	if err != errSaturated { //nolint:errorlint // only this very error
 		return false
 	}
 	conn := c.http2.Load()
-	if conn != nil {
+	if conn != nil && c.port.server.saturation.shedding.Load() {
 		conn.Shutdown()
 	}
 	return conn != nil
@@ -148,6 +160,7 @@ func (s *Server) watchSaturation() {
 		select {
 		case <-ticker.C:
 			s.saturation.follow(s.threads.lag())
+			s.preauth.Pace(s.saturation.handshakeGap)
 		case <-s.closed.Done():
 			return
 		}

@@ -83,3 +83,25 @@ func TestASaturatedFrontGoesOnAnsweringCallersThatNeverBackOff(t *testing.T) {
 		t.Errorf("%d calls were answered, and %d refused", f.answered, f.refused)
 	}
 }
+
+func TestOnlyALastingSaturationShedsConnectionsAndTheyReturnSoonAfterIt(t *testing.T) {
+	var s saturation
+	run := func(d, lag time.Duration) (shed bool) {
+		for range d / saturationPeriod {
+			s.follow(lag)
+			shed = shed || s.shedding.Load()
+		}
+		return shed
+	}
+	for range 5 {
+		if run(2*time.Second, time.Second) || run(time.Second, 0) || s.handshakeGap != 0 {
+			t.Fatal("a spell of two seconds sheds connections, or delays new ones")
+		}
+	}
+	if !run(4*time.Second, time.Second) || s.handshakeGap != longestHandshakeGap {
+		t.Errorf("a lasting saturation sheds nothing, or leaves %v between handshakes", s.handshakeGap)
+	}
+	if run(2500*time.Millisecond, 0) || s.handshakeGap != 0 {
+		t.Errorf("afterwards connections are shed, or %v is left between handshakes", s.handshakeGap)
+	}
+}

@@ -2,6 +2,7 @@ package front
 
 import (
 	"io"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -25,13 +26,13 @@ func (r *rig) keepBusy() (stop func()) {
 			r.Thread().Go(task)
 		}
 	}
-	for range 750 { // so a round of the thread takes 150 ms
+	for range 1250 { // so a round of the thread takes 250 ms
 		r.Thread().Go(task)
 	}
 	return func() { stopped.Store(true) }
 }
 
-func TestASaturatedFrontSendsTheClientsThatItRefusesToAnother(t *testing.T) {
+func TestAFrontThatStaysSaturatedSendsAwayTheClientsThatItRefuses(t *testing.T) {
 	r := newRig(t)
 	r.start(r.addReplica(0, r.log).address)
 	secured, err := client.LoadTLS(r.certs, "write")
@@ -49,22 +50,17 @@ func TestASaturatedFrontSendsTheClientsThatItRefusesToAnother(t *testing.T) {
 
 	framer := http2.NewFramer(io.Discard, conn)
 	framer.ReadMetaHeaders = hpack.NewDecoder(4<<10, nil)
-	for sentAway := false; ; {
+	for refused := false; ; {
 		frame, err := framer.ReadFrame()
 		r.must(err)
 		switch frame := frame.(type) {
 		case *http2.GoAwayFrame:
-			sentAway = true
-		case *http2.MetaHeadersFrame:
-			if last := frame.Fields[len(frame.Fields)-1]; last.Name != "grpc-status-details-bin" {
-				continue
-			}
-			if code, message := frame.Fields[2].Value, frame.Fields[3].Value; !strings.Contains(message, "saturated") {
-				continue
-			} else if code != "14" || !sentAway {
-				t.Errorf("the refusal has the code %s, and is not UNAVAILABLE after GOAWAY", code)
+			if !refused {
+				t.Error("the client was sent away before any call was refused")
 			}
 			return
+		case *http2.MetaHeadersFrame:
+			refused = refused || slices.ContainsFunc(frame.Fields, func(f hpack.HeaderField) bool { return strings.Contains(f.Value, "saturated") })
 		}
 	}
 }

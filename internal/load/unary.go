@@ -22,7 +22,7 @@ const (
 	unavailablePause = 10 * time.Millisecond
 	// These are from the recipe in docs/fronts.md, which a channel follows if it sends calls round robin.
 	attemptTimeout   = time.Second
-	keepaliveTime    = 10 * time.Second
+	keepaliveTime    = 30 * time.Second
 	keepaliveTimeout = 2 * time.Second
 )
 

@@ -62,7 +62,8 @@ type Limiter struct {
 	// The known addresses, in two generations. When the newer is full, the older is dropped.
 	newer, older map[netip.Prefix]bool
 	admitted     uint64        // connections so far
-	sheddingGap  time.Duration // see [Limiter.Shed]
+	shedding     bool          // see [Limiter.Shed]
+	pace         time.Duration // see [Limiter.Pace]
 	warnedAt     time.Time     // when the last warning was logged
 }
 

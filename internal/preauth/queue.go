@@ -19,12 +19,11 @@ const (
 	unfairPatience = 250 * time.Millisecond
 	reviewInterval = 10 * time.Millisecond
 
-	// While the port sheds load, each pool lets this many connections wait. At [SheddingGap] it may begin as many handshakes in a burst.
+	// While the port sheds load, each pool begins one handshake in each sheddingGap, after a
+	// burst of sheddingBurst, and lets sheddingBurst connections wait.
+	sheddingGap   = 5 * time.Millisecond
 	sheddingBurst = 64
 )
-
-// SheddingGap is the usual argument of [Limiter.Shed]. Handshakes then take about a seventh of a processor.
-const SheddingGap = 5 * time.Millisecond
 
 // A queue is the connections that have no place in a pool yet.
 type queue struct {
@@ -69,7 +68,7 @@ func (l *Limiter) Enqueue(raw net.Conn, dropped func()) *Conn {
 	c.silence = time.AfterFunc(patience, c.dropIfSilent)
 	c.pool.rerank(c.source)
 	evicted := l.trim(c.pool)
-	warn := len(evicted) > 0 && l.sheddingGap == 0 && l.mayWarn()
+	warn := len(evicted) > 0 && !l.shedding && l.mayWarn()
 	l.mu.Unlock()
 	l.evict(evicted, warn)
 	return c
@@ -92,7 +91,7 @@ func (c *Conn) dropIfSilent() {
 // trim removes and returns the queued connections that are over the limit.
 func (l *Limiter) trim(p *pool) (evicted []*Conn) {
 	limit := l.limits.Queued
-	if l.sheddingGap > 0 {
+	if l.shedding {
 		limit = min(limit, sheddingBurst)
 	}
 	for p.queue.length > limit {
@@ -121,7 +120,7 @@ func (c *Conn) AwaitPlace(begin func()) {
 // fill gives out a pool's free places.
 func (l *Limiter) fill(p *pool) {
 	q := &p.queue
-	for q.next.Len() > 0 && p.connections < l.limits.Connections && q.pay(l.sheddingGap) {
+	for q.next.Len() > 0 && p.connections < l.limits.Connections && q.pay(l.handshakeGap()) {
 		c := first(&q.next.first().ready)
 		p.dequeue(c)
 		p.place(c)
@@ -135,6 +134,13 @@ func (l *Limiter) fill(p *pool) {
 	}
 }
 
+func (l *Limiter) handshakeGap() time.Duration {
+	if l.shedding {
+		return max(l.pace, sheddingGap)
+	}
+	return l.pace
+}
+
 func (q *queue) pay(gap time.Duration) bool {
 	if gap == 0 {
 		return true
@@ -143,7 +149,7 @@ func (q *queue) pay(gap time.Duration) bool {
 	if q.paidUntil.Before(now) {
 		q.paidUntil = now
 	}
-	if q.paidUntil.Sub(now) >= sheddingBurst*SheddingGap {
+	if q.paidUntil.Sub(now) >= sheddingBurst*min(gap, sheddingGap) {
 		return false
 	}
 	q.paidUntil = q.paidUntil.Add(gap)
@@ -188,12 +194,20 @@ func (l *Limiter) review(p *pool) (evicted []*Conn, warn bool) {
 	return evicted, len(evicted) > 0 && l.mayWarn()
 }
 
-// Shed makes each pool begin one handshake in each gap, or ends that if the gap is zero. It is for a server that cannot serve a crowd anyway. Most of the crowd
+// Shed turns load shedding on or off. It is for a server that cannot serve a crowd anyway. Most of the crowd
 // is then turned away before it has cost a handshake, and an address that has few connections still gets through.
-func (l *Limiter) Shed(gap time.Duration) {
+func (l *Limiter) Shed(on bool) {
 	l.mu.Lock()
-	l.sheddingGap = gap
+	l.shedding = on
 	evicted := append(l.trim(&l.known), l.trim(&l.unknown)...)
 	l.mu.Unlock()
 	l.evict(evicted, false)
+}
+
+// Pace makes each pool begin about one handshake in each gap, or ends that if the gap is zero. Unlike [Limiter.Shed] it turns
+// nobody away, since a client that has failed to connect backs off for longer and longer.
+func (l *Limiter) Pace(gap time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.pace = gap
 }

@@ -124,7 +124,7 @@ func TestSilentConnectionsHoldNoPlace(t *testing.T) {
 func TestSheddingTurnsACrowdAwayCheaplyAndLetsAnOperatorIn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newQueueingLimiter()
-		l.Shed(SheddingGap)
+		l.Shed(true)
 		crowd, operator := handshakes{Limiter: l}, handshakes{Limiter: l}
 		for i := range 5000 {
 			crowd.start(nthAddress(i%4), 0, true)
@@ -135,9 +135,27 @@ func TestSheddingTurnsACrowdAwayCheaplyAndLetsAnOperatorIn(t *testing.T) {
 		}
 		crowd.Wait()
 		operator.Wait()
-		allowed := 2 * int64(time.Second/SheddingGap+2*sheddingBurst)
+		allowed := 2 * int64(time.Second/sheddingGap+2*sheddingBurst)
 		if begun := crowd.begun.Load(); begun > allowed || begun != crowd.succeeded.Load() || operator.succeeded.Load() != 10 {
 			t.Errorf("the crowd began %d handshakes and ended %d, and the operator ended %d", begun, crowd.succeeded.Load(), operator.succeeded.Load())
+		}
+	})
+}
+
+func TestPacingDelaysACrowdAndTurnsNobodyAway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		crowd := handshakes{Limiter: newQueueingLimiter()}
+		crowd.Pace(50 * time.Millisecond)
+		for range 1000 {
+			crowd.start(clientIP, 0, true)
+		}
+		time.Sleep(time.Second)
+		if begun := crowd.begun.Load(); begun < 20 || begun > 30 {
+			t.Errorf("%d handshakes began in a second", begun)
+		}
+		crowd.Pace(0)
+		if took := crowd.timeToEnd(); crowd.succeeded.Load() != 1000 || took > time.Second {
+			t.Errorf("%d handshakes succeeded, in %v more", crowd.succeeded.Load(), took)
 		}
 	})
 }
