@@ -10,10 +10,15 @@ import (
 
 const (
 	// shortJob is about what it costs to hand a job to another thread and to get the result back.
-	// 400 µs measured the same (journal/one-thread-for-the-commit-path.md).
 	shortJob = 150 * time.Microsecond
-	// A job that takes longJob has probably waited for the disk. A short one seldom does, even if it was preempted.
-	longJob = time.Millisecond
+	// Jobs of up to mediumJob are worth no hand-off either, while their lane is busy for less than one part in lightShare
+	// of the time. The reference load has such jobs (journal/the-hops-of-a-commit.md).
+	mediumJob  = 400 * time.Microsecond
+	lightShare = 4
+	// A job that takes longJob has probably waited for the disk. Preemption alone often costs one millisecond.
+	longJob = 3 * time.Millisecond
+	// maxSample bounds what one job adds to a mean. A gap between jobs may add twice as much.
+	maxSample = time.Millisecond
 )
 
 // A lane is a bounded worker pool. It begins jobs in order, and passes each job's completion to the
@@ -35,6 +40,8 @@ type lane struct {
 	waiting []work.Job
 	running int
 	mean    time.Duration // of the recent jobs, as a moving average
+	meanGap time.Duration // between the recent jobs, likewise
+	endedAt time.Time     // when the latest job ended
 	longest time.Duration // of the recent jobs; it decays by a sixteenth with each job
 	closed  bool
 }
@@ -53,9 +60,15 @@ func (l *lane) put(job work.Job) {
 	}
 }
 
+// suitsThread reports whether the node's thread should run the next job. The caller holds l.mu.
+func (l *lane) suitsThread() bool {
+	light := l.mean < mediumJob && lightShare*l.mean < l.mean+l.meanGap
+	return l.onThread != nil && l.longest < longJob && (l.mean < shortJob || light)
+}
+
 // start hands a job to a goroutine. The caller holds l.mu.
 func (l *lane) start(job work.Job) {
-	if l.onThread == nil || l.mean >= shortJob || l.longest >= longJob {
+	if !l.suitsThread() {
 		l.onWorker(func() {
 			for job != nil {
 				job = l.run(job)
@@ -87,7 +100,9 @@ func (l *lane) run(job work.Job) (next work.Job) {
 	l.slowJobs.observe(began, took)
 
 	l.mu.Lock()
-	l.mean += (min(took, longJob) - l.mean) / 16
+	l.mean += (min(took, maxSample) - l.mean) / 16
+	l.meanGap += (min(began.Sub(l.endedAt), 2*maxSample) - l.meanGap) / 16
+	l.endedAt = began.Add(took)
 	l.longest = max(min(took, 4*longJob), l.longest-l.longest/16)
 	busy := len(l.waiting) > 0
 	l.mu.Unlock()

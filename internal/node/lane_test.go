@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/reactor"
 )
 
 func onGoroutine(task func()) { go task() }
@@ -86,11 +88,12 @@ func TestADeferrableEventWaitsOnlyWhileAnotherTurnIsPromised(t *testing.T) {
 
 func TestALaneGoesByTheMeanOfItsJobs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		onThread := false
+		onThread, gap := false, time.Duration(0)
 		l := &lane{width: 1, workers: new(sync.WaitGroup), onWorker: onGoroutine, onThread: func(task func()) { onThread = true; go task() }}
 		endsOnThread := func(took ...time.Duration) bool {
 			for _, d := range slices.Concat(slices.Repeat(took, 40), []time.Duration{0}) {
 				onThread = false
+				time.Sleep(gap)
 				l.put(func() func() { time.Sleep(d); return nil })
 				l.workers.Wait()
 			}
@@ -102,5 +105,28 @@ func TestALaneGoesByTheMeanOfItsJobs(t *testing.T) {
 		if endsOnThread(2 * shortJob) {
 			t.Error("the thread runs a lane whose jobs are not short")
 		}
+		gap = 2 * time.Millisecond
+		if !endsOnThread(2 * shortJob) {
+			t.Error("a light lane of medium jobs is off the thread")
+		}
+		if endsOnThread(2 * mediumJob) {
+			t.Error("the thread runs a light lane whose jobs are above medium")
+		}
 	})
+}
+
+func TestAHelpersJobNeverWaitsForAnother(t *testing.T) {
+	thread, err := reactor.NewThread()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer thread.Close()
+	h := helper{thread: thread, pool: new(reactor.Pool)}
+	defer h.pool.Close()
+	var all sync.WaitGroup
+	all.Add(3)
+	for range 3 {
+		h.Go(func() { all.Done(); all.Wait() })
+	}
+	all.Wait()
 }
