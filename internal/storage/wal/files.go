@@ -181,6 +181,17 @@ func (l *Log) Due() bool {
 	return l.spare == nil || len(l.retired) > 0
 }
 
+// Pressing is [Log.Due], but spreads the zeros of a file of full size over the time that the current file takes to fill.
+// Written back to back, those would delay every sync for a tenth of a second (journal/the-hops-of-a-commit.md).
+func (l *Log) Pressing() bool {
+	const lead = 1.5 // so the spare is ready when the current file is two thirds full
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	fullSize := len(l.files) > 0 && l.files[len(l.files)-1].size >= l.fileBytes
+	ahead := fullSize && float64(l.zeroedBytes) > lead*l.usedShare*float64(l.fileBytes)
+	return l.spare == nil && !ahead || len(l.retired) > 0
+}
+
 // Prepare takes one short step toward having the next file ready before Write needs it. The log is
 // correct without Prepare, but slower.
 func (l *Log) Prepare() error {
@@ -219,6 +230,9 @@ func (l *Log) growSpare() (err error) {
 		}
 		file.size = from + step
 		if step == prewriteBytes {
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			l.zeroedBytes = file.size
 			return nil
 		}
 	}
@@ -235,7 +249,7 @@ func (l *Log) growSpare() (err error) {
 	defer l.mu.Unlock()
 	// If Write has taken a higher number meanwhile, the next step numbers this file again.
 	if number == l.highestNumber {
-		l.spare, l.growing = file, nil
+		l.spare, l.growing, l.zeroedBytes = file, nil, 0
 	}
 	return nil
 }

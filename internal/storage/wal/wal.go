@@ -94,6 +94,8 @@ type Log struct {
 	strandedFiles  []string   // names of files that are kept until the disk is seated again, or is full
 	spare          *logFile   // a file that is ready to become current, or nil
 	highestNumber  uint64     // the highest number that any file has had
+	zeroedBytes    int64      // the size of the file that is being made into the spare; zero if there is none
+	usedShare      float64    // the part of the newest file in use that has been written
 	meanWriteBytes int64      // a moving average of the size of a write
 }
 
@@ -300,6 +302,7 @@ func (l *Log) publish(entries []*vsr.Entry, file *logFile, offset int64) {
 		l.files = append(l.files, file)
 	}
 	file.size = max(file.size, l.offset)
+	l.usedShare = float64(l.offset) / float64(file.size)
 	l.meanWriteBytes += (l.offset - offset - l.meanWriteBytes) / 64
 	if e := entries[0]; e.Index <= l.first {
 		l.first, l.before = e.Index, e.Parent

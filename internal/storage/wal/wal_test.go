@@ -678,3 +678,24 @@ func TestNoPowerCutDuringOpenLooksLikeAFileCutShort(t *testing.T) {
 		}
 	})
 }
+
+func TestZerosKeepPaceWithTheLogAndAreReadyInTime(t *testing.T) {
+	const fileBytes = 4 << 20
+	l, _ := open(t, memfs.New(), vsr.Base{}, fileBytes)
+	head := vsr.Point{View: 1}
+	for range 6 * fileBytes / (16 << 10) {
+		entries, before := chain(head, 1, 15<<10), l.current
+		head = entries[0].Point
+		check(t, l.Write(vsr.Write{Entries: entries}))
+		steps := 0
+		for ; l.Pressing(); steps++ {
+			check(t, l.Prepare())
+		}
+		if before != nil && before.size == fileBytes && (steps > 2 || l.current.size != fileBytes) {
+			t.Fatalf("entry %d went to a file of %d bytes, and was followed by %d steps", head.Index, l.current.size, steps)
+		}
+	}
+	if l.current.size != fileBytes {
+		t.Fatalf("the files reached only %d bytes", l.current.size)
+	}
+}
