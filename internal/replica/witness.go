@@ -68,9 +68,11 @@ func markOf(origin vsr.Slot, a gateway.Attempt) clock.Mark {
 	return clock.Mark{Gateway: origin, Process: a.GatewayID, Serial: a.Serial}
 }
 
+// sendMark lets a gateway's marks wait for a frame that leaves anyway, which also spaces them. A witness repeats a
+// mark at once, since its next frame would wait for its disk.
 func (r *Replica) sendMark(to vsr.Slot, mark clock.Mark) {
 	mark.Walk(r.outbox.begin(to))
-	r.outbox.add(envelope{to: to, from: r.state.Sender, channel: markChannel, timed: true, lingers: true})
+	r.outbox.add(envelope{to: to, from: r.state.Sender, channel: markChannel, timed: true, lingers: mark.Gateway == r.config.Slot})
 }
 
 // onMark takes in the reading that came with a mark, and repeats a gateway's own mark to the primary.
