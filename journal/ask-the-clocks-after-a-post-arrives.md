@@ -77,3 +77,13 @@ Those runs had 7 s, unchecked, in memory on 18 cores of a busy machine, and the 
 
 To put the question in the post's own `Prepare` would save that too, but needs more than a reading. An entry that is in one log can be committed by a later primary, whatever the answers were.
 So each vote would have to store "in time by my clock", execution would have to await f+1 such votes, and a view change would have to settle an entry whose votes it cannot all see. That is a change of the protocol, for the model checker first.
+
+## Why the primary's site keeps its round trip
+
+We looked for such a protocol, and found only ones that move the wait or narrow the promise. This is an argument, and nothing was built.
+
+Say that the entry leaves at once, and that each follower stores it only while its own clock is short of the deadline. The primary and its neighbour store it, and a view change then hears those two and a third replica that lacks it.
+Either a silent replica stored it in time, and a client has the receipt, or both machines were suspended and the post was late. The three cannot tell which. They must wait for a fourth, and then two failures stop the cluster.
+
+So an entry may count as stored only where f+1 readings are known. The primary's site learns the third reading after a round trip, and could store the entry then, in time for its own clients.
+But the near site commits on a report from the primary's site. That report would leave 2 ms later, for this entry and for all behind it. **Every write of the near site would pay what only posts pay now.**

@@ -35,3 +35,12 @@ The rule that was relaxed had been made for `sale`, so both changes were taken o
 |---|---|---|
 | `sale` | 17.0 / 43.0, 15.8 / 75.8 | 16.6 / 42.0, 17.0 / 42.2 |
 | `crowd`, with 16,000 connections and 80,000 a second | 3.5 / 11.5 | 3.4 / 10.6 |
+
+## The limit falls by degrees
+
+A standing queue took a connection from eight requests in flight to one. That adds half the latency, whether or not small requests are the cause, and the longer latency keeps the rule in force.
+A median of 8 ms is enough to set it off on the reference links, which `day`'s posts and the near site of a rebuild both reach.
+In traces on a machine whose host stole 6% of the time, the client held the slowest 2% of writes for 5 to 7 ms, more than any other stage. With 24% stolen it held the fastest 90% for 1.8 to 3.9 ms.
+
+The number in flight is now eight times twice the base latency, divided by the latency. It reaches one at eight times the base, so a cluster that is full of small requests settles much as before.
+In a calm run of `floor` with a follower down, the rule seldom applied, and the change made no difference. It was not measured alone on a disturbed machine.
