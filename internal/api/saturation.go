@@ -54,7 +54,7 @@ type saturation struct {
 
 	// Only follow uses the rest.
 	late, calm   int           // periods in a row
-	draining     bool          // the lag's last change was a fall
+	draining     bool          // the lag's last change was a fall, so the clients that have paused or left may be enough
 	lasted       int           // rises with each late period, and falls twice as fast
 	handshakeGap time.Duration // or zero
 }
@@ -100,13 +100,10 @@ func (s *saturation) follow(lag time.Duration) {
 	case lag > lagTarget && !limiting:
 		s.late++
 		s.calm, allowance = 0, math.Inf(1)
-	case lag > lagTarget && s.draining: // the clients that have left may be enough
-		s.calm = 0
-		allowance *= 1.05
 	case lag > lagTarget:
 		// If callers neither pause nor leave, refusing more would only trade answers for refusals (journal/fronts.md).
 		s.calm = 0
-		if refused*answersPerRefusal < admitted {
+		if refused*answersPerRefusal < admitted && (!s.draining || refused == 0) {
 			allowance = 0.9 * min(allowance, float64(busiest))
 		} else if refused > 0 {
 			allowance *= 1.05

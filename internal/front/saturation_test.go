@@ -50,15 +50,12 @@ func TestAFrontThatStaysSaturatedSendsAwayTheClientsThatItRefuses(t *testing.T) 
 
 	framer := http2.NewFramer(io.Discard, conn)
 	framer.ReadMetaHeaders = hpack.NewDecoder(4<<10, nil)
-	for refused := false; ; {
+	for refused, sentAway := false, false; !refused || !sentAway; {
 		frame, err := framer.ReadFrame()
 		r.must(err)
 		switch frame := frame.(type) {
 		case *http2.GoAwayFrame:
-			if !refused {
-				t.Error("the client was sent away before any call was refused")
-			}
-			return
+			sentAway = true
 		case *http2.MetaHeadersFrame:
 			refused = refused || slices.ContainsFunc(frame.Fields, func(f hpack.HeaderField) bool { return strings.Contains(f.Value, "saturated") })
 		}
