@@ -73,7 +73,7 @@ func transactionIn(m *pb.Operation) *pb.Transaction {
 }
 
 func bookAdjust(a *pb.Adjust) books.Op {
-	op := books.Op{Kind: books.Adjust, Hold: idOf(a.Hold.GetId()), Finish: a.Finish, Until: a.Expires.AsTime().UnixNano(), Memo: memoOf(a)}
+	op := books.Op{Kind: books.Adjust, Hold: idOf(a.Hold.GetId()), HoldParty: bookParty(a.Hold), Finish: a.Finish, Until: a.Expires.AsTime().UnixNano(), Memo: memoOf(a)}
 	for _, c := range a.Changes {
 		op.Changes = append(op.Changes, books.Change{Leg: int(c.Leg), Reserve: c.Reserve, Capture: c.Capture})
 	}
@@ -143,7 +143,7 @@ func packBound(to []byte, bound *int64) []byte {
 }
 
 func packAdjust(to []byte, a *pb.Adjust) []byte {
-	to = append(packID(packID(append(to, 11), a.Id), a.Hold.Id), bitIf(a.Finish, 1))
+	to = packHold(packID(append(to, 11), a.Id), a.Hold, bitIf(a.Finish, 1))
 	to = binary.AppendUvarint(binary.AppendUvarint(to, uint64(a.Expires.AsTime().UnixNano())), uint64(len(a.Changes)))
 	for _, c := range a.Changes {
 		to = binary.AppendUvarint(binary.AppendVarint(append(to, byte(c.Leg)), c.Reserve), uint64(c.Capture))
@@ -174,7 +174,9 @@ func (u *unpacker) bound(set bool) *int64 {
 }
 
 func (u *unpacker) adjust() Op {
-	a := &pb.Adjust{Id: u.id(), Hold: &pb.Ref{Id: u.id()}, Finish: u.take(1)[0] == 1}
+	id := u.id()
+	hold, flags := u.hold()
+	a := &pb.Adjust{Id: id, Hold: hold, Finish: flags == 1}
 	if expires := u.unsigned(); expires != 0 {
 		a.Expires = timestamppb.New(time.Unix(0, int64(expires)))
 	}

@@ -50,6 +50,8 @@ func opOf(m *pb.Operation) Op {
 		id = kind.Resolve.Id
 	case *pb.Operation_Amend:
 		id = kind.Amend.Id
+	case *pb.Operation_Assign:
+		id = kind.Assign.Id
 	case *pb.Operation_Cut:
 		id = kind.Cut.Id
 	case *pb.Operation_Expiry:
@@ -99,7 +101,7 @@ func bookLegs(legs []*pb.Leg) (converted []books.Leg) {
 func bookAccount(a *pb.Account) books.Account {
 	return books.Account{
 		ID: idOf(a.Id), Currency: currencyOf(a.Currency), Overdraft: a.Overdraft, Balance: a.Balance,
-		Held: a.Held, Version: a.Version, DebitsBlocked: a.DebitsBlocked, CreditsBlocked: a.CreditsBlocked, Closed: a.Closed,
+		Held: a.Held, Version: a.Version, DebitsBlocked: a.DebitsBlocked, CreditsBlocked: a.CreditsBlocked, Closed: a.Closed, Party: books.Party(a.GetParty()),
 	}
 }
 
@@ -118,13 +120,15 @@ func (e Entry) booked() *books.Record {
 	case *pb.Operation_Adjust:
 		r.Op = bookAdjust(kind.Adjust)
 	case *pb.Operation_Resolve:
-		r.Op = books.Op{Kind: books.Resolve, Hold: idOf(kind.Resolve.Hold.GetId()), Post: kind.Resolve.Action == pb.Resolve_ACTION_POST, Memo: memoOf(kind.Resolve)}
+		r.Op = books.Op{Kind: books.Resolve, Hold: idOf(kind.Resolve.Hold.GetId()), HoldParty: bookParty(kind.Resolve.Hold), Post: kind.Resolve.Action == pb.Resolve_ACTION_POST, Memo: memoOf(kind.Resolve)}
 	case *pb.Operation_Amend:
 		a := kind.Amend
 		r.Op = books.Op{
 			Kind: books.Amend, Account: idOf(a.Account), IfVersion: a.IfVersion, Overdraft: a.Overdraft,
 			DebitsBlocked: a.DebitsBlocked, CreditsBlocked: a.CreditsBlocked, Close: a.Close, Memo: memoOf(a),
 		}
+	case *pb.Operation_Assign:
+		r.Op = books.Op{Kind: books.Assign, Account: idOf(kind.Assign.Account), AssignedTo: books.Party(kind.Assign.GetParty()), Memo: memoOf(kind.Assign)}
 	case *pb.Operation_Cut:
 		r.Kind = books.Cut
 	case *pb.Operation_Expiry:
@@ -132,7 +136,7 @@ func (e Entry) booked() *books.Record {
 	case *pb.Operation_HoldEnd:
 		r.Kind = books.HoldEnd
 	}
-	r.ID = idOf(e.Op.subject())
+	r.ID, r.Party = idOf(e.Op.subject()), books.Party(e.Party)
 	if e.Details != "" {
 		var details pb.Record
 		must(protojson.Unmarshal([]byte(e.Details), &details))
@@ -188,7 +192,10 @@ func packBody(to []byte, m *pb.Operation) []byte {
 		return packAdjust(to, kind.Adjust)
 	case *pb.Operation_Resolve:
 		r := kind.Resolve
-		return packText(append(packID(packID(append(to, 5), r.Id), r.Hold.Id), byte(r.Action)), memoOf(r))
+		return packText(packHold(packID(append(to, 5), r.Id), r.Hold, byte(r.Action)), memoOf(r))
+	case *pb.Operation_Assign:
+		a := kind.Assign
+		return packText(binary.AppendUvarint(packID(packID(append(to, 14), a.Id), a.Account), uint64(a.GetParty())), memoOf(a))
 	case *pb.Operation_Amend:
 		a := kind.Amend
 		var fields byte
@@ -239,7 +246,13 @@ func (u *unpacker) body(kind byte) (op Op, holdLegs []*pb.Leg) {
 	case 12:
 		return u.guarded(), nil
 	case 5:
-		return resolveOp(&pb.Resolve{Id: u.id(), Hold: &pb.Ref{Id: u.id()}, Action: pb.Resolve_Action(u.take(1)[0])}, u.text()), u.legs()
+		id := u.id()
+		hold, action := u.hold()
+		return resolveOp(&pb.Resolve{Id: id, Hold: hold, Action: pb.Resolve_Action(action)}, u.text()), u.legs()
+	case 14:
+		a := &pb.Assign{Id: u.id(), Account: u.id(), Party: new(uint32(u.unsigned()))}
+		u.text() // the memo, which no caller gives
+		return assignOp(a), nil
 	case 6:
 		a, fields := &pb.Amend{Id: u.id(), Account: u.id()}, u.take(1)[0]
 		a.IfVersion, a.Overdraft = given(fields&checksVersion != 0, u.unsigned()), given(fields&setsOverdraft != 0, int64(u.unsigned())-1)

@@ -332,7 +332,7 @@ func failed(failure *pb.Failure) error {
 }
 
 func entryOf(r *pb.Record) Entry {
-	return Entry{r.Position, opOf(r.Operation), r.Outcome, r.Time.AsTime().UnixNano(), r.GetDeclinedAccount(), r.Writer, detailsText(r)}
+	return Entry{r.Position, opOf(r.Operation), r.Outcome, r.Time.AsTime().UnixNano(), r.GetDeclinedAccount(), r.Writer, detailsText(r), r.GetParty()}
 }
 
 // A standing is a replica's own word. It aims and paces faults, and no safety check rests on it.

@@ -129,7 +129,7 @@ func (k *checker) receiptFor(c *Call, e Entry) Entry {
 		k.checkExpiry(c.Via, e.Position+1, c.End)
 		e.Declined = ""
 	}
-	e.Writer, e.Details = "", ""
+	e.Writer, e.Details, e.Party = "", "", 0
 	return e
 }
 
@@ -141,8 +141,9 @@ func (k *checker) checkLookup(c *Call) {
 	if ran && c.Entry.Op == (Op{ID: c.Op.ID}) {
 		k.tested["kept receipts in look-ups"]++
 		k.checkExpiry(c.Via, e.Position+1, c.End)
+		party := e.Party
 		e = k.receiptFor(c, e)
-		e.Op = c.Entry.Op
+		e.Op, e.Party = c.Entry.Op, party
 	}
 	switch {
 	case ran && !c.Found:

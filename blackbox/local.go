@@ -288,6 +288,8 @@ func (c *cluster) found() {
 	c.running.Go(c.pollStatus)
 	c.running.Go(c.commandLineClient)
 	intruders, leaked := c.intruders(addresses), c.leak(addresses)
+	parties := c.dialBanks(addresses)
+	l.running.Go(func() { l.payAsBanks(parties) })
 	l.running.Go(func() { l.intrude(intruder, intruders...) })
 	l.running.Go(func() { l.intrude(revoked, leaked) })
 	if *drillList != "" {

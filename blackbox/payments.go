@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"strings"
 
 	"github.com/ledgerlog/ledgerlog/blackbox/books"
 	"github.com/ledgerlog/ledgerlog/blackbox/pb"
@@ -84,6 +85,9 @@ func (k *checker) enter(b *books.Books, e Entry, version int) *books.Record {
 	}
 	k.addLines(b, r, e)
 	k.tested["writer"]++
+	if e.Party != 0 && !e.Op.byCluster() && e.Writer != bankName(e.Party) || e.Party == 0 && strings.HasPrefix(e.Writer, "bank-") {
+		k.fail("writer", "%+v is not in its writer's space of ids", e)
+	}
 	writers := []string{""}
 	if w := k.writes[e.Op.ID]; w != nil && (w.sent >= k.KeepsIDs || e.Op.Body != "") {
 		writers = w.callers
@@ -134,7 +138,7 @@ func (k *checker) checkHold(c *Call, want books.Ending, remainder *books.Remaind
 func (k *checker) checkOpenHoldsKeepTheirIDs(b *books.Books) {
 	for i := range k.Calls {
 		if c := &k.Calls[i]; c.Error == idExpired && c.Kind != conflict {
-			if h := b.Hold(idOf(c.Op.ID)); h.Hold != 0 && (h.End == 0 || k.notBefore[h.End] > c.End) {
+			if h := b.Hold(books.Key(idOf(c.Op.ID), books.Party(k.byID[c.Op.ID].Party))); h.Hold != 0 && (h.End == 0 || k.notBefore[h.End] > c.End) {
 				k.failAt(c.End, "hold", "%+v is about a hold that was open", *c)
 			}
 		}

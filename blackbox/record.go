@@ -126,6 +126,7 @@ type Entry struct {
 	Declined string `json:",omitempty"` // the account for which a transaction was declined
 	Writer   string `json:",omitempty"`
 	Details  string `json:",omitempty"` // what the ledger has computed, as JSON
+	Party    uint32 `json:",omitempty"` // in whose space the id lies
 }
 
 // Terms are what holds and amendments have made of an account.
@@ -133,6 +134,7 @@ type Terms struct {
 	Held                                  int64
 	Version                               uint64
 	DebitsBlocked, CreditsBlocked, Closed bool
+	Party                                 uint32 `json:",omitempty"`
 }
 
 // readsState reports whether a call is a read that is answered as of a position.
@@ -142,7 +144,7 @@ func (c *Call) readsState() bool { return c.Kind == balance || c.Kind == lookup 
 func (c *Call) show(a *pb.Account) {
 	c.Found, c.Balance = a != nil, a.GetBalance()
 	c.Entry.Op = Op{ID: a.GetId(), Amount: a.GetOverdraft(), Currency: a.GetCurrency()}
-	c.Terms = Terms{a.GetHeld(), a.GetVersion(), a.GetDebitsBlocked(), a.GetCreditsBlocked(), a.GetClosed()}
+	c.Terms = Terms{a.GetHeld(), a.GetVersion(), a.GetDebitsBlocked(), a.GetCreditsBlocked(), a.GetClosed(), a.GetParty()}
 }
 
 // account returns what show was given.
@@ -150,7 +152,7 @@ func (c *Call) account() books.Account {
 	op, t := c.Entry.Op, c.Terms
 	return books.Account{
 		ID: idOf(op.ID), Currency: currencyOf(op.Currency), Overdraft: op.Amount, Balance: c.Balance,
-		Held: t.Held, Version: t.Version, DebitsBlocked: t.DebitsBlocked, CreditsBlocked: t.CreditsBlocked, Closed: t.Closed,
+		Held: t.Held, Version: t.Version, DebitsBlocked: t.DebitsBlocked, CreditsBlocked: t.CreditsBlocked, Closed: t.Closed, Party: books.Party(t.Party),
 	}
 }
 

@@ -237,10 +237,13 @@ func (u *unpacker) account() *pb.Account {
 		return nil
 	}
 	a := &pb.Account{Id: u.id(), Currency: string(u.take(3)), Overdraft: u.signed(), Balance: u.signed()}
-	if form == 2 {
+	if form >= 2 {
 		a.Held, a.Version = u.signed(), u.unsigned()
 		flags := u.take(1)[0]
 		a.DebitsBlocked, a.CreditsBlocked, a.Closed = flags&1 != 0, flags&2 != 0, flags&4 != 0
+	}
+	if form == 3 {
+		a.Party = new(uint32(u.unsigned()))
 	}
 	return a
 }
@@ -261,6 +264,7 @@ func (u *unpacker) record() *Entry {
 	}
 	e.Writer = u.writer
 	details, swept := u.additions()
+	e.Party = u.party()
 	switch kind := u.take(1)[0]; kind {
 	case 0: // the record has expired
 		e.Op = Op{ID: u.id()}
