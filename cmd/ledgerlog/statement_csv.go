@@ -20,18 +20,19 @@ type statementCells struct {
 	account, id, hold, refersTo       client.ID
 	currency, counterparties          string
 	reference, memo, memoHex, writer  string
+	party                             string // in whose space the id lies
 }
 
 var statementColumns = []string{
 	"position", "time", "kind", "account", "currency", "change", "balance", "held_change", "held",
-	"counterparties", "id", "hold", "refers_to", "reference", "memo", "memo_hex", "writer",
+	"counterparties", "id", "hold", "refers_to", "reference", "memo", "memo_hex", "writer", "party",
 }
 
 // write writes a row as RFC 4180 has it.
 func (c *statementCells) write(out *csv.Writer) error {
 	return out.Write([]string{
 		strconv.FormatUint(c.position, 10), c.time, c.kind, idCell(c.account), textCell(c.currency), c.change, c.balance, c.heldChange, c.held,
-		textCell(c.counterparties), idCell(c.id), idCell(c.hold), idCell(c.refersTo), textCell(c.reference), textCell(c.memo), textCell(c.memoHex), textCell(c.writer),
+		textCell(c.counterparties), idCell(c.id), idCell(c.hold), idCell(c.refersTo), textCell(c.reference), textCell(c.memo), textCell(c.memoHex), textCell(c.writer), c.party,
 	})
 }
 
@@ -98,6 +99,9 @@ func (l *statementLine) cells() statementCells {
 		change: amountCell(l.Change), balance: amountCell(l.Balance), heldChange: amountCell(l.HeldChange), held: amountCell(l.Held),
 		counterparties: strings.Join(l.counterparties(), " "), id: l.ID, hold: l.Hold, refersTo: l.RefersTo,
 		reference: l.Reference + l.HoldReference, memo: l.Memo, memoHex: hex.EncodeToString(l.MemoBytes), writer: l.Writer,
+	}
+	if l.Party != 0 {
+		c.party = strconv.Itoa(int(l.Party))
 	}
 	if l.Expires != nil && l.kind != client.KindAdjust {
 		c.kind = "hold"
