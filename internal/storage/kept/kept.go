@@ -44,6 +44,13 @@ type Receipt struct {
 const hasSpace = 0x80
 
 func (r *Receipt) appendAfter(b []byte, previous *Receipt) []byte {
+	if r.Time == previous.Time && r.Position == previous.Position+1 && r.Space == 0 && cap(b)-len(b) >= MinReceiptBytes { // the usual case
+		to, id := (*[MinReceiptBytes]byte)(b[len(b):cap(b)]), r.ID
+		*(*[16]byte)(to[:]) = id
+		binary.LittleEndian.PutUint32(to[16:], r.Digest)
+		to[20], to[21], to[22] = r.Outcome, 1, 0
+		return b[:len(b)+MinReceiptBytes]
+	}
 	b = binary.LittleEndian.AppendUint32(append(b, r.ID[:]...), r.Digest)
 	b = binary.AppendUvarint(append(b, r.Outcome|uint8(min(r.Space, 1))*hasSpace), uint64(r.Position-previous.Position))
 	b = binary.AppendVarint(b, r.Time-previous.Time)
