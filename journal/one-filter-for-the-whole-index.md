@@ -31,6 +31,7 @@ The benchmarks ran old and new side by side, once, on a busy machine.
 | | Writing the index, which includes widening | 195 | 209 |
 | | False reads in a million | 112 | 5 |
 | Thinning hashes a block's bodies while the next block's accounts load. | `BenchmarkThinning` | 283 | 261 |
+| Thinning copies an id without putting a struct together, and has a fast path for the usual receipt. | The same | 234 | 197 |
 | [Recycled files](recycled-segment-files.md) | Writing segments to memory, in profiles | 145 | 83 |
 
 ## Widening
@@ -44,6 +45,8 @@ The filter may take an eighth of the index's memory, and at most 1 GiB, which is
 
 - *The policy may count on the wide filter.* It then compacted less, and an index that was reopened, or had less memory, cost 0.12 reads an id where the test allows 0.05, and 9.8 where it allows 6. Compactions and the other filters are now planned as if there were no widening.
 - *A quarter of the memory is affordable.* Just past the size at which the filter is given up, the gateways' reads in the budgets rose from 15 to 90 for 1,000 ids. With an eighth they did not rise. The benchmark above had a quarter.
+
+**No gain.** Coding a page's entries in bulk, and a branchless pass before the insertion sort, gave 140 ns against 145 for writing, and 78 and 73 against 82 and 71 in `BenchmarkAddSegment`. We dropped both.
 
 ## Not built
 
