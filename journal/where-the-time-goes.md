@@ -137,7 +137,7 @@ The median is the same if the fronts' hosts steal little, as in the first pair. 
 
 **2. A silent front machine cost more than its silence.** One of the four in the primary's site was cut off for 14 s. Its two fronts were the only two of one session in 28, which the manual advises against, so p99 was the deadline of 10 s
 throughout, and does not show when the other sessions had left. **But p99 stayed over a second for 30 s after the machine had returned,** and a later spell began by itself. 56,000 of 12 million writes failed.
-The starved fronts had sent connections away, and grpc-go dialled the same front again at once. Two of them accepted 135,000 and 204,000 connections, where a sound one accepted about 60,000, but refused only 8,000 and 18,000 calls.
+The starved fronts had sent connections away, and grpc-go dialled the same front again at once. Two of them accepted 135,000 and 204,000 connections, where a sound one accepted 48,000, but refused only 8,000 and 18,000 calls.
 
 **3. Fronts scale in proportion as far as the generators could show.** Each front had 16,000 connections and 2,000 writes a second.
 
