@@ -33,3 +33,14 @@ The archive's lists already index UUIDv7 ids by date, and a record that ends a h
 A hold whose ending is not found is reported as absent, because a record without an ending would say that the hold is open.
 
 An independent check found that fronts did not ask the archive: a replica had sent them "no hold" in place of an expired record.
+
+## Figures
+
+These are of the commands, on five replicas on a busy machine, with an archive in a directory. The day had a million openings and two million transfers.
+
+| | Time |
+|---|---|
+| `cut verify`, while the replicas keep the cut | 7.8 s |
+| `cut verify`, from the archive | 3.6 s in each of three runs |
+| `hold show` of an archived hold with a UUIDv7, which was open all day | 0.37, 0.27, 0.25 s |
+| The same with a name as its id, which scans three million records | 0.57, 0.46, 0.52 s |

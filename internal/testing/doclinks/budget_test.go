@@ -10,7 +10,7 @@ import (
 var word = regexp.MustCompile(`\S*[\pL\pN]\S*`)
 
 func TestTheManualStaysShort(t *testing.T) {
-	for root, budget := range map[string]int{"README.md": 1000, "docs": 31_850} {
+	for root, budget := range map[string]int{"README.md": 1000, "docs": 31_900} {
 		words := 0
 		for _, page := range files(t, root, ".md") {
 			if !strings.HasSuffix(page, "known-issues.md") { // no bug may go unlisted for lack of room

@@ -21,6 +21,6 @@ func init() {
 	archived("party-sees-any-archived-hold", "api/archived_hold.go", `!sight.Redact(found.end)`, `false`)
 	simulated("party-answers-for-an-equal-key", "statemachine/search.go", `op.Party == party`, `(op.Party == party || true)`)
 	simulated("party-tests-any-account", "ledger/guarded.go", `!a.mayDebit(o, context)`, `context == nil`)
-	simulated("party-adjusts-without-the-ended-legs", "statemachine/endings.go", `e.plan.Kind(i).NamesHold()`, `e.plan.Kind(i) == ledger.Resolve`)
+	judgedBy("./internal/statemachine", "-run=NoGroupChanges")("party-adjusts-without-the-ended-legs", "statemachine/endings.go", `e.plan.Kind(i).NamesHold()`, `e.plan.Kind(i) == ledger.Resolve`)
 	simulated("writer-evicts-an-admins-cut", "statemachine/cuts.go", ` || c.lasts && lasting <= KeptCuts`, ``)
 }
