@@ -179,3 +179,26 @@ func TestAdjustmentsAndGuardsNameWhatIsWrong(t *testing.T) {
 		}
 	}
 }
+
+func TestScansOfHoldsDoNotPileUpBehindALongSnapshot(t *testing.T) {
+	s := newScene(t)
+	s.expect(valid(NewTransaction(cardHold, TransactionTerms{Legs: []Leg{{numbered(1), numbered(2), 100}}, Expires: math.MaxInt64})), Applied)
+	long := s.Snapshot()
+	holds, balances := string(long.AppendHolds(nil, 0, 1)), string(long.AppendBalances(nil, 0, 4))
+	for range 50 {
+		scan := s.SnapshotOfHolds()
+		s.expect(changing(Change{Capture: 1}), Applied)
+		if found := scan.ScanHolds(1, math.MaxInt64, 5); len(found) != 1 || len(s.snapshots) > 2 {
+			t.Fatalf("found %v, with %d snapshots", found, len(s.snapshots))
+		}
+		scan.Release()
+	}
+	if string(long.AppendHolds(nil, 0, 1)) != holds || string(long.AppendBalances(nil, 0, 4)) != balances {
+		t.Error("the long snapshot has changed")
+	}
+	long.Release()
+	s.reclaim()
+	if free := len(s.holds.cells.free); free < 50 {
+		t.Errorf("only %d cells of 50 replaced rows are free", free)
+	}
+}

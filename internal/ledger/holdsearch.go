@@ -45,7 +45,24 @@ func anyLegNames(legs []shortLeg, o Ordinal) bool {
 }
 
 // SnapshotOfHolds is a [Accounts.Snapshot] from which no balance may be read.
-func (a *Accounts) SnapshotOfHolds() *Snapshot { return a.withHolds(a.snapshot(verification{})) }
+func (a *Accounts) SnapshotOfHolds() *Snapshot {
+	a.reclaim()
+	a.mergeReleasedScans()
+	s := &Snapshot{Directory: a.directory}
+	a.snapshots = append(a.snapshots, s)
+	return a.withHolds(s)
+}
+
+// mergeReleasedScans gives what each finished scan would free to the snapshot before it. Readers
+// may scan thousands of times during one checkpoint, and execution walks the list of snapshots.
+func (a *Accounts) mergeReleasedScans() {
+	for i := len(a.snapshots) - 1; i > 0; i-- {
+		if s, older := a.snapshots[i], a.snapshots[i-1]; s.preserved == nil && s.released.Load() {
+			older.replaced, older.freedCells = append(older.replaced, s.replaced...), append(older.freedCells, s.freedCells...)
+			a.snapshots = slices.Delete(a.snapshots, i, i+1)
+		}
+	}
+}
 
 // ScanHolds reads every open hold. It returns up to count of those that name an account and were made before a position, newest first.
 func (s *Snapshot) ScanHolds(o Ordinal, before Position, count int) (found []MadeHold) {

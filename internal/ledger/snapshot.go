@@ -164,7 +164,9 @@ func (a *Accounts) reclaim() {
 	for len(a.snapshots) > 0 && a.snapshots[0].released.Load() {
 		a.spare = append(a.spare, a.snapshots[0].replaced...)
 		a.holds.cells.free = append(a.holds.cells.free, a.snapshots[0].freedCells...)
-		a.spareList, a.snapshots[0].preserved = a.snapshots[0].preserved, nil
+		if a.snapshots[0].preserved != nil {
+			a.spareList, a.snapshots[0].preserved = a.snapshots[0].preserved, nil
+		}
 		for _, bucket := range a.snapshots[0].changes {
 			a.spareChunks = append(a.spareChunks, bucket.chunks...)
 		}
