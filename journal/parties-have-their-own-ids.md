@@ -57,7 +57,7 @@ The goal was at most 5% more than a writer's transfer. All these ran on a busy m
 | The same, in `Apply` alone | 1.14, 1.13 |
 
 So the goal holds for a cluster, and not for the serial lane alone, where the owner's word is one more cache miss of about 35 ns. Huge pages for the owners took that lane from 1.20 and 1.24, and computing keys by words took the third row from 1.08 to 1.18.
-Only a larger row could remove the miss, and every ledger would pay for that.
+A larger row would remove the miss, but every ledger would pay for that. Or the lane that makes plans could check the owners ahead. That was not built, because a plan would no longer depend on its entry alone.
 
 | Through the Go client, with a million accounts | A writer | A party with all accounts | A party with one |
 |---|---|---|---|
@@ -65,3 +65,7 @@ Only a larger row could remove the miss, and every ledger would pay for that.
 | A million records of the log | 1.1 s | 2.1 s | 0.13 s |
 
 An assignment takes 0.5 ms, as any write does. A party's page of a cut or of the log is filtered, and not indexed, so a small party's read costs the replica as much as a scan.
+
+## Tests
+
+Parties write and read in a third of the simulator's seeds of payments, and two are among the outside checker's callers. The lab's checker shares their model, but its load has no parties.
