@@ -15,11 +15,11 @@ func init() {
 	unit("adjust-splits-legs-that-cancel", "ledger/adjust_rules.go", `sides == 2*len(w.legs) && sides > 0`, `sides > 0`)
 	unit("adjust-forgets-a-capture", "ledger/adjust_rules.go", `state.captured || leg.moved > 0`, `leg.moved > 0`)
 	unit("adjust-needs-no-funds", "ledger/adjust_rules.go", `(net.change.negative() || remains[i]) &&`, `remains[i] &&`)
+	unit("adjust-extends-unchecked", "ledger/adjust_rules.go", `t.Expires > state.expires, c)`, `false, c)`)
 	unit("guard-spends-held-money", "ledger/guarded.go", `.minus(wide(a.standingOf(debit).held))`, ``)
 	unit("guard-counts-held-money", "ledger/guarded.go", `a.Balance(o) - s.held`, `a.Balance(o)`)
 	clocks("adjust-asks-no-clocks", "ledger/adjust.go", `c.Capture > 0 || c.Reserve > 0`, `c.Reserve > 0`)
 	clocks("adjust-extends-without-clocks", "ledger/adjust.go", `return t.Expires == 0`, `return true`)
-	simulated("adjust-extends-unchecked", "ledger/adjust_rules.go", `t.Expires > state.expires, c)`, `false, c)`)
 	simulated("adjust-survives-no-checkpoint", "ledger/remainder.go", `if r.details != nil {`, `if false {`)
 	simulated("activity-skips-a-line", "history/activity.go", `s.Next, s.advanced = first, true`, `s.Next, s.advanced = max(first-1, 1), true`)
 }
