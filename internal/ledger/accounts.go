@@ -61,9 +61,10 @@ type Accounts struct {
 	standings  pool[standing]
 	amendments vector[amendment] // in the order of the accounts' first amendments
 	holds      holdTable
-	holdBytes  int64  // of all the holds' rows
-	extraLegs  int64  // see [Accounts.ExtraHoldLegs]
-	holdsHash  uint64 // the sum of the holds' hashes
+	holdHint   *HoldHint // the latest
+	holdBytes  int64     // of all the holds' rows
+	extraLegs  int64     // see [Accounts.ExtraHoldLegs]
+	holdsHash  uint64    // the sum of the holds' hashes
 	partyHolds map[Party]holdUsage
 
 	assignments vector[assignment] // all that have been applied, in order

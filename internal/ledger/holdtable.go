@@ -16,9 +16,14 @@ import (
 //
 // A snapshot shares the cells, since no row changes, and no cell is reused while a snapshot may read it.
 type holdTable struct {
-	holdRows
+	holdIndex
 	list holdList
 	heap *holdHeap // nil from cluster version 7 on
+}
+
+// holdIndex is the part of a [holdTable] that finds a hold by its id.
+type holdIndex struct {
+	holdRows
 	// buckets are a table with linear hashing: it grows by splitting one bucket at a time. Each is the first slot of a chain.
 	buckets pool[slot]
 	seeds   [2]uint64 // secret, as in [table]
@@ -65,7 +70,8 @@ type holdCell struct {
 }
 
 func newHoldTable() holdTable {
-	t := holdTable{heap: new(holdHeap), seeds: [2]uint64{maphash.String(maphash.MakeSeed(), "seed"), maphash.String(maphash.MakeSeed(), "seed")}}
+	t := holdTable{heap: new(holdHeap)}
+	t.seeds = [2]uint64{maphash.String(maphash.MakeSeed(), "seed"), maphash.String(maphash.MakeSeed(), "seed")}
 	t.buckets.allocate()
 	return t
 }
@@ -101,7 +107,7 @@ func (r *holdRows) appendLines(lines []cacheline.Address, s slot) []cacheline.Ad
 	return append(lines, cacheline.Of(c), cacheline.Of(&c.data[len(c.data)-1]))
 }
 
-func (t *holdTable) bucket(name holdName) *slot {
+func (t *holdIndex) bucket(name holdName) *slot {
 	mask := slot(1)<<bits.Len32(uint32(t.buckets.last)) - 1
 	// This is the folded multiplication of wyhash. The library's hash takes any length, and three times as long.
 	high, low := bits.Mul64(name.low^t.seeds[0], name.high^t.seeds[1])

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"unsafe"
 )
@@ -95,6 +96,38 @@ func TestAFlippedBitInTheListOfHoldsEndsNoHoldEarly(t *testing.T) {
 					t.Fatalf("with bit %d of part %d flipped, hold %d has ended early", bit, part, n)
 				}
 			}
+		}
+	}
+}
+
+func TestAHintBesideExecutionFindsNoHoldThatEndedBefore(t *testing.T) {
+	const holds, window = 5000, 1000
+	type published struct {
+		hint         *HoldHint
+		endedThrough int
+	}
+	a, latest, done := populated(2), new(atomic.Pointer[published]), make(chan struct{})
+	latest.Store(&published{a.HoldHint(), 0})
+	go func() {
+		defer close(done)
+		for n := 1; n <= holds; n++ {
+			a.Execute(hold(numbered(n), 100, leg(1, 2, 1)), new(Resolved), Unbounded())
+			if n > window {
+				a.Execute(resolve(numbered(n-window), Void), nil, Unbounded())
+			}
+			latest.Store(&published{a.HoldHint(), max(n-window, 0)})
+		}
+	}()
+	for p := latest.Load(); p.endedThrough < holds-window; p = latest.Load() {
+		p.hint.WasJustOpen(ScopedID{ID: numbered(p.endedThrough + 1)})
+		if n := p.endedThrough / 2; p.hint.WasJustOpen(ScopedID{ID: numbered(n)}) {
+			t.Errorf("hold %d is found after hold %d has ended", n, p.endedThrough)
+		}
+	}
+	<-done
+	for n := 1; n <= holds; n++ {
+		if found := a.HoldHint().WasJustOpen(ScopedID{ID: numbered(n)}); found != (n > holds-window) {
+			t.Fatalf("at rest, hold %d is found: %t", n, found)
 		}
 	}
 }

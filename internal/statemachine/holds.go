@@ -71,8 +71,12 @@ func (m *Machine) readResolves(snap *snapshot, records []*ledger.Record) error {
 		}
 		*records[i] = read[0].Record
 	}
-	if len(records) > 0 {
+	if slices.ContainsFunc(records, func(r *ledger.Record) bool { return snap.history.OnlyOnDisk(r.Position, 0) }) {
 		m.options.Scheduler.Parallel("reads of records", maxReaders, len(records), readOne)
+		return worstOf(errs)
+	}
+	for i := range records { // waking other threads would take longer
+		readOne(0, i)
 	}
 	return worstOf(errs)
 }
@@ -127,10 +131,11 @@ func (m *Machine) snapshotWithHolds(ids []ledger.ScopedID) (*snapshot, []*ledger
 	return m.snapshot.Load(), open, nil
 }
 
-// snapshotWithOldHolds is [Machine.snapshotWithHolds], but takes no lock and returns no records if no open hold can have outlived its record.
-func (m *Machine) snapshotWithOldHolds(ids []ledger.ScopedID) (*snapshot, []*ledger.Record, error) {
-	if snap := m.snapshot.Load(); snap.openHolds == 0 || snap.history.Oldest() == 1 {
-		return snap, nil, nil
+// mayNeedOpenHolds reports whether some id may be that of an open hold whose record has expired, given what a search has found, if any has run.
+func (s *snapshot) mayNeedOpenHolds(ids []ledger.ScopedID, found []*firstUse) bool {
+	if s.openHolds == 0 || s.history.Oldest() == 1 {
+		return false
 	}
-	return m.snapshotWithHolds(ids)
+	expired := func(first *firstUse) bool { return first != nil && first.Position < s.history.Oldest() }
+	return slices.ContainsFunc(found, expired) || slices.ContainsFunc(ids, func(id ledger.ScopedID) bool { return s.spent.mayHaveLost(id.ID) })
 }
