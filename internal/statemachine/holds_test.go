@@ -37,6 +37,21 @@ func TestAHoldPastItsDeadlineCannotBePostedWhileItWaitsToExpire(t *testing.T) {
 	}
 }
 
+func TestALookUpGivesAnOpenHoldsRecordInPlaceOfItsKeptReceipt(t *testing.T) {
+	log, s, settings := newDatedChain(7), open(t, memfs.New(), tiny), DefaultSettings()
+	settings.RetainAge = time.Hour
+	hold := holdUntil(numbered(2), log.head.Time+int64(year))
+	applyAll(t, s, log.next(vsr.KindFounding, settings.Encode()), log.operations(opening(0), opening(1), hold, transfer(3, 0, 1)))
+	for range 4 {
+		log.wait(2 * time.Hour)
+		applyAll(t, s, log.next(vsr.KindCheckpoint, nil))
+		found, _, err := s.Lookup([]ledger.ID{hold.ID, numbered(3)})
+		if err != nil || !found[0].Op.Equal(&hold) || !found[1].Expired() {
+			t.Fatalf("a look-up gives %+v and %+v, %v", found[0], found[1], err)
+		}
+	}
+}
+
 // An id is lost in two ways: its second closes, or its kept receipt is dropped.
 func TestAnOpenHoldOutlivesAllTraceOfItsID(t *testing.T) {
 	for _, c := range []struct {
