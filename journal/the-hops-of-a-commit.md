@@ -46,7 +46,7 @@ In tasks of over 0.6 ms on our own threads, a third of the time was work, half w
 | None | 4.19 / 5.25, 1.68 | 6.52 / 11.96, 1.95 | |
 | Write first to the quorum's other site | 4.15 / 5.15, 1.65 | 6.43 / 9.89, 1.95 | **Kept** |
 | Half the spacing of entries | 4.14 / 5.29, 1.70 | 6.59 / 10.50, 2.02 | |
-| Twice the spacing | 4.34 / 5.26, 1.58 | 6.33 / 9.86, 1.91 | **Kept,** at 250 µs for 150 |
+| Twice the spacing | 4.34 / 5.26, 1.58 | 6.33 / 9.86, 1.91 | Withdrawn: see below |
 | The primary's neighbour forwards at once; on AMD, with a timer for the spacing | 4.16 / 5.33, 1.70 | 6.80 / 12.40, 1.97 | |
 | Time slices of 0.1 ms | 4.25 / 5.30, 1.69 | 6.63 / 10.74, 1.91 | |
 | Every thread polls for 0.1 ms before it sleeps | 4.36 / 5.74, 2.07 | 6.17 / 9.78, 2.21 | |
@@ -64,12 +64,13 @@ A later run on Intel, on disk, had one follower of the near site down, as in a r
 |---|---|---|
 | With the order of writes | 4.74 / 6.28 | 1.80 |
 | Without | 4.78 / 6.33 | 1.81 |
-| A spacing of 250 µs | 4.70 / 6.05 | 1.78 |
+| A spacing of 250 µs, for 150 | 4.70 / 6.05 | 1.78 |
 | **A helper thread** takes the jobs that went to goroutines. Go's scheduler made 37% of a replica's sleeps. | 4.68 / 6.07 | 1.77 |
 | **And jobs of up to 0.4 ms stay on the loop's thread,** which only a job of 3 ms now drives them from | 4.61 / 5.93 | 1.77 |
 | Time slices of 0.1 ms | 4.79 / 6.25 | 1.82 |
 
 The wider spacing failed `TestSparesOnBarelySufficientLinksSetThePaceWithinASecond` at one moment of 24. A link's pace at the start of a backlog read 0.6 of the truth, where the credit allowed for 0.67. It now allows for 0.55.
+It also took the score of grey faults with hedging clients from 3 misses to 6 or 7, where 4 are allowed. Those seeds were not traced. The spacing gains too little to be worth that, so **it stays at 150 µs.**
 
 ## A killed primary
 

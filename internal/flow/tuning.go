@@ -93,7 +93,7 @@ func (t Tuning) WithDefaults() Tuning {
 	set(&t.QueueLifetime, target*4)
 	set(&t.ReadLifetime, target*4)
 	set(&t.ForwardSpacing, 80*time.Microsecond)
-	set(&t.EntrySpacing, 250*time.Microsecond)
+	set(&t.EntrySpacing, 150*time.Microsecond)
 
 	set(&t.WindowSpan, target*8/3)
 	set(&t.MaxFollowerLag, DefaultMaxFollowerLag)
