@@ -16,7 +16,7 @@ The prototype's key could write as any bank and as any admin. A bank could there
 - **Replicas check a grant when a call arrives, and not in execution.** That is the rule for revocations too. A check in execution would need a new outcome, which would use up the payment's id.
 - **A name may end with `*`.** Every checkpoint repeats the table, so it is bounded at 64 KiB. A hundred fronts that each listed 2,000 banks would need 2 MB.
 - **A writer through a front is another row of the table of writers,** so a record is no longer than before. The price is a row for each pair: 200,000 for those banks and fronts, or about 30 MB by arithmetic.
-  A front whose grant has a `*` can add rows without limit, by inventing names.
+  A front whose grant has a `*` can add rows without limit, by inventing names. We left that, since the same key can open accounts without limit.
 - **The tag cannot say both "admin" and "through a front".** So no mistake in the relay can pass an admin's right on.
 - **A cut's digest leaves the front out.** Its encoding is published, and auditors have programs for it.
 - **A restore or a salvage drops the table.** Old history may have a grant that was withdrawn later, and addresses that serve the old log.
@@ -28,6 +28,11 @@ Go's TLS hides an IP address from the verifier, so a stock client that dials one
 The outside checker requires that a certificate is refused in every call that begins after `certs revoke` has ended. A front that is cut off serves until its lease ends.
 We could have excused fronts from that rule, or made the command ask each front. The first narrows a promise, and the second can't reach the front that matters.
 So the command waits out the lease, which takes three seconds, in a cluster that has fronts.
+
+**Clients that know only fronts take fronts for witnesses,** by the same vote as replicas, but only about other fronts, and only while they follow no replica.
+A stolen key can then tie a client that knows just two fronts to itself, until it is revoked. That client sent it calls anyway. A list signed by a replica would prevent even this, but a front could replay an old list.
+
+**A front passes on any list of revocations that the log holds.** The log's own bound of 64 KiB stays, and `certs revoke` says when it is reached. Every change of settings repeats the list, and a replica's loop decodes it, so a longer one needs another format.
 
 ## Discovery
 

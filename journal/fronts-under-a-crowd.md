@@ -55,10 +55,52 @@ A machine of 32 hardware threads (AMD EPYC) held all the processes, and each fro
 
 The failed calls were refusals. Each front was 75% busy, and the manual asks for under half. With 2,000 certificates in place of one, a call cost the same, and the replicas took 0.8 cores more.
 
-[Later runs](fronts.md#where-it-stands) failed no call. The manual's sizing takes its cost from those with two port threads.
+[Later runs](fronts.md#at-9f6ff7cb) failed no call. The manual's sizing takes its cost from those with two port threads.
 
 **Wrong guess: that a front is slow to find a new primary.** In one run at 10,000 a second, with 2,000 sessions and six fronts, the primary was killed three times.
 The worst seconds had a p99 of 38, 54 and 38 ms, against 31 when steady. So the miss at the full rate is probably the time that a busy machine takes to drain the backlog.
+
+## Prefetching and reuse
+
+A call follows about twenty pointers into memory that has left the cache, one after another. Each connection now lists that memory, including `crypto/tls`'s keys, and the thread prefetches all of it
+when the call arrives and when its answer does. Pairs of `BenchmarkColdCalls` ran at the same time, on shared Intel processors, three times each.
+
+| Change | µs a call, before | After | Bytes allocated |
+|---|---|---|---|
+| Prefetching (c02a1b1a) | 39.6, 42.6, 44.6 | 37.4, 38.0, 40.9 | 1,255 |
+| Pooled streams and calls, and no copy of the body (f8dda624) | 34.6, 34.2, 31.2 | 32.0, 33.7, 29.9 | 330 |
+
+In the lab, with six fronts at 12,000 transfers a second each on 18 of those cores, a call took 42.4 µs before both in one run, and 36.3, 38.6, 38.8 and 41.4 in four runs after.
+With the cores 90% busy, prefetching gained nothing: 41.8 against 41.2. A single balance costs about as much as a transfer. A relayed call costs its replica about 8 µs, mostly for its batch.
+
+- **Naps of 1 ms again gained nothing:** 36.3 µs either way, and p50 rose by a millisecond.
+- **The generator's first touch of each huge page stopped it for about 3 ms,** ten times a second. It now touches its heap before the load, and was 1.7 and 2.3 ms late at p99, against 3.0 to 5.4.
+- A lone response is now written by the task that makes it, and a write to the replica takes the batches that are gathering too. Neither was measured alone.
+- **Wrong guess: that a killed primary costs an election.** The election took 13 to 20 ms of a gap of 89. The kernel frees a process's memory before it closes its sockets. Huge pages for replicas ended that.
+
+**The roofline.** On the Intel processors the kernel takes 43% of a call, or 17 µs: the write 10, the read 2, polls and naps 3, and the way to the replica 1.5. TLS takes about 2. The other half is flat:
+no function has over 4%, which is the prefetch itself. Raw `recv` and `send`, and one deadline fewer for each write, might each gain 2%. They were not tried.
+
+## Where it stands
+
+`targets/fronts` at about 3103d848, on 32 hardware threads of an AMD EPYC that ran everything and was 70% busy. The runs were unchecked and in memory, with a million accounts and 200 MB of history.
+They alternated with runs of 40 connections. The host stole 6% of the processors in the first pair, and under 2% in the others. No call failed.
+
+| | Target | Three runs |
+|---|---|---|
+| Worst second after a wipe, ms | 100 | 93, 33, 34 |
+| After a follower hangs | 100 | 60, 48, 49 |
+| After the primary is killed | 100 | 83, 53, 72 |
+| After a front is killed | 250, and 100 is the aim | 96, 103, 105 |
+| Steady p99, against that of 40 connections | 5 more | **68 against 33, 31 against 19, 31 against 18** |
+| µs a call | 35 | **54, 53, 53** |
+
+**The gains above did not show on these processors,** where a call had cost 54 µs on another such machine. The one profile there is of no use, because the host was starving the machine.
+At that cost each front's thread is two thirds busy, and waits for a processor for another quarter of the time. That, and a generator which is 3.5 ms late at p99, make the excess.
+
+## What replicas keep for crowds
+
+Nothing could be deleted. Fronts use the queue of handshakes and the extra processors when a neighbour dies. A single stock client needs the redirect to leave a replica that is recovering, and the guard against a backlog on a thin link.
 
 ## Checked from outside
 
@@ -76,5 +118,5 @@ It refuses a cluster file that has a `[[front]]` table, so it must keep its old 
 
 ## Not run
 
-- grpc-go's generators at this scale, separate machines, and a million sessions.
+- A million sessions, and more than 80,000 single reads a second.
 - The front's unit under systemd.

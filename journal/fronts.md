@@ -51,8 +51,8 @@ While the lag stands, every certificate gets the same allowance of calls.
 
 **Wrong guess: that refusing would let a front catch up.** The first version refused up to nine calls in ten. In four runs in which the host took processors away from
 the machine, between 0.7 and 1.6 million of about 2 million calls failed and the replicas' load fell to match. p50 was still 0.1 to 1.2 s, and a call cost 62 to 71 µs, as an answered one did.
-Reading, decrypting and writing are most of either. A refusal helps only if its caller pauses or leaves. So a front now refuses about a quarter at most, after half a second of lag over 100 ms.
-Callers that never back off can still make it late. Closing their connections was not tried, since each would return with a handshake that costs ten calls.
+Reading, decrypting and writing are most of either. A refusal helps only if its caller pauses or leaves. So a front refuses about a quarter at most, after half a second of lag over 100 ms.
+If that does not help, [it sends connections away](a-saturated-front.md).
 
 ## The cost of a call
 
@@ -88,11 +88,11 @@ Separately, a replica ran one turn of its loop for each relayed call, and those 
 
 **The roofline.** In the benchmark's last profile, of 44 µs, the kernel's write takes 11.5, which on loopback includes delivery. Its read takes 2.4, its polls and naps 2.5, and TLS 5.5.
 So 22 µs are not ours. HTTP/2 takes about 7, the collector 3, decoding twice 2, the front's own bookkeeping 2.5 and the way to the replica 3. Almost all of that is misses of the cache,
-since each connection has been idle for most of a second. What is left to gain is to keep a connection's state in fewer lines, which `crypto/tls` does not allow.
+since each connection has been idle for most of a second. `crypto/tls` does not allow a connection's state to be kept in fewer lines, so [the front prefetches them](fronts-under-a-crowd.md#prefetching-and-reuse).
 
-## Where it stands
+## At 9f6ff7cb
 
-`targets/fronts` at 9f6ff7cb, unchecked, with a million accounts and 300 MB of history, on the same machine of 32 hardware threads, which ran everything and was 74% busy.
+[Later figures](fronts-under-a-crowd.md#where-it-stands) replace these. `targets/fronts`, unchecked, with a million accounts and 300 MB of history, on the same machine of 32 hardware threads, which ran everything and was 74% busy.
 The two layouts alternated. No call failed in any run, and a connection took 14.6 KB.
 
 | Each front has | µs a call | Steady p99, ms | Worst second: wipe | Hung follower | Killed front | Killed primary |

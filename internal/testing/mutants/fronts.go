@@ -23,6 +23,7 @@ func init() {
 	}
 	add("front-answers-at-any-address", "./internal/pki", "OnlyClientsAccept", patch{"pki/credentials.go", `VerifyHostname(state.ServerName); err != nil`, `VerifyHostname(state.ServerName); false`})
 	add("front-passes-for-a-replica", "./internal/pki", "OnlyClientsAccept", patch{"pki/credentials.go", `case !c.identity.Role.isClient():`, `case false:`})
+	add("fronts-revoke-a-replica", "./internal/pki", "FrontsAreWitnesses", patch{"pki/watchlist.go", `err == nil && h.Role == RoleFront &&`, `err == nil &&`})
 	add("front-logs-an-admin", "./internal/ledger", "AWriterThroughAFront", patch{"ledger/writers.go", `w.Admin && w.Front == ""`, `w.Admin`})
 	add("memo-matches-by-hash-alone", "./internal/h2", "FuzzMemo", patch{"h2/memo.go", ` || m.before != string(s.before)`, ``})
 }

@@ -1,0 +1,57 @@
+# A front that is saturated, or hangs
+
+**Status: current.** [Fronts](fronts.md) has the rest of the design.
+
+## The problem, and a wrong guess
+
+On [separate machines](where-the-time-goes.md#at-7f0d46f1-after-the-first-speed-work), 5% of 40,000 grpc-go sessions' writes reached their deadline of 10 s. We guessed that starved fronts had queued them.
+
+**The fronts had not.** Each took 0.75 of a core, missed no poll, and in the worst site refused nothing. The generators' own machines had dropped the packets, on the way into a tunnel that ran in user space.
+A sound tunnel sent 1.09 bytes for each that it was given, and these sent as few as 0.63. Over windows of 10 s, that ratio's correlation with the timeouts was −0.76, −0.86 and −0.59 on the three generators that suffered.
+The worst had 24,000 calls a second between one pair of machines. The timeouts then died away over a minute while p50 was sound, which fits TCP's exponential back-off on single connections.
+
+But the guess was true of the code. `fronts-starved` makes one of three fronts ten times slower, under 6,000 real grpc-go sessions and 18,000 transfers a second.
+The front refused a quarter of its calls, held each refusal back for up to a second, and gave it a code that the manual's recipe does not repeat.
+
+## Saturation
+
+A refusal costs most of what an answer does, so the load must leave. A stock channel stops using a server only when the connection ends.
+Each cell is one run on 18 cores, in memory. Times are p99 in ms.
+
+| Design | The first seconds | Later | Failed writes | Two starved, in spells | All three five times slower |
+|---|---|---|---|---|---|
+| Refuse a quarter (02cad75c) | 1,769 | 2,097 | 43,712 | | |
+| Refuse as `UNAVAILABLE`, send each refused connection away, and fail most redials | 1,008 | 69 | 0 | | |
+| The same, with no bound on such refusals | 1,020 | 55 | 0 | | 9,796 failed, and answers fell to 1,100 a second |
+| The first, with slower handshakes while the lag stands ([patch](fronts-prompt-shedding.patch), against 8af7afe1); two runs | 1,016, 831 | 64, 60 | 0 | 7,340 | 2,392 and 17 failed |
+| **Send away only after 3 s, and delay redials without failing them;** two runs | 1,991, 1,835 | 253, 37 | 0 | 4,948, 3,899 | 26 and 0 failed |
+
+"The first seconds" were three in the first four runs, and six since. The last three runs each failed one write in the spells. The last column counts its own 8 s, and more failed in the recovery.
+
+**Prompt shedding won in the lab, and lost on [separate machines](where-the-time-goes.md#at-1ce41ac8-with-real-grpc-go-through-fronts),** where a spell of starvation was followed by 30 s of timeouts.
+A connection makes 1.5 calls a second, which cost 70 µs, and its return costs 700. So shedding pays only after ten seconds. Each failed redial also lengthened grpc-go's back-off,
+and 200 handshakes a second take 40 s to bring 8,000 connections back. In a profile of a starved front, accepting redials and closing them took about a third of the time.
+**The lab did not reproduce that loop,** since its sound front can carry everybody. The last design follows from the arithmetic, and has not run on separate machines.
+
+Not built: a gRPC health stream on each connection, by which a front could pause a client and call it back for one frame each. It would be the best design, but only for clients that ask for it.
+
+If every front is saturated, sessions that wait for a connection queue their calls themselves. No front can refuse those.
+
+## A front that hangs
+
+| Recipe and supervisor | Failed writes, of 216,000 in 12 s | Slowest, s |
+|---|---|---|
+| One attempt of 10 s | 28,148 | 10 |
+| Attempts of 1 s, and keepalives of 10 s | 28 | 10 |
+| **Attempts of 1 s, and the front is killed after 2 s** | 0, in five runs | 2.2 |
+
+Round robin counts all of a channel's calls, so a repeated call meets the hung front again half the time. grpc-go has no hedging, and its outlier detection is experimental.
+So the unit has a watchdog. The lab kills the front by a step, and the unit has not run under systemd. If the whole machine falls silent, gRPC turns the keepalive's timeout into `TCP_USER_TIMEOUT`.
+A timer in the kernel that kills the front would need no supervisor, but would also kill fronts that nobody restarts.
+
+A busy Go client in an overload allowed a silent server twice the queue's delay before it pinged, and as much again for the answer. A front that hung for 2 s thus cost a modest certificate 2,477 transfers.
+Such a client now pings after 80 ms, and gives a front 200 ms, since a front answers pings itself. With both, none was lost. They were not measured apart.
+
+## A front that changes its replica
+
+On the separate machines one front changed about 20 times in 210 s. Its replica's host stole three cores, and a hedge that wins by 6 ms moves the client. That costs no handshake, and the lab shows no change without a fault. We left it.
