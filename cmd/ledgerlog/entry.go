@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -68,7 +69,9 @@ type leg struct {
 	Amount int64     `json:"amount"`
 }
 
-func (l leg) String() string { return fmt.Sprintf("%d from %v to %v", l.Amount, l.Debit, l.Credit) }
+func (l leg) String() string {
+	return strconv.FormatInt(l.Amount, 10) + " from " + l.Debit.String() + " to " + l.Credit.String()
+}
 
 func legsOf(legs []client.Leg) []leg {
 	shown := make([]leg, len(legs))
@@ -119,36 +122,49 @@ func entryOf(r *client.Record) entry {
 	return e
 }
 
-func (e entry) String() string {
-	text := fmt.Sprintf("#%d %s %s: %s", e.Position, notation.Time(e.Time), e.verdict(), e.terms())
+func (e entry) String() string { return string(e.appendText(nil)) }
+
+// appendText avoids package fmt for a plain transfer, since a statement may have millions.
+func (e *entry) appendText(b []byte) []byte {
+	b = strconv.AppendUint(append(b, '#'), e.Position, 10)
+	b = appendAll(b, " ", notation.Time(e.Time), " ", e.verdict(), ": ", e.terms())
 	if e.Party != 0 {
-		text += fmt.Sprintf(" of party %d", e.Party)
+		b = fmt.Appendf(b, " of party %d", e.Party)
 	}
 	if len(e.Moved) > 0 && (e.Sweep != nil || e.kind == client.KindAdjust) {
-		text += ", moved" + describeLegs(e.Moved)
+		b = appendAll(b, ", moved", describeLegs(e.Moved))
 	}
 	if e.Remainder != nil {
-		text += ", " + e.Remainder.String()
+		b = appendAll(b, ", ", e.Remainder.String())
 	}
-	if reference := e.Reference + e.HoldReference; reference != "" {
-		text += fmt.Sprintf(", reference %q", reference)
-	}
+	b = appendQuoted(b, ", reference ", e.Reference+e.HoldReference)
 	if e.RefersTo != (client.ID{}) {
-		text += fmt.Sprintf(", refers to %v", e.RefersTo)
+		b = appendAll(b, ", refers to ", e.RefersTo.String())
 	}
-	if memo := e.Memo + string(e.MemoBytes); memo != "" {
-		text += fmt.Sprintf(", memo %q", memo)
-	}
-	if e.Writer != "" {
-		text += fmt.Sprintf(", writer %q", e.Writer)
-	}
+	b = appendQuoted(b, ", memo ", e.Memo+string(e.MemoBytes))
+	b = appendQuoted(b, ", writer ", e.Writer)
 	if e.Front != "" {
-		text += " through " + e.Front
+		b = appendAll(b, " through ", e.Front)
 	}
 	if e.Duplicate {
-		text += " (already committed)"
+		b = append(b, " (already committed)"...)
 	}
-	return text
+	return b
+}
+
+func appendAll(b []byte, texts ...string) []byte {
+	for _, text := range texts {
+		b = append(b, text...)
+	}
+	return b
+}
+
+// appendQuoted appends nothing for an empty text.
+func appendQuoted(b []byte, label, text string) []byte {
+	if text == "" {
+		return b
+	}
+	return strconv.AppendQuote(append(b, label...), text)
 }
 
 // verdict is the outcome, with the account that caused it if one is named.
@@ -164,7 +180,7 @@ func (e *entry) terms() string {
 	case client.KindOpenAccount:
 		return fmt.Sprintf("open %v in %s, %s", e.ID, e.Currency, overdraft(*e.Overdraft).describe())
 	case client.KindTransfer:
-		return fmt.Sprintf("%v, id %v", leg{e.Debit, e.Credit, e.Amount}, e.ID)
+		return leg{e.Debit, e.Credit, e.Amount}.String() + ", id " + e.ID.String()
 	case client.KindTransaction, client.KindGuarded:
 		what := "transaction"
 		if e.Expires != nil {

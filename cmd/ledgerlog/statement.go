@@ -114,9 +114,9 @@ func lineOf(l *client.StatementLine, account client.ID, currency string) *statem
 }
 
 func (l *statementLine) String() string {
-	text := fmt.Sprintf("%+12d %13d  %v", l.Change, l.Balance, l.entry)
+	b := l.appendText(fmt.Appendf(make([]byte, 0, 256), "%+12d %13d  ", l.Change, l.Balance))
 	if l.HeldChange != 0 {
-		text += fmt.Sprintf(" (held %+d, now %d)", l.HeldChange, l.Held)
+		b = fmt.Appendf(b, " (held %+d, now %d)", l.HeldChange, l.Held)
 	}
-	return text
+	return string(b)
 }

@@ -83,5 +83,9 @@ func (p *statementPrinter) add(to *rowBuffer, row statementRow) error {
 	if p.csv {
 		return new(row.cells()).write(to.csv)
 	}
-	return p.print(to, row)
+	if p.JSON {
+		return p.print(to, row)
+	}
+	to.WriteString(row.String())
+	return to.WriteByte('\n')
 }

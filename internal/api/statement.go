@@ -136,9 +136,12 @@ func (s *Server) readStatement(ctx context.Context, memory *reservation, seen *p
 	}
 	began := time.Now()
 	err = s.inSteps(ctx, memory.tenant, format, func(v *history.View) (done bool, records int, err error) {
-		before := len(statement.Lines)
 		done, err = statement.Step(v)
-		return done || statement.MayEnd() && time.Since(began) > statementPageTime, max(len(statement.Lines)-before, 0), err
+		if done || statement.MayEnd() && time.Since(began) > statementPageTime {
+			// Only the last turn lasts for the encoding. A sleep takes a millisecond on an idle machine, which is longer than a step.
+			return true, len(statement.Lines), err
+		}
+		return false, 0, err
 	})
 	if err != nil {
 		return statementPage{}, err
