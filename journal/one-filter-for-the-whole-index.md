@@ -34,6 +34,9 @@ The benchmarks ran old and new side by side, once, on a busy machine.
 | Thinning copies an id without putting a struct together, and has a fast path for the usual receipt. | The same | 234 | 197 |
 | [Recycled files](recycled-segment-files.md) | Writing segments to memory, in profiles | 145 | 83 |
 
+At 42e48d0f, `capacity-random` carried 1.76, 1.77 and 1.64 million on 32 cores, unchecked, with phases of 20 s, while the host took 0.2, 7 and 13% of the cores. The runs of 862f73da beside those failed to start, so they give no ratio.
+A checked run at 400,000 a second, with 70% random ids, expiry, a power cut that tore writes, and a wipe, kept every promise (4563458c).
+
 ## Widening
 
 The shared filter used to cover only the flushes since the last split. Now a compaction's output inherits the filter of its inputs. When that filter is three quarters full, background work makes one that is four times as large, and reads the runs into it.

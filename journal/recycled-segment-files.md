@@ -4,10 +4,9 @@
 
 ## The problem
 
-`capacity` had never been run on a disk. On a quiet machine of 32 cores, whose disk stores 2.1 to 2.7 GB/s, it carried **0.66, 0.53 and 0.66 million** transfers a second, with the cores 40% busy and a p99 near a second.
-That is 0.7 GB/s of reads and writes. `bench/peers`, which expires nothing, wrote 1.6 GB/s to the same disk.
+`capacity` had never been run on a disk. On a quiet machine of 32 cores, whose disk stores 2.1 to 2.7 GB/s in a short test, it carried **0.66, 0.53 and 0.66 million** transfers a second, with the cores 40% busy and a p99 near a second.
 
-The kernel's counters showed the cause on another machine. The file system discards freed blocks, and once history began to expire, discards were under way for 1.4 to 2.1 seconds in each second. A write then took 5 ms, and not 1.
+We read the kernel's counters on another machine, where the rate fell too. The file system discards freed blocks, and once history began to expire, discards were under way for 1.4 to 2.1 seconds in each second. A write then took 5 ms, and not 1.
 A discard took 1 to 8 ms whether it freed 1 MiB or 8. So the [paced deleter](page-faults-and-deletion-off-the-commit-path.md), with its steps of 1 MiB, freed about 200 MB/s where 450 expired, and the backlog filled the disk.
 
 ## What we did
@@ -36,8 +35,14 @@ One pair on 18 cores and a disk that others shared, with a million accounts and 
 
 The old server also ran out of space in its last seconds, which lowers its rate.
 
+## A wrong guess
+
+**"Discards explain the quiet machine too."** With the change, it carried 0.70, 0.50 and 0.37 million, while its host took 3 to 10% of the cores. Its counters, which we had not read before, show a throttled disk.
+It writes about 1,000 MB/s for 8 to 20 seconds, and then a flat **290 to 400 MB/s,** at 6 to 10 ms a write. In two of the three runs that began before anything was discarded.
+Five replicas that each write 127 bytes for a transfer get 0.58 million from 370 MB/s. So `capacity` is at that disk's own limit, and the change gained nothing there.
+
 ## What binds now
 
-The disk was then busy all the time, with 1.5 GB/s of reads and writes together. About 40% of that is reads, mostly thinning's. The remaining discards are the index's runs, and the segments that a burst of expiry frees beyond six.
+On 18 cores, the disk was then busy all the time, with 1.5 GB/s of reads and writes together. About 40% of that is reads, mostly thinning's. The remaining discards are the index's runs, and the segments that a burst of expiry frees beyond six.
 
 **Not built:** sifting a segment while it is still in memory, which would save thinning's read if every id is a UUIDv7. Any random id leaves a receipt, which is too much to hold until expiry, so the reference load would gain nothing.
