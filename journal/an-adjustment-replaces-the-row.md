@@ -47,6 +47,16 @@ and fail at an adjusted hold or a new kind. We did not rewrite the legs to the r
 
 The hold's reference is left out of a cut's digest. The digest already covers it in the hold's own record, and auditors' programs for resolves stay as they are.
 
+## What the operations cost
+
+`BenchmarkCards` in `internal/statemachine` times the serial path, with a million holds open. One run on a busy machine gave these microseconds:
+
+| A hold and its post | A hold and a finishing capture | A capture in part | A transaction | With a condition | A sweep |
+|---|---|---|---|---|---|
+| 1.9 | 2.3 | 1.4 | 0.3 | 0.7 | 1.1 |
+
+The accounts of a condition or a sweep have no short form, so execution looks their ids up, and prefetches nothing for them.
+
 ## What it costs a ledger that does not use it
 
 An open hold takes the same memory, and a transfer the same bytes. A record in memory has three more fields, which take 32 bytes.
