@@ -1,6 +1,7 @@
 package rate
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -58,5 +59,31 @@ func TestABaselineThatAPassingCauseHasRaisedDoesNotExcuseTheCopyForLong(t *testi
 	p.run(retestTime)
 	if r := p.run(10 * time.Second); r.use > 0.6 {
 		t.Errorf("the copy used %.2f of the link, and the baseline is %v", r.use, p.guard.baseline)
+	}
+}
+
+// The link is faster than the disk, on which commits wait as in an M/M/1 queue, and behind any backlog of the copy.
+func TestALongCopyDoesNotOvershootADiskAgainAndAgain(t *testing.T) {
+	const diskRate, idleLatency = 900e6, 5 * time.Millisecond
+	p := newPath(10*gigabit, 0, 1, 2)
+	p.logRate, p.scheduler.Limits.MinRate = 15e6, 4<<20
+	var latencies []time.Duration
+	var backlog time.Duration
+	var use float64
+	p.commitLatency = func(copyRate float64) time.Duration {
+		backlog = max(backlog+time.Duration((copyRate/diskRate-1)*float64(tick)), 0)
+		use += (min(copyRate/diskRate, 0.95) - use) / 5
+		latency := idleLatency + backlog + time.Duration(use/(1-use)*float64(2*time.Millisecond))
+		latencies = append(latencies, latency)
+		return latency
+	}
+	p.run(10 * time.Second)
+	latencies = nil
+	rate := p.run(20*time.Second).use * p.capacity
+	slices.Sort(latencies)
+	p99 := latencies[len(latencies)*99/100]
+	t.Logf("%.0f MB/s, with a p99 of %v", rate/1e6, p99)
+	if rate < 0.4*diskRate || p99 > 4*idleLatency {
+		t.Error("want 40% of the disk's rate, and at most four times the idle latency")
 	}
 }

@@ -21,8 +21,8 @@ const (
 	// In the model, two flows that had a twentieth of a link then fill it in about three seconds.
 	spareFraction, takeoverGain = 0.75, 24
 	// decay is the fraction of its rate, per second, that a flow loses when it must back off for
-	// a reason other than its path. The Controller's last maximum stays as it is, so the flow
-	// returns there quickly once the reason has gone.
+	// a reason other than its path. The flow returns quickly to the Controller's last
+	// maximum once the reason has gone.
 	decay = 0.7
 	// maxElapsed caps the time that one tick counts for, so that a pause causes no jump in rate.
 	maxElapsed = 50 * time.Millisecond
@@ -233,7 +233,12 @@ func (s *Scheduler) Tick(now time.Duration, commitsSlow, backlogged bool) {
 			f.Distrust(now)
 		}
 		f.active = f.active && (f.Busy() || now-f.requestedAt < IdleTime)
-		f.backingOff = backlogged || (commitsSlow || f.report.CommitsSlow) && !paused
+		alarmed := (commitsSlow || f.report.CommitsSlow) && !paused
+		if alarmed && f.active && !f.backingOff {
+			// The flow returns quickly to the rate that slowed commits, and passes that rate slowly, as it does its path's limit.
+			f.controller.lastMax = f.controller.rate
+		}
+		f.backingOff = backlogged || alarmed
 		switch {
 		case !f.active:
 		case f.backingOff:
