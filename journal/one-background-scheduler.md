@@ -34,6 +34,7 @@ The real server confirmed the danger. Five replicas shared three cores with six 
 | `SCHED_IDLE` for a quarter of the time (5b4d4296 with the patch) | 803 | 1,422 | 2 |
 
 With long slices the posting lists also kept up, and the wiped replica voted after 1.8 s.
+`TestNoBackgroundWorkStarvesOnAFullMachine` holds the policy to that in the simulator: under a lasting overload of every processor, each class that has work runs, and a wiped replica votes.
 
 ## What the priority gains by itself: little
 
@@ -85,5 +86,5 @@ It replaced the I/O budget and the signal of overload. We meant it to replace th
 
 | Kept | Why |
 |---|---|
-| A donor's `DiskLimit` and the `LatencyGuard` | They tell a receiver on another machine how many bytes to ask for. A priority cannot do that: a disk with capped throughput, or a link's hidden queue, is not relieved by running the same reads later. The guard slowed no copy noticeably in six runs on 32 cores. |
+| A donor's `DiskLimit` and the `LatencyGuard` | They tell a receiver on another machine how many bytes to ask for. A priority cannot do that: a disk with capped throughput, or a link's hidden queue, is not relieved by running the same reads later. The guard's alarm could stand in for the `DiskLimit` too, but it lets a queue stand for a second before it acts, and the limit keeps a slow disk free of one for 95% of the time. [The guard has since changed](pause-to-test-an-alarm.md). |
 | The id index's pacer | It is the index's write amplification, in bytes for each id. With only turns, a merge would run whenever the policy finds one worth having. |

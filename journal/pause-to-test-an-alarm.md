@@ -18,9 +18,23 @@ So the copy was slowest exactly when two replicas were down.
 | Accept the new latency once the rate has halved in vain | A copy that has overshot a disk by over twice would then be excused for good. |
 | **Pause for 0.28 s, and measure** | Chosen. The answer is direct, and needs no new message: polls already say whether the copy is at speed. |
 
-An alarm that returns within 3 s lowers the rate as before. In the model (`pause_test.go`), one rise of the latency costs 0.22 s of the link, and two rises 2 s apart cost 0.96.
-A copy that does slow commits keeps the baseline unchanged, and is held to 0.55 of the link by a disk that is full at 0.5.
+An alarm that returns within 3 s lowers the rate. In the model (`pause_test.go`), one rise of the latency costs 0.22 s of the link, and two rises 2 s apart cost 0.96.
+A copy that does slow commits keeps the baseline unchanged, and is held to 0.49 of the link by a disk that is full at 0.5.
 After its first pause, a copy pauses once a minute, which costs 0.5%. Otherwise a baseline that a passing cause had raised would excuse the copy for hours.
+
+### A true alarm sets the last maximum
+
+After an alarm, the rate used to grow back at 120% a second, unless the link had set a maximum. The guard takes up to a second to trip, so on a fast link the copy overshot the disk every few seconds, for as long as it ran.
+The rate at the alarm is now the controller's last maximum, near which it grows slowly. The model has a link of 10 Gbit/s, a disk of 900 MB/s and commits of 5 ms. Cells are MB/s and p99 in ms, over 200 s.
+
+| | Commits wait as in an M/M/1 queue | They wait only once the disk is full |
+|---|---|---|
+| Before | 570, 47 | 845, 58 |
+| **The rate at the alarm is the maximum** | 503, 16 | 865, 22 |
+| … and growth beyond it starts from zero ([patch](pause-to-test-an-alarm-slow-growth.patch), for 6a8e2ec6) | 455, 9 | 866, 22 |
+| … from 95% of that rate | 472, 10 | 833, 43 |
+
+The third row is better still in one model, but a false alarm in slow start would cost it ten seconds.
 
 ## The receiver's stalls wore its rate down
 
@@ -49,3 +63,36 @@ Version 7 stretches a thinning, so such segments now exist nearly all the time. 
 
 On a link of over five times the log's rate, the order is now the receipts and then the segments, newest first. The fresh checkpoint is requested when only the thinning's inputs and two seconds of other data are left.
 A narrower link keeps the old orders, which prepare for an early pin.
+
+## On real processes
+
+These are single unchecked runs on 18 cores, in memory. The two changes were not timed apart, but the traces separate them: the pause saved about 5 s, and the order 0.3 GB.
+
+| | Votes after, s | The lab's ideal | Copied, GB | The checkpoint that it installed |
+|---|---|---|---|---|
+| `day`, before | 31.4 | 23.5 | 3.17 | 2.90 |
+| `day`, after | 24.7 | 23.5 | 2.87 | 2.82 |
+| `floor` with its wipe 15 s later, after | 23.1 | 20.5 | 2.71 | about 2.68 |
+
+The last row is 13% over the ideal, where earlier runs were 20% over. It copies nothing in vain. The ideal counts the checkpoint at the wipe, which then grows by the receipts of ten million openings.
+Against the checkpoint that is installed, the link allows 21.4 s. The rest is slow start, 0.5 s, a rate of 119 MB/s and not 125, and 0.4 s from the last chunk to the vote.
+
+## On a disk
+
+One unchecked run each of 6a8e2ec6 with the tracer, on 32 cores and one virtual disk for all five replicas. The host stole up to 9% of the cores, and the generators were 1.5 ms late or more, so no latency here can pass or fail an aim.
+
+| | Votes after, s (ideal) | The primary's site, p50 / p99 in ms | Failed calls |
+|---|---|---|---|
+| `long`, with 4 GB and 400 MB of page cache | 38.5 (36.0) | steady 7.4 / 14.0, rebuild 7.7 / 14.9, two down 18.4 / 25.0 | 0 |
+| `fire` | 24.3 and 26.4 (24.3) | survivors 18.3 / 23.2, rebuilds 20.5 / 90; the fire's worst second 132 | 0 |
+| `sale`, with 8 steady seconds | 32.4, at 157 MB/s | steady 27 / 60, rebuild 33 / 184 | 954,616, all reads |
+| `wide`, with 20 steady seconds | a restart 19, a wipe 103 | steady 9 / 2,089, rebuild 47 / 346 | 1.3 million writes, none in the rebuild |
+
+- **In `long` the copy adds 0.9 ms to p99.** The deciding voter's sync took 1.2 ms before and 1.3 during, and 3.2 and 3.9 for the slowest 1%. The steady tail binds, and not the rebuild.
+- **`fire`'s p99 is one stall** of the disk, of about 0.2 s, as a checkpoint ended. Two later checkpoints had none. With three replicas left, no quorum hides a stall.
+- **`sale` and `wide` fill this disk before any fault.** In `sale` a sync took 5 ms at the median. For 8 s the receiver could not write even its minimum rate, while every replica compacted. We did not trace why.
+  `wide` refused writes only while its openings were being thinned. A thinning writes one piece at a time, so it misses its checkpoint once a disk call takes over 3 ms. That fits, but is a guess.
+- In memory, on 18 cores that were 94% busy, `sale` with 2 GB copied 323 MB/s from the wipe to the vote, and 430 in the middle. The receiver took 9.7 processor-seconds for each GB: the index 3.2, writing 1.1, hashing 0.9 and the socket 0.8.
+
+**Two guesses about the disk were wrong,** at least on another machine with the same kind of disk. Allocating a download's file beforehand changed nothing: 1.03 to 1.18 GB/s without it and 1.02 to 1.11 with it, and 0.6 to 0.7 either way beside other writers.
+And freeing 100 MB/s in steps of 1, 4 or 16 MiB left a log's p99 at 6 to 8 ms in eight of nine trials, as it was with no deletion.
