@@ -39,3 +39,24 @@ func TestADiskThatKeepsUpSetsNoLimit(t *testing.T) {
 		t.Errorf("the copy ran at %.0f bytes a second", rate)
 	}
 }
+
+// As after a failover, commits slow down for a reason that is not the copy.
+func TestOnePauseClearsACopyOfSlowingCommits(t *testing.T) {
+	w := newWorld(t, 1, shape{entryBytes: 400, segmentEntries: 400, retained: 100, stateParts: 2, linkRate: 1e6}, 100)
+	w.commitLatency = 5 * time.Millisecond
+	w.runFor(time.Second)
+	receiver := w.nodes[3]
+	receiver.wipe()
+	copied := func(span time.Duration) float64 {
+		before := receiver.received()
+		w.runFor(span)
+		return float64(receiver.received()-before) / span.Seconds()
+	}
+	w.runFor(3 * time.Second)
+	before := copied(2 * time.Second)
+	w.commitLatency *= 5
+	after := copied(4 * time.Second)
+	if pauses := w.probes["rebuild: paused to test an alarm"]; pauses != 1 || after < 0.85*before {
+		t.Errorf("the copy paused %d times, and went from %.0f to %.0f bytes a second", pauses, before, after)
+	}
+}
