@@ -21,6 +21,7 @@ So the copy was slowest exactly when two replicas were down.
 An alarm that returns within 3 s lowers the rate. In the model (`pause_test.go`), one rise of the latency costs 0.22 s of the link, and two rises 2 s apart cost 0.96.
 A copy that does slow commits keeps the baseline unchanged, and is held to 0.49 of the link by a disk that is full at 0.5.
 After its first pause, a copy pauses once a minute, which costs 0.5%. Otherwise a baseline that a passing cause had raised would excuse the copy for hours.
+It also pauses again once its rate has grown by a quarter. In one real run without that rule, the guard never tripped after the first pause, and the copy ran at 1.3 GB/s with three times the steady p50. Probably the disk was still slow in that pause.
 
 ### A true alarm sets the last maximum
 

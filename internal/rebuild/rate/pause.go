@@ -11,6 +11,8 @@ const (
 	stubbornTime = time.Second
 	// After a pause there is one in each retestTime. A baseline that a pause has raised could otherwise excuse the copy for hours.
 	retestTime = time.Minute
+	// There is also one when the rate has grown by retestGrowth. On a disk that the copy has just filled, commits are still slow in a pause.
+	retestGrowth = 1.25
 )
 
 // A pause is a controlled experiment, like BBR's ProbeRTT. When commits become slow, the receiver requests nothing for a moment,
@@ -19,13 +21,15 @@ const (
 // failover (journal/pause-to-test-an-alarm.md).
 type pause struct {
 	until        time.Duration // the end of the latest pause
+	rate         float64       // the highest total rate at which a pause has begun
 	alarmedAt    time.Duration // the latest tick with an alarm; zero if there has been none
 	alarmedSince time.Duration // since when every tick outside a pause has had an alarm; zero if the last had none
 }
 
 // tick begins a pause if one is due. It is called only while the copy runs at speed. The trip is the longest round trip to a guard.
-func (p *pause) tick(now time.Duration, alarmed bool, trip time.Duration) {
-	due := p.until != 0 && now-p.until > retestTime
+func (p *pause) tick(now time.Duration, alarmed bool, rate float64, trip time.Duration) {
+	since := now - p.until
+	due := p.until != 0 && (since > retestTime || since > stubbornTime && rate > retestGrowth*p.rate)
 	if alarmed {
 		if p.alarmedSince == 0 {
 			p.alarmedSince = now
@@ -38,5 +42,6 @@ func (p *pause) tick(now time.Duration, alarmed bool, trip time.Duration) {
 	}
 	if due {
 		p.until, p.alarmedSince = now+pauseTime+trip, 0
+		p.rate = max(p.rate, rate)
 	}
 }

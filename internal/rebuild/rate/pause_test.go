@@ -87,3 +87,23 @@ func TestALongCopyDoesNotOvershootADiskAgainAndAgain(t *testing.T) {
 		t.Error("want 40% of the disk's rate, and at most four times the idle latency")
 	}
 }
+
+// A disk with a write cache stays slow for a while after the copy has filled it, so the first pause takes the copy for innocent.
+func TestACopyThatSpeedsUpAfterAPauseIsTestedAgain(t *testing.T) {
+	p := newPath(10*gigabit, 0, 1, 2)
+	p.logRate, p.scheduler.Limits.MinRate = 15e6, 4<<20
+	onTheDisk, slowUntil := latencyOnADiskOf(gigabit), time.Duration(0)
+	p.commitLatency = func(copyRate float64) time.Duration {
+		if slowUntil == 0 && copyRate > gigabit {
+			slowUntil = p.now + time.Second
+		}
+		if p.now < slowUntil {
+			return onTheDisk(unlimited)
+		}
+		return onTheDisk(copyRate)
+	}
+	p.run(10 * time.Second)
+	if rate := p.run(5*time.Second).use * p.capacity; rate > 2*gigabit {
+		t.Errorf("the copy runs at %.0f MB/s, and the baseline is %v", rate/1e6, p.guard.baseline)
+	}
+}

@@ -272,7 +272,7 @@ func (s *Scheduler) considerPause(now time.Duration, commitsSlow bool) {
 			}
 		}
 	}
-	s.pause.tick(now, commitsSlow || alarmedRate > s.totalRate()/2, min(trip, s.timeout))
+	s.pause.tick(now, commitsSlow || alarmedRate > s.totalRate()/2, s.totalRate(), min(trip, s.timeout))
 }
 
 // gain returns the factor by which f's growth is multiplied, which is above 1 while f has less

@@ -12,6 +12,7 @@ func init() {
 		mutant{name: "receiver-overlooks-its-stalls", tests: []string{"./internal/rebuild/rate", "-run=OwnStalls"}, patches: []patch{{"rebuild/rate/scheduler.go", `f.noteStalls(s.stalls)`, `f.noteStalls(stallMeter{tickedAt: now})`}}},
 		mutant{name: "overload-starves-the-last-classes", tests: []string{"./internal/testing/sim", "-run=NoBackgroundWorkStarves"}, patches: []patch{{"background/scheduler.go", `s.classes[class].bucket.repaidBy(now) {`, `false {`}, {"background/scheduler.go", `return s.common.repaidBy(`, `return class == Lookup && s.common.repaidBy(`}}},
 		mutant{name: "copy-forgets-the-rate-that-slowed-commits", tests: []string{"./internal/rebuild/rate", "-run=DoesNotOvershoot"}, patches: []patch{{"rebuild/rate/scheduler.go", `f.controller.lastMax = f.controller.rate`, ``}}},
+		mutant{name: "faster-copy-is-not-tested-again", tests: []string{"./internal/rebuild/rate", "-run=TestedAgain"}, patches: []patch{{"rebuild/rate/pause.go", `rate > retestGrowth*p.rate`, `false`}}},
 		mutant{name: "joined-segments-are-out-of-order", tests: []string{"./internal/storage", "-run=InGroups"}, patches: []patch{{"storage/joined_gaps.go", `slices.Backward(g.parts)`, `slices.All(g.parts)`}}},
 	)
 }
