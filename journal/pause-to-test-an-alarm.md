@@ -91,7 +91,7 @@ One unchecked run each of 6a8e2ec6 with the tracer, on 32 cores and one virtual 
 
 - **In `long` the copy adds 0.9 ms to p99.** The deciding voter's sync took 1.2 ms before and 1.3 during, and 3.2 and 3.9 for the slowest 1%. The steady tail binds, and not the rebuild.
 - **`fire`'s p99 is one stall** of the disk, of about 0.2 s, as a checkpoint ended. Two later checkpoints had none. With three replicas left, no quorum hides a stall.
-- **`sale` and `wide` fill this disk before any fault.** In `sale` a sync took 5 ms at the median. For 8 s the receiver could not write even its minimum rate, while every replica compacted. We did not trace why.
+- **`sale` and `wide` fill this disk before any fault.** The kernel's counters later showed that such a disk is throttled: after some 10 GB it writes 350 to 390 MB/s, at 7 to 8 ms a call. Five logs at 550,000 transfers a second need that much, so these two rows say little about a rebuild.
   `wide` refused writes only while its openings were being thinned. A thinning writes one piece at a time, so it misses its checkpoint once a disk call takes over 3 ms. That fits, but is a guess.
 - In memory, on 18 cores that were 94% busy, `sale` with 2 GB copied 323 MB/s from the wipe to the vote, and 430 in the middle. The receiver took 9.7 processor-seconds for each GB: the index 3.2, writing 1.1, hashing 0.9 and the socket 0.8.
 
