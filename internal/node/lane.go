@@ -33,6 +33,7 @@ type lane struct {
 	slowJobs slowJobLog
 	workers  *sync.WaitGroup // counts the running jobs of all lanes
 	onThread func(func())    // runs short jobs; nil if the lane's jobs usually wait for the disk
+	onPinned func(func())    // runs jobs while the lane is busy most of the time; nil unless the lane has width 1 and much data in its caches
 	onWorker func(func())    // runs all other jobs
 	idle     atomic.Bool     // the lane's priority is [work.Idle]
 
@@ -69,16 +70,20 @@ func (l *lane) suitsThread() bool {
 // start hands a job to a goroutine. The caller holds l.mu.
 func (l *lane) start(job work.Job) {
 	if !l.suitsThread() {
-		l.onWorker(func() {
+		hand, pinned := l.onWorker, l.onPinned != nil && l.mean > l.meanGap
+		if pinned {
+			hand = l.onPinned
+		}
+		hand(func() {
 			for job != nil {
-				job = l.run(job)
+				job = l.run(job, pinned)
 			}
 		})
 		return
 	}
 	// The thread takes one job at a time, so that it reads its sockets in between.
 	l.onThread(func() {
-		if next := l.run(job); next != nil {
+		if next := l.run(job, false); next != nil {
 			l.mu.Lock()
 			defer l.mu.Unlock()
 			l.start(next)
@@ -87,7 +92,8 @@ func (l *lane) start(job work.Job) {
 }
 
 // run runs a job, and returns the job that takes its place, if any. It runs the loop itself only if no job is waiting.
-func (l *lane) run(job work.Job) (next work.Job) {
+// A pinned thread never does, since a turn may end a socket's coroutine, which Go forbids on such a thread.
+func (l *lane) run(job work.Job, pinned bool) (next work.Job) {
 	began := time.Now()
 	idle := l.idle.Load()
 	var then func()
@@ -108,7 +114,7 @@ func (l *lane) run(job work.Job) (next work.Job) {
 	l.mu.Unlock()
 	switch {
 	case then == nil:
-	case busy:
+	case busy || pinned:
 		l.loop.putAsync(then)
 	default:
 		l.loop.put(then)

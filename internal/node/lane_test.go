@@ -130,3 +130,23 @@ func TestAHelpersJobNeverWaitsForAnother(t *testing.T) {
 	}
 	all.Wait()
 }
+
+func TestALaneIsPinnedOnlyWhileItIsBusyMostOfTheTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		worker, pinned := newPinnedWorker(), false
+		defer worker.Close()
+		l := &lane{width: 1, workers: new(sync.WaitGroup), onWorker: onGoroutine, onPinned: func(task func()) { pinned = true; worker.Go(task) }}
+		endsPinned := func(took, gap time.Duration) bool {
+			for range 60 {
+				pinned = false
+				l.put(func() func() { time.Sleep(took); return nil })
+				l.workers.Wait()
+				time.Sleep(gap)
+			}
+			return pinned
+		}
+		if light, heavy, lightAgain := endsPinned(mediumJob, time.Millisecond), endsPinned(mediumJob, shortJob), endsPinned(time.Millisecond, time.Second); light || !heavy || lightAgain {
+			t.Errorf("the lane was pinned under a light load: %t; a heavy one: %t; a light one again: %t", light, heavy, lightAgain)
+		}
+	})
+}
