@@ -4,6 +4,7 @@ import "runtime"
 
 // A pinnedWorker runs tasks in turn on one thread of the operating system, which the kernel tends to keep on one core.
 // Go would move a goroutine to another thread whenever it waits or is preempted, and each move leaves its caches behind.
+// That cost execution a tenth of its time: see journal/what-binds-execution.md.
 type pinnedWorker chan func()
 
 func newPinnedWorker() pinnedWorker {

@@ -63,7 +63,7 @@ type listedPackage struct {
 
 // listPackages returns the packages that mutants may change and those that they import, each after its imports.
 func listPackages(t *testing.T, root string) (packages []listedPackage) {
-	list := exec.CommandContext(t.Context(), "go", "list", "-export", "-deps", "-json=ImportPath,Dir,Export,GoFiles,Imports", "./...")
+	list := exec.CommandContext(t.Context(), "go", "list", "-pgo=off", "-export", "-deps", "-json=ImportPath,Dir,Export,GoFiles,Imports", "./...")
 	list.Dir, list.Stderr = root, t.Output()
 	output, err := list.Output()
 	if err != nil {

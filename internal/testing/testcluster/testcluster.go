@@ -34,7 +34,7 @@ func Main(m *testing.M) int {
 	}
 	defer os.RemoveAll(dir)
 	Program = filepath.Join(dir, "ledgerlog")
-	out, err := exec.Command("go", "build", "-o", Program, "github.com/ledgerlog/ledgerlog/cmd/ledgerlog").CombinedOutput()
+	out, err := exec.Command("go", "build", "-pgo=off", "-o", Program, "github.com/ledgerlog/ledgerlog/cmd/ledgerlog").CombinedOutput()
 	if err != nil {
 		fmt.Fprintf(os.Stderr, "building the server: %v\n%s", err, out)
 		return 1
