@@ -5,7 +5,7 @@
 ## The problem
 
 With the payments of `day.toml`, a hold is open for 20 s, and a checkpoint falls every 3 to 8 s. Every checkpoint wrote every open hold, so the cost grew with the square of the rate.
-At 630,000 operations a second, checkpoints took 13.5% of a follower's processor time.
+At 630,000 operations a second, checkpoints took 13% of a replica's processor time.
 
 The heap of deadlines took a tenth of the serial lane. We had thought a removal cheap, since seven in eight entries are leaves. But holds are resolved oldest first, and the oldest are near the root.
 So each resolve moved an entry down several levels, and wrote to a cold cell at each. After a checkpoint, the lane also copied the whole heap, at 24 bytes a hold.
@@ -40,3 +40,7 @@ A checkpoint may have up to twice as many rows as open holds.
 | The serial lane | 984 | 770 |
 | Background work | 910 | 494 |
 | The gateway | 523 | 409 |
+
+So the serial lane gained only about 5% beyond the drift, and not the tenth that we had hoped for.
+
+In `capacity-payments` on 18 cores, checkpoints fell from 13.0% of the replicas' processor time at 630,000 operations a second to 3.6% at 680,000. That is one profile of each, and other changes lie between them.
