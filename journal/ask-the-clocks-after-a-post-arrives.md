@@ -61,7 +61,7 @@ Two costs remain. A gateway of 862f73da mixes posts with other writes, which the
 The rule needs f+1 readings from after the post reached *the cluster*. It does not matter who asks, so the question now leaves with the write. The model is `spec/posts.m`.
 
 1. The gateway shows the batch's *mark*, its process and serial number, to the primary and to just enough *witnesses* to make f+1. It prefers a neighbour of the primary or of itself.
-2. A witness repeats the mark to the primary. Each such message has a reading, and under load it waits for a frame that leaves anyway.
+2. A witness repeats the mark to the primary. Each such message has a reading. Under load the gateway's waits for a frame that leaves anyway, and [the witness's does not](the-hops-of-a-commit.md#posts).
 3. The primary counts its own clock, and every member that has shown that mark or a later one. It asks the members itself at once if there is no mark or their answers leave a doubt, and otherwise at its next tick.
 
 In the simulator's reference deployment, a post at the near or the far site now takes under 0.25 ms longer than another write, where it took the primary's round trip of 2 ms. In the table's cluster, which has no neighbours, it takes 48 ms.

@@ -43,4 +43,5 @@ A median of 8 ms is enough to set it off on the reference links, which `day`'s p
 In traces on a machine whose host stole 6% of the time, the client held the slowest 2% of writes for 5 to 7 ms, more than any other stage. With 24% stolen it held the fastest 90% for 1.8 to 3.9 ms.
 
 The number in flight is now eight times twice the base latency, divided by the latency. It reaches one at eight times the base, so a cluster that is full of small requests settles much as before.
-In a calm run of `floor` with a follower down, the rule seldom applied, and the change made no difference. It was not measured alone on a disturbed machine.
+In a calm run of `floor` with a follower down, the rule seldom applied, and the change made no difference. In `day` on 32 cores, alternating within one run, it cut the client's part of the slowest 2% from 2.9 to 0.9 ms, and p99 from 16.8 to 15.5.
+Three alternating pairs of `sale`'s steady load, at 400,000 a second on 18 cores, had p50 / p99 of 14.5 / 39, 19.6 / 65 and 14.0 / 40 ms with it, and 15.9 / 118, 14.9 / 41 and 13.6 / 69 without.

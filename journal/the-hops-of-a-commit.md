@@ -90,10 +90,42 @@ A witness's repeat of a mark waited for its next frame, which waits for its disk
 | None waits | 5.14 / 5.58 | 5.24 / 5.84 | 14.70 | 58,100 |
 | A second witness | 5.80 / 6.78 | 5.74 / 6.30 | 14.76 | 48,000 |
 
+In `day` on AMD, alternating within one run, the prompt repeat took p50 / p99 from 9.23 / 16.8 ms to 8.77 / 15.5. With no mark waiting, they were 8.98 / 16.5.
+
 The primary's site still pays one round trip. [The entry on clocks](ask-the-clocks-after-a-post-arrives.md#why-the-primarys-site-keeps-its-round-trip) says why.
 
 ## The log's zeros
 
 Until the first files are recycled, the log fills its next file with zeros. It did so as fast as its turns allowed, and all replicas began at the same moment. On one disk, that is 640 writes of 256 KiB back to back, every 3 s.
 The zeros now keep pace with the log, and end when the current file is two thirds full.
+In one pair of separate runs on AMD, the log's stage fell from 0.60 to 0.55 ms, and p99 from 9.9 to 9.3. The host stole 0.6% and 0.1%, so that proves little.
 The budgets count the zeros that fall within their window, so two counts of bytes written moved by 5%, one up and one down. The total is the same.
+
+## Together, and what binds now
+
+**The targets are missed.** These are traced runs on AMD, on disk, at cdcc0eab, which still had the wider spacing. They are averaged over their variants, and have no paired run of 02cad75c.
+
+| | Stolen | p50 | Steady p99 | p99 in the rebuild | The busiest replica's cores |
+|---|---|---|---|---|---|
+| `floor`, first run | 1.0% | 6.24 | 13.9 | 11.1 | 1.91 |
+| `floor`, second run | 0.2% | 5.89 | 9.9 | 10.9 | 1.90 |
+| The same load, with no limit on any link | 0.1% | 5.57 | 9.3 | | 1.86 |
+| `day`'s payments, resolved after 4 s | 1.6% | 9.15 | 16.1 | | 2.41 |
+| The skeleton | | 3.67 | 6.3 | | |
+
+The generator was 1.0 to 1.4 ms late at p99 in all of these. In `floor` the way in and the reply each take 0.1 ms longer, and the emulator takes 3.6 cores and not 1.5. Probably its limit on a link brings the clients through the emulator too.
+
+On Intel, in memory, p50 / p90 was 4.19 / 5.25 before all this and 4.18 / 5.24 after, in separate runs, and the primary's cores fell from 1.68 to 1.60.
+So **the gains of 0.05 to 0.15 ms that show within a run do not show between runs.** A last run gave each of these variants 20 s:
+
+| Variant | p50 / p90 / p99 |
+|---|---|
+| None | 4.18 / 5.24 / 7.2 |
+| Time slices of 0.4 ms | 4.17 / 5.22 / 7.0 |
+| Prefetching on the helper thread | 4.23 / 5.41 / 7.9 |
+| … with those slices | 4.25 / 5.42 / 8.5 |
+| … or with the port's thread never running the loop | 4.21 / 5.35 / 7.8 |
+
+What binds is the number of wake-ups in series, on a kernel that makes a fifth to two fifths of them wait for a busy core. No function of the path takes over a tenth of the processor time.
+Two stages could still go, and neither was built. Executing before the commit would hide execution and the neighbour's hash, 0.35 to 0.55 ms, but needs a cheap way to undo an entry.
+Clients that wrote to the primary itself would save the forward, about 0.3 ms, but would double the primary's work for clients.
