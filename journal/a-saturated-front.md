@@ -55,3 +55,12 @@ Such a client now pings after 80 ms, and gives a front 200 ms, since a front ans
 ## A front that changes its replica
 
 On the separate machines one front changed about 20 times in 210 s. Its replica's host stole three cores, and a hedge that wins by 6 ms moves the client. That costs no handshake, and the lab shows no change without a fault. We left it.
+
+In an overload, a change puts the calls in flight in doubt, and the front then sends a refused call until its deadline. In one run of `fronts-noisy-neighbour` that left 47,000 of the noisy certificate's transfers unknown.
+[Stopping hedges while a replica refuses](fronts-no-hedges-in-overload.patch), against 70580c10, left 0 and 985 in two runs, but fronts still changed at the onset, and other runs without it left as few.
+It would also slow the escape from a replica that hangs, so it was not taken.
+
+## The scenarios of overload
+
+All ran checked and in memory, and none lost a write. `fronts-noisy-neighbour-faults` passed at 79ac3c80. With that patch, so did it, `fronts-retry-storm` with its faults, and `fronts-faults`.
+`fronts-noisy-neighbour` met its required targets, but **the modest certificates' p99 was 635, 635 and 664 ms, against 600.** The last two runs had the patch.
