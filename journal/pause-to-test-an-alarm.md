@@ -37,6 +37,16 @@ The rate at the alarm is now the controller's last maximum, near which it grows 
 
 The third row is better still in one model, but a false alarm in slow start would cost it ten seconds.
 
+On real processes we copied 16 GB of generated history with no limit on the link, under the reference load on a million accounts. The runs were unchecked, on 18 cores and one disk, in this order and not alternately.
+
+| | Votes after, s | Steady p99, ms | p50 / p99 in the rebuild | Its worst second |
+|---|---|---|---|---|
+| With the pause alone | 22.1 | 5.3 | 5.4 / 27.5 | 58 |
+| With the last maximum | 15.3 | 9.0 | 8.1 / 25.1 | 58 |
+| **… and a new pause once the rate has grown** | 21.4, 23.0 | 5.8, 5.8 | 4.7 / 21.4, 4.0 / 17.4 | 32, 42 |
+
+In the first row the rate swung between 350 and 1,150 MB/s to the end. In the last, the swings shrank, and after 15 s it mostly ran at 500 to 800. So a copy of hours should gain more, and may be slower. That was not run.
+
 ## The receiver's stalls wore its rate down
 
 The guess was that a starved receiver takes its stalls for a queue. That was the smaller part. The larger was the rule that cuts a rate to 1.4 times what the donor delivers.
@@ -93,6 +103,8 @@ One unchecked run each of 6a8e2ec6 with the tracer, on 32 cores and one virtual 
 - **`fire`'s p99 is one stall** of the disk, of about 0.2 s, as a checkpoint ended. Two later checkpoints had none. With three replicas left, no quorum hides a stall.
 - **`sale` and `wide` fill this disk before any fault.** The kernel's counters later showed that such a disk is throttled: after some 10 GB it writes 350 to 390 MB/s, at 7 to 8 ms a call. Five logs at 550,000 transfers a second need that much, so these two rows say little about a rebuild.
   `wide` refused writes only while its openings were being thinned. A thinning writes one piece at a time, so it misses its checkpoint once a disk call takes over 3 ms. That fits, but is a guess.
+- On 18 cores, `rebuild-distant-late-faults` in memory and a smaller `lookup-storm` each kept every promise in one checked run. No call failed in the first.
+  In the second, a quiet certificate's p99 was 12.5 ms, 15.3 in the storm and 23.7 in the rebuild, against an aim of 15. None of its calls failed, but 28,110 of the storm's own look-ups did.
 - In memory, on 18 cores that were 94% busy, `sale` with 2 GB copied 323 MB/s from the wipe to the vote, and 430 in the middle. The receiver took 9.7 processor-seconds for each GB: the index 3.2, writing 1.1, hashing 0.9 and the socket 0.8.
 
 **Two guesses about the disk were wrong,** at least on another machine with the same kind of disk. Allocating a download's file beforehand changed nothing: 1.03 to 1.18 GB/s without it and 1.02 to 1.11 with it, and 0.6 to 0.7 either way beside other writers.
