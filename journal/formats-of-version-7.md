@@ -78,4 +78,4 @@ How an account is laid out in memory is no format, as long as the tables and the
 
 ## Left open
 
-Segments that point into the log's files would save 58 of 137 bytes on disk for each transfer. Nobody has built that, and it must keep the rule that every replica serves the same bytes for a segment.
+Segments that point into the log's files would save 58 of 137 bytes on disk for each transfer. [A prototype](history-is-still-written-twice.md) saved 47, and is not in the product.
