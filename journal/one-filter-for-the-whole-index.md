@@ -35,6 +35,7 @@ The benchmarks ran old and new side by side, once, on a busy machine.
 | [Recycled files](recycled-segment-files.md) | Writing segments to memory, in profiles | 145 | 83 |
 
 At 42e48d0f, `capacity-random` carried 1.76, 1.77 and 1.64 million on 32 cores, unchecked, with phases of 20 s, while the host took 0.2, 7 and 13% of the cores. The runs of 862f73da beside those failed to start, so they give no ratio.
+One pair on 18 saturated cores, with phases of 22 and 16 s, gave 1.11 million for 862f73da and 1.64 for 6cc363bc: **1.48 times, which misses the 1.6 that we need.** That is without a profile-guided build. In that pair the new server refused far more of the overshoot: 1.4 million calls against 39,000.
 A checked run at 400,000 a second, with 70% random ids, expiry, a power cut that tore writes, and a wipe, kept every promise (4563458c).
 
 ## Widening
