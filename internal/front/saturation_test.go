@@ -15,18 +15,26 @@ import (
 	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
 )
 
-// keepBusy fills each round of the front's thread with short tasks, until stop is called.
+// keepBusy fills each round of the front's thread with short tasks, until stop is called. A round takes 250 ms,
+// on a busy machine too. Rounds of seconds would end the front's knowledge of revocations, and so its service.
 func (r *rig) keepBusy() (stop func()) {
+	const roundTime, taskTime = 250 * time.Millisecond, 200 * time.Microsecond // a task is too short to be left behind
 	var stopped atomic.Bool
-	var task func()
-	task = func() {
-		for began := time.Now(); time.Since(began) < 200*time.Microsecond; { // too short to be left behind
+	var roundEnds atomic.Pointer[time.Time]
+	roundEnds.Store(new(time.Now()))
+	for i := range roundTime / taskTime {
+		var task func()
+		task = func() {
+			began := time.Now()
+			if i == 0 {
+				roundEnds.Store(new(began.Add(roundTime)))
+			}
+			for time.Since(began) < taskTime && time.Until(*roundEnds.Load()) > 0 {
+			}
+			if !stopped.Load() {
+				r.Thread().Go(task)
+			}
 		}
-		if !stopped.Load() {
-			r.Thread().Go(task)
-		}
-	}
-	for range 1250 { // so a round of the thread takes 250 ms
 		r.Thread().Go(task)
 	}
 	return func() { stopped.Store(true) }
