@@ -95,7 +95,7 @@ func (t *runner) build(ctx context.Context, mutant string) error {
 	if err := goTool("build", "-C", "blackbox", "-o", dir, "."); err != nil {
 		return err
 	}
-	return goTool("build", "-overlay="+overlay, "-o", dir, "./cmd/ledgerlog", "./cmd/ledgerlab")
+	return goTool("build", "-overlay="+overlay, "-o", dir, "./cmd/ledgerlog", "./cmd/ledgerlab", "./internal/testing/rebind")
 }
 
 // take runs one run's process. It returns the report that the process wrote, if any, and the way in
