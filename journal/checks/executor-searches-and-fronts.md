@@ -62,6 +62,8 @@ So the recorder got writes that are never retried, longer deadlines and longer c
 
 ## Changed tests
 
+[The next check](cards-parties-and-import.md#changed-tests) made most of the looser tests strict again, and traced `served`.
+
 No mutant was deleted. Those of the old executor moved with their rules.
 
 | Test | Verdict |
