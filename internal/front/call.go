@@ -100,6 +100,9 @@ func (c *call) onAnswer(a *streamcodec.RelayedAnswer, err error) {
 	o.inDoubt, o.attempts, o.latency = c.inDoubt, c.attempts, now-c.sentAt
 	delay := min(firstRetryDelay<<min(c.attempts-1, 8), maxRetryDelay)
 	o.hasTime = o.failure != nil && c.deadline-now > 2*delay
+	if isWrite && o.failure != nil && c.Checksum.Syndrome(c.Payload) != 0 { // every further attempt would be refused too
+		o.failure, o.fromReplica = corruptRequest, false
+	}
 	switch {
 	case c.class.settle(&c.ticket, &o, now):
 		time.AfterFunc(delay/2+rand.N(delay), func() { c.send(c.front.now()) }) //nolint:gosec // jitter is no secret

@@ -407,14 +407,18 @@ func TestAWriteThatIsCorruptedInTheFrontNeverCommits(t *testing.T) {
 	r, f := startOne(t)
 	op, ended := newTransfer(), make(chan error)
 	ops := op.Append(nil)
-	w := replica.Write{Ops: ops, Count: 1, Checksum: ledger.ChecksumOf(ops), Timeout: 100 * time.Millisecond}
+	w := replica.Write{Ops: ops, Count: 1, Checksum: ledger.ChecksumOf(ops)}
 	ops[20] ^= 1
 	r.Submit(callerNamed("write"), soundConnection{}, w, func(_ []ledger.Receipt, err error) { ended <- err })
-	if err := <-ended; failureBehind(err).GetReason() != pb.Reason_REASON_NOT_READY || r.log.Position(op.ID) != 0 {
+	err := <-ended
+	if refusal := failureBehind(err); refusal.GetReason() != pb.Reason_REASON_NOT_READY || refusal.GetMessage() != corruptRequest.GetMessage() || r.log.Position(op.ID) != 0 {
 		t.Errorf("got %v", err)
 	}
 	if _, ops := f.Seen(); ops > 0 {
 		t.Error("the write has reached the replica")
+	}
+	if resent := r.writes.counts.Resent; resent > 0 {
+		t.Errorf("the write was sent again %d times", resent)
 	}
 }
 
