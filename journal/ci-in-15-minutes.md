@@ -52,6 +52,15 @@ One run at dd65523e, on 18 cores of a busy machine and with warm caches. Three s
 **That is 15.6 minutes of 32 cores that are never idle, so the aim is probably missed by about a minute.** No whole run on 32 quiet cores has been timed.
 Three fifths of the time is the product's own code inside the simulator. So the next large gain must come from a cheaper idle tick, beacon or `State`.
 
+### On 32 cores
+
+A whole run took 1,004 s and 465 core-minutes at 02cad75c. At 29977673, with the tests of cards, parties and import, it took 469 core-minutes, and 1,250 s beside other work. These changes paid for the new tests:
+
+| Change | Before | After |
+|---|---|---|
+| Simulated files store no runs of zeros, and save none for a power cut | A part of the grey sweep, twice: 37.0 and 23.1 core-seconds, of which the kernel took 22.5 and 7.8 | 16.2 and 17.2. The digests of 24 seeds are equal. |
+| The models of `statemachine` and `wal` try a fifth and a third of their seeds under the race detector. The step `test` tries all. | `race-serial`: about 1,900 core-seconds | 1,600, with more tests |
+
 ## How a mutant is switched
 
 The technique is known as mutant schemata. The tool applies a mutant's patches, parses both texts, and copies each function whose body differs to the end of its file.

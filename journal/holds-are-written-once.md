@@ -44,3 +44,5 @@ A checkpoint may have up to twice as many rows as open holds.
 So the serial lane gained only about 5% beyond the drift, and not the tenth that we had hoped for.
 
 In `capacity-payments` on 18 cores, checkpoints fell from 13.0% of the replicas' processor time at 630,000 operations a second to 3.6% at 680,000. That is one profile of each, and other changes lie between them.
+
+The budgets for holds rose in 8765e41d, by 0.024 objects and 15 to 23 bytes for each operation. That commit covers both these lists and the first commit of adjustments, and we did not measure the two apart.

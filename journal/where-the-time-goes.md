@@ -2,6 +2,8 @@
 
 **Status: current.**
 
+[Each hop of a commit](the-hops-of-a-commit.md#each-hop) has the latest table for one machine.
+
 ## The question for separate machines
 
 On one machine the slowest 1% of the writes spend 20 to 27 ms in a sync, on a disk that five replicas share, and the threads wait for a processor as long as they run.

@@ -112,3 +112,8 @@ No test and no mutant was deleted. f36e9e0f makes six of the seven that the last
 | `TestTheLargestTransactionFitsItsBounds` | It no longer meets the bound on a record exactly. The largest adjustments were tried on a cluster instead. |
 | `fronts-starved`, and the test of shedding | **Looser** than when they were written, after 02cad75c. The scenario judges from 6 s and not 3, and the test no longer checks the order of frames. Both follow a design that sheds later. |
 | `fronts-noisy-neighbour-faults` | Its limit of 1,200 ms was set after a run took 799, so it shows little. Its demand that nothing is lost stands, and the scenario without faults keeps 600 ms. |
+
+## After this check
+
+84d0bbd7 has a front refuse a write that its own memory has corrupted. A second independent check read that change and found it right, but no recorded run has followed it.
+It also read this check's own changes to tests. The rest that a harmed front gets after every eighth fault leaves about a third fewer faults at fronts in a run, and the load's time to connect now grows with its connections. Both are looser.
