@@ -1,6 +1,6 @@
 # After the first speed work, capacity is 1.75 times as high, and `floor` still misses its aims
 
-**Status: current.**
+**Status: superseded.** See [the figures after the second speed work](figures-after-the-second-speed-work.md).
 
 These runs compare 862f73da with the product of dca0f4c3. Some name a later commit, which has the same product.
 
