@@ -93,3 +93,13 @@ The pairs' ratios are 1.86, 1.79 and 1.79. dca0f4c3 carried 2.33 million, so cap
 ## Not in this comparison
 
 `long`, `fire`, `sale`, `wide`, `crowd`, `fronts`, `overload`, `capacity-random`, `capacity-payments`, `capacity` on a disk, and `bench/peers`.
+
+## Single runs in memory
+
+These ran once each at 84d0bbd7, unchecked, with 2 GB of history, on 32 Intel cores whose host stole nothing.
+
+| | Figures |
+|---|---|
+| `sale` | No call failed. p99 in the rebuild was 38 ms, against 35 before it, and the copy made 629 MB/s. The cores were 86% busy, and the generator 5 ms late. |
+| `fire` | No call failed. The worst second had a p99 of 95 ms. In the rebuilds, p99 was 20 ms in the new primary's site, and 44 in the burnt site. The primary began in the west, so the file's target, which names the west, read the burnt site. |
+| A statement of two million lines, by the command | 3.2 s as text, 3.2 as JSON and 3.3 as CSV |
