@@ -18,7 +18,7 @@ linters:
       - linters: [errcheck]
         text: Set(Read|Write)?Deadline # if it fails, so does the read or write
       - linters: [forbidigo]
-        path-except: ^internal/(vsr|background|clock|replica|gateway|flow|health|rebuild|statemachine|history|ledger|legacy|storage|clientflow)/
+        path-except: ^internal/(consensus|replica|execution|storage|archive/history|front/clientflow)/
       - linters: [forbidigo]
         path: ^internal/storage/vfs/[^/]+$ # the real disk, which the simulator replaces
       - linters: [forbidigo, funlen]
@@ -52,99 +52,99 @@ linters:
     depguard:
       rules:
         protocol: # knows nothing of money, files or sockets
-          files: ["**/internal/vsr/*.go", "!$test"]
+          files: ["**/internal/consensus/vsr/*.go", "!$test"]
           list-mode: strict
-          allow: [$gostd, github.com/zeebo/xxh3, github.com/ledgerlog/ledgerlog/internal/lineage, github.com/ledgerlog/ledgerlog/internal/opcount, github.com/ledgerlog/ledgerlog/internal/wire]
+          allow: [$gostd, github.com/zeebo/xxh3, github.com/ledgerlog/ledgerlog/internal/consensus/lineage, github.com/ledgerlog/ledgerlog/internal/base/opcount, github.com/ledgerlog/ledgerlog/internal/base/wire]
           deny:
             - { pkg: os, desc: the protocol does no I/O }
             - { pkg: io/fs, desc: the protocol does no I/O }
             - { pkg: syscall, desc: the protocol does no I/O }
             - { pkg: sync, desc: the protocol runs on one loop }
         ledger:
-          files: ["**/internal/ledger/*.go", "!$test"]
+          files: ["**/internal/execution/ledger/*.go", "!$test"]
           list-mode: strict
           allow:
             - $gostd
-            - github.com/ledgerlog/ledgerlog/internal/cacheline
-            - github.com/ledgerlog/ledgerlog/internal/order
-            - github.com/ledgerlog/ledgerlog/internal/opcount
-            - github.com/ledgerlog/ledgerlog/internal/wire
-            - github.com/ledgerlog/ledgerlog/internal/work
+            - github.com/ledgerlog/ledgerlog/internal/base/cacheline
+            - github.com/ledgerlog/ledgerlog/internal/base/order
+            - github.com/ledgerlog/ledgerlog/internal/base/opcount
+            - github.com/ledgerlog/ledgerlog/internal/base/wire
+            - github.com/ledgerlog/ledgerlog/internal/base/work
         statemachine: # joins money and storage
-          files: ["**/internal/statemachine/*.go", "!$test"]
+          files: ["**/internal/execution/statemachine/*.go", "!$test"]
           list-mode: strict
           allow:
             - $gostd
             - github.com/zeebo/xxh3
-            - github.com/ledgerlog/ledgerlog/internal/cacheline
-            - github.com/ledgerlog/ledgerlog/internal/delegation
-            - github.com/ledgerlog/ledgerlog/internal/ledger
-            - github.com/ledgerlog/ledgerlog/internal/legacy
+            - github.com/ledgerlog/ledgerlog/internal/base/cacheline
+            - github.com/ledgerlog/ledgerlog/internal/execution/delegation
+            - github.com/ledgerlog/ledgerlog/internal/execution/ledger
+            - github.com/ledgerlog/ledgerlog/internal/execution/legacy
             - github.com/ledgerlog/ledgerlog/internal/storage
-            - github.com/ledgerlog/ledgerlog/internal/opcount
-            - github.com/ledgerlog/ledgerlog/internal/vsr
-            - github.com/ledgerlog/ledgerlog/internal/wire
-            - github.com/ledgerlog/ledgerlog/internal/work
+            - github.com/ledgerlog/ledgerlog/internal/base/opcount
+            - github.com/ledgerlog/ledgerlog/internal/consensus/vsr
+            - github.com/ledgerlog/ledgerlog/internal/base/wire
+            - github.com/ledgerlog/ledgerlog/internal/base/work
         legacy: # the frozen cluster versions, which the state machine calls
-          files: ["**/internal/legacy/*.go", "!$test"]
+          files: ["**/internal/execution/legacy/*.go", "!$test"]
           list-mode: strict
-          allow: [$gostd, github.com/ledgerlog/ledgerlog/internal/ledger, github.com/ledgerlog/ledgerlog/internal/storage, github.com/ledgerlog/ledgerlog/internal/vsr, github.com/ledgerlog/ledgerlog/internal/wire]
+          allow: [$gostd, github.com/ledgerlog/ledgerlog/internal/execution/ledger, github.com/ledgerlog/ledgerlog/internal/storage, github.com/ledgerlog/ledgerlog/internal/consensus/vsr, github.com/ledgerlog/ledgerlog/internal/base/wire]
         legacy-users:
-          files: [$all, "!**/internal/{legacy,statemachine}/*.go"]
+          files: [$all, "!**/internal/execution/{legacy,statemachine}/*.go"]
           list-mode: lax
           deny:
-            - { pkg: github.com/ledgerlog/ledgerlog/internal/legacy, desc: only the state machine knows the frozen versions }
+            - { pkg: github.com/ledgerlog/ledgerlog/internal/execution/legacy, desc: only the state machine knows the frozen versions }
         flow: # pure controllers: samples and a time in, a limit out
-          files: ["**/internal/flow/*.go", "!$test"]
+          files: ["**/internal/replica/flow/*.go", "!$test"]
           list-mode: strict
           allow: [$gostd]
         health: # only judges; the replica sends and acts
-          files: ["**/internal/health/*.go", "!$test"]
+          files: ["**/internal/replica/health/*.go", "!$test"]
           list-mode: strict
           allow:
             - $gostd
-            - github.com/ledgerlog/ledgerlog/internal/ledger
-            - github.com/ledgerlog/ledgerlog/internal/status
-            - github.com/ledgerlog/ledgerlog/internal/vsr
-            - github.com/ledgerlog/ledgerlog/internal/wire
+            - github.com/ledgerlog/ledgerlog/internal/execution/ledger
+            - github.com/ledgerlog/ledgerlog/internal/base/status
+            - github.com/ledgerlog/ledgerlog/internal/consensus/vsr
+            - github.com/ledgerlog/ledgerlog/internal/base/wire
         gateway: # reaches the replica only through its Host
-          files: ["**/internal/gateway/*.go", "!$test"]
+          files: ["**/internal/replica/gateway/*.go", "!$test"]
           list-mode: strict
           allow:
             - $gostd
-            - github.com/ledgerlog/ledgerlog/internal/flow
-            - github.com/ledgerlog/ledgerlog/internal/ledger
-            - github.com/ledgerlog/ledgerlog/internal/stagetrace
-            - github.com/ledgerlog/ledgerlog/internal/statemachine
-            - github.com/ledgerlog/ledgerlog/internal/status
-            - github.com/ledgerlog/ledgerlog/internal/vsr
-            - github.com/ledgerlog/ledgerlog/internal/wire
+            - github.com/ledgerlog/ledgerlog/internal/replica/flow
+            - github.com/ledgerlog/ledgerlog/internal/execution/ledger
+            - github.com/ledgerlog/ledgerlog/internal/base/stagetrace
+            - github.com/ledgerlog/ledgerlog/internal/execution/statemachine
+            - github.com/ledgerlog/ledgerlog/internal/base/status
+            - github.com/ledgerlog/ledgerlog/internal/consensus/vsr
+            - github.com/ledgerlog/ledgerlog/internal/base/wire
         replica-parts: # each reaches the replica only through its Host
-          files: ["**/internal/replica/*/*.go", "!$test"]
+          files: ["**/internal/replica/*/*.go", "!**/internal/replica/rebuild/**", "!$test"]
           list-mode: lax
           deny:
             - { pkg: github.com/ledgerlog/ledgerlog/internal/replica$, desc: a part does not know the replica }
-            - { pkg: github.com/ledgerlog/ledgerlog/internal/rebuild, desc: a part names what it needs of the rebuild in an interface }
+            - { pkg: github.com/ledgerlog/ledgerlog/internal/replica/rebuild, desc: a part names what it needs of the rebuild in an interface }
         rate: # pure controllers: samples and a time in, a limit out
-          files: ["**/internal/rebuild/rate/*.go"]
+          files: ["**/internal/replica/rebuild/rate/*.go"]
           list-mode: strict
           allow: [$gostd]
         rebuild: # copies blobs and entries, whatever they mean
-          files: ["**/internal/rebuild/*.go", "!$test"]
+          files: ["**/internal/replica/rebuild/*.go", "!$test"]
           list-mode: lax
           allow:
-            - github.com/ledgerlog/ledgerlog/internal/rebuild/rate
-            - github.com/ledgerlog/ledgerlog/internal/status
+            - github.com/ledgerlog/ledgerlog/internal/replica/rebuild/rate
+            - github.com/ledgerlog/ledgerlog/internal/base/status
             - github.com/ledgerlog/ledgerlog/internal/storage
-            - github.com/ledgerlog/ledgerlog/internal/vsr
-            - github.com/ledgerlog/ledgerlog/internal/wire
-            - github.com/ledgerlog/ledgerlog/internal/work
+            - github.com/ledgerlog/ledgerlog/internal/consensus/vsr
+            - github.com/ledgerlog/ledgerlog/internal/base/wire
+            - github.com/ledgerlog/ledgerlog/internal/base/work
           deny:
             - { pkg: github.com/ledgerlog/ledgerlog/, desc: a rebuild reaches the replica and the state machine only through its own interfaces }
         recording: # the checker trusts it, so it shares none of the server's logic
-          files: ["**/internal/recording/*.go"]
+          files: ["**/internal/load/recording/*.go"]
           list-mode: strict
-          allow: [$gostd, golang.org/x/sys/unix, github.com/ledgerlog/ledgerlog/internal/wire]
+          allow: [$gostd, golang.org/x/sys/unix, github.com/ledgerlog/ledgerlog/internal/base/wire]
         books: # the reference model, which the outside checker also compiles
           files: ["**/internal/testing/books/*.go"]
           list-mode: strict
@@ -153,7 +153,7 @@ linters:
           files: ["**/internal/testing/checker/*.go"]
           list-mode: lax
           allow:
-            - github.com/ledgerlog/ledgerlog/internal/recording
+            - github.com/ledgerlog/ledgerlog/internal/load/recording
             - github.com/ledgerlog/ledgerlog/internal/testing/books
           deny:
             - { pkg: github.com/ledgerlog/ledgerlog/, desc: the checker has its own model of the ledger }
@@ -161,19 +161,19 @@ linters:
           files: ["**/internal/storage/**"]
           list-mode: lax
           deny:
-            - { pkg: github.com/ledgerlog/ledgerlog/internal/ledger, desc: storage does not interpret records or state }
+            - { pkg: github.com/ledgerlog/ledgerlog/internal/execution/ledger, desc: storage does not interpret records or state }
         storage:
           files: ["**/internal/storage/**", "!$test"]
           list-mode: lax
           allow:
-            - github.com/ledgerlog/ledgerlog/internal/cacheline
-            - github.com/ledgerlog/ledgerlog/internal/lineage
-            - github.com/ledgerlog/ledgerlog/internal/order
+            - github.com/ledgerlog/ledgerlog/internal/base/cacheline
+            - github.com/ledgerlog/ledgerlog/internal/consensus/lineage
+            - github.com/ledgerlog/ledgerlog/internal/base/order
             - github.com/ledgerlog/ledgerlog/internal/storage
-            - github.com/ledgerlog/ledgerlog/internal/opcount
-            - github.com/ledgerlog/ledgerlog/internal/vsr
-            - github.com/ledgerlog/ledgerlog/internal/wire
-            - github.com/ledgerlog/ledgerlog/internal/work
+            - github.com/ledgerlog/ledgerlog/internal/base/opcount
+            - github.com/ledgerlog/ledgerlog/internal/consensus/vsr
+            - github.com/ledgerlog/ledgerlog/internal/base/wire
+            - github.com/ledgerlog/ledgerlog/internal/base/work
           deny:
             - { pkg: github.com/ledgerlog/ledgerlog/, desc: storage sits below the rest }
         storage-engines: # files, logs and indexes, whatever the bytes in them mean
@@ -184,35 +184,35 @@ linters:
             - github.com/klauspost/reedsolomon
             - github.com/zeebo/xxh3
             - golang.org/x/sys/cpu
-            - github.com/ledgerlog/ledgerlog/internal/cacheline
-            - github.com/ledgerlog/ledgerlog/internal/lineage
+            - github.com/ledgerlog/ledgerlog/internal/base/cacheline
+            - github.com/ledgerlog/ledgerlog/internal/consensus/lineage
             - github.com/ledgerlog/ledgerlog/internal/storage/kept # the index and the receipts must agree on which ids are UUIDv7
             - github.com/ledgerlog/ledgerlog/internal/storage/repair
             - github.com/ledgerlog/ledgerlog/internal/storage/vfs
-            - github.com/ledgerlog/ledgerlog/internal/opcount
-            - github.com/ledgerlog/ledgerlog/internal/vsr
-            - github.com/ledgerlog/ledgerlog/internal/wire
-            - github.com/ledgerlog/ledgerlog/internal/work
+            - github.com/ledgerlog/ledgerlog/internal/base/opcount
+            - github.com/ledgerlog/ledgerlog/internal/consensus/vsr
+            - github.com/ledgerlog/ledgerlog/internal/base/wire
+            - github.com/ledgerlog/ledgerlog/internal/base/work
         foundations: # anything may import them, so they import nothing of ours
-          files: ["**/internal/{cacheline,lineage,opcount,order,stagetrace,wire,work,storage/vfs}/*.go", "!$test"]
+          files: ["**/internal/{base/*,consensus/lineage,storage/vfs}/*.go", "!$test"]
           list-mode: strict
           allow: [$gostd, golang.org/x/sys/unix]
         clock:
-          files: ["**/internal/clock/*.go", "!$test"]
+          files: ["**/internal/consensus/clock/*.go", "!$test"]
           list-mode: strict
-          allow: [$gostd, github.com/ledgerlog/ledgerlog/internal/vsr, github.com/ledgerlog/ledgerlog/internal/wire]
+          allow: [$gostd, github.com/ledgerlog/ledgerlog/internal/consensus/vsr, github.com/ledgerlog/ledgerlog/internal/base/wire]
         headroom: # only computes; the replica measures and acts
-          files: ["**/internal/headroom/*.go", "!$test"]
+          files: ["**/internal/replica/headroom/*.go", "!$test"]
           list-mode: strict
           allow:
             - $gostd
-            - github.com/ledgerlog/ledgerlog/internal/statemachine
-            - github.com/ledgerlog/ledgerlog/internal/status
+            - github.com/ledgerlog/ledgerlog/internal/execution/statemachine
+            - github.com/ledgerlog/ledgerlog/internal/base/status
             - github.com/ledgerlog/ledgerlog/internal/storage/idindex
             - github.com/ledgerlog/ledgerlog/internal/storage/vfs
         simulated:
           files:
-            - "**/internal/{vsr,background,clock,replica,gateway,flow,health,rebuild,statemachine,history,ledger,legacy,storage}/**"
+            - "**/internal/{consensus,replica,execution,storage,archive/history}/**"
             - "!**/internal/storage/vfs/*.go"
             - "!$test"
           list-mode: lax
@@ -220,69 +220,70 @@ linters:
             - { pkg: os, desc: every file goes through vfs }
             - { pkg: net, desc: simulated code has no sockets }
             - { pkg: crypto/rand, desc: simulated code is given its randomness }
-            - { pkg: github.com/ledgerlog/ledgerlog/internal/transport, desc: simulated code has no sockets }
-            - { pkg: github.com/ledgerlog/ledgerlog/internal/api, desc: the API calls the replica }
+            - { pkg: github.com/ledgerlog/ledgerlog/internal/server/transport, desc: simulated code has no sockets }
+            - { pkg: github.com/ledgerlog/ledgerlog/internal/front/api, desc: the API calls the replica }
             - { pkg: github.com/ledgerlog/ledgerlog/client, desc: the client calls the replica }
-        standalone: # the client links pki and status, and must not get the protocol through them
-          files: ["**/internal/{pki,preauth,status,delegation}/*.go", "!$test"]
+        standalone: # the client links pki, and must not get the protocol through it
+          files: ["**/internal/{server/pki,front/preauth,execution/delegation}/*.go", "!$test"]
           list-mode: lax
-          allow: [github.com/ledgerlog/ledgerlog/internal/delegation, github.com/ledgerlog/ledgerlog/internal/wire]
+          allow: [github.com/ledgerlog/ledgerlog/internal/execution/delegation, github.com/ledgerlog/ledgerlog/internal/base/wire]
           deny:
             - { pkg: github.com/ledgerlog/ledgerlog/, desc: these packages import nothing else of ours }
         connections: # they serve connections, whatever those carry
-          files: ["**/internal/{h2,reactor}/*.go"]
+          files: ["**/internal/front/{h2,reactor}/*.go"]
           list-mode: lax
           allow:
-            - github.com/ledgerlog/ledgerlog/internal/cacheline
+            - github.com/ledgerlog/ledgerlog/internal/base/cacheline
           deny:
             - { pkg: github.com/ledgerlog/ledgerlog/, desc: these packages import nothing else of ours }
         transport: # carries frames without knowing what they hold
-          files: ["**/internal/transport/*.go", "!$test"]
+          files: ["**/internal/server/transport/*.go", "!$test"]
           list-mode: lax
           allow:
-            - github.com/ledgerlog/ledgerlog/internal/pki
-            - github.com/ledgerlog/ledgerlog/internal/preauth
-            - github.com/ledgerlog/ledgerlog/internal/reactor
-            - github.com/ledgerlog/ledgerlog/internal/status
-            - github.com/ledgerlog/ledgerlog/internal/vsr
+            - github.com/ledgerlog/ledgerlog/internal/server/pki
+            - github.com/ledgerlog/ledgerlog/internal/front/preauth
+            - github.com/ledgerlog/ledgerlog/internal/front/reactor
+            - github.com/ledgerlog/ledgerlog/internal/base/status
+            - github.com/ledgerlog/ledgerlog/internal/consensus/vsr
           deny:
             - { pkg: github.com/ledgerlog/ledgerlog/, desc: the transport sits below the node }
         api: # reaches the replica only through its Backend
-          files: ["**/internal/api/*.go", "!$test"]
+          files: ["**/internal/front/api/*.go", "!$test"]
           list-mode: lax
           deny:
-            - { pkg: github.com/ledgerlog/ledgerlog/internal/transport, desc: the API does not talk to peers }
+            - { pkg: github.com/ledgerlog/ledgerlog/internal/server/transport, desc: the API does not talk to peers }
             - { pkg: github.com/ledgerlog/ledgerlog/client, desc: the client calls the API }
         client: # applications link it, so it must not bring the protocol or the server with it
-          files: ["**/client/*.go", "**/client/internal/{balancer,timing}/*.go", "**/internal/streamcodec/*.go", "!$test"]
+          files: ["**/client/*.go", "**/client/internal/{balancer,timing}/*.go", "**/internal/front/streamcodec/*.go", "!$test"]
           list-mode: lax
           allow:
-            - github.com/ledgerlog/ledgerlog/internal/exactjson
+            - github.com/ledgerlog/ledgerlog/internal/base/exactjson
             - github.com/ledgerlog/ledgerlog/client/internal
-            - github.com/ledgerlog/ledgerlog/internal/clientflow
-            - github.com/ledgerlog/ledgerlog/internal/ledger
-            - github.com/ledgerlog/ledgerlog/internal/pki
-            - github.com/ledgerlog/ledgerlog/internal/stagetrace
-            - github.com/ledgerlog/ledgerlog/internal/status
-            - github.com/ledgerlog/ledgerlog/internal/streamcodec
-            - github.com/ledgerlog/ledgerlog/internal/wire
+            - github.com/ledgerlog/ledgerlog/internal/front/clientflow
+            - github.com/ledgerlog/ledgerlog/internal/execution/ledger
+            - github.com/ledgerlog/ledgerlog/internal/server/pki
+            - github.com/ledgerlog/ledgerlog/internal/base/stagetrace
+            - github.com/ledgerlog/ledgerlog/internal/base/status
+            - github.com/ledgerlog/ledgerlog/internal/front/streamcodec
+            - github.com/ledgerlog/ledgerlog/internal/base/wire
             - github.com/ledgerlog/ledgerlog/proto
           deny:
             - { pkg: github.com/ledgerlog/ledgerlog/, desc: the client imports neither the protocol nor the server }
         client-flow: # pure controllers: samples and a time in, a decision out
-          files: ["**/internal/clientflow/*.go", "!$test"]
+          files: ["**/internal/front/clientflow/*.go", "!$test"]
           list-mode: strict
-          allow: [time, github.com/ledgerlog/ledgerlog/internal/streamcodec]
+          allow: [time, github.com/ledgerlog/ledgerlog/internal/front/streamcodec]
         wiring:
           files:
             - "**/internal/**"
             - "**/client/*.go"
-            - "!**/internal/{server,testing/lab,dev}/**"
+            - "!**/internal/{server,server/dev}/*.go"
+            - "!**/internal/testing/lab/**"
             - "!$test"
           list-mode: lax
           deny:
-            - { pkg: github.com/ledgerlog/ledgerlog/internal/node, desc: only the server wires a node up }
-            - { pkg: github.com/ledgerlog/ledgerlog/internal/server, desc: only a command starts a server }
+            - { pkg: github.com/ledgerlog/ledgerlog/internal/server/node, desc: only the server wires a node up }
+            - { pkg: github.com/ledgerlog/ledgerlog/internal/server$, desc: only a command starts a server }
         product: # no fault hook ships in ledgerlog
           files:
             - $all

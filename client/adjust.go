@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
-	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
+	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/front/streamcodec"
 )
 
 // An Adjust changes an open hold, all or nothing. The hold keeps its id, and each of its legs has a remainder. Every Reserve

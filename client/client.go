@@ -64,7 +64,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/client/internal/balancer"
 	"github.com/ledgerlog/ledgerlog/client/internal/timing"
-	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/server/pki"
 )
 
 // Options configure a [Client]. Only the addresses are required.

@@ -5,8 +5,8 @@ import (
 	"net"
 	"os"
 
-	"github.com/ledgerlog/ledgerlog/internal/api"
-	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/front/api"
+	"github.com/ledgerlog/ledgerlog/internal/server/pki"
 	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
 )
 

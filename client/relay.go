@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client/internal/timing"
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
-	"github.com/ledgerlog/ledgerlog/internal/pki"
-	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
+	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/front/streamcodec"
+	"github.com/ledgerlog/ledgerlog/internal/server/pki"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
-	"github.com/ledgerlog/ledgerlog/internal/api"
-	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/front/api"
+	"github.com/ledgerlog/ledgerlog/internal/server/pki"
 	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
 	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )

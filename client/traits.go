@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 

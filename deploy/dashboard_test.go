@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
-	"github.com/ledgerlog/ledgerlog/internal/config"
-	"github.com/ledgerlog/ledgerlog/internal/loopback"
+	"github.com/ledgerlog/ledgerlog/internal/base/loopback"
+	"github.com/ledgerlog/ledgerlog/internal/server/config"
 	"github.com/ledgerlog/ledgerlog/internal/testing/testcluster"
 )
 

@@ -23,7 +23,7 @@ The rest of this page keeps the measurements, calculations and layout that the m
 | Log that is kept for a peer's restart | up to 1.3 GB | up to 4.3 GB |
 | [Kept receipts](../docs/sizing.md#kept-receipts) of the openings | 3.6 GB | 18 GB |
 
-The times are from one run each of `go test ./internal/statemachine -run - -bench ManyAccounts -benchtime 1x -accounts N`, with uniform traffic.
+The times are from one run each of `go test ./internal/execution/statemachine -run - -bench ManyAccounts -benchtime 1x -accounts N`, with uniform traffic.
 Under the wallet's load, a replica with 100 million accounts voted 33 s after a crash, most of which it spent catching up. [The journal](delta-checkpoints.md) has those runs.
 
 A replica that was away for longer than its peers keep their log holds its accounts twice while it installs a checkpoint. Leave memory for that.

@@ -49,7 +49,7 @@ The hold's reference is left out of a cut's digest. The digest already covers it
 
 ## What the operations cost
 
-`BenchmarkCards` in `internal/statemachine` times the serial path, with a million holds open. One run on a busy machine gave these microseconds:
+`BenchmarkCards` in `internal/execution/statemachine` times the serial path, with a million holds open. One run on a busy machine gave these microseconds:
 
 | A hold and its post | A hold and a finishing capture | A capture in part | A transaction | With a condition | A sweep |
 |---|---|---|---|---|---|

@@ -16,7 +16,7 @@ Each of seven workloads has a new cluster, so that none shifts another's checkpo
 |---|---|---|
 | Objects and bytes allocated | The heap profiler records every allocation, and its stack says who pays. | `testing.AllocsPerRun` would include the rig's disk and queue, and cannot tell the primary from a follower. The profiler's price is two thirds of the test's time. |
 | Frames, hand-offs, bytes written, disk reads | The rig is the replica's `Env` and its disk. | The simulator has an oracle and random delays, and neither the API nor the client. |
-| Parses, and bytes checksummed | Nine calls to `internal/opcount` in the product. | A build tag or coverage counters would need a second build inside `go test`, which a mutant's patch would not reach. |
+| Parses, and bytes checksummed | Nine calls to `internal/base/opcount` in the product. | A build tag or coverage counters would need a second build inside `go test`, which a mutant's patch would not reach. |
 
 A call to `opcount` is a load and a branch. With it, `BenchmarkApply` took 396 to 521 ns in five runs that alternated with those above. A hundred parses took 5.3 to 6.7 µs, against 5.2 to 6.3 without.
 Its weakness is that a new decoder or checksum which does not call it looks like a gain.

@@ -18,7 +18,7 @@ Both oracles now take time from outside the system under test: the simulator fro
 
 ## The decision (16cb95e)
 
-Each entry carries a *time* and an *age*. The package `internal/clock` supplies both.
+Each entry carries a *time* and an *age*. The package `internal/consensus/clock` supplies both.
 
 - **The time** is the primary's wall clock, held to within 0.1 s after a time that f+1 clocks have reached. With sound clocks, that is the same stamp as before.
 - **The age** grows with the primary's monotonic clock, but only as far as f peers' monotonic clocks confirm, and only within a view.

@@ -15,7 +15,7 @@ tried, and a projection to 2 TB.
 - a *merge*: a compaction
 - the *throttle*: the rebuild's rate control
 
-The model is now in `internal/rebuild/rate/scheduler_test.go`.
+The model is now in `internal/replica/rebuild/rate/scheduler_test.go`.
 
 ---
 
@@ -25,7 +25,7 @@ has a queue.
 
 ## What we tried
 
-"The model" is the fluid link in `internal/rebuild/throttle_test.go`. The rest is `ledgerlab run
+"The model" is the fluid link in `internal/replica/rebuild/throttle_test.go`. The rest is `ledgerlab run
 scenarios/rebuild.toml`, one run each.
 
 | Throttle | Commit | Result |

@@ -22,7 +22,7 @@ and 3.0 to 3.2 µs with it.
 ## Output
 
 `ledgerlog balance --json` printed 9007199254740993 as a bare number, which JavaScript and jq read as 9007199254740992. Status had the same fault sooner:
-nanoseconds pass 2^53 after 104 days. Now one encoder, `internal/exactjson`, writes every 64-bit integer as a string, for `--json` and the status page.
+nanoseconds pass 2^53 after 104 days. Now one encoder, `internal/base/exactjson`, writes every 64-bit integer as a string, for `--json` and the status page.
 
 | Option not taken | Why |
 |---|---|

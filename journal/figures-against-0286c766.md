@@ -8,7 +8,7 @@ There were two series of three pairs, A and B, each on a fresh machine and with 
 The old lab dated its ids more than a year back, which was a fault of the lab. So that its repair does not count as a gain, the old tree was patched first:
 
 ```sh
-sed -i 's/1_767_312_000_000/1_782_950_400_000/' internal/recording/script.go
+sed -i 's/1_767_312_000_000/1_782_950_400_000/' internal/load/recording/script.go
 sed -i 's/2026, time.June, 1/2026, time.December, 1/' internal/testing/lab/preload.go
 ```
 

@@ -12,7 +12,7 @@ levelling, waiting for the near donor, the two penalty timers, the least share a
 
 ## What we tried
 
-The figures are from the fluid model in `internal/rebuild/rate`. One of three equal donors replays the delays of a busy machine, and so overlooks some queues.
+The figures are from the fluid model in `internal/replica/rebuild/rate`. One of three equal donors replays the delays of a busy machine, and so overlooks some queues.
 
 | A flow's growth is multiplied by | The busy donor's share |
 |---|---|

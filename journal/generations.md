@@ -11,7 +11,7 @@ Some forks went unnoticed, and lost the real cluster's writes. Others were seen 
 
 | Part | Where |
 |---|---|
-| The verdicts: a replaced disk, a list that admits a standing, the side that yields | `internal/lineage`, which is pure |
+| The verdicts: a replaced disk, a list that admits a standing, the side that yields | `internal/consensus/lineage`, which is pure |
 | One screen for every message, and one verdict for each donor | `vsr/generation.go` |
 | Dropped tails | `vsr/dropped.go` |
 | Halting | `vsr/meeting.go` |

@@ -43,7 +43,7 @@ The chosen design takes the patch's structure, but sends only what 21020fdc unde
 
 Which rule turned which test is argued from traces. The rules were not scored one by one.
 Disks and processors are still compared with a quorum's, since that is what tells a slow primary from an overloaded cluster.
-So `internal/health` shrank only from 2,993 lines to 2,857, where the aim was a quarter.
+So `internal/replica/health` shrank only from 2,993 lines to 2,857, where the aim was a quarter.
 
 ## What failed on the way
 

@@ -69,10 +69,10 @@ implementation of HTTP/2. A second `http.Server`, with one stream, no keep-alive
 
 **HTTP/2 with a certificate.** Flushing inside the handler would mend the reported case, but not streams that reach no handler.
 A write timeout bounds only how long memory is held. Fewer streams for each connection would slow stock gRPC clients. So we terminate TLS
-ourselves, and count frames as they pass (`internal/api/streams.go`). That costs a lock and a map entry for each call. The Go client does not use HTTP/2, and pays nothing.
+ourselves, and count frames as they pass (`internal/front/api/streams.go`). That costs a lock and a map entry for each call. The Go client does not use HTTP/2, and pays nothing.
 
 We guessed that a limit of 4 KiB on headers would do for HTTP/1. But net/http adds 4 KiB, and tiny headers swell thirtyfold, so a connection
-still held 260 KiB. Their lines are now charged too (`internal/api/headers.go`).
+still held 260 KiB. Their lines are now charged too (`internal/front/api/headers.go`).
 
 **Chains.** A limit on their length is not enough, since a few costly keys can be tried in many orders. Verifying from the root downward
 uses no key of the caller's. Chains must now be in order, as TLS recommends.

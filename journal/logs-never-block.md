@@ -10,7 +10,7 @@ A quiet replica logs nothing, so the fault hid until an election. A closed pipe 
 
 ## The decision
 
-Everything that a replica writes for people goes through one bounded queue (`internal/logqueue`): its own logger, the default loggers that libraries use,
+Everything that a replica writes for people goes through one bounded queue (`internal/server/logqueue`): its own logger, the default loggers that libraries use,
 the final error, and the report of a stop that hangs. A full queue drops new lines and counts them. An exit waits half a second for the queue.
 
 Go's runtime bypasses any queue when it reports a crash, and a process that blocks in that report is never restarted. So if standard error is a pipe or a

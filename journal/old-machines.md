@@ -7,7 +7,7 @@ So enough out-of-date disks agreed among themselves, and started a second cluste
 
 ## The rules
 
-[The protocol](../docs/protocol.md#old-machines) has the argument, and `internal/vsr/trust.go` the code.
+[The protocol](../docs/protocol.md#old-machines) has the argument, and `internal/consensus/vsr/trust.go` the code.
 
 1. A call that no operator has ordered needs all but f of the known slots, by the smallest membership that its log lists. Standbys count, and so do the slots in the answerers' cluster files.
 2. Every disk has a lasting id, and a disk that the log shows to be replaced does not count as having history, and is not seated by a roll call.

@@ -3,7 +3,7 @@
 **Status: current.**
 
 The primary had four rules for how far its log may run ahead, and each had been added to correct the one before. One congestion window, `flow.Window`, replaces them.
-The aim was to replace every limiter between a write and its answer, and to shrink `internal/flow` by a quarter. **That aim was missed:** the other limiters stay, and the package grew by a tenth.
+The aim was to replace every limiter between a write and its answer, and to shrink `internal/replica/flow` by a quarter. **That aim was missed:** the other limiters stay, and the package grew by a tenth.
 
 ## Every limiter
 

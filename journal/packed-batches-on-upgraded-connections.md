@@ -21,7 +21,7 @@ work, one run each unless said otherwise.
 
 ## Framing
 
-`go test ./internal/api -bench WaysIn -cpu 4` at `1775e81`: TLS, a replica that does nothing, and the
+`go test ./internal/front/api -bench WaysIn -cpu 4` at `1775e81`: TLS, a replica that does nothing, and the
 processor time and memory of **both ends together**.
 
 | Way in | 2,000 connections, 1 transfer a message | Memory a connection | 40 connections, 500 a message |

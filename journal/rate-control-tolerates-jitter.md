@@ -14,7 +14,7 @@ saturated.
 - the index's *table*: its memtable
 - the *throttle*: the rebuild's rate control
 
-The trace is now `internal/rebuild/rate/testdata/busy-donor.txt`.
+The trace is now `internal/replica/rebuild/rate/testdata/busy-donor.txt`.
 
 ---
 
@@ -44,7 +44,7 @@ bring it back, and we don't know its cause.
 The rebuilder received 84 to 88 MB/s, on a link of 125. Probes to a donor whose link was not full
 were 1.9 ms late at the median and 10 ms at p97, and came in runs. The throttle cut its rate about once a
 second, mostly far below the link's, and needs two to regain a cut. We replayed those probes in the model
-(`internal/rebuild/testdata/busy-donor.txt`), with one donor:
+(`internal/replica/rebuild/testdata/busy-donor.txt`), with one donor:
 
 | On a delay | Link used | Queue, p99 |
 |---|---|---|

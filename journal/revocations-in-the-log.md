@@ -46,7 +46,7 @@ We did not end it when the peer withdraws its claim: a peer that restarts withdr
 `ledgerlog certs` backdates by a day, for slow clocks, so the cutoff was put a day back too. An independent check then revoked a name whose certificate
 a company's authority had renewed an hour before. The command reported success, and that certificate went on paying. `member remove` had the same gap.
 
-One function now dates both new certificates and cutoffs (`internal/pki/cutoff.go`). It backdates only if ledgerlog made every trusted authority, and the holder's
+One function now dates both new certificates and cutoffs (`internal/server/pki/cutoff.go`). It backdates only if ledgerlog made every trusted authority, and the holder's
 known certificate. Nothing that is stored or sent changes, so replicas of earlier builds enforce the new cutoffs.
 
 | Option not taken | Why |
@@ -60,7 +60,7 @@ known certificate. Nothing that is stored or sent changes, so replicas of earlie
 That still missed a certificate that was dated in the future, by a fast clock or by an authority that issues renewals ahead, and one that a second tool signed with the same `ca.key`.
 A certificate that was issued before a revocation and dated after it is byte for byte what its replacement could be. So no rule about dates can tell them apart.
 
-From cluster version 5, a revocation makes up a random token, and refuses every certificate of the name that lacks it (`internal/pki/token.go`). `--keep-latest` spares one fingerprint.
+From cluster version 5, a revocation makes up a random token, and refuses every certificate of the name that lacks it (`internal/server/pki/token.go`). `--keep-latest` spares one fingerprint.
 The price is one more URI for those who use their own authority, and a list of 1,200 to 2,100 names in place of 3,000.
 
 | Option not taken | Why |

@@ -74,7 +74,7 @@ Version 7 still writes signatures and announcements. Stopping that would have ad
 
 ## Tests
 
-`hashes_test.go` in `internal/statemachine` and `internal/replica/archiver`. Each simulated run with an archive ends by comparing the table with the bucket, and
+`hashes_test.go` in `internal/execution/statemachine` and `internal/replica/archiver`. Each simulated run with an archive ends by comparing the table with the bucket, and
 `TestRandomRunsThatUpgradeToATableOfHashes` upgrades from version 6 amid faults.
 
 One run used three real replicas of 862f73da, with thinned history and a test copy. They were upgraded one by one under a light load and finalised, and then one was killed and one was rebuilt.

@@ -12,7 +12,7 @@ bulk data is paced.
 
 The protocol tolerates lost frames, so the transport's job is to be quick, to be sure who is
 speaking, and to notice a dead path soon without mistaking a slow one for it. The code and
-benchmarks are those of `1cc616c`; figures are from `go test ./internal/transport -bench .`, one
+benchmarks are those of `1cc616c`; figures are from `go test ./internal/server/transport -bench .`, one
 run over loopback on a 32-core machine that was compiling other things.
 
 A third connection, for urgent messages, came later ([keepalives-bypass-the-backlog.md](keepalives-bypass-the-backlog.md)), and so did writing

@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/loopback"
+	"github.com/ledgerlog/ledgerlog/internal/base/loopback"
 )
 
 const replicas = 5

@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
-	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/server/pki"
 )
 
 // archiveRepairVerb has the cluster mend the archive and back up, and then reads all of that archive for what is beyond repair.

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
-	"github.com/ledgerlog/ledgerlog/internal/history/archived"
-	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/archive/history/archived"
+	"github.com/ledgerlog/ledgerlog/internal/base/status"
 )
 
 func TestAnArchiveThatHasYetToBeginIsNotCalledForeign(t *testing.T) {

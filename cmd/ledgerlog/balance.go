@@ -7,7 +7,7 @@ import (
 	"os"
 
 	"github.com/ledgerlog/ledgerlog/client"
-	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/server/pki"
 )
 
 type balanceVerb struct {

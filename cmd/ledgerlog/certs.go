@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/config"
-	"github.com/ledgerlog/ledgerlog/internal/dev"
-	"github.com/ledgerlog/ledgerlog/internal/pki"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/server/config"
+	"github.com/ledgerlog/ledgerlog/internal/server/dev"
+	"github.com/ledgerlog/ledgerlog/internal/server/pki"
 )
 
 type certsVerb struct {

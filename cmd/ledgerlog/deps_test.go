@@ -11,7 +11,7 @@ func TestWhatShipsLinksOnlyWhatItNeeds(t *testing.T) {
 	const module = "github.com/ledgerlog/ledgerlog"
 	for shipped, forbidden := range map[string][]string{
 		module + "/cmd/ledgerlog": {module + "/internal/testing", "github.com/anishathalye/porcupine"},
-		module + "/client":        {module + "/internal/testing", module + "/internal/vsr"},
+		module + "/client":        {module + "/internal/testing", module + "/internal/consensus/vsr"},
 	} {
 		out, err := exec.CommandContext(t.Context(), "go", "list", "-deps", shipped).CombinedOutput()
 		if err != nil {

@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
-	"github.com/ledgerlog/ledgerlog/internal/dev"
-	"github.com/ledgerlog/ledgerlog/internal/pki"
-	"github.com/ledgerlog/ledgerlog/internal/status"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/base/status"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/server/dev"
+	"github.com/ledgerlog/ledgerlog/internal/server/pki"
 )
 
 type devVerb struct {
@@ -30,7 +30,7 @@ func (v *devVerb) connect() (*client.Client, error) {
 
 type devUpVerb struct {
 	Replicas int `default:"5" enum:"3,5,7" help:"How many members a new cluster has."`
-	// There are no standbys by default: see Replica.Standby in internal/config.
+	// There are no standbys by default: see Replica.Standby in internal/server/config.
 	Standbys int `default:"0" enum:"0,1,2" help:"How many standbys it has besides. One takes the place of a wiped member at once."`
 	Fronts   int `placeholder:"N" help:"How many fronts to run, at least. They speak for every writer, and stay in the cluster's description."`
 	Port     int `default:"7400" env:"LEDGERLOG_DEV_PORT" help:"A new cluster's first port. If it is 0 or taken, free ones are chosen."`

@@ -8,7 +8,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/ledgerlog/ledgerlog/client"
-	"github.com/ledgerlog/ledgerlog/internal/notation"
+	"github.com/ledgerlog/ledgerlog/internal/base/notation"
 )
 
 // An entry is an operation with its outcome, as the commands print it.

@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 
-	"github.com/ledgerlog/ledgerlog/internal/config"
-	"github.com/ledgerlog/ledgerlog/internal/hugepages"
+	"github.com/ledgerlog/ledgerlog/internal/base/hugepages"
 	"github.com/ledgerlog/ledgerlog/internal/server"
+	"github.com/ledgerlog/ledgerlog/internal/server/config"
 )
 
 type frontVerb struct {

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
-	"github.com/ledgerlog/ledgerlog/internal/notation"
-	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/base/notation"
+	"github.com/ledgerlog/ledgerlog/internal/server/pki"
 )
 
 type holdVerb struct {

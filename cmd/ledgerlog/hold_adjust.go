@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
-	"github.com/ledgerlog/ledgerlog/internal/notation"
+	"github.com/ledgerlog/ledgerlog/internal/base/notation"
 )
 
 type adjustVerb struct {

@@ -10,7 +10,7 @@ import (
 	"os"
 
 	"github.com/ledgerlog/ledgerlog/client"
-	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/server/pki"
 )
 
 // listFlags are those of a command that prints a list a page at a time.

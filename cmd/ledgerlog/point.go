@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
-	"github.com/ledgerlog/ledgerlog/internal/notation"
+	"github.com/ledgerlog/ledgerlog/internal/base/notation"
 )
 
 // A positionFlag is a position, as a person types it.

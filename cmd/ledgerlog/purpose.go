@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/ledgerlog/ledgerlog/internal/config"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/server/config"
 )
 
 // purposeFlags say what a new log on old history is for. There is no default, because a rehearsal

@@ -10,9 +10,9 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
 	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
-	"github.com/ledgerlog/ledgerlog/internal/restore"
-	"github.com/ledgerlog/ledgerlog/internal/salvage"
-	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/archive/restore"
+	"github.com/ledgerlog/ledgerlog/internal/archive/salvage"
+	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
 )
 
 // checkArchive prints how the archive compares with the disk, and refuses a salvage that would lose what the archive holds.

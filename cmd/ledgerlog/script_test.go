@@ -16,13 +16,13 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"github.com/ledgerlog/ledgerlog/internal/config"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/server/config"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
 	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
 	"github.com/ledgerlog/ledgerlog/internal/testing/image"
 	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"ledgerlog": main}) }

@@ -10,11 +10,11 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/config"
-	"github.com/ledgerlog/ledgerlog/internal/hugepages"
-	"github.com/ledgerlog/ledgerlog/internal/logqueue"
+	"github.com/ledgerlog/ledgerlog/internal/base/hugepages"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/server"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/server/config"
+	"github.com/ledgerlog/ledgerlog/internal/server/logqueue"
 )
 
 type startVerb struct {

@@ -8,7 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/base/status"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 

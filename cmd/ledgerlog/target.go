@@ -12,9 +12,9 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/ledgerlog/ledgerlog/client"
-	"github.com/ledgerlog/ledgerlog/internal/config"
-	"github.com/ledgerlog/ledgerlog/internal/dev"
-	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/server/config"
+	"github.com/ledgerlog/ledgerlog/internal/server/dev"
+	"github.com/ledgerlog/ledgerlog/internal/server/pki"
 )
 
 const devDir = ".ledgerlog-dev"

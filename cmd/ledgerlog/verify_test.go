@@ -9,10 +9,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/storage/datadir"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 func TestVerifyFailsADirectoryThatLacksItsLogAndItsCheckpoints(t *testing.T) {

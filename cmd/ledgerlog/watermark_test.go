@@ -6,11 +6,11 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/server"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
 	"github.com/ledgerlog/ledgerlog/internal/storage/watermark"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 func TestVerifyReportsDamageToTheLastWriteIfTheWatermarkNamesIt(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
-	"github.com/ledgerlog/ledgerlog/internal/order"
-	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/base/order"
+	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
 )
 
 // History that the bucket lacks counts as given up only where a gap says so. Two rules say who must have that gap:

@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/ledgerlog/ledgerlog/internal/order"
-	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/base/order"
+	"github.com/ledgerlog/ledgerlog/internal/base/work"
+	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
-	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
 // History that was thinned before cluster version 7 has its hashes only in the archive. A backfill takes them from the

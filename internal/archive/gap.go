@@ -5,7 +5,7 @@ import (
 	"errors"
 	"math"
 
-	"github.com/ledgerlog/ledgerlog/internal/order"
+	"github.com/ledgerlog/ledgerlog/internal/base/order"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 )
 

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/ledgerlog/ledgerlog/internal/order"
+	"github.com/ledgerlog/ledgerlog/internal/base/order"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 )
 

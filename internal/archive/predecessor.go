@@ -8,10 +8,10 @@ import (
 	"sort"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
-	"github.com/ledgerlog/ledgerlog/internal/order"
+	"github.com/ledgerlog/ledgerlog/internal/base/order"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // A Relative is another log that has the same records through a position, because one of the two was restored or salvaged from the other.

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/ledgerlog/ledgerlog/internal/order"
+	"github.com/ledgerlog/ledgerlog/internal/base/order"
 )
 
 // searchFanOut is how many probes a round of a search makes side by side. A round takes two round trips to the bucket.

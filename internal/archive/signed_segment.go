@@ -7,8 +7,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/ledgerlog/ledgerlog/internal/order"
-	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/base/order"
+	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
 )
 
 // signature.go ties a bucket to a log, but a copy's objects may also be mixed into the right bucket. So each segment's

@@ -5,9 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/clientflow"
-	"github.com/ledgerlog/ledgerlog/internal/flow"
-	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/base/status"
+	"github.com/ledgerlog/ledgerlog/internal/front/clientflow"
+	"github.com/ledgerlog/ledgerlog/internal/replica/flow"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 

@@ -20,12 +20,12 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
-	"github.com/ledgerlog/ledgerlog/internal/pki"
-	"github.com/ledgerlog/ledgerlog/internal/reactor"
-	"github.com/ledgerlog/ledgerlog/internal/status"
-	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/base/status"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/front/reactor"
+	"github.com/ledgerlog/ledgerlog/internal/front/streamcodec"
+	"github.com/ledgerlog/ledgerlog/internal/server/pki"
 )
 
 // Options configure a [Front].

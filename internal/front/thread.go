@@ -4,7 +4,7 @@ import (
 	"context"
 	"net"
 
-	"github.com/ledgerlog/ledgerlog/internal/reactor"
+	"github.com/ledgerlog/ledgerlog/internal/front/reactor"
 )
 
 // A relayThread implements [client.RelayThread].

@@ -13,9 +13,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/hugepages"
-	"github.com/ledgerlog/ledgerlog/internal/recording"
-	"github.com/ledgerlog/ledgerlog/internal/stagetrace"
+	"github.com/ledgerlog/ledgerlog/internal/base/hugepages"
+	"github.com/ledgerlog/ledgerlog/internal/base/stagetrace"
+	"github.com/ledgerlog/ledgerlog/internal/load/recording"
 )
 
 // A request goes from a run to a child process. The first request holds the plan.

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/recording"
+	"github.com/ledgerlog/ledgerlog/internal/load/recording"
 )
 
 // A connection is a client, and the site that the client is in. Only its pacer's sender uses it.

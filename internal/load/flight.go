@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/ledgerlog/ledgerlog/client"
-	"github.com/ledgerlog/ledgerlog/internal/recording"
+	"github.com/ledgerlog/ledgerlog/internal/load/recording"
 )
 
 // A flight is one call of a client, which carries one or more scheduled calls of the same kind. Flights are

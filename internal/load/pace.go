@@ -6,7 +6,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/recording"
+	"github.com/ledgerlog/ledgerlog/internal/load/recording"
 )
 
 // A hold's deadline follows from its number and the [recording.Pace]. So with payments, every process and the

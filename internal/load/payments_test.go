@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
-	"github.com/ledgerlog/ledgerlog/internal/recording"
+	"github.com/ledgerlog/ledgerlog/internal/load/recording"
 	"github.com/ledgerlog/ledgerlog/internal/testing/checker"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )

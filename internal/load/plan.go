@@ -11,7 +11,7 @@ import (
 	"sync"
 
 	"github.com/ledgerlog/ledgerlog/client"
-	"github.com/ledgerlog/ledgerlog/internal/recording"
+	"github.com/ledgerlog/ledgerlog/internal/load/recording"
 )
 
 // A Plan is a workload and the cluster to send it to.

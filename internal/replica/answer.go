@@ -3,7 +3,7 @@ package replica
 import (
 	"slices"
 
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 )
 
 // An Answer holds one item for each id in a query, which is nil if there is no such account or

@@ -3,8 +3,8 @@ package replica
 import (
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/replica/integrity"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // Replicas tell each other what they have stored and executed, unasked, so that each can answer its own

@@ -1,8 +1,8 @@
 package replica
 
 import (
-	"github.com/ledgerlog/ledgerlog/internal/background"
-	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/base/status"
+	"github.com/ledgerlog/ledgerlog/internal/replica/background"
 )
 
 // A backgroundHost adapts a replica to [background.Host].

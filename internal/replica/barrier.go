@@ -1,6 +1,6 @@
 package replica
 
-import "github.com/ledgerlog/ledgerlog/internal/vsr"
+import "github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 
 // longPauseStalls is the longest pause, in units of [Config.StallAfter], after which a process may serve at once.
 const longPauseStalls = 4

@@ -5,9 +5,9 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/ledgerlog/ledgerlog/internal/clock"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
-	"github.com/ledgerlog/ledgerlog/internal/wire"
+	"github.com/ledgerlog/ledgerlog/internal/base/wire"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/clock"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 )
 
 // A Bundle is several messages that share one frame's header. Each has a prefix: its channel, and

@@ -5,15 +5,15 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/flow"
-	"github.com/ledgerlog/ledgerlog/internal/health"
-	"github.com/ledgerlog/ledgerlog/internal/rebuild"
+	"github.com/ledgerlog/ledgerlog/internal/base/work"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/replica/archiver"
-	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/replica/flow"
+	"github.com/ledgerlog/ledgerlog/internal/replica/health"
+	"github.com/ledgerlog/ledgerlog/internal/replica/rebuild"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
-	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
 // An Env is the world around a replica. No method may block.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 )
 
 func adjustmentOf(t *testing.T, id byte, terms ledger.AdjustTerms) ledger.Op {

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 )
 
 // correctTwoOfThreeClocks restarts three replicas with slow clocks, after a hold's deadline, and then corrects replicas 0 and 1.

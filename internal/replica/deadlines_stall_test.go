@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 func TestOneFastClockInABareQuorumStopsNoPostOfAHold(t *testing.T) {

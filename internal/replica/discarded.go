@@ -3,10 +3,10 @@ package replica
 import (
 	"fmt"
 
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/replica/upkeep"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // ErrMakingRoom reports that a replica has stopped only to be opened again, when it will discard its old state.

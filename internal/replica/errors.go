@@ -3,8 +3,8 @@ package replica
 import (
 	"errors"
 
-	"github.com/ledgerlog/ledgerlog/internal/gateway"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/replica/gateway"
 )
 
 // These errors are refusals: the attempt has certainly not committed, and never will.

@@ -3,9 +3,9 @@ package replica
 import (
 	"slices"
 
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // A start that falls back on an earlier checkpoint must not shorten the log that the protocol sees. If damage

@@ -1,8 +1,8 @@
 package replica
 
 import (
-	"github.com/ledgerlog/ledgerlog/internal/statemachine"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
 )
 
 // ErrNoLedger is [vsr.ErrNoLedger].

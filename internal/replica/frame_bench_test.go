@@ -3,8 +3,8 @@ package replica
 import (
 	"testing"
 
-	"github.com/ledgerlog/ledgerlog/internal/gateway"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/replica/gateway"
 )
 
 // BenchmarkCommitFrames encodes and decodes the four frames that one commit needs.

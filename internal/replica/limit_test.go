@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // Only replicas 0 to 2 hold a write when the power fails. Every combination of fates for their disks is tried.

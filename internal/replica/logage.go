@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 )
 
 // A logAge extrapolates the log's age between entries. The log goes on ageing while it has a

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/flow"
+	"github.com/ledgerlog/ledgerlog/internal/replica/flow"
 )
 
 // A sharedDisk is a model in which each running job of look-ups adds to the latency of commits.

@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/flow"
+	"github.com/ledgerlog/ledgerlog/internal/replica/flow"
 )
 
 const (

@@ -1,6 +1,6 @@
 package replica
 
-import "github.com/ledgerlog/ledgerlog/internal/ledger"
+import "github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 
 // ConfirmedPosition returns the last position whose record a second replica is known to have
 // computed too, by its state hash or by a checkpoint. The position may go back after a rollback or

@@ -3,7 +3,7 @@ package replica
 import (
 	"testing"
 
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 )
 
 // Replica 2 may not know of the revocation, and so may still take replica 3's connections.

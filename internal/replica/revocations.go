@@ -3,9 +3,9 @@ package replica
 import (
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/health"
-	"github.com/ledgerlog/ledgerlog/internal/statemachine"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/replica/health"
 )
 
 func digestRevocations(s *statemachine.Settings) health.RevocationDigest {

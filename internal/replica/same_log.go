@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/ledgerlog/ledgerlog/internal/base/work"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 	"github.com/ledgerlog/ledgerlog/internal/storage/datadir"
@@ -11,8 +13,6 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs/deferred"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
-	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
 // A replica writes nothing to a directory with data until its peers have confirmed that directory's log. It opens the

@@ -3,8 +3,8 @@ package replica
 import (
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/flow"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/replica/flow"
 )
 
 // After a failure the quorum may need a follower that was too slow to keep up. Writes stop until

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // This test demands what a replica cannot do while it cannot tell a running copy from a cluster that has resumed without it.

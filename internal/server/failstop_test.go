@@ -10,7 +10,7 @@ import (
 
 	"connectrpc.com/grpchealth"
 
-	"github.com/ledgerlog/ledgerlog/internal/node"
+	"github.com/ledgerlog/ledgerlog/internal/server/node"
 )
 
 // A hookedLogger calls a function for each record. The event loop logs every change of

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/client"
-	"github.com/ledgerlog/ledgerlog/internal/config"
+	"github.com/ledgerlog/ledgerlog/internal/server/config"
 )
 
 func TestAFrontReadsTheArchiveAsAReplicaDoes(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"testing/fstest"
 
-	"github.com/ledgerlog/ledgerlog/internal/config"
+	"github.com/ledgerlog/ledgerlog/internal/server/config"
 )
 
 func TestUsableMemoryIsTheLeastOfTheMachineAndItsControlGroups(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
-	"github.com/ledgerlog/ledgerlog/internal/config"
-	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/server/config"
+	"github.com/ledgerlog/ledgerlog/internal/server/pki"
 )
 
 // Parties 1, 2 and 3 own a1, a2 and a3. All that party 2 may not see has "secret" or "a3" in it.

@@ -3,7 +3,7 @@ package server
 import (
 	"net"
 
-	"github.com/ledgerlog/ledgerlog/internal/config"
+	"github.com/ledgerlog/ledgerlog/internal/server/config"
 )
 
 // plaintext reports whether the client port accepts callers without TLS, and warns the operator

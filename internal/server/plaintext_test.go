@@ -3,7 +3,7 @@ package server
 import (
 	"testing"
 
-	"github.com/ledgerlog/ledgerlog/internal/config"
+	"github.com/ledgerlog/ledgerlog/internal/server/config"
 )
 
 func TestPlainTextIsOffUnlessAskedFor(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"net/http/pprof"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/preauth"
+	"github.com/ledgerlog/ledgerlog/internal/front/preauth"
 )
 
 // Limits for the profiling port. Nobody authenticates there, and a dump of all goroutines can

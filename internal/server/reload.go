@@ -6,9 +6,9 @@ import (
 	"log/slog"
 	"os"
 
-	"github.com/ledgerlog/ledgerlog/internal/config"
-	"github.com/ledgerlog/ledgerlog/internal/node"
-	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/server/config"
+	"github.com/ledgerlog/ledgerlog/internal/server/node"
+	"github.com/ledgerlog/ledgerlog/internal/server/pki"
 )
 
 // reloadOnRequest rereads the certificates and the replicas' addresses whenever a signal arrives,

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
-	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/server/pki"
 )
 
 func TestACertificateThatWasDatedInTheFutureIsRevokedToo(t *testing.T) {

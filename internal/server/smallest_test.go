@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
-	"github.com/ledgerlog/ledgerlog/internal/config"
+	"github.com/ledgerlog/ledgerlog/internal/server/config"
 )
 
 // A numericKey is a size, a duration or a count in the configuration.

@@ -3,8 +3,8 @@ package storage
 import (
 	"testing"
 
+	"github.com/ledgerlog/ledgerlog/internal/base/wire"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
-	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
 func FuzzReadCheckpoint(f *testing.F) {

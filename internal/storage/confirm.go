@@ -4,8 +4,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // A checkpoint is made from memory, and memory can be corrupt. So a replica's checkpoint is

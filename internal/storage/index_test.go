@@ -3,8 +3,8 @@ package storage
 import (
 	"testing"
 
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // Indexing must evict filters and compact runs as it goes, and not only after it has filled every gap.

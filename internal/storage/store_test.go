@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/ledgerlog/ledgerlog/internal/base/work"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
 	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
-	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
 // Most of this package is tested through package statemachine, against a model of the ledger. The

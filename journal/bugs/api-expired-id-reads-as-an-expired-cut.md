@@ -5,7 +5,7 @@
 **How it shows.** A transfer's record expires from history. `ReadCut` of that id then fails with `EXPIRED`, although the API promises `NOT_FOUND` for an id that made no cut. So does an unused id that is too old for the cluster to know.
 The message is true, since the id is not among the latest cuts, and no data is wrong.
 
-**Cause.** `missingCut`, in `internal/api/cut.go`, goes by a look-up of the id. What expiry leaves of a record does not say its kind, and of an old UUIDv7 nothing is left.
+**Cause.** `missingCut`, in `internal/front/api/cut.go`, goes by a look-up of the id. What expiry leaves of a record does not say its kind, and of an old UUIDv7 nothing is left.
 
 The Go client then said "cut ... is gone", also of an id that was only in doubt, in a log that had never made a cut.
 
@@ -18,6 +18,6 @@ Only a cut that is known to have been made is called gone.
 
 **The limit.** Once a cut has gone, an id of a closed second or in doubt still gets `EXPIRED`, with a message that says that nobody can tell. `NOT_FOUND` could tell an auditor that a real cut was never made.
 
-**Tests.** `TestAnExpiredIDIsToldFromAnExpiredCutWhileAnythingIsLeftOfIt` in `internal/statemachine` shows both sides. See also `TestOnlyACutThatWasMadeIsCalledGone` in `internal/api`.
+**Tests.** `TestAnExpiredIDIsToldFromAnExpiredCutWhileAnythingIsLeftOfIt` in `internal/execution/statemachine` shows both sides. See also `TestOnlyACutThatWasMadeIsCalledGone` in `internal/front/api`.
 
 **Cost.** One more look-up for a missing cut.

@@ -10,6 +10,6 @@ A write whose `after` is too old gets the same answer, but its id is forgotten, 
 
 **Fix.** The error for `after` now warns that a look-up proves nothing, and the manual says how to tell the two causes apart. The archive has no index of such ids, but the look-up [has since stopped calling them absent](storage-look-up-calls-a-forgotten-id-absent.md).
 
-**Test.** A look-up now answers "id in doubt" itself: `TestALookupsAfterRulesOutForgottenIDs` in `internal/api`.
+**Test.** A look-up now answers "id in doubt" itself: `TestALookupsAfterRulesOutForgottenIDs` in `internal/front/api`.
 
 **Cost.** None.

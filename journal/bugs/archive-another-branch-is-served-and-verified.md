@@ -22,7 +22,7 @@ From cluster version 6, [the log has a record of each batch](../notes-to-the-log
 - Copies of a bucket share its mark, so one in which another branch went on looked like a mirror that lags. Each branch now signs the bucket with the hash of an entry of its current view.
   A log that begins its archive afresh, and can compare nothing there, requires that the last segment or the last signature is its own.
 
-**Test.** `branch_test.go` in `internal/replica/archiver`, and `TestNoSegmentIsReadThatTheLogHasNotVerified` and `TestNothingIsReadInARangeThatTheLogHasSkipped` in `internal/history`.
+**Test.** `branch_test.go` in `internal/replica/archiver`, and `TestNoSegmentIsReadThatTheLogHasNotVerified` and `TestNothingIsReadInARangeThatTheLogHasSkipped` in `internal/archive/history`.
 
 **Cost.** Each batch makes a few more requests and one more commit, and old reads wait for the first batch after a repair.
 A batch that was interrupted at version 5 has no announcement. If its history is skipped after the upgrade, the cluster needs a new URL.

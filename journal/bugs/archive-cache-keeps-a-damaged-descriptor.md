@@ -8,6 +8,6 @@
 
 **Fix.** Every read of a descriptor or segment through the cache passes its error to one function, which clears the cache if an object is damaged or missing.
 
-**Test.** `TestReadsResumeOnceADescriptorIsMended` in `internal/history`.
+**Test.** `TestReadsResumeOnceADescriptorIsMended` in `internal/archive/history`.
 
 **Cost.** Old reads are slower while some keep meeting a lost object.

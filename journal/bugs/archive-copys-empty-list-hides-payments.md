@@ -9,6 +9,6 @@ Every replica then gave a past balance of 155 for 95, and 30 of a statement's 42
 
 **Fix.** The stamp is compared before a list's first answer, whether or not that answer needs a page. Scanning in place of every empty list was rejected, since such a list may be right, and may cover any number of records.
 
-**Test.** `TestOldReadsUseNoEmptyListOfAnotherHistory` in `internal/history`. The case that first showed the bug gives the right answers at three real replicas.
+**Test.** `TestOldReadsUseNoEmptyListOfAnotherHistory` in `internal/archive/history`. The case that first showed the bug gives the right answers at three real replicas.
 
 **Cost.** An empty list takes up to four more requests, as any other list does.

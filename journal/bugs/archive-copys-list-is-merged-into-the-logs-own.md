@@ -9,6 +9,6 @@
 **Fix.** The builder uses a stored list only if its stamp is that of the log's record. Otherwise it makes a narrow list again from the records, or leaves the wider list out. A merge that ends beyond the progress waits.
 A list that was merged before this fix is not judged again.
 
-**Test.** `TestNoListOfAnotherHistoryIsMergedIntoOneOfThisHistory` in `internal/history/archived`.
+**Test.** `TestNoListOfAnotherHistoryIsMergedIntoOneOfThisHistory` in `internal/archive/history/archived`.
 
 **Cost.** The builder reads one record for each stored list that it uses. That changed 3 of 100 simulated runs. Where a copy's lists are in the bucket, some of the log's own may never be made, so old reads scan there.

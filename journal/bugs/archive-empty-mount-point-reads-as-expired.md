@@ -8,6 +8,6 @@
 
 **Fix.** The search reports the positions that it found absent next to its result. Every absence, in a search by time or by position, passes through `Reader.checkGivenUp`. That function demands the archive's mark, and a gap for every position that the log or the bucket calls archived.
 
-**Test.** `TestAWarmCacheHidesNoAbsence` and `TestALostEndOfTheArchiveIsNotExpired` in `internal/history`.
+**Test.** `TestAWarmCacheHidesNoAbsence` and `TestALostEndOfTheArchiveIsNotExpired` in `internal/archive/history`.
 
 **Cost.** A search by time that ends at a gap, or at the end of the archive, makes several more requests.

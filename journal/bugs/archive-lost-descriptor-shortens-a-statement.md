@@ -12,6 +12,6 @@ A gap is recorded before any later segment, and before a pruning deletes anythin
 
 Two losses still passed for expiry, until [a later fix](../absence-in-the-archive.md): that of the very newest descriptors, and, for a restored log, that of the last ones that it inherits.
 
-**Test.** `TestALostDescriptorIsNamedAndNeverTakenForAGap` in `internal/history`, and the mutant `lost-descriptor-is-a-gap`.
+**Test.** `TestALostDescriptorIsNamedAndNeverTakenForAGap` in `internal/archive/history`, and the mutant `lost-descriptor-is-a-gap`.
 
 **Cost.** One more listing for a read that meets a hole. As with a lost blob, the archive's posting lists stop at a lost segment that is in none yet.

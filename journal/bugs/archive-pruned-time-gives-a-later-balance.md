@@ -10,6 +10,6 @@ But a cache of segment names answered that check, and a pruning tells no replica
 
 **Fix.** The search reads the record before, and compares its time. So its answer rests on two adjacent records, and on no listing or cache. Otherwise it fails as `EXPIRED`.
 
-**Test.** `TestAPrunedTimeIsNeverTakenForALaterOne` in `internal/history`, and the mutant `pruned-time-is-a-later-one`.
+**Test.** `TestAPrunedTimeIsNeverTakenForALaterOne` in `internal/archive/history`, and the mutant `pruned-time-is-a-later-one`.
 
 **Cost.** One more read of the bucket for a time that falls between two segments.

@@ -10,6 +10,6 @@
 
 **Fix.** Peers help as soon as any one piece is overdue.
 
-**Test.** `TestARebuildDoesNotWaitForOneRequestThatHangs`, in `internal/rebuild`.
+**Test.** `TestARebuildDoesNotWaitForOneRequestThatHangs`, in `internal/replica/rebuild`.
 
 **Cost.** After each request that takes over 250 ms, the followers serve for 10 s as if there were no archive. So a bucket with such a tail spares them less.

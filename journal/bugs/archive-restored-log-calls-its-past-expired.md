@@ -9,6 +9,6 @@ A reader that believes that answer skips those records. If the bucket had refuse
 
 **Fix.** Nothing is concluded from an absence until the log has recorded its archive's mark. Until then such reads fail as `NOT_READY`.
 
-**Test.** `TestAnArchiveThatHasNotBegunProvesNoAbsence` in `internal/history`.
+**Test.** `TestAnArchiveThatHasNotBegunProvesNoAbsence` in `internal/archive/history`.
 
 **Cost.** Until an archive's first upload is verified, a read of history that really is gone gets `NOT_READY` too.

@@ -13,7 +13,7 @@ The gap of a skip, or of a pruning by an earlier release, has no time. A stateme
 The first statement is whole, and the second lacks a payment. That time was stored in the segment and its descriptor, and e27a0155's pruning has deleted both. Such an id leaves no kept receipt, and a snapshot of version 5 has no time of an expired record.
 So the two archives differ only in hashes, and a rule that served the first statement would serve the second with a payment missing. Begin such a statement at the error's `oldest` position instead.
 
-**Test.** `TestAStatementMayBeginInTheQuietSpellAfterPrunedHistory` in `internal/history`, and `TestAPruningRecordsTheTimeOfItsLastRecord` in `internal/replica/archiver`.
+**Test.** `TestAStatementMayBeginInTheQuietSpellAfterPrunedHistory` in `internal/archive/history`, and `TestAPruningRecordsTheTimeOfItsLastRecord` in `internal/replica/archiver`.
 `TestAStatementMayNotBeginInTheQuietSpellAfterAnEarlierReleasesPruning` shows both sides of the limit.
 
 **Cost.** Three more requests for a time just before the archive's first record.

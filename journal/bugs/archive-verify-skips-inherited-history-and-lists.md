@@ -8,6 +8,6 @@
 
 **Fix.** One walk goes through the segments and snapshots of the earlier logs, and then the log's own. The command reads the log's gaps and ends of batches, and checks every page of every posting list against its checksum. It does not make the lists again.
 
-**Test.** `TestVerifyExecutesInheritedHistory` and `TestVerifyNamesADamagedGapOrEndOfABatch` in `internal/replica/archiver`, and `TestACheckNamesEveryListWithADamagedOrMissingPart` in `internal/history`.
+**Test.** `TestVerifyExecutesInheritedHistory` and `TestVerifyNamesADamagedGapOrEndOfABatch` in `internal/replica/archiver`, and `TestACheckNamesEveryListWithADamagedOrMissingPart` in `internal/archive/history`.
 
 **Cost.** Verification takes longer.

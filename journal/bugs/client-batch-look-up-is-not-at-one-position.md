@@ -10,7 +10,7 @@ A replica's own search of the archive had the same flaw, if the later record had
 **Fix.** Neither search adds a record that is later than the answer's position. Neither asks the archive about an id in doubt unless it is a UUIDv7, since the archive indexes no other.
 An earlier Go client is never given an id in doubt, so it cannot ask again.
 
-**Tests.** `TestALookUpTakesNothingFromAfterItsPosition` in `client`, and `TestTheArchiveAddsNoRecordFromAfterALookUpsPosition` in `internal/history`. The simulator checks the second too.
+**Tests.** `TestALookUpTakesNothingFromAfterItsPosition` in `client`, and `TestTheArchiveAddsNoRecordFromAfterALookUpsPosition` in `internal/archive/history`. The simulator checks the second too.
 The check's own script starts this build on directories of cluster version 4, which now need a migration, so it no longer runs.
 
 **Cost.** None.

@@ -11,6 +11,6 @@ The id was then forgotten, and the second attempt ran it anew. Such a retry may 
 A replica goes by the settings that it has executed, so that left the moment when `set retain-ids` first drops receipts. Whatever the settings, an earlier attempt's answer to such a batch is now also dropped if it names an old receipt: a duplicate or a conflict.
 That second rule changes the run of one simulated seed in a hundred.
 
-**Tests.** `TestOnlyTheLatestAttemptAnswersAWriteWithNoBoundIfIDsAreForgotten` and `TestAnEarlierAttemptHidesNoPaymentJustAfterRetainIDsIsSet`, in `internal/gateway`. Each fails without its rule. The bug was not reproduced on real processes.
+**Tests.** `TestOnlyTheLatestAttemptAnswersAWriteWithNoBoundIfIDsAreForgotten` and `TestAnEarlierAttemptHidesNoPaymentJustAfterRetainIDsIsSet`, in `internal/replica/gateway`. Each fails without its rule. The bug was not reproduced on real processes.
 
 **Cost.** A resent write without `after` waits for its latest attempt, if it holds a retry or `retain-ids` is set.

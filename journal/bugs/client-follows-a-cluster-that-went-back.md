@@ -7,7 +7,7 @@
 **Cause.** A client checked only the log's id.
 
 **Fix.** The Go client keeps the highest position that it has seen, and the position and time of its latest receipt or record. It sends them on each new connection, until a request that
-carried them has succeeded. The replica checks them before it submits or reads anything (`internal/api/seen.go`). If it has not executed that far, it first makes a linearizable read, so a replica that is only
+carried them has succeeded. The replica checks them before it submits or reads anything (`internal/front/api/seen.go`). If it has not executed that far, it first makes a linearizable read, so a replica that is only
 late refuses nothing. The time exposes an old log that other clients have since made longer. After a refusal the client tries the other replicas, and fails with `ErrWrongLog` once all have refused, or at its deadline.
 A stock client sets `after`: see [the API](../../docs/api.md#a-cluster-that-has-gone-back).
 

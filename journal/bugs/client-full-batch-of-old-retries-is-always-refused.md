@@ -10,11 +10,11 @@ the writes of the batch's own certificate were refused meanwhile. That included 
 
 **Fix.** Letting the batch run on would have broken the promise that no replica holds a write for more than 2 s, and would not help a caller with a shorter deadline.
 
-- The pre-check refuses a request when its deadline passes, and keeps the receipts that it has found for a large request for up to a minute (`internal/gateway/lookupcache.go`).
+- The pre-check refuses a request when its deadline passes, and keeps the receipts that it has found for a large request for up to a minute (`internal/replica/gateway/lookupcache.go`).
   The refusal has the new flag `partly_done`, on which the Go client sends the batch again, and the next attempt at that replica goes on from there. So the batch is answered after about the time that its look-ups take, whatever the deadline.
 - Certificates take turns at the disk. Within a certificate, requests that are mostly new go first, then those with up to eight look-ups, and then the rest. Each of the three classes has its own quota.
 
-**Tests.** `TestAFullBatchOfOldRetriesOnASlowDiskIsAnswered`, `TestWritesDoNotWaitBehindAStormOfOldRetries` and `TestACachedReceiptAnswersOnlyItsOwnOperationWithinTheHorizon`, in `internal/gateway`, and `TestAClientSendsAWriteAgainForAsLongAsItIsPartlyDone` in `client`.
+**Tests.** `TestAFullBatchOfOldRetriesOnASlowDiskIsAnswered`, `TestWritesDoNotWaitBehindAStormOfOldRetries` and `TestACachedReceiptAnswersOnlyItsOwnOperationWithinTheHorizon`, in `internal/replica/gateway`, and `TestAClientSendsAWriteAgainForAsLongAsItIsPartlyDone` in `client`.
 The first used to expect an answer to the first attempt, after 3.5 s. It now allows further attempts within 4 s, and also requires that none is held past its deadline.
 
 **Review.** An independent review found that the cached receipts had no checksum, so one flipped bit gave a wrong receipt. Each now has a check word (`TestAFlippedBitInTheCacheGivesNoWrongReceipt`).

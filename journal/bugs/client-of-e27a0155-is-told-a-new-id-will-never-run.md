@@ -8,7 +8,7 @@
 
 **Fix.** Both now get ["id in doubt"](../ids-in-doubt.md), at every cluster version. A client that does not know that answer gets an unknown outcome for a write, and for a look-up a failure that claims nothing.
 
-**Tests.** `TestAnEarlierClientCannotMisreadAnIDInDoubt` and `TestAnIDInDoubtIsAnOutcomeOnlyForAStockCallerThatUnderstandsIt`, in `internal/api`.
+**Tests.** `TestAnEarlierClientCannotMisreadAnIDInDoubt` and `TestAnIDInDoubtIsAnOutcomeOnlyForAStockCallerThatUnderstandsIt`, in `internal/front/api`.
 The check's own script starts this build at cluster version 5, which it now refuses, so that script no longer runs.
 
 **Cost.** An earlier Go client retries such a write until its deadline. Its look-up fails the other look-ups of its batch.

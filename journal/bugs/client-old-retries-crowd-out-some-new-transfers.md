@@ -12,7 +12,7 @@ Also, a request is answered or refused whole, and only the disk can tell a chanc
 **The fix.** Small and large requests of old retries go first in alternate jobs. Requests that are mostly new still go before both.
 A request that also holds a certainly new operation has a quota and a turn apart from requests of old retries alone. Before that, a storm of its own size refused it.
 
-**The tests** are `TestAStormOfSmallRequestsDoesNotStarveALargeOne`, `TestAStormOfMixedRequestsDoesNotStarveOldRetries`, and the mixed cases of `TestWritesDoNotWaitBehindAStormOfOldRetries`, in `internal/gateway`.
+**The tests** are `TestAStormOfSmallRequestsDoesNotStarveALargeOne`, `TestAStormOfMixedRequestsDoesNotStarveOldRetries`, and the mixed cases of `TestWritesDoNotWaitBehindAStormOfOldRetries`, in `internal/replica/gateway`.
 
 **The cost.** While both kinds are queued, a small request may wait for one more job of 128 look-ups, and small requests get half of the certificate's look-ups.
 With mixed requests of both sizes queued too, each of the four kinds leads one job in four. There are five quotas of look-ups, where there were three.

@@ -9,6 +9,6 @@ The wait ignored the request's timeout, and ended after 1.2 s. With no refusal t
 
 **Fix.** The check takes at most half of the timeout. A replica that knows that its reads are late refuses at once.
 
-**Test.** `TestAReplicaThatIsBehindItsCallerRefusesBeforeTheDeadline`, in `internal/api`, and the scenario `overload-of-links`. [The measurements](../overload-on-full-links-and-in-batches.md) are in the journal.
+**Test.** `TestAReplicaThatIsBehindItsCallerRefusesBeforeTheDeadline`, in `internal/front/api`, and the scenario `overload-of-links`. [The measurements](../overload-on-full-links-and-in-batches.md) are in the journal.
 
 **Cost.** A request whose check needs over half of its timeout is refused, and the client sends it again.

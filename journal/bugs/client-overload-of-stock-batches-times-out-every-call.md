@@ -21,7 +21,7 @@ A bound of `queue_delay_target` was not tried, since it would refuse short burst
 With binary bodies, only one run of six kept 80% of the capacity, on two cores that the generator shared. The scenario `overload-of-stock-batches` gives the replica its processors, and there it keeps 90% or more, and no call times out.
 [Later changes](../overload-on-full-links-and-in-batches.md) made its refusals cheaper and sooner. That entry also has a run of five such replicas on a full machine, which kept only 65%.
 
-**Test.** `TestAWriteThatGetsNoTurnAtDecodingIsRefused` and `TestTheWaitForATurnCountsAgainstAWritesLifetime`, in `internal/api`.
+**Test.** `TestAWriteThatGetsNoTurnAtDecodingIsRefused` and `TestTheWaitForATurnCountsAgainstAWritesLifetime`, in `internal/front/api`.
 
 **Cost.** A burst that takes over 0.5 s to decode is now partly refused, whatever its deadlines. A larger `queue_delay_target` raises that bound.
 

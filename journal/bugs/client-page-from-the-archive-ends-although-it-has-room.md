@@ -13,6 +13,6 @@
 So the reads after the first have one second, or half of the reader's time if that is less. If one of them fails or is late, the reader gets the records so far, without `at_end`.
 Failing the page instead would also hide the records before a gap or a lost segment.
 
-**Test.** `internal/api/archived_page_test.go`. One run of `black-box/archive` on three replicas passed with the fix, but one without it passed too.
+**Test.** `internal/front/api/archived_page_test.go`. One run of `black-box/archive` on three replicas passed with the fix, but one without it passed too.
 
 **Cost.** A page from the archive may hold its turn for up to a second longer. `Tail` still makes one read for each page.

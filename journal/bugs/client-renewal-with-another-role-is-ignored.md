@@ -8,6 +8,6 @@
 
 **Fix.** A client takes any valid client certificate of its cluster from its files, as it would after a restart.
 
-**Test.** `TestARenewalMayChangeAClientButNotAReplica`, in `internal/pki`.
+**Test.** `TestARenewalMayChangeAClientButNotAReplica`, in `internal/server/pki`.
 
 **Cost.** Another client's files, copied there by mistake, take effect without a restart.

@@ -14,7 +14,7 @@ The primary rules that out only for a write that has a bound, such as `after`. W
 **Fix.** If a write has no bound, the oldest receipt that the pre-check has found sets one. If the primary calls that bound stale, the replica sends the whole write to the log. The client is not refused.
 A replica cannot apply this rule only under `retain-ids`, since it may not have executed that setting yet.
 
-**Tests.** `TestALaggingReplicaAnswersNoRetryFromAForgottenRecord` in `internal/testing/sim`, and `TestAReceiptThatTheClusterHasForgottenAnswersNoRetry` in `internal/gateway`. Both fail without the fix.
+**Tests.** `TestALaggingReplicaAnswersNoRetryFromAForgottenRecord` in `internal/testing/sim`, and `TestAReceiptThatTheClusterHasForgottenAnswersNoRetry` in `internal/replica/gateway`. Both fail without the fix.
 The fix changes the seed's run, so the seed no longer shows the case.
 
 **Cost.** No message has a new field. A batch with an old retry now carries a bound, as one with `after` does. So after an election or a change of settings, it waits until the primary has executed the earlier entries.

@@ -9,6 +9,6 @@
 **Fix.** The shared position is now the last that the disk shows to be committed. The later entries are still kept. The position is noted in the file `SALVAGING` before they are executed,
 because a checkpoint among them would make them look committed to a salvage that is run again. `Client.Init` used the same number as the new log's length, and now asks the salvaged replica for that.
 
-**Tests.** `TestEntriesThatMayNotHaveCommittedAreNeverCalledShared` in `internal/salvage`, and `TestInitRecognisesItsFoundingOfALogThatKeptMoreThanItShares` in `client`.
+**Tests.** `TestEntriesThatMayNotHaveCommittedAreNeverCalledShared` in `internal/archive/salvage`, and `TestInitRecognisesItsFoundingOfALogThatKeptMoreThanItShares` in `client`.
 
 **Cost.** A reader may discard and read again a few operations that were in fact the same. No stored or wire format changes, but for the contents of that temporary file.

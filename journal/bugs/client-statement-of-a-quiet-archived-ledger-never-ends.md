@@ -27,6 +27,6 @@ One list of the whole tail was rejected, because replicas cannot delete its earl
 
 On three real replicas, with 2,000 segments in SeaweedFS 30 ms away, a statement of three lines takes 0.9 s and 52 requests. e27a0155 returned an empty first page after 24.6 s and 6,136 requests.
 
-**Test.** `TestAPastBalanceOfAQuietLogDoesNotFetchEverySegment`, and `quiet_test.go`, in `internal/history`.
+**Test.** `TestAPastBalanceOfAQuietLogDoesNotFetchEverySegment`, and `quiet_test.go`, in `internal/archive/history`.
 
 **Cost.** A quiet log's postings are stored up to three more times, in two objects for each 16 segments. A position that has no list takes three more listings. An archived page of the log covers at most 32 segments.

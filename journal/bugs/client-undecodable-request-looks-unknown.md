@@ -6,10 +6,10 @@
 
 **Cause.** The RPC library answers by itself when it cannot decode a unary request, and has no hook for adding a detail.
 
-**Fix.** If a call has not reached its method, the server replaces the library's error by `INVALID`, with the same message (`internal/api/malformed.go`). That covers a bad message, a bad envelope,
+**Fix.** If a call has not reached its method, the server replaces the library's error by `INVALID`, with the same message (`internal/front/api/malformed.go`). That covers a bad message, a bad envelope,
 a bad timeout and compression, in all three protocols. `Tail` gives the same reason. A batch stream over gRPC reports the bad message as an upgraded connection does.
 
-**Test.** `TestARequestThatCannotBeDecodedIsRefusedAsInvalid` in `internal/api`.
+**Test.** `TestARequestThatCannotBeDecodedIsRefusedAsInvalid` in `internal/front/api`.
 
 **Cost.** A unary call that is compressed, or has no message or several, now gets the code `invalid_argument`, where it got `unimplemented`.
 

@@ -10,7 +10,7 @@ Only the time on receipts was wrong. It never went back.
 and they replaced better ones. After a stall of over two election timeouts no reading counted at all, so the time stood still, and the primary proposed with it.
 The simulator's oracle allows for the wait of a message, and for a primary that has just resumed, so it rarely noticed.
 
-**Fix.** The reading from before a stall stays in use until it expires (`beforeStall` in `internal/clock`). That trusts the primary's monotonic clock for no longer than before.
+**Fix.** The reading from before a stall stays in use until it expires (`beforeStall` in `internal/consensus/clock`). That trusts the primary's monotonic clock for no longer than before.
 After a stall of over an election timeout, a replica proposes no write until a quorum has answered a read that it began on waking (`readingsMayBeOld` in `internal/replica`). Those answers bring new readings. Nothing waits for clocks to agree.
 
 **Tests.** `TestAPrimaryThatWasPausedDatesEntriesCorrectly` and `TestPrimariesWithVerySlowProcessorsDateEntriesCorrectly` make neither allowance. Both fail without the fix, and the second fails with its first half alone.

@@ -22,6 +22,6 @@ A clock that is behind differs, because accepting a certificate before its date 
 
 The replica could stay up and refuse everyone until its clock is right. It would be just as faulty, and a supervisor's restarts already have that effect.
 
-**Test.** `TestAReplicaWhoseClockIsPastItsCertificatesExpiryStarts` in `internal/pki` is expected to fail.
+**Test.** `TestAReplicaWhoseClockIsPastItsCertificatesExpiryStarts` in `internal/server/pki` is expected to fail.
 
 **Cost.** An operator must correct the clock.

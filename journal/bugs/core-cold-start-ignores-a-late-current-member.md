@@ -8,7 +8,7 @@
 
 The simulator missed it because its copies take a moment. The one check that blocks them started every machine at once, with every member seated.
 
-**Fix.** While any member is silent, a call begins and closes only if its entry could commit without a replica that must first catch up (`internal/vsr/readiness.go`). Reports say whether their sender is ready.
+**Fix.** While any member is silent, a call begins and closes only if its entry could commit without a replica that must first catch up (`internal/consensus/vsr/readiness.go`). Reports say whether their sender is ready.
 The would-be caller tells the others to catch up, and serves their rebuilds as a primary would. Status names the replicas that it waits for.
 The specification lets a call wait, and lets any replica copy committed entries, so it needs no change.
 

@@ -8,7 +8,7 @@
 
 The simulator missed it because no run had more than a few dozen calls.
 
-**Fix.** Of a run of openings that are not known to have committed, a list keeps the first sixteen and the last seventeen (`Thinned` in `internal/lineage`). The rule goes by the commit number in each entry's header, so every replica makes the same list.
+**Fix.** Of a run of openings that are not known to have committed, a list keeps the first sixteen and the last seventeen (`Thinned` in `internal/consensus/lineage`). The rule goes by the commit number in each entry's header, so every replica makes the same list.
 A dropped generation is admitted by nobody, and the generation before it keeps its true end, so no fork is hidden. In the specification, `meeting-forgets-3` holds.
 
 **What else was considered.**

@@ -12,6 +12,6 @@ Likewise a caller took such polls for the restart of a silent member, and resign
 **Fix.** The primary polls back, at the slot's address, with a nonce that holds the time. Only an answer within an election timeout counts. Any build answers such a poll, so the wire format is unchanged.
 The rule decides only when something is tried, so the specification is unchanged too.
 
-**Test.** `TestALatePollOfADeadProcessSwapsInNoStandby` and `TestLatePollsOfADeadProcessEndNoRollCall` in `internal/vsr`.
+**Test.** `TestALatePollOfADeadProcessSwapsInNoStandby` and `TestLatePollsOfADeadProcessEndNoRollCall` in `internal/consensus/vsr`.
 
 **Cost.** One more poll a heartbeat, while one of those two decisions is pending. A caller no longer notices the restart of a member that it cannot dial.

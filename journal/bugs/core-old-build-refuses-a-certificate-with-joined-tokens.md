@@ -10,6 +10,6 @@
 
 **Fix.** Each part has a URI of its own, which both builds accept.
 
-**Test.** `TestAReplicasCertificateHoldsEachTokenInAURIOfItsOwn` in `internal/pki`.
+**Test.** `TestAReplicasCertificateHoldsEachTokenInAURIOfItsOwn` in `internal/server/pki`.
 
 **Cost.** Each revocation adds about 40 bytes to a replica's later certificates, and not 10.

@@ -7,7 +7,7 @@
 **Cause.** A replica remembers a time that f+1 clocks had not reached, and advances that bound by its monotonic clock. The bound is too low after a suspension, or once the clocks that vouched for it have stepped forward.
 
 **Fix.** One rule replaces the remembered bound and the check on arrival: *the primary judges a post as it dates the entry, by the clocks that it hears then.*
-If the time may be later than the entry's, the primary refuses a batch with posts, unless the batch names their earliest deadline and that is later still (`internal/gateway/posts.go`).
+If the time may be later than the entry's, the primary refuses a batch with posts, unless the batch names their earliest deadline and that is later still (`internal/replica/gateway/posts.go`).
 The gateway sends the batch's other writes again at once. It looks up the holds of each refused write, and sends that write once more with its deadline. A post of an unknown hold is refused, since another request may yet make that hold.
 
 The rule also covers a post that is delayed, one that overlaps the making of its hold, and one whose gateway hears more clocks than the primary.

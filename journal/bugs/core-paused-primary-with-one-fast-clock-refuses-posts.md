@@ -15,6 +15,6 @@ But losses also come from drift. With a monotonic clock that had run 1% fast for
 
 **Fix.** [The primary asks the clocks after a post arrives](../ask-the-clocks-after-a-post-arrives.md), and waits for more answers while the first three disagree. No reading is marked as outdated any more.
 
-**Test.** `TestABriefPauseDoesNotLetOneFastClockOfFiveBoundTheTime`, in `internal/clock`, failed before. `TestOneFastClockAndAPauseOfThePrimaryRefuseNoPost`, in `internal/replica`, fails unless the primary waits for more answers.
+**Test.** `TestABriefPauseDoesNotLetOneFastClockOfFiveBoundTheTime`, in `internal/consensus/clock`, failed before. `TestOneFastClockAndAPauseOfThePrimaryRefuseNoPost`, in `internal/replica`, fails unless the primary waits for more answers.
 
 **Cost.** Beside a wrong clock, a post may wait for the most distant member.

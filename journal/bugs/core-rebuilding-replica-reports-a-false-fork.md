@@ -15,7 +15,7 @@ Only a voter halts for a rival, and a roll call does not count a serving rival a
 **The fix.** A replica remembers the generations of the peer that gave it its standing. While its own log is behind, it reports no peer whose standing those generations admit.
 No message or stored byte changes.
 
-**The test** is `TestACopyingReplicaTellsAnEarlierReportFromAFork`, in `internal/vsr`. It failed before. It also checks that a commit which the cold start did lose is still reported.
+**The test** is `TestACopyingReplicaTellsAnEarlierReportFromAFork`, in `internal/consensus/vsr`. It failed before. It also checks that a commit which the cold start did lose is still reported.
 
 **What remains.** The list is not stored. A blank disk forgets its standing too. But a replica with an old disk that has missed two cold starts, and restarts in mid-copy, goes by the old rule until it next relies on a peer.
 It raises the alarm if a peer of an earlier generation still claims to serve at that moment. This has not been seen on real processes. `TestACopyingReplicaReportsNoFalseForkAfterItsOwnRestart` shows it, and is expected to fail.

@@ -8,7 +8,7 @@
 
 The simulator missed it because no check bounded the time until a vacancy, and the script for [the earlier bug](default-new-primary-restarts-vacate.md) always changed the primary.
 
-**Fix.** A primary that steps down keeps its counts, as of the moment at which it lost its quorum (`keepSilences` in `internal/vsr/silence.go`). The time without a vote is counted and passed on in the same way.
+**Fix.** A primary that steps down keeps its counts, as of the moment at which it lost its quorum (`keepSilences` in `internal/consensus/vsr/silence.go`). The time without a vote is counted and passed on in the same way.
 The specification allows a vacancy or a swap at any time, so it needs no change.
 
 **Test.** `TestAReelectedPrimaryGoesOnCountingASilence` and `TestElectionsDoNotPostponeTheSwapOfAMemberThatDoesNotVote`. `TestAPrimaryDoesNotCountItsOwnPauseAsSilence` guards against counting too much.

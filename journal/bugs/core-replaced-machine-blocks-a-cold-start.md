@@ -12,7 +12,7 @@ Until then it keeps the old machine, whose answers `cold_start_wait` and status 
 
 Two other fixes were judged by reading. Always preferring the logged address is wrong after a move by SIGHUP. Making the old machine exit would need it to trust the log of a peer that has no quorum.
 
-**Test.** `TestAReplacedMachineThatBootsFirstDoesNotBlockAColdStart` in `internal/node` covers both kinds of move. It replaces a test that only modelled the dialling.
+**Test.** `TestAReplacedMachineThatBootsFirstDoesNotBlockAColdStart` in `internal/server/node` covers both kinds of move. It replaces a test that only modelled the dialling.
 See also `TestAWrongProcessIsLeftOnlyForOneThatAnswers` and `TestPeersSeekAnotherAddressOnlyWhileAReplacedDiskAnswers`.
 On five real processes, writes resumed 0.6 to 1.1 s after the new machine started, in 4 runs of 4, and the old process exited 5 s later.
 

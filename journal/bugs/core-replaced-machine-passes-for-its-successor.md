@@ -7,7 +7,7 @@
 **How it shows.** A replica is moved by `member set`. While its successor is down, the old machine starts, and the peers reach it at the address in their cluster files.
 It catches up and is seated, so the successor finds its slot held. Stop the old machine, and start the successor again.
 
-**Cause.** `hasSuccessorElsewhere` (`internal/vsr/recovery.go`) stops a process only if three things are true, and each case lacks one.
+**Cause.** `hasSuccessorElsewhere` (`internal/consensus/vsr/recovery.go`) stops a process only if three things are true, and each case lacks one.
 
 | The old machine | What is lacking | The sound case that looks the same |
 |---|---|---|

@@ -13,7 +13,7 @@ No list accepts an older certificate than before, since each revocation still de
 
 A counter in the token would need no file. But after a restore that lost revocations, a stolen certificate could have the higher number.
 
-**Test.** `TestAReplicaAcceptsItsPeerHoweverManyRevocationsItHasMissed` in `internal/pki`.
+**Test.** `TestAReplicaAcceptsItsPeerHoweverManyRevocationsItHasMissed` in `internal/server/pki`.
 
 **Cost.** A replica's certificate grows by ten bytes with each revocation of its name.
 

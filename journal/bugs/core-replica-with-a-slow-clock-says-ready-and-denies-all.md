@@ -10,7 +10,7 @@
 
 **Fix.** While a quorum's readings arrive promptly, the machine's clock is kept within [the interval that they allow](core-slow-clock-posts-an-expired-hold.md). A certificate's start counts as reached if it is not after that interval. Without a quorum, the machine's clock decides as before.
 
-**Test.** `TestCertificatesAreJudgedByTheClockAsAQuorumCorrectsIt` in `internal/pki`, and `TestAReplicaLearnsTheErrorOfItsClockOnlyFromAQuorum` in `internal/replica`.
+**Test.** `TestCertificatesAreJudgedByTheClockAsAQuorumCorrectsIt` in `internal/server/pki`, and `TestAReplicaLearnsTheErrorOfItsClockOnlyFromAQuorum` in `internal/replica`.
 
 **Cost.** If most clocks are wrong, the other replicas now misjudge certificates too.
 

@@ -29,6 +29,6 @@ Only an answer to a question that was asked after the post arrived tells them ap
 
 **Fix.** [The primary asks the clocks after a post arrives](../ask-the-clocks-after-a-post-arrives.md), counts only the answers, and waits for more than a quorum's while they disagree. The gains are gone.
 
-**Test.** `TestFramesThatWaitedOutASuspensionLetNoExpiredHoldBePosted`, in `internal/replica`, posted the hold in 4 of its runs before the fix. `TestReadingsThatWaitedOutASuspensionDoNotBoundTheTime` is in `internal/clock`. No script shows the bug on real processes.
+**Test.** `TestFramesThatWaitedOutASuspensionLetNoExpiredHoldBePosted`, in `internal/replica`, posted the hold in 4 of its runs before the fix. `TestReadingsThatWaitedOutASuspensionDoNotBoundTheTime` is in `internal/consensus/clock`. No script shows the bug on real processes.
 
 **Cost.** A write with a post waits for one round trip of the primary's quorum, and other writes may overtake it. At version 6 its gateway also makes a read, as before.

@@ -9,7 +9,7 @@
 **Cause.** A disk with a hole in its log counts as blank, and only a primary could repair it. Two disks with history cannot restart five members, because a write may have been on the other three alone.
 
 **Fix.** A hole need not hide how far the log went. If the last intact entry ends a write, and nothing follows it, the replica knows its old end. Without a primary, it copies from a peer whose log is no worse,
-and then has its history and its disk's id again (`internal/vsr/mending.go`). The roll call's rules are unchanged. The same cluster now serves within five seconds, also if it was killed under load.
+and then has its history and its disk's id again (`internal/consensus/vsr/mending.go`). The roll call's rules are unchanged. The same cluster now serves within five seconds, also if it was killed under load.
 
 The specification allows holes on every disk at once, beside the usual faults. It holds in 34 million states (`mending-3-2`). If a log that is merely as long may do, it loses a write in 16 steps (`mending-by-index`).
 

@@ -7,7 +7,7 @@ called the roll before the voters could elect a primary. The bad disk could not 
 
 **Cause.** The voters' time to elect was counted from the loss of the primary, so the outage used it up. And a disk that had nothing to write was taken to be working.
 
-**Fix.** In `internal/vsr/stalemate.go`. While a quorum of voters answers, they get ten election timeouts, counted only while the caller's polls are complete. Then the caller asks each replica to
+**Fix.** In `internal/consensus/vsr/stalemate.go`. While a quorum of voters answers, they get ten election timeouts, counted only while the caller's polls are complete. Then the caller asks each replica to
 complete a write, and one that does not counts as silent. Those reports travel as a roll call's answers would, so a replica that nobody can dial begins no such call either.
 
 **Test.** The script `needless-roll-call`, and `TestAReplicaThatNobodyCanDialBeginsNoRollCall`.

@@ -6,7 +6,7 @@
 
 **Cause.** A new primary measured every silence from the start of its view. The automatic swap did too.
 
-**Fix.** Heartbeats carry the length of each silence, and a new primary goes on from the last figure that it heard (`internal/vsr/silence.go`). That also works for a primary
+**Fix.** Heartbeats carry the length of each silence, and a new primary goes on from the last figure that it heard (`internal/consensus/vsr/silence.go`). That also works for a primary
 that has just restarted, and counts no time in which there was no primary. Each slot still gets an election timeout in which to answer a new primary.
 
 **Test.** The script `silence-outlasts-primaries`, in which every replica restarts during the silence.

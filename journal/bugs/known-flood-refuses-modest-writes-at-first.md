@@ -7,11 +7,11 @@
 **Cause.** Admission has a burst allowance of 3 MiB or more, since a cluster that is keeping up does not know its capacity. The flood took the allowance, and the gateways sent it all on at once.
 On slow links that was 1.4 s of work, in first-in, first-out queues: the links to the primary, the primary's queue, and the log. The modest certificate's writes waited behind it, and missed their deadlines.
 
-**Fix.** A burst is still admitted, but it waits at the gateway, in a queue for each certificate (`internal/gateway/sendqueue.go`). Only a send window goes on: what the cluster has lately committed in
+**Fix.** A burst is still admitted, but it waits at the gateway, in a queue for each certificate (`internal/replica/gateway/sendqueue.go`). Only a send window goes on: what the cluster has lately committed in
 one `queue_delay_target`, plus 128 KiB. The window is divided among certificates as the limit is, and grows with the throughput. A write that can no longer be answered in time is refused when it leaves its queue.
 Turns in the primary's queue would have needed a new field in each forward, and would have left the queues on the links and in the log.
 
-**Tests.** `TestAModestCertificateIsServedFromTheStartOfAFlood` in the simulator, and those in `internal/gateway/sendqueue_test.go`. These weakened tests are restored:
+**Tests.** `TestAModestCertificateIsServedFromTheStartOfAFlood` in the simulator, and those in `internal/replica/gateway/sendqueue_test.go`. These weakened tests are restored:
 
 - `TestCertificatesShareCapacityFairly` and `TestClientsThatResendAtOnceCauseNoCollapse` judge a flood from its first moment, at every point of `-sweep-admission`. So does `TestAFloodOnSharedLinksCostsModestCertificatesNothing`.
 - `TestATenantMayHoldThreeQuartersOfWhatALargerOneHolds` has the holding of 900,000 bytes that the test of equal shares had lost, and states the allowance that applies there.

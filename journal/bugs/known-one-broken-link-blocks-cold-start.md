@@ -7,7 +7,7 @@ The same stall followed when the link between two sites was down, and the replic
 
 **Cause.** Only the holder of the best log may call the roll, and it must hear every listed slot itself. The others could not draw level, because a pull fetches only committed entries.
 
-**Fix.** A replica whose poll is complete, but shows a better log, waits three election timeouts for that log's holder. It then copies the end of that log, and calls (`internal/vsr/levelling.go`).
+**Fix.** A replica whose poll is complete, but shows a better log, waits three election timeouts for that log's holder. It then copies the end of that log, and calls (`internal/consensus/vsr/levelling.go`).
 If it is far behind, it first pulls what is committed. The specification has the rule "copy the end of a better log", and the mutant `copies-any-log`. Status names each link on which a running replica is not heard.
 
 **Test.** The script `cold-start-with-a-broken-link`, and `TestStatusNamesTheLinksThatAColdStartAwaits`.

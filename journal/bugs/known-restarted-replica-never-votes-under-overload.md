@@ -5,10 +5,10 @@
 **How it showed.** Five equal replicas are offered one and a half times what their links carry. A follower that is away for 3 s has no vote 90 s
 later.
 
-**Cause.** `returningRate` in `internal/flow/credit.go` slowed the log for a returning replica only in proportion to the primary's capacity to execute.
+**Cause.** `returningRate` in `internal/replica/flow/credit.go` slowed the log for a returning replica only in proportion to the primary's capacity to execute.
 When links are the bottleneck, that set no limit.
 
-**Fix.** Once writes have queued at the primary for two seconds while some gateway is busy, the log's rate is taken for the cluster's capacity, whatever the bottleneck is (`internal/flow/overload.go`).
+**Fix.** Once writes have queued at the primary for two seconds while some gateway is busy, the log's rate is taken for the cluster's capacity, whatever the bottleneck is (`internal/replica/flow/overload.go`).
 The log then grows at three quarters of the returning replica's pace, but at no less than 54% of that capacity. Status says that writes are slowed, and for which replica.
 
 A first version used the formula for execution, which gives no help below half of the capacity. A replica's pace is often that low while it pulls, so the help came and went, and the vote took 78 s.
@@ -23,7 +23,7 @@ A replica that keeps restarting, or never gets level, costs that much for as lon
 The cause was congestion collapse in the replica's own pull. Its window follows its rate, and that rate is at least `min_rate`, which was eight times what the link carried. Polls take turns with the data, so they saw no queue,
 and the rate grew further. Replies then queued for eight seconds, their requests timed out and were repeated, and up to two thirds of what arrived was duplicates.
 
-**Its fix,** in `internal/rebuild/rate/window.go`.
+**Its fix,** in `internal/replica/rebuild/rate/window.go`.
 
 - A reply that takes a timeout longer than the rate and the round trip explain shrinks the window by one request, down to two. The rate does not grow meanwhile.
 - A request that times out shrinks the window to two, as in TCP. Each prompt reply adds one. No request times out within two round trips.

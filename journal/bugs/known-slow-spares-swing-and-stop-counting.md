@@ -5,7 +5,7 @@
 **How it showed.** Nine of the 56 bounded points of `-credit-sweep` failed, and later ten to thirteen. The rate swings by over a quarter, or status allows no failure although
 writes are being slowed. Status errs on the safe side.
 
-**Causes, and their fixes,** in `internal/flow`.
+**Causes, and their fixes,** in `internal/replica/flow`.
 
 1. The controller steered by the backlog just after a step of the follower's work, when it is least. Status also sees it just before, when it can be twice as large. The controller now steers by that peak,
    and allows for the stalls of a slow disk (`Lag.PeakBytes`, `Lag.Ripple`).

@@ -7,7 +7,7 @@
 **Cause.** A frame counted as contact with the primary however long it had queued, so each old `Prepare` made the replica ready again.
 The replica's own check needs 0.9 s of late writes, and its bucket drained between those spells. The sweep's points that showed this did not run in CI, and ended after 7 s.
 
-**Fix.** A follower that has lost its primary takes clients again only once it exchanges fresh beacons with the primary that it follows (`contactCheck` in `internal/health`).
+**Fix.** A follower that has lost its primary takes clients again only once it exchanges fresh beacons with the primary that it follows (`contactCheck` in `internal/replica/health`).
 The first fresh beacon ends the refusal. A rule that looked at all members' beacons would miss a link that is thin only from the primary.
 Such a follower forwards nothing, so the trial that ends a fault of its gateway must now beat at least its share of the load. At first that trial had a rate of zero, and any link passed.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Every key must be in lower case, at any depth.
 
-**Test.** `TestAnErrorComesWithItsKeyAndRemedy` in `internal/config`.
+**Test.** `TestAnErrorComesWithItsKeyAndRemedy` in `internal/server/config`.
 
 **Cost.** A file with a capitalised key no longer loads. The error names the key.

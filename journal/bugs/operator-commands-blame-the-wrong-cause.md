@@ -13,6 +13,6 @@ The third cannot tell a refused certificate from a broken link.
 
 **Fix.** Those commands say that they were interrupted, and give no verdict. `init` uses the short round if it is the first. The advice names both causes, and says where to look.
 
-**Tests.** `TestAnInterruptedSurveyGivesNoVerdict`, `TestAnInitThatGivesUpAtOnceNamesTheFrozenReplica`, and a case in `internal/status/overview_test.go`.
+**Tests.** `TestAnInterruptedSurveyGivesNoVerdict`, `TestAnInitThatGivesUpAtOnceNamesTheFrozenReplica`, and a case in `internal/base/status/overview_test.go`.
 
 **Cost.** None.

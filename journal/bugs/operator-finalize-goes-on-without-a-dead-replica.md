@@ -6,7 +6,7 @@
 
 **Cause.** The primary accepted any answer within the last election timeout. Changes of members and revocations of replicas used the same rule. A revocation just after two of five replicas had failed stalled the cluster.
 
-**Fix.** The primary holds such a request until answers to messages that it has sent since allow the change (`answeringSince` in `internal/vsr`). It refuses as soon as the older answers would not allow the change either, so the wait needs no timer. No message has changed, and no safety proof rests on these checks. The primary's own swap of a lost member has no request, and is as before.
+**Fix.** The primary holds such a request until answers to messages that it has sent since allow the change (`answeringSince` in `internal/consensus/vsr`). It refuses as soon as the older answers would not allow the change either, so the wait needs no timer. No message has changed, and no safety proof rests on these checks. The primary's own swap of a lost member has no request, and is as before.
 
 **Test.** `TestFinalizeIsRefusedJustAfterAReplicaHasDied`, `TestThePrimaryRefusesToRevokeAVoterJustAfterTwoOthersHaveFailed`, and the trace `37-change-just-after-a-death`. Three older traces and six scripts cut a link just before a change. They now cut it just after the heartbeat, with the same outcomes.
 

@@ -10,6 +10,6 @@
 
 **Fix.** Openings are subtracted only from the share of their own kind of id. A sample of the newest accounts gives the mix.
 
-**Test.** `TestOpeningsWithUUIDv7sHideNoReceiptsOfTransfers` in `internal/headroom`.
+**Test.** `TestOpeningsWithUUIDv7sHideNoReceiptsOfTransfers` in `internal/replica/headroom`.
 
 **Cost.** A forecast reads up to 251 accounts' ids.

@@ -11,6 +11,6 @@ If the member that it named had no primary just then, as after a power cut, the 
 **The fix.** The evidence now says whether the peer votes and has a working primary that does not contradict it. One such peer is enough. Otherwise it takes a quorum of the members.
 Evidence that names its era would have rested on the clocks. And the message now says to keep the directory until `ledgerlog status` shows a primary and no longer lists the replica.
 
-**The tests** are `TestARemovalOnALostBranchStopsNoReplicaThatAwaitsAPrimary` in `internal/replica`, and `TestAReplicaExitsOnlyOnEvidenceOfItsOwnRemoval` in `internal/vsr`.
+**The tests** are `TestARemovalOnALostBranchStopsNoReplicaThatAwaitsAPrimary` in `internal/replica`, and `TestAReplicaExitsOnlyOnEvidenceOfItsOwnRemoval` in `internal/consensus/vsr`.
 
 **The cost.** A removed replica that reaches fewer than a quorum of its members exits only once one of them is serving. The reason for refusing a hello gains a suffix, which an earlier build only logs.

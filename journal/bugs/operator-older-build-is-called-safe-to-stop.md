@@ -8,7 +8,7 @@
 
 **Fix.** A report with no quorum gives no spares, and makes nothing safe to stop. The error for a directory of another format now says not to wipe it. docs/upgrades.md says that such a build cannot be upgraded.
 
-**Test.** `TestAReportWithNoQuorumMakesNothingSafeToStop` in `internal/status`.
+**Test.** `TestAReportWithNoQuorumMakesNothingSafeToStop` in `internal/base/status`.
 
 **Cost.** None.
 

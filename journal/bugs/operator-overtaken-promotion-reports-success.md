@@ -15,6 +15,6 @@ A command that is run again after an unknown outcome must still succeed. With fi
 So the first attempt records its aim as a change of settings, whose recent ids the cluster remembers anyway. Refusing every repeat would have broken the documented retry,
 and a size in the request would have left old programs with the wrong answer.
 
-**Test.** `TestAResizeThatSwapsOvertakeFails` and `TestAnInterruptedResizeIsConfirmedByRepeatingIt` in `internal/api`, and `cmd/ledgerlog/testdata/members.txtar`.
+**Test.** `TestAResizeThatSwapsOvertakeFails` and `TestAnInterruptedResizeIsConfirmedByRepeatingIt` in `internal/front/api`, and `cmd/ledgerlog/testdata/members.txtar`.
 
 **Cost.** A promotion or demotion also commits a change of settings. A repeat fails, and names the present size, once the settings have forgotten that change.

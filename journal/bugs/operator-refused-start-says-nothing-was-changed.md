@@ -8,6 +8,6 @@
 
 **Fix.** The message says that the directory's data was not changed. The label is still repaired. It holds no data, and is copied from `LABEL.copy`. If both copies are lost, the new label names the cluster and slot of the refused start.
 
-**Test.** `TestARefusalClaimsNoMoreThanThatTheDataIsUnchanged` in `internal/node`, which also checks that no other file changes.
+**Test.** `TestARefusalClaimsNoMoreThanThatTheDataIsUnchanged` in `internal/server/node`, which also checks that no other file changes.
 
 **Cost.** None.

@@ -9,7 +9,7 @@
 **Fix.** A slot is in the directory of locations before it leaves the roster. A slot that was added is there already, and a founding slot is now put there once the primary has said that it would accept the removal.
 A slot that is in neither the roster nor the directory is refused as invalid, also in a dry run.
 
-**Tests.** `TestRemovingASlotThatTheClusterLacksRevokesNothing` in `internal/server`, and `TestAnInterruptedRemovalOfAFoundingSlotIsFinishedByRepeatingIt` in `internal/api`.
+**Tests.** `TestRemovingASlotThatTheClusterLacksRevokesNothing` in `internal/server`, and `TestAnInterruptedRemovalOfAFoundingSlotIsFinishedByRepeatingIt` in `internal/front/api`.
 
 **Cost.** Removing a founding slot commits one more change of settings. No format changes.
 

@@ -10,6 +10,6 @@ For the same reason, the plan overlooked an archive that had just been set or mo
 
 **Fix.** The plan applies the log's changes of settings. It takes the revocations from the log's end. It takes the addresses and the archive from the last committed entry, because the old cluster may never have seen a later change. If that entry knows no archive, a later one counts.
 
-**Test.** `TestASalvageComparesARevocationThatIsOnlyInTheLog`, in `internal/replica/archiver`, and `TestThePlanHasTheSettingsThatAreOnlyInTheLog`, in `internal/salvage`.
+**Test.** `TestASalvageComparesARevocationThatIsOnlyInTheLog`, in `internal/replica/archiver`, and `TestThePlanHasTheSettingsThatAreOnlyInTheLog`, in `internal/archive/salvage`.
 
 **Cost.** A plan reads the entries after the checkpoint once more. At cluster version 5, a name needs new certificates if the log alone has its latest token, and an archive that is ahead has another.

@@ -10,6 +10,6 @@
 
 **Fix.** In a salvage or a restore, a slot that the roster lacks keeps an entry without addresses. Nobody dials or awaits the slot for that entry.
 
-**Test.** `TestANewLogRemembersAHalfDoneRemovalButNoAddress` in `internal/salvage`.
+**Test.** `TestANewLogRemembersAHalfDoneRemovalButNoAddress` in `internal/archive/salvage`.
 
 **Cost.** None.

@@ -11,6 +11,6 @@
 **Fix.** A token repeats those that it has replaced, so it shows the order itself. No merge of two lists, in a salvage or a restore, goes back to a token that the held one has replaced.
 [A later fix](operator-salvage-at-version-5-still-takes-an-older-token.md) covers tokens that show no order: both branches have revoked the name, or the disk has since revoked it eight times, or has lifted the revocation and made it again.
 
-**Test.** `TestAMergeNeverGoesBackToATokenThatWasReplaced` in `internal/statemachine`.
+**Test.** `TestAMergeNeverGoesBackToATokenThatWasReplaced` in `internal/execution/statemachine`.
 
 **Cost.** None.

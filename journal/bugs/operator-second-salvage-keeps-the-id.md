@@ -14,7 +14,7 @@ holds the founding. Our tests repeated a salvage only before its founding.
 What is left to decide is the predecessor. A log that seats nobody becomes the predecessor if the disk has been seated, has stranded entries, or lacks files of its log. Missing files then need `--from-checkpoint`, as usual.
 Otherwise, and after an interruption, the earlier predecessor stays, with its shared position. Either choice is true. A reader of the log that was not chosen is refused, but is told no shared position.
 
-**The tests** are in `internal/salvage`: `TestASalvagedLogThatHasLostItsFoundingGetsAnotherID`, `TestAnInterruptedSecondSalvageNeverKeepsTheIDOfTheFirst` and
+**The tests** are in `internal/archive/salvage`: `TestASalvagedLogThatHasLostItsFoundingGetsAnotherID`, `TestAnInterruptedSecondSalvageNeverKeepsTheIDOfTheFirst` and
 `TestAFinishedSalvageThatIsRepeatedGetsAnotherIDAndKeepsItsPredecessor`.
 
 **The cost.** A salvage that is repeated draws another id, so replicas that have copied the first result must be emptied again. A salvage reads the checkpoint and the log once more.

@@ -10,6 +10,6 @@
 
 **Fix.** Names that differ only in case or surrounding spaces are one site, whether they come from the cluster file or from the log. Refusing such names would have stopped replicas and clients whose files work today.
 
-**Test.** `TestStatusTakesTheSpellingsOfASiteForOneSite` in `internal/replica`, and `TestASiteGainsAMajorityHoweverItIsSpelt` in `internal/vsr`.
+**Test.** `TestStatusTakesTheSpellingsOfASiteForOneSite` in `internal/replica`, and `TestASiteGainsAMajorityHoweverItIsSpelt` in `internal/consensus/vsr`.
 
 **Cost.** Status and the metrics' label `site` use the spelling of the site's lowest slot.

@@ -8,6 +8,6 @@
 
 **Fix.** Nothing reads that file. [The hard state names the log](../name-the-log-first.md), in bytes that every earlier release zeroes.
 
-**Test.** `TestADiskOfThisLogWithNoCheckpointsIsRebuiltDespiteAStaleNote`, in `internal/node`.
+**Test.** `TestADiskOfThisLogWithNoCheckpointsIsRebuiltDespiteAStaleNote`, in `internal/server/node`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** Only members' disks count toward a restart, each slot once. A replica that knows of a commit never calls the cluster blank, and advises `salvage`.
 
-**Tests.** `TestAStandbysDiskIsNoReasonToAdviseAResume` in `internal/status`; `TestAStandbysDiskDoesNotMakeASalvageNeedless` and `testdata/salvage.txtar` in `cmd/ledgerlog`.
+**Tests.** `TestAStandbysDiskIsNoReasonToAdviseAResume` in `internal/base/status`; `TestAStandbysDiskDoesNotMakeASalvageNeedless` and `testdata/salvage.txtar` in `cmd/ledgerlog`.
 
 **Cost.** None.

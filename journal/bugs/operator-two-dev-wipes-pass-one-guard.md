@@ -8,6 +8,6 @@
 
 **Fix.** Wipes take turns under a lock, which covers both the check and the wipe.
 
-**Test.** `TestNoWipeIsCheckedWhileAnotherIsUnderWay`, in `internal/dev`.
+**Test.** `TestNoWipeIsCheckedWhileAnotherIsUnderWay`, in `internal/server/dev`.
 
 **Cost.** None.

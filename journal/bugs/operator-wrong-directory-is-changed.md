@@ -11,6 +11,6 @@
 
 **Fix.** [A start keeps its writes in memory until peers confirm its log](../name-the-log-first.md), however long that takes. A watermark that has moved on to another log still refuses the directory at once.
 
-**Test.** `TestADiskOfAnotherLogIsUnchangedEvenIfThePeersAnswerLate` and its neighbours in `internal/node`, and `TestTwoWrongDirectoriesDoNotConfirmEachOther` in `internal/replica`. All compare every file.
+**Test.** `TestADiskOfAnotherLogIsUnchangedEvenIfThePeersAnswerLate` and its neighbours in `internal/server/node`, and `TestTwoWrongDirectoriesDoNotConfirmEachOther` in `internal/replica`. All compare every file.
 
 **Cost.** If a watermark alone is put back to before a salvage, its replica does not start until an operator moves the watermark aside. A lone replica executes only as much of its log as fits in memory.

@@ -13,7 +13,7 @@ But its history is still in the files, and a lost `checkpoints/` might be put ba
 **Fix.** [Every hard state stores the log's id](../name-the-log-first.md), before the disk takes any file of that log. The replica belongs to that log from its start, so it joins no other, and `init` founds none beside it.
 Data that names no log is set aside.
 
-**Test.** `TestADiskOfAnotherLogIsUnchangedEvenIfThePeersAnswerLate` and `TestDataThatNamesNoLogIsSetAsideWhole` in `internal/node`, and `TestADirectoryInMidCopyServesOnlyItsOwnLog` in `internal/replica`.
+**Test.** `TestADiskOfAnotherLogIsUnchangedEvenIfThePeersAnswerLate` and `TestDataThatNamesNoLogIsSetAsideWhole` in `internal/server/node`, and `TestADirectoryInMidCopyServesOnlyItsOwnLog` in `internal/replica`.
 
 **Cost.** Data that was set aside takes room until an operator deletes it.
 

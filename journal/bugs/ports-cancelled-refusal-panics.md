@@ -8,6 +8,6 @@
 
 **Fix.** [A handler's writes can no longer fail](ports-grpc-web-trailers-escape-quota.md). Package `h2` also logs at most one panic in ten seconds.
 
-**Test.** `TestACancelledRefusalCausesNoPanic` in `internal/api`.
+**Test.** `TestACancelledRefusalCausesNoPanic` in `internal/front/api`.
 
 **Cost.** None.

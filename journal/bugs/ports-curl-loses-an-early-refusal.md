@@ -10,7 +10,7 @@ Without the reset, it sometimes waits for ever. Our tests used Go's clients, whi
 
 **Fix.** A request that declares a body of at most 4 KiB goes to its handler only once the body has arrived, or the 10 s for that have passed. All 180 calls of three kinds then got their refusal.
 
-**Test.** `TestASmallRequestIsRefusedOnlyOnceItsBodyHasArrived` in `internal/h2`.
+**Test.** `TestASmallRequestIsRefusedOnlyOnceItsBodyHasArrived` in `internal/front/h2`.
 
 **Cost.** One timer for each such request. No format changes.
 

@@ -9,6 +9,6 @@ Nothing wakes a parked connection whose socket is closed beneath it, so nothing 
 
 **Fix.** Leaving the limiter is one atomic decision. `Authenticated` returns false if the limiter took the connection first, and both ports then close it themselves. The timer of a connection that has authenticated does nothing.
 
-**Test.** `TestAConnectionThatWasEvictedCannotAuthenticate` in `internal/preauth`.
+**Test.** `TestAConnectionThatWasEvictedCannotAuthenticate` in `internal/front/preauth`.
 
 **Cost.** None.

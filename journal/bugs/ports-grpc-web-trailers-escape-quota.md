@@ -7,11 +7,11 @@
 **Cause.** The RPC library encodes the trailers in a buffer from its pool, which the large call had grown. It held that buffer while its write waited for the client.
 We had guarded against this for reads, but not for writes. Our tests compared the heap with the quota only for the kinds of response that we had thought of.
 
-**Fix.** No handler waits for a client any more. Every handler writes to a `bufferedResponse` (`internal/api/response.go`), which copies the bytes, charges them, and never blocks or fails.
+**Fix.** No handler waits for a client any more. Every handler writes to a `bufferedResponse` (`internal/front/api/response.go`), which copies the bytes, charges them, and never blocks or fails.
 The server sends them after the handler has returned, or after each message of a stream, under one deadline. The same change fixes
 [unread metrics](ports-metrics-escape-quota.md), [an unread `Tail`](ports-unread-tail-is-never-disconnected.md) and [a panic](ports-cancelled-refusal-panics.md).
 
-**Test.** `TestUnreadWebTrailersStayWithinTheQuota` in `internal/api` compares the real heap with what is charged.
+**Test.** `TestUnreadWebTrailersStayWithinTheQuota` in `internal/front/api` compares the real heap with what is charged.
 
 **Cost.** One more copy of each response that passes through the RPC library. Small unary gRPC calls and the Go client's batch stream do not pass through it.
 We ran `BenchmarkProtocols` before and after, in turn, on an overloaded machine. These are medians of five runs, in processor time for a transfer at both ends together:

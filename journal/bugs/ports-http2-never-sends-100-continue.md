@@ -8,7 +8,7 @@
 
 **Fix.** The server sends it once, when it begins to wait for a small body, or when a handler first reads a larger one.
 
-**Test.** `TestAClientThatExpects100ContinueIsInvitedOnce` in `internal/h2`.
+**Test.** `TestAClientThatExpects100ContinueIsInvitedOnce` in `internal/front/h2`.
 
 **Cost.** One search of the headers for each request.
 

@@ -8,6 +8,6 @@
 
 **Fix.** [The server buffers and charges every handler's response](ports-grpc-web-trailers-escape-quota.md). The handler's own buffer is gone.
 
-**Test.** `TestUnreadAnswersOfHTTPHandlersStayWithinTheQuota` in `internal/api`.
+**Test.** `TestUnreadAnswersOfHTTPHandlersStayWithinTheQuota` in `internal/front/api`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The server checks a ticket's certificate before it resumes, with the same function that checks a handshake. If the certificate is revoked, or its authority is no longer trusted, a full handshake follows.
 
-**Test.** `TestASessionTicketDoesNotLockOutAHolderWithANewCertificate` in `internal/api`.
+**Test.** `TestASessionTicketDoesNotLockOutAHolderWithANewCertificate` in `internal/front/api`.
 
 **Cost.** A ticket holds a second copy of the certificate chain, and a resumed handshake verifies the chain twice.

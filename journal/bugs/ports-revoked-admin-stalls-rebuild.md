@@ -13,7 +13,7 @@ The rate must also be at least 64 KiB a second, as in the configuration.
 `Resume` also bypasses the log, and is needed only when no peer serves. It is carried out by the replica with the best log, so the caller is checked against the newest list in that log, committed or not.
 
 **Tests.** `TestAReplicaWithAnOldListTakesNoOrders` in `internal/server`, and `TestAReplicaThatIsNotServingTrustsItsListOnlyWhileAServingPeerHasTheSame` in `internal/replica`.
-`TestOrdersThatBypassTheLogAreCheckedAgainstTheRevocations` in `internal/api` covers both orders.
+`TestOrdersThatBypassTheLogAreCheckedAgainstTheRevocations` in `internal/front/api` covers both orders.
 
 **Cost.** The command is refused while the cluster has no primary. A replica that is being rebuilt refuses it if the list has changed since its checkpoint. Its donors still take the limit.
 

@@ -9,6 +9,6 @@
 **Fix.** The loop only marks each connection, whose reads and writes fail from that moment. Another goroutine closes the sockets. So when a replica reports the new version of the settings,
 no revoked connection can send or receive anything, as before.
 
-**Test.** `TestEnforcingARevocationDoesNotWaitForSocketsToClose` in `internal/api`.
+**Test.** `TestEnforcingARevocationDoesNotWaitForSocketsToClose` in `internal/front/api`.
 
 **Cost.** None.

@@ -9,7 +9,7 @@ Node sends each call's end in a later frame, and sends nothing while the window 
 
 **Fix.** The connection's credit for those bytes is returned at once, since they are charged to the memory quota anyway. Such a call must now also arrive within 10 s, like any other.
 
-**Tests.** `TestSmallCallsCannotExhaustTheConnectionsWindow` in `internal/api`, and `TestARequestForTheShortcutMustArriveInTime` in `internal/h2`.
+**Tests.** `TestSmallCallsCannotExhaustTheConnectionsWindow` in `internal/front/api`, and `TestARequestForTheShortcutMustArriveInTime` in `internal/front/h2`.
 
 **Cost.** One timer for each small call. In `BenchmarkProtocols`, on an overloaded machine, a unary call took 169 µs of processor time before and 180 µs after, and then 204 µs for both when we repeated the comparison.
 These are medians of five runs, for both ends together. The runs varied by more than the difference.

@@ -8,6 +8,6 @@
 
 **Fix.** A body that does not arrive is refused as `NOT_READY`, which clients retry. Only a body that is too large is `INVALID`.
 
-**Test.** `TestARequestThatStallsIsRefusedWithAReasonToRetry` in `internal/api`.
+**Test.** `TestARequestThatStallsIsRefusedWithAReasonToRetry` in `internal/front/api`.
 
 **Cost.** None.

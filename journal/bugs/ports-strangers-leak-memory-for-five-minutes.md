@@ -10,7 +10,7 @@ keeps the connection reachable. Our limits count sockets. Our tests missed it be
 **Fix.** `net/http` no longer serves HTTP/2 at all. Package `h2` serves these callers, with one request and 2 KiB of input for each connection. It stops its timers when a connection ends.
 Turning the idle timer off would have left [a second timer](ports-strangers-outlive-their-connections.md).
 
-**Tests.** `TestAbandonedHealthChecksLeaveNothingBehind`, and `TestNoAttackLeavesMemoryBehindItsConnections`, which measures the real heap after each of the lab's attacks. Both are in `internal/api`.
+**Tests.** `TestAbandonedHealthChecksLeaveNothingBehind`, and `TestNoAttackLeavesMemoryBehindItsConnections`, which measures the real heap after each of the lab's attacks. Both are in `internal/front/api`.
 
 **Cost.** Strangers now reach our own HTTP/2 server. A panic while it reads their frames is recovered, and closes only that connection.
 

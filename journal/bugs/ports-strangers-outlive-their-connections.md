@@ -11,7 +11,7 @@ against the limit instead, because a flood could then have kept honest health ch
 
 The profiling port had the same fault in HTTP/1, where `net/http` sleeps for half a second after an unread body. That port now drops a request that has a body.
 
-**Tests.** `TestAnInvalidFrameLeavesNoGoroutineBehind` in `internal/api`, and `TestAnUnsentBodyLeavesNoGoroutineBehindOnTheProfilingPort` in `internal/server`.
-A test in `internal/transport` measures the real heap during and after each attack on the peer port, and found nothing.
+**Tests.** `TestAnInvalidFrameLeavesNoGoroutineBehind` in `internal/front/api`, and `TestAnUnsentBodyLeavesNoGoroutineBehindOnTheProfilingPort` in `internal/server`.
+A test in `internal/server/transport` measures the real heap during and after each attack on the peer port, and found nothing.
 
 **Cost.** None beyond that of the other fix.

@@ -9,7 +9,7 @@ The conformance suite had reported the missing check, and we had judged it harml
 
 **Fix.** A stream is reset as soon as its body is longer than declared, or ends short of that, before any handler sees the end. A malformed or ambiguous `content-length` is refused too.
 
-**Tests.** `TestATruncatedBodyCommitsNothing` in `internal/api`, and `TestABodyMustHaveItsDeclaredLength` in `internal/h2`.
+**Tests.** `TestATruncatedBodyCommitsNothing` in `internal/front/api`, and `TestABodyMustHaveItsDeclaredLength` in `internal/front/h2`.
 
 **Cost.** None.
 

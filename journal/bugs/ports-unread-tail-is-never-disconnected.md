@@ -8,6 +8,6 @@
 
 **Fix.** [One function sends every handler's response](ports-grpc-web-trailers-escape-quota.md), and allows 30 s for each 64 KiB. No deadline runs while a stream has nothing to send.
 
-**Test.** `TestAnUnreadTailIsEnded` in `internal/api`.
+**Test.** `TestAnUnreadTailIsEnded` in `internal/front/api`.
 
 **Cost.** A reader that pauses for over 30 s with its buffers full must call `Tail` again, from its last position.

@@ -9,7 +9,7 @@
 **Fix.** A certificate's wide responses take turns, from the building of their messages to the end of their encoding. A call that waits is charged for its records, and ends when it is evicted. An encoded response is charged only for its bytes.
 The same load now peaks at 0.66 GB, which includes garbage and the replica's own 45 MB.
 
-**Tests.** `TestACertificateEncodesOneWideLookupAtATime` and `TestAnEncodedLookupIsChargedOnlyForItsBytes`, in `internal/api`, fail without the fix.
+**Tests.** `TestACertificateEncodesOneWideLookupAtATime` and `TestAnEncodedLookupIsChargedOnlyForItsBytes`, in `internal/front/api`, fail without the fix.
 
 **Cost.** One certificate's wide look-ups are encoded on one processor. Look-ups of plain transfers take no turns.
 

@@ -19,7 +19,7 @@ The slowest restarts took 10.1 to 20.3 s, most of it to open the directory. Writ
 - The accounts' hash tree is built once, in memory of the right size. Loading used to update every level three times for each account.
 - The table's check words are prefetched with its cells, and those of an empty table are no longer computed from its zeros.
 
-**The tests** are `TestARestartAsksItsPeersOnceAndWhileItReadsItsLog` in `internal/replica` and `TestARestorationBuildsTheSameTreeWithoutGrowingIt` in `internal/ledger`. Both fail without the fix. The prefetch has no test of its own.
+**The tests** are `TestARestartAsksItsPeersOnceAndWhileItReadsItsLog` in `internal/replica` and `TestARestorationBuildsTheSameTreeWithoutGrowingIt` in `internal/execution/ledger`. Both fail without the fix. The prefetch has no test of its own.
 
 **Cost.** None in speed, format or protocol. The state hash is the same, and 200 seeds gave the same digests. The second in which peers can expose a wrong directory now begins before the log is read, and so ends sooner.
 

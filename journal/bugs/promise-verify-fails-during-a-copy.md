@@ -8,7 +8,7 @@
 
 **Fix.** `verify` reads the target's manifest, and counts the absent segments that it has expired as released. It prints one line that calls the directory incomplete, and passes. `salvage` still refuses such a directory.
 
-**Test.** `TestVerifyTellsReleasedSegmentsFromLostOnes` in `internal/statemachine`.
+**Test.** `TestVerifyTellsReleasedSegmentsFromLostOnes` in `internal/execution/statemachine`.
 
 **Cost.** None.
 

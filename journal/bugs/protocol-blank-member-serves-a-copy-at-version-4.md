@@ -8,7 +8,7 @@ They served the copy at the real addresses for all 12 s, and 413 acknowledged wr
 **Cause.** At version 5 each frame names its sender's generation, so the member [asks the stranger for its branch](../no-replica-changes-branch.md). A frame of version 4 names none.
 The copy's cold start had given it the later view, so the member dropped each of the real primary's Prepares as a deposed primary's.
 
-**The fix** is in `internal/vsr/secondprimary_v4.go`, and sends nothing new. A deposed primary soon resigns, and the log still seats its incarnation. So a primary that goes on, and has no seat in this log, leads another cluster.
+**The fix** is in `internal/consensus/vsr/secondprimary_v4.go`, and sends nothing new. A deposed primary soon resigns, and the log still seats its incarnation. So a primary that goes on, and has no seat in this log, leads another cluster.
 While a replica hears one, a blank disk asks for no seat, and a follower answers no client. A replica that already had its vote first waits four election timeouts. The rule only delays a seat and refuses clients, so the specification is unchanged.
 
 **What failed.** At first a primary stopped serving too. We reasoned that a copy needs most of its addresses for its own quorum, and so dials only a minority of the real members.

@@ -6,13 +6,13 @@
 
 **The cause.** The accounts had one checksum for all, which only a full pass could check, at a checkpoint or every 30 s. The simulator excused every answer until then.
 
-**The fix.** Each account has check words for its attributes and its balance, and its cell in the table has a parity bit (`internal/ledger/checkword.go`). Every read verifies them.
+**The fix.** Each account has check words for its attributes and its balance, and its cell in the table has a parity bit (`internal/execution/ledger/checkword.go`). Every read verifies them.
 After a failure no receipt, balance or look-up leaves the replica, no bookmark is written, and the usual repair begins. [The id index](storage-index-flip-hides-payment.md) has checks of its own.
 The numeric settings and the counters that schedule checkpoints share one more check word, which is verified before entries are executed. The simulator asked for that one:
 a primary with a flipped checkpoint interval kept history that its peers had expired, and so let an operation run past its horizon.
 The simulator no longer excuses any answer after a flipped bit.
 
-**The tests** are `TestAFlippedBitInAnAccountGivesNoWrongAnswer` in the simulator, and `TestEveryFlippedBitOfAnAccountIsFoundByItsFirstUse` in `internal/ledger`.
+**The tests** are `TestAFlippedBitInAnAccountGivesNoWrongAnswer` in the simulator, and `TestEveryFlippedBitOfAnAccountIsFoundByItsFirstUse` in `internal/execution/ledger`.
 
 **The cost** is two bytes an account, and one more cache miss for each balance. These are medians on a busy machine, with the checks of the index included in the second row:
 
@@ -50,7 +50,7 @@ all of 80,000 transfers a second, with a median latency of 62 ms. With one new f
 The running hash covered a balance only when a transfer touched it. So a fault that changed an idle balance together with its check word gave a wrong balance, until the next checkpoint.
 No better check word can close that: if the ledger's own code makes the wrong change, it also makes the check word.
 
-**The fix** ties every account to what peers compare. The accounts have a hash tree (`internal/ledger/hashtree.go`), and a read adds up the path from its account to the root.
+**The fix** ties every account to what peers compare. The accounts have a hash tree (`internal/execution/ledger/hashtree.go`), and a read adds up the path from its account to the root.
 It then compares the root with the root that the last entry left. From cluster version 3, the running hash takes in that root after every entry, and each manifest and bookmark records it.
 
 | The fault changes | What finds it before a balance leaves |
@@ -63,7 +63,7 @@ It then compares the root with the root that the last entry left. From cluster v
 We did not have a second replica read the same accounts. Every read would then send its ids over a link that commits need.
 
 **The tests.** `TestMoneyThatMovesWithoutAnOperationGivesNoWrongBalance` passes as it stood. `TestAStrayTransferGivesNoWrongBalance` uses a new fault, `transfer`, which moves money by the ledger's own code. The seeds use that fault too,
-and no longer excuse any balance. See also `hashtree_test.go` in `internal/ledger`, and `TestAnErrorInTheRestorationOfAccountsGivesNoWrongBalance` in `internal/statemachine`.
+and no longer excuse any balance. See also `hashtree_test.go` in `internal/execution/ledger`, and `TestAnErrorInTheRestorationOfAccountsGivesNoWrongBalance` in `internal/execution/statemachine`.
 
 **The cost** is cluster version 3, a quarter of a byte for each account, and no message. Each transfer updates ten more words, and each read of an account adds up 32 accounts and about a hundred nodes.
 On a very busy machine, with ten million accounts, the medians of three runs of `BenchmarkTransfer` rose from 447 to 564 ns (uniform) and from 441 to 464 ns (Zipf). That is within their noise. `BenchmarkGet` rose from 1.2 to 2.3 µs.
@@ -75,7 +75,7 @@ No sound replica was taken for a wrong one. But the first row of the table was u
 - *A wrong cell* of the table did the same, if it had two flipped bits or was erased.
 - *Wrong attributes of two neighbours could cancel,* such as overdrafts that were off by 5 and by −3, because their hash was linear. It is now mixed, as that of a balance is.
 
-A read that finds no account now checks the ids that it has compared, and a new check word for each 64 cells that it has passed (`internal/ledger/absence.go`). A shard is also checked before it doubles.
+A read that finds no account now checks the ids that it has compared, and a new check word for each 64 cells that it has passed (`internal/execution/ledger/absence.go`). A shard is also checked before it doubles.
 `TestTwoFlippedBitsInACellHideNoAccount` passes as it stood. `TestNoChangeToACellHidesItsAccount`, `TestAnErasedCellIsFoundAfterTheTableHasGrown`, `TestTwoFlippedBitsInAnIDHideNoAccount`
 and `TestWrongOverdraftsOfNeighboursDoNotCancel` failed before. The check words take a quarter of a byte for each account.
 
@@ -87,7 +87,7 @@ All the checks of accounts on this page add 0.3 s of processor time and 26 MiB t
 No path in a tree ordered by ordinals can prove that an id is absent, and each replica's table has its own secret seed, so peers cannot compare tables. If a replica computed a wrong hash as it opened or loaded an account,
 every check word matched the wrong cell. That replica's reads then called the account unknown.
 
-**The fix** makes each such computation twice (`internal/ledger/absence.go`). The ids themselves are in the hash tree, which peers confirm.
+**The fix** makes each such computation twice (`internal/execution/ledger/absence.go`). The ids themselves are in the hash tree, which peers confirm.
 
 | The fault | What finds it before "unknown" leaves |
 |---|---|
@@ -131,7 +131,7 @@ This and the next two parts were found by reading the code. The injected faults 
 | A wrong slot in a memtable | Each key is inserted twice. The second insertion changes nothing unless the first was wrong. |
 | Any one error in a search that no peer repeats | A look-up searches again for the ids that it has not found. The renewal of a horizon searches twice. |
 
-**The tests** are the five in `verify_test.go` in `internal/storage/idindex`, and the two in `absence_test.go` in `internal/statemachine`. All fail without the fix.
+**The tests** are the five in `verify_test.go` in `internal/storage/idindex`, and the two in `absence_test.go` in `internal/execution/statemachine`. All fail without the fix.
 `TestAWrongPlaceInAFilterHidesNoID` used to erase a word of a finished filter, which no check of the builder can see. It now does so during the build. The old test stays, as `TestAnErasedWordOfAFilterHidesNoID`.
 
 **The cost.** A look-up of an unused id repeats any reads of the disk that the filters do not save. These are medians for each id, on a very busy machine, and the runs of most pairs overlap:
@@ -149,7 +149,7 @@ and the replica served that record until the next checkpoint was compared.
 
 **The fix.** Each record is encoded twice, and the checksum is computed from the second encoding alone (`internal/storage/segment/builder.go`). An error in either fails the checksum, and the usual repair begins.
 
-**The test** is `TestABitThatFlipsInANewRecordGetsNoValidChecksum` in `internal/statemachine`, which fails without the fix.
+**The test** is `TestABitThatFlipsInANewRecordGetsNoValidChecksum` in `internal/execution/statemachine`, which fails without the fix.
 
 **The cost.** `BenchmarkAppendRecord` went from 105 to 166 ns, by the median of five runs on a very busy machine. `BenchmarkApply`, with batches of 100 random ids and with the fixes of the index, went from 744 to 794 ns, within its noise. No file changes.
 
@@ -221,7 +221,7 @@ This page used to say that only a client which asks two replicas could close thi
 - *In the id of a look-up,* it made two replicas agree that the payment did not exist.
 - *In an outcome* that was waiting for a peer's hash or for a slow client, it turned "applied" into a decline.
 
-**The fix** is the end-to-end argument (`internal/ledger/transit.go`). Each stage computes its output's checksum before it verifies its input's, so the checks overlap.
+**The fix** is the end-to-end argument (`internal/execution/ledger/transit.go`). Each stage computes its output's checksum before it verifies its input's, so the checks overlap.
 
 | From | To | Covered by | After a flip |
 |---|---|---|---|
@@ -231,7 +231,7 @@ This page used to say that only a client which asks two replicas could close thi
 | An account or a record that has been read | The packed response | A digest. A declined record of a look-up is also read again, after the digest. | The read is refused. |
 | The packed response | The Go client | A CRC-32C of the request's payload and the response's, from a separate packing | The client drops the connection, and retries. |
 
-**The tests** are `transit_test.go` in `internal/replica` and in `internal/api`. The first flips each bit of a retry's id at four stages, at the primary and at a follower. Four mutants undo parts of the fix.
+**The tests** are `transit_test.go` in `internal/replica` and in `internal/front/api`. The first flips each bit of a retry's id at four stages, at the primary and at a follower. Four mutants undo parts of the fix.
 
 **The cost** is about 30 ns for each operation, at its gateway and off the loop, to check the short form (`BenchmarkChecksumOfLongForm`: 33, 31 and 30 ns on a busy machine). The other checks were not timed by themselves. A receipt is no larger, because its check word takes the place of padding.
 
@@ -239,7 +239,7 @@ This page used to say that only a client which asks two replicas could close thi
 
 A gRPC or JSON call got its first checksum only after it had arrived whole, waited for a decoder, and been decoded and parsed. For a large batch on a slow link, that is seconds.
 
-**The fix** (`internal/api/decodetwice.go`) takes a checksum of the body as it is read, and decodes each write and each read of ids twice. The call's checksum comes from one decoding, and its operations from the other.
+**The fix** (`internal/front/api/decodetwice.go`) takes a checksum of the body as it is read, and decodes each write and each read of ids twice. The call's checksum comes from one decoding, and its operations from the other.
 `TestACallIsRefusedIfItsIDFlipsAsItIsDecoded` flips an id at four moments, in eight methods.
 
 **The cost** falls only on those calls. Parsing a UUID no longer allocates, which wins a part of it back. These are medians of three alternating runs on two cores of a very busy machine, for one transfer:
@@ -256,7 +256,7 @@ In gRPC batches of 500, client and replica together used 4.7, 3.7 and 4.3 µs a 
 The stream's checksums covered only payloads. An independent check found that by reading, and tests then showed what one flipped bit did to the Go client.
 In `after`, it let a forgotten id pay twice. In the id of a statement or a cut, it denied that the account or the cut existed. In a response, it gave a wrong position.
 
-**The fix** is one rule (`internal/api/transit.go`). Each message has a `fields_checksum` of all its other fields, among them the payload's checksum.
+**The fix** is one rule (`internal/front/api/transit.go`). Each message has a `fields_checksum` of all its other fields, among them the payload's checksum.
 A replica verifies a request when it arrives, and again after its last use.
 
 | A bit flips in | What finds it | Then |
@@ -271,7 +271,7 @@ A replica verifies a request when it arrives, and again after its last use.
 The field is optional, so either end may be of e27a0155, which ignores it. A replica gives a checksum to a request that has none. Once a stream has carried one, every message must have one,
 because a flipped length can hide the checksum together with other fields. A checksum of the frame's bytes would have ended at the decoder, before the waits.
 
-**The tests** are `transit_fields_test.go` in `internal/api`, and `TestTheChecksumsCoverEveryField` in `internal/streamcodec`, which fills every field by reflection and flips every bit. Seven mutants undo parts of the fix.
+**The tests** are `transit_fields_test.go` in `internal/front/api`, and `TestTheChecksumsCoverEveryField` in `internal/front/streamcodec`, which fills every field by reflection and flips every bit. Seven mutants undo parts of the fix.
 
 **The cost** is five bytes a message, and five small CRCs and a few allocations for each batch. It was not timed.
 
@@ -284,21 +284,21 @@ A flip in a statement gave the true answer to another question.
 
 | A bit flips in | What finds it | Then |
 |---|---|---|
-| A write's `after`: on the way to the loop, in the pre-check or in the gateway's batch | The primary, on arrival. Each change of the value carries a mismatch on, and at last into the batch's checksum (`internal/gateway/since.go`). | The batch is refused. |
+| A write's `after`: on the way to the loop, in the pre-check or in the gateway's batch | The primary, on arrival. Each change of the value carries a mismatch on, and at last into the batch's checksum (`internal/replica/gateway/since.go`). | The batch is refused. |
 | The same, in the primary's queue | The primary, after it has judged the value | It crashes before it proposes the entry, as for a flipped operation. |
 | A look-up's `after` | The reader, as the read ends | The read is refused. |
 | An answer's position, after its read has ended | The check of the answer, as it is encoded | The read is refused. |
-| A statement's range or anchor, its cursor or sums between steps, or a finished line | Checksums around each step, and after the lines are converted (`internal/history/transit.go`) | The page is refused. |
+| A statement's range or anchor, its cursor or sums between steps, or a finished line | Checksums around each step, and after the lines are converted (`internal/archive/history/transit.go`) | The page is refused. |
 
 **The tests** are `TestAWriteWithAFlippedBitInItsSinceDoesNotRun` and `TestALookUpWithAFlippedBitInItsSinceIsRefused` in `internal/replica`, `TestABatchWhoseSinceFlipsInTheQueueIsNotProposed` in its `sequencer`,
-`TestAFlippedBitInAStatementGivesNoPage` in `internal/history`, and `TestEveryAfterReachesTheReplicaWithACheckWord` in `internal/api`. Five mutants undo parts of the fix.
+`TestAFlippedBitInAStatementGivesNoPage` in `internal/archive/history`, and `TestEveryAfterReachesTheReplicaWithACheckWord` in `internal/front/api`. Five mutants undo parts of the fix.
 
 **The cost** is a few words for each call, and two digests of each line of a statement. It was not timed. No message changes.
 
 ## `after` between replicas
 
 A forwarded frame's `after` was bare outside TLS. A check word for it was built for cluster version 6, and held back because its six bytes altered 33 of 100 seeds.
-A forward now has one (`internal/gateway/since.go`). The primary verifies it on arrival, and again once the entry is made. At version 7 it is required, and the entry holds each `after`,
+A forward now has one (`internal/replica/gateway/since.go`). The primary verifies it on arrival, and again once the entry is made. At version 7 it is required, and the entry holds each `after`,
 so a peer confirms the comparison too. The test is `TestAForwardWithAFlippedBitInItsAfterDoesNotRun`.
 
 ## What remains

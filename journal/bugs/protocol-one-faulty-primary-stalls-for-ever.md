@@ -7,12 +7,12 @@ both seats, and later died. Two voters were left, and a roll call awaited the de
 
 **Cause.** `abandoned` went by the primary's own links. The simulator missed it because it asked for progress only after healing everything, or of a quorum that had kept its seats.
 
-**Fix.** A seat is vacated for silence only if no replica hears its holder (`internal/vsr/silence.go`). Followers report which seated voters poll them. If a link fails
+**Fix.** A seat is vacated for silence only if no replica hears its holder (`internal/consensus/vsr/silence.go`). Followers report which seated voters poll them. If a link fails
 only toward the primary, its voter has no reason to poll, so heartbeats tell it that it is not heard, and it polls then. A voter that nobody can reach says so in its polls,
 and loses its seat as before. The specification allows a vacancy at any time, so it needs no change.
 
 A member that the primary cannot reach also serves no clients, and cannot get its vote back after a restart. So after about three seconds the primary hands over to a follower with fewer bad links,
-if there is one (`internal/health/succession.go`). It never moves nearer to a quorum at the price of more bad links.
+if there is one (`internal/replica/health/succession.go`). It never moves nearer to a quorum at the price of more bad links.
 
 **Test.** The scripts `lonely-primary`, with links that fail in both directions and in one, and `primary-misses-members`.
 

@@ -9,7 +9,7 @@ Three dead standbys block a restart in the same way, with or without `cold_start
 That breaks [promises](../checks/list-of-promises.md) M3, that a standby never counts toward a restart, and C4, that three vouched disks resume after the wait.
 [The outside checker](../../blackbox/README.md) reports it as `standby-awaited`: `blackbox/run -seed 9146 -only cold-start` drew it once in 17 cold starts.
 
-**Cause.** A roll call that no operator has ordered goes on only if at most two known slots are silent (`fewAreSilent` in `internal/vsr/trust.go`).
+**Cause.** A roll call that no operator has ordered goes on only if at most two known slots are silent (`fewAreSilent` in `internal/consensus/vsr/trust.go`).
 That rule is the fix for [a fork after a swap](protocol-one-snapshot-forks-after-a-swap.md), and for [former members that restart the old cluster](protocol-former-members-restart-old-cluster.md).
 
 **Why both cannot be had.** Call the members 0 to 4, and the standby 5. Compare two histories.

@@ -10,7 +10,7 @@ That stopped a replica in 264 of 493 simulations that had about 35 cold starts e
 
 **The cause.** A replica remembered where only eight eras began. So the three could not tell the two from [a rival branch](storage-lost-branch-outranks-a-resume-by-a-slow-clock.md), and copied nothing from them.
 
-**The fix** keeps the start of every era, in `internal/vsr/oldereras_v4.go`. The older ones follow the control file's blocks, with a checksum each. A poll says which era its sender has reached, and how many starts it knows.
+**The fix** keeps the start of every era, in `internal/consensus/vsr/oldereras_v4.go`. The older ones follow the control file's blocks, with a checksum each. A poll says which era its sender has reached, and how many starts it knows.
 The answer adds the start that left that era, and the earlier ones if the sender lacks any. So the list outlives wipes. A comparison of retained records would not do, since retention may have passed them.
 
 With the fix, no replica stopped in over 700 such simulations, of which 297 also had corrupt, unreadable and full disks. In the 120 that were examined, some voter's list was whole before every power cut.

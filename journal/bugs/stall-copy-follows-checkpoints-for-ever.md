@@ -14,7 +14,7 @@ With over two seconds between checkpoints, the old rule holds whenever the new o
 
 **Why the tests missed it.** It depends on how the checkpoints and the round trips line up, and the rebuild's tests tried one such case.
 
-**The tests** are `TestACopyEndsThoughItNeverHoldsEverySegmentOfTheLastCheckpoint` and `TestTwoCopiesEndOnLinksBarelyFasterThanTheLog` in `internal/rebuild`.
+**The tests** are `TestACopyEndsThoughItNeverHoldsEverySegmentOfTheLastCheckpoint` and `TestTwoCopiesEndOnLinksBarelyFasterThanTheLog` in `internal/replica/rebuild`.
 
 **The cost.** A target that is pinned by the new rule is lost more often. Of 72 cases, one ended later than before, after 28 s and not 19. Nineteen that had not ended in a minute now do.
 With 25 checkpoints a second and a barely sufficient link, a copy may still lose its target hundreds of times before it ends. [Segments that expire too soon](stall-segments-expire-before-they-are-copied.md) are a bug of their own.

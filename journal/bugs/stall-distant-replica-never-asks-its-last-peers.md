@@ -10,7 +10,7 @@ The other peers were never asked, so the replica never gave the blob up for a ne
 
 **The fix.** A refusal prolongs the refusals that were in force when its request was sent. So a round always reaches every peer.
 
-**The test** is `TestEveryDistantPeerIsAskedForABlobThatTheOthersRefuse` in `internal/rebuild`.
+**The test** is `TestEveryDistantPeerIsAskedForABlobThatTheOthersRefuse` in `internal/replica/rebuild`.
 
 **The cost.** A peer that has refused a blob is asked again up to one round later.
 

@@ -13,7 +13,7 @@ V passed its proof on to W and Z. They then copied nothing, and so stayed a quor
 The other proof had the same fault, which a test in virtual time showed. It counted the holders of a write by slot, and so counted a replaced disk that had stored the write.
 Our tests had brought back former members and old images, but no replaced machine.
 
-**The fix** is in `internal/vsr/othermembers_v4.go`.
+**The fix** is in `internal/consensus/vsr/othermembers_v4.go`.
 
 - A survey's proof counts no voter that holds an entry which the asker lacks. The first commit beyond the asker's log needs a quorum of the asker's roster, so a quorum that holds nothing beyond that log does prove a fork.
 - A disk counts as a holder only if no roster of the log names another disk in its slot, as in a roll call.

@@ -8,7 +8,7 @@ and no write was acknowledged for 12.4 s. Writes then resumed by themselves, and
 **The cause.** The overload fills the follower's link with the log's growth, so the follower gains nothing on its backlog. The quorum then needs that follower, and waits for the whole backlog.
 A cluster of three never slowed writes for its spare. A larger one left a returning spare only a quarter of its pace, so five replicas had the same bug once two had paused.
 
-**The fix.** A voter that was away during an overload, and that the next failure would make the quorum need, slows writes the more the further it is behind (`returningSpareLimit` in `internal/flow/credit.go`).
+**The fix.** A voter that was away during an overload, and that the next failure would make the quorum need, slows writes the more the further it is behind (`returningSpareLimit` in `internal/replica/flow/credit.go`).
 The log grows at three quarters of its pace while it needs 5 s, and at a quarter from about 8 s. A follower that is slow all the time still sets no pace in a cluster of three:
 it is the one fault that such a cluster must bear without harm. A first version also applied without an overload. The grey sweep showed that a slow former primary then made a sound quorum refuse writes for good.
 

@@ -12,7 +12,7 @@ That test is easier, and at the usual margin an overloaded bare quorum changed i
 Overload also comes in waves, so once the links have long been late, the rate to beat is at least the average of the last 1.8 s.
 A handover in a bare quorum also waits until some follower has the whole log, since until then only the old primary could be elected.
 
-**Tests.** `TestAGreyPrimaryOfABareQuorumIsReplaced` and `TestOverloadChangesNoPrimaryOfABareQuorum` in the simulator, and `TestATroughInAnOverloadDeposesNoPrimary` in `internal/health`.
+**Tests.** `TestAGreyPrimaryOfABareQuorumIsReplaced` and `TestOverloadChangesNoPrimaryOfABareQuorum` in the simulator, and `TestATroughInAnOverloadDeposesNoPrimary` in `internal/replica/health`.
 
 **Cost.** One new field in a probe. An older build sends no receipt, and so stays primary as before. The backlog must cross the thin link first: at a tenth of the need, writes failed for about 15 s.
 If the backlog reaches no follower at all, they fail until the link is mended or another member returns.
@@ -48,7 +48,7 @@ A second review ran 48 handovers with and without those two repairs, with links 
 The repairs held. They shortened the stall after 11 of the 12 resets, and brought no new stall.
 
 **Elected again and again.** A primary that resigned too soon was elected again, since it had the longest log. Each new view waited behind the last view's copy of the backlog, delivered nothing for 2 s, and was handed over in vain.
-That went on for the two minutes that were tried, even without load, and on links of up to 600 kbit/s. Traces showed four causes. The fixes are in `internal/vsr/barequorum.go`, but for the second.
+That went on for the two minutes that were tried, even without load, and on links of up to 600 kbit/s. Traces showed four causes. The fixes are in `internal/consensus/vsr/barequorum.go`, but for the second.
 
 | Cause | Fix |
 |---|---|

@@ -17,7 +17,7 @@ The forecast, and so the alert 90 days ahead, follow the same rule. Three cases 
 
 **What was tried before.** One prototype counted the debt, but not the growth of history, which takes the room after the refusal. Another refused only once the room was less than the headroom. The debt grows with history and the headroom hardly does, so that would only have hidden the bug from its test.
 
-**Tests.** `TestUUIDv7IDsGoOnAlthoughTheDisksHaveNoRoomForAllReceipts` in the simulator, and `TestRandomIDsAreRefusedBeforeHistoryOwesMoreReceiptsThanFit` in `internal/headroom`, at the example's 200 GB.
+**Tests.** `TestUUIDv7IDsGoOnAlthoughTheDisksHaveNoRoomForAllReceipts` in the simulator, and `TestRandomIDsAreRefusedBeforeHistoryOwesMoreReceiptsThanFit` in `internal/replica/headroom`, at the example's 200 GB.
 
 **Cost.** No rule is free. Take a disk that holds the retained history and a fifth more, and records whose receipts take 0.6 of their space. UUIDv7 ids can go on for ever only if random ids stop
 once they make up a third of that history, when most of the disk is still free. So clients that never change their ids are stopped several times sooner than before.

@@ -24,13 +24,13 @@ These are 60 simulated runs of 3, 5 and 7 replicas, with 12 writes a second, and
 
 So a rare seed could still fail. Seed 2091 did at c9701ecb, and probably seed 482 at 21238136. Seed 1000000206 had the same violation at 8930a7f8, and was not traced.
 
-**Fix.** A tail loss probe, in `internal/gateway/recall.go`. A quiet gateway *recalls* an attempt of which it has heard nothing for a round trip and 30 ms. It sends the attempt's number again, with no body and no view, and repeats that about every 40 ms.
+**Fix.** A tail loss probe, in `internal/replica/gateway/recall.go`. A quiet gateway *recalls* an attempt of which it has heard nothing for a round trip and 30 ms. It sends the attempt's number again, with no body and no view, and repeats that about every 40 ms.
 The primary acts on each number once. If the attempt was lost, the primary refuses the recall, and the gateway sends the batch again at once. If the attempt has been answered, the primary says so, behind that answer.
 If the attempt still waits, the primary says nothing. So no timer has to tell a loss from a full link, and a full link gets no copy.
 
 No message has a new form. An older primary refuses the recall of a lost attempt in the same way, and ignores any other.
 
-**Tests.** `TestALoneWriteOutlastsALostFrame` and `TestNoLateWriteFailsBesideAPrimaryThatLosesManyAnswers` fail without the fix. `internal/gateway/recall_test.go` checks that a slow answer brings no copy, and that only a refusal ends the doubt about an attempt.
+**Tests.** `TestALoneWriteOutlastsALostFrame` and `TestNoLateWriteFailsBesideAPrimaryThatLosesManyAnswers` fail without the fix. `internal/replica/gateway/recall_test.go` checks that a slow answer brings no copy, and that only a refusal ends the doubt about an attempt.
 `TestNoLateWriteFailsBesideAPrimaryThatMissesManyForwardedWrites` passed with 16 random streams of 16, with seven replicas. Its own stream had come to pass without the fix too.
 Three runs of [the score](../grey-score.md) had failed a few writes beside such losses, up to 37 s after the fault began, and now fail none.
 

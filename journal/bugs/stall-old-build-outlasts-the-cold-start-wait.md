@@ -8,7 +8,7 @@ The other four have vouched disks, and had not resumed after more than six times
 
 **Cause.** Each new process answers a poll before it exits, and any answer started the wait for its slot again. Yet a roll call cannot seat that build, and so counts it as silent.
 
-**Fix.** The wait takes such an answer for silence only if the answer shows that its disk adds nothing (`dispensable` in `internal/vsr/coldstart.go`). The disk has history. It shows no better log, no commit
+**Fix.** The wait takes such an answer for silence only if the answer shows that its disk adds nothing (`dispensable` in `internal/consensus/vsr/coldstart.go`). The disk has history. It shows no better log, no commit
 that the caller lacks, and no slot that the caller does not know. And its process has no vote and no primary. The caller judges the latest answer again before it calls, since its own log may have changed.
 Such a disk also no longer counts toward the quorum that keeps the wait running.
 
@@ -19,7 +19,7 @@ have gone on from the same log. Every other answer restarts the wait as before. 
 The specification is unchanged too: it leaves the wait out, and allows a short call at any moment.
 One defence is thinner: the first release does not report the slots in its cluster file. Those matter only against [a quorum of old disks](protocol-a-quorum-of-old-disks-forks.md), a risk that `cold_start_wait` already requires an operator to accept.
 
-**Tests.** `TestAShortColdStartGoesOnWhileABuildThatIsTooOldKeepsRestarting` in the simulator. `internal/vsr/coldstart_test.go` has each kind of answer that must still be awaited.
+**Tests.** `TestAShortColdStartGoesOnWhileABuildThatIsTooOldKeepsRestarting` in the simulator. `internal/consensus/vsr/coldstart_test.go` has each kind of answer that must still be awaited.
 
 **Cost.** None in speed, format or messages. If the old build's disk is needed for a quorum, the wait now begins only once that machine runs the right build.
 

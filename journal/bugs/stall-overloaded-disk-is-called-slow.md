@@ -8,6 +8,6 @@
 
 **Fix.** The fault begins only if the replica's own long average is three times the quorum's figure too.
 
-**Tests.** `TestOneStallAmongEquallyOverloadedDisksIsNoFault` in `internal/health`, and `TestOverloadChangesNoPrimary` with `-grey-sweep`.
+**Tests.** `TestOneStallAmongEquallyOverloadedDisksIsNoFault` in `internal/replica/health`, and `TestOverloadChangesNoPrimary` with `-grey-sweep`.
 
 **Cost.** A disk that has hung is called slow about 0.4 s later, and a disk that is only four times slower than its peers some seconds later. A primary whose disk stalls while the others commit hands over as soon as before.

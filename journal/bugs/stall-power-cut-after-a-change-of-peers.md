@@ -18,7 +18,7 @@ A retry that found the change made got no empty write either.
 
 - *A replica that the cluster refuses has no seat.* The primary vacates it two heartbeats after the revocation, and not after a minute of silence (`banList` in `internal/replica/revocations.go`).
   A cold start then does not await that replica, whatever has become of an `unrevoke`. The specification already lets a primary vacate any seat at any time.
-- *A removed machine is not awaited once the log marks it as removed,* even by an entry that may never commit (`SetRetired` in `internal/vsr/trust.go`). That mark is appended only after the removal from the roster has committed.
+- *A removed machine is not awaited once the log marks it as removed,* even by an entry that may never commit (`SetRetired` in `internal/consensus/vsr/trust.go`). That mark is appended only after the removal from the roster has committed.
 
 Two other designs were not built. To admit a certificate by an `unrevoke` that has not committed would undo a revocation that is still in force. To take an entry for committed because four disks hold it would lose a write
 if two of them are old images, as the specification's run `any-reporter` shows.

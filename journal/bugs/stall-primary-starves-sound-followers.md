@@ -22,7 +22,7 @@ The rest is as before: the symptom must last, and a successor must pass a trial.
 
 A first attempt counted writes that had waited for a third of the target. In one simulation it replaced a primary after 5 s, when the cluster had already begun to cope, and the handover itself failed some writes.
 
-**The test** is `TestAPrimaryThatStarvesOneFollowerAndWaitsForASlowOneHandsOver` in `internal/health`. It also checks that the primary stays if the quorum is sound or copes, if the follower is silent or gets some entries, or if the trial fails.
+**The test** is `TestAPrimaryThatStarvesOneFollowerAndWaitsForASlowOneHandsOver` in `internal/replica/health`. It also checks that the primary stays if the quorum is sound or copes, if the follower is silent or gets some entries, or if the trial fails.
 
 **Cost.** Trials in that situation, and a handover if one passes. No format or message changes. One of the 400 seeds from 1001 changed its schedule.
 The rule is narrow on purpose: it does not act if entries still trickle to the sound followers, or if the slow follower does not report a fault.

@@ -10,6 +10,6 @@ That breaks the promise that a rebuild ends although its checkpoints are compact
 
 **Fix.** A new lease keeps its checkpoint's segments too, for 2 s, and renewals do not prolong that. A donor whose disk is low or full gives them up at once, so they need no place in the headroom.
 
-**Tests.** `TestACopyEndsThoughSegmentsExpireBeforeTheyCanBeFetched` and `TestALeaseKeepsSegmentsOnlyBrieflyAndOnlyOnADiskWithRoom` in `internal/rebuild`, and `TestALeaseCanKeepSegmentsThatHaveBeenThinned` for the real store.
+**Tests.** `TestACopyEndsThoughSegmentsExpireBeforeTheyCanBeFetched` and `TestALeaseKeepsSegmentsOnlyBrieflyAndOnlyOnADiskWithRoom` in `internal/replica/rebuild`, and `TestALeaseCanKeepSegmentsThatHaveBeenThinned` for the real store.
 
 **Cost.** During a copy, a donor may free expired history 2 s later.

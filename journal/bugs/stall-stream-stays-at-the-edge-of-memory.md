@@ -8,7 +8,7 @@ The replica had finished its pull, and stayed a constant 200 entries behind.
 **Cause.** The primary ignored an acknowledgement of an entry that had left its memory. If the stream began near the oldest entry there, the first round trip never seemed to end. So the non-voter's window stayed at a quarter of a voter's,
 and moved only as entries left memory. That needs a log which grows by more than this quarter in a round trip.
 
-**Fix.** Such an acknowledgement now moves the stream on (`onProgress` in `internal/vsr/primary.go`). It counts toward no quorum, and gains no seat.
+**Fix.** Such an acknowledgement now moves the stream on (`onProgress` in `internal/consensus/vsr/primary.go`). It counts toward no quorum, and gains no seat.
 
 **Test.** `TestAStreamThatBeginsAtTheEdgeOfMemoryGainsOnTheLog`. Four of its ten timings fail without the fix.
 

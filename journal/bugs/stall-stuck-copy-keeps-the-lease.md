@@ -9,6 +9,6 @@ A second replica needed a lease, because checkpoints came faster than it could c
 
 **The fix.** If another receiver wants a later checkpoint, a holder loses its lease at any donor from which it has requested and awaited nothing for ten seconds.
 
-**The test** is `TestAStuckCopyDoesNotKeepTheLeaseFromAnother` in `internal/rebuild`.
+**The test** is `TestAStuckCopyDoesNotKeepTheLeaseFromAnother` in `internal/replica/rebuild`.
 
 **The cost.** A copy that pauses for that long, while another runs, may have to fetch the balances of a later checkpoint.

@@ -31,7 +31,7 @@ All 84 of those runs with pauses of over 400 ms now replace the primary in about
 A limit of 300 ms replaced the primary in all 112 runs. It was not kept, because it is untested where [every replica is short of processors](stall-overload-deposes-every-slow-primary.md).
 [An independent check](../checks/verdicts-on-the-promises.md#a-stuttering-primary) reran seed 9709 after the fix, and it passed. Another seed, with pauses of 359 ms, showed this remainder on real processes.
 
-**Why shorter pauses go unnoticed.** Below the limit for crawling, a late loop is blamed only if its execution is three times as busy as a quorum's (`executionCheck` in `internal/health/pace.go`).
+**Why shorter pauses go unnoticed.** Below the limit for crawling, a late loop is blamed only if its execution is three times as busy as a quorum's (`executionCheck` in `internal/replica/health/pace.go`).
 A paused process starts no job, so under a light load it seems as idle as its peers. Seed 2068 of [the random faults](stall-random-grey-faults-outlast-five-seconds.md) has the same cause at a follower.
 
 **What was tried.** Both rules apply to a turn of over 235 ms, at which a write's four waits for the loop exceed the monitor's patience.

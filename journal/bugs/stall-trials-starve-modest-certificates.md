@@ -14,7 +14,7 @@ In the simulator the worst second's goodput rose from 58% to 93%, and no modest 
 A design without trials was considered, and not built: a primary whose links stay late hands over, and nobody tries again for a minute if the next does no better.
 That design changes the primary in every overload of the links. It would also leave a grey primary in place for the minute after an overload.
 
-**Tests.** `TestAFloodOnSharedLinksCostsModestCertificatesNothing` in the simulator, `TestATrialOnAFullLinkEndsWithItsPilot` in `internal/health`, and `noisy-neighbour` in the lab.
+**Tests.** `TestAFloodOnSharedLinksCostsModestCertificatesNothing` in the simulator, `TestATrialOnAFullLinkEndsWithItsPilot` in `internal/replica/health`, and `noisy-neighbour` in the lab.
 
 **Cost.** A trial that passes takes two more round trips. A full link still gets the pilots, which are about 5% of what the primary sends to each follower: only a probe can tell which end of a link is full.
 Once a quorum has passed the pilot, the whole train goes to every peer, also over a link that failed. A trial for another reason than slow links has no pilot.

@@ -8,7 +8,7 @@
 One thin link was offered 330 of those requests and replies a second, and under 50 `Prepare`s. Urgent messages have connections of their own, so the entries got almost none of the link.
 So the reads kept waiting, and kept asking. [Polls once did the same](known-election-polls-flood-a-thin-link.md).
 
-**Fix.** A request to a voter is repeated no sooner than the worst recent round trip of beacons to that voter, and no later than an election timeout (`askingInterval` in `internal/vsr/read.go`).
+**Fix.** A request to a voter is repeated no sooner than the worst recent round trip of beacons to that voter, and no later than an election timeout (`askingInterval` in `internal/consensus/vsr/read.go`).
 New reads wait likewise once no read has ended for half an election timeout. A change of view asks at once. No message changes.
 
 The table gives the seconds for which writes stop after the primary fails, with default timeouts, two thin links, and a read waiting at every replica. Each figure is one simulated run.

@@ -12,7 +12,7 @@ Those five refused writes while they had no primary, so the two seconds after wh
 
 The preference is old. Other fixes changed the seed's schedule, and no seed of CI had met so long an election, a held-up loop and a stall in a row.
 
-**Fix.** A report loses that preference if so many members vote in later views of the same log that the rest are no quorum (`deserted` in `internal/status/overview.go`).
+**Fix.** A report loses that preference if so many members vote in later views of the same log that the rest are no quorum (`deserted` in `internal/base/status/overview.go`).
 Only the assessment of reports has changed. Replicas do and send what they did before.
 
 **Test.** `TestADesertedViewDoesNotMakeTheClusterAvailable`, and seed 3476.

@@ -9,7 +9,7 @@ status said that every disk would be full, and advised keeping less history. `Le
 
 **The fix.** `headroom.Trends` follows the growth of history beside that of the disk. The straight line holds until history reaches the outlook's final size. After that, only growth that history cannot explain goes on.
 
-**The tests** are `TestStatusForecastsNoFullDiskIfRetentionFits` in the simulator, and `TestTheForecastEndsTheGrowthOfHistoryAtItsLimit` in `internal/headroom`.
+**The tests** are `TestStatusForecastsNoFullDiskIfRetentionFits` in the simulator, and `TestTheForecastEndsTheGrowthOfHistoryAtItsLimit` in `internal/replica/headroom`.
 
 **The cost.** While history is growing, another program that writes slowly is reported later, if the disk would outlast that growth.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A beacon whose round trip took a second or more is no evidence that writes are being answered.
 
-**Test.** `TestOldBeaconsDoNotHideAStall` in `internal/health` fails without the fix. The seed passes with it. So do seeds 8124, 20714, 21981 and 22117, which failed in the same way at fab9d01f.
+**Test.** `TestOldBeaconsDoNotHideAStall` in `internal/replica/health` fails without the fix. The seed passes with it. So do seeds 8124, 20714, 21981 and 22117, which failed in the same way at fab9d01f.
 
 **Cost.** If the only replica that answers writes has such late beacons, and writes wait at another for 2 s, status reports a stall.

@@ -14,9 +14,9 @@ The election timeout grows with jitter, but just after a failure the jitter stil
 
 **Fix.**
 
-- A new primary whose first entry takes over half a second to commit returns to slow start (`restartIfQuorumLags` in `internal/flow/credit.go`).
+- A new primary whose first entry takes over half a second to commit returns to slow start (`restartIfQuorumLags` in `internal/replica/flow/credit.go`).
 - A follower that the quorum waits for is not ready until it has caught up. For five seconds more it holds at most 64 KiB of its clients' writes (`internal/replica/stand_in.go`).
-- A primary's timeout also grows with the worst recent delay of the quorum that still runs (`quorumDelay` in `internal/health/monitor.go`).
+- A primary's timeout also grows with the worst recent delay of the quorum that still runs (`quorumDelay` in `internal/replica/health/monitor.go`).
 
 **Test.** `TestANewPrimaryWhoseQuorumLagsBeginsWithASmallWindow`, `TestStatusKeepsItsWordBesideSlowProcessorsInASurge`, and `TestANewPrimaryKeepsFollowersWithSlowProcessorsInASurge`, which failed without either
 of the last two changes. Since gateways have had a send window it passes without the stand-in's rule. That rule has `TestAFollowerThatTheQuorumAwaitsTakesFewWrites`, and the mutants

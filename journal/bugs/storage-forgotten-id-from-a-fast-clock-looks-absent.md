@@ -12,6 +12,6 @@ The latest such date alone would be smaller, but one wrong clock would then make
 **What remained at version 6.** An id that was thinned or lost before version 6 left no such note. Nor does one that is dated over a year ahead: one hash in 64 looks like that, and the set would grow with them for ever.
 Such an id looks absent during the year before its date.
 
-**Tests.** `TestAForgottenUUIDv7FromAFastClockNeitherLooksAbsentNorRunsAgain`, and for the limit `TestOnlyAfterProtectsAnIDWhoseLeadAnEarlierVersionDidNotNote`, in `internal/statemachine`.
+**Tests.** `TestAForgottenUUIDv7FromAFastClockNeitherLooksAbsentNorRunsAgain`, and for the limit `TestOnlyAfterProtectsAnIDWhoseLeadAnEarlierVersionDidNotNote`, in `internal/execution/statemachine`.
 
 **Cost.** Checkpoints hold one more set of seconds: nothing without fast clocks, and at most 4 MB a year.

@@ -4,7 +4,7 @@
 
 **How it showed.** Three replicas without retention take holds of 16 legs, each posted 4 s later. One replica is wiped, and its `max_rate` is 1.35 or 1.5 times the log's rate. Its bytes left grew for all of the 80 s watched, while `falling_behind` stayed false and status said "1m6s left". Holds of one leg that expire do the same at 1.5. With the same legs as plain transactions, the replica votes again.
 
-**Cause, as the code then stood.** The log names a hold's legs once, and segments store them again at the hold's end. So history grows 1.5 to 1.95 times as fast as the log. A copy that follows the latest checkpoint fetches all new records as segments, and `onPlanned` in `internal/rebuild` pins a target from far behind only for kept receipts.
+**Cause, as the code then stood.** The log names a hold's legs once, and segments store them again at the hold's end. So history grows 1.5 to 1.95 times as fast as the log. A copy that follows the latest checkpoint fetches all new records as segments, and `onPlanned` in `internal/replica/rebuild` pins a target from far behind only for kept receipts.
 
 In the simulator, history grows 1.61 times as fast as the log. At 1.35 times the log's rate the copy is still among the segments after 150 s, and its bytes left have grown from 0.3 MB to 0.7 MB. It ends in 34 s at 2.5 times, and in 67 s at 1.36 times with plain transactions.
 

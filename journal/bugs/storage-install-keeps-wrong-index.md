@@ -13,7 +13,7 @@ the hash of their segment. The events are a start, a new target, an install and 
 Each run records how far its ids came from the replica's own history, so a restart during a copy keeps what the copy has indexed.
 An install also used to keep prefetched searches of the old history, and now drops them.
 
-**The test** is `TestNoIDOfAnotherHistoryOutlivesAnInstall` in `internal/statemachine`, with ten orders of events.
+**The test** is `TestNoIDOfAnotherHistoryOutlivesAnInstall` in `internal/execution/statemachine`, with ten orders of events.
 
 **The cost.** A restart indexes the records after its checkpoint again, from segments that it reads anyway. With one sealed segment, that [took about 0.1 s and 47 MiB](../cost-of-the-fixes.md#restarts). A restart during a copy may index copied segments again, if
 a compaction had merged them with unconfirmed ids. The index's files have a new format, so the first start after the upgrade builds the index again from the segments. That takes an hour or

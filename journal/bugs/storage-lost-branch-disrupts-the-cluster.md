@@ -14,7 +14,7 @@ that had [already lost acknowledged writes](../../docs/guarantees.md#a-cold-star
 **The cause.** Logs are ranked by view and length, and committed entries were taken from any peer. A resume from old images used the lost branch's views again,
 so that branch could rank higher, and nothing in a report or a checkpoint told the branches apart. The simulator never lets a cold start lose a write, so it could not show this.
 
-**The fix** is [eras](../eras.md) (`internal/vsr/era_v4.go`). A roll call that goes without the history of some slot skips far ahead in views. The cluster's branch then always
+**The fix** is [eras](../eras.md) (`internal/consensus/vsr/era_v4.go`). A roll call that goes without the history of some slot skips far ahead in views. The cluster's branch then always
 ranks higher, and the rule that views never fall along a log exposes the other. A commit of the lost branch no longer holds up a cold start. And no replica copies from
 a peer whose log ends before the latest era in which a commit is known. This also covers a blank replica that stood in for the absent one.
 

@@ -12,6 +12,6 @@ but this run is added only once it has been written. If execution passes the who
 **The fix.** The copy tells the index how far it has compared the two histories. The index discards the finished run if `Add` has taken any later position of it. That check
 is made under the lock that puts the run into use. A check from the start of the scan would have been too late, since the comparison comes first, and the published history lags `Add`.
 
-**The test** is `TestNoIDOfACopiedBranchHidesWhatWasExecutedDuringItsIndexing` in `internal/statemachine`.
+**The test** is `TestNoIDOfACopiedBranchHidesWhatWasExecutedDuringItsIndexing` in `internal/execution/statemachine`.
 
 **The cost** is one atomic store for each batch of ids. A segment whose run is discarded was indexed in vain.

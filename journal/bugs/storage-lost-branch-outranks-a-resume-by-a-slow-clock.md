@@ -13,7 +13,7 @@ The five cases on that page could then happen as before, including the loss of a
 
 **The cause.** Neither call knew of the other, so only the clocks ordered their [eras](../eras.md).
 
-**The fix** is in `internal/vsr/rivals_v4.go`. The stored starts of eras prove such a fork, even between trimmed logs: one log has an era that the other has skipped, or has begun with another entry.
+**The fix** is in `internal/consensus/vsr/rivals_v4.go`. The stored starts of eras prove such a fork, even between trimmed logs: one log has an era that the other has skipped, or has begun with another entry.
 Between such rivals the numbers of the eras now decide nothing.
 
 - No replica copies from a rival. A replica that is blank, or from before the fork, copies from neither side until it has a primary.

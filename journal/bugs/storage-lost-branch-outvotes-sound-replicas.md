@@ -10,6 +10,6 @@ A sound replica kept that sample until it reached the same index on its own bran
 
 **The fix.** A sample names its entry's era, and samples of different eras are not compared. A sample from an earlier build names none, and is compared as before.
 
-**The tests** are `TestALostBranchMakesNoSoundReplicaDoubtItsState` in `internal/replica`, and three cases of `TestComparison` in `internal/health`.
+**The tests** are `TestALostBranchMakesNoSoundReplicaDoubtItsState` in `internal/replica`, and three cases of `TestComparison` in `internal/replica/health`.
 
 **The cost.** Once an era has begun, a beacon is up to 24 bytes longer. An earlier build ignores the field, and so can still be outvoted in this way.

@@ -8,6 +8,6 @@
 
 **Fix.** The check also asks the segments' ages, by the function that expiry uses.
 
-**Test.** `TestAFirstLimitOnAgeShortensTheWindowWhateverTheTimeOfDay` in `internal/statemachine`.
+**Test.** `TestAFirstLimitOnAgeShortensTheWindowWhateverTheTimeOfDay` in `internal/execution/statemachine`.
 
 **Cost.** None.

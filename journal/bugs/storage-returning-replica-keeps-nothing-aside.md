@@ -13,7 +13,7 @@ deleted what may have been the only copy of those writes, and nothing reported t
 
 Setting everything aside on suspicion would have turned the harmless twin of each case into a rebuild that needs twice the disk.
 
-**The fix** builds on [eras](../eras.md), and is in `internal/vsr/erastarts_v4.go`.
+**The fix** builds on [eras](../eras.md), and is in `internal/consensus/vsr/erastarts_v4.go`.
 
 - Before a replica drops entries from an earlier era than its own view's, or than a checkpoint's, it lists their operations in a file and logs a warning.
 - Each replica stores where [each era](stall-a-quorum-that-missed-many-eras-looks-like-a-rival.md) began, and tells any replica that polls it. So the list outlives wipes. A replica that has committed beyond
@@ -21,7 +21,7 @@ Setting everything aside on suspicion would have turned the harmless twin of eac
 - The list may not reach back far enough, because an earlier build or damage has erased some of it. If no peer's list shows where a replica's era ended, and a checkpoint retains none of
   its records, the replica sets its data aside too. `TestAReturningReplicaNoticesAForkAfterAnyNumberOfResumes` shows that.
 
-**The tests** are in `internal/replica/lostwrites_test.go`, and `TestOnlyALaterEraHasTheHostKeepTheWritesThatItReplaces` in `internal/vsr`. They replace two tests that
+**The tests** are in `internal/replica/lostwrites_test.go`, and `TestOnlyALaterEraHasTheHostKeepTheWritesThatItReplaces` in `internal/consensus/vsr`. They replace two tests that
 demanded a full stop from parts that cannot tell a loss from its harmless twin.
 
 **The cost.** The hard state grows by 192 bytes that were zero, and a report by about 30 bytes an era. Earlier builds ignore both. A replica may write the file and warn although nothing

@@ -11,7 +11,7 @@ Our tests missed it because every test installed a checkpoint of the same histor
 **The fix** has two parts. The index now [follows its history](storage-install-keeps-wrong-index.md). And a checkpoint that contradicts committed history is not
 installed at all: the replica [sets its data aside](storage-returning-replica-never-recovers.md), index included, and rebuilds.
 
-**The tests** are `TestAnInstallRefusesToReplaceCommittedHistory` in `internal/statemachine`, and the script `setaside.txtar`.
+**The tests** are `TestAnInstallRefusesToReplaceCommittedHistory` in `internal/execution/statemachine`, and the script `setaside.txtar`.
 
 **The cost.** The index has a new format, so the first start after the upgrade indexes all history again, which takes an hour or more at 2 TB. The replica does not vote meanwhile.
 A replica that sets its data aside needs disk space for both histories, and a whole rebuild.

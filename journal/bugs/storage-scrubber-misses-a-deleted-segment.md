@@ -12,7 +12,7 @@ And the scrubber never read the hard state, the newest marker or the checkpoint 
 **Fix.** The scrubber opens each blob by its name. A deleted file stays open until its repair, since it may be the last copy. A deleted run of the index is built again.
 The hard state and the marker are written again if they are bad. Damage to the previous checkpoint prompts a new checkpoint, since no peer need have those files.
 
-**Tests.** `TestTheScrubberFindsASegmentThatWasDeletedWhileOpen` and its three neighbours in `internal/statemachine`, and
+**Tests.** `TestTheScrubberFindsASegmentThatWasDeletedWhileOpen` and its three neighbours in `internal/execution/statemachine`, and
 `TestTheScrubberRepairsTheHardState` and `TestACorruptPreviousCheckpointIsReplaced` in the simulator.
 
 **Cost.** Each round also reads the files that only the previous checkpoint has.

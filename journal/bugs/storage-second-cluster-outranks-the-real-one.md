@@ -28,7 +28,7 @@ That left three cases in which the real cluster set its data aside. Three more r
 A voter at first knew of a rival only from reports, and so only if it had polled. A longer second cluster that elected a primary at once, in the real one's later era, still displaced it.
 Now the primary's own entries count too, if they are of an era that the voter's log has skipped. `TestASecondClusterThatElectsAtOnceDoesNotDisplaceItsRival` failed before.
 
-An independent review then closed two more cases, by one rule (`mayLoseWrites` in `internal/vsr/fork_v4.go`). A voter that may hold writes of an era of its own gives up its seat, and not its data.
+An independent review then closed two more cases, by one rule (`mayLoseWrites` in `internal/consensus/vsr/fork_v4.go`). A voter that may hold writes of an era of its own gives up its seat, and not its data.
 
 - **The mirror.** The real cluster has been resumed, and the longer side was restored from copies of every machine. No replica can tell which side is real, but a voter can tell that its own side has served clients.
   `TestALongerCopyDoesNotDisplaceAResumedClusterThatHasAPrimary` had been expected to fail, and passes as it stood. `TestALongerCopyDoesNotDisplaceAResumedClusterThatHasRestartedSinceItsLastWrite` failed before too.
@@ -39,11 +39,11 @@ The review also joined the two sides in 256 combinations of eras, writes and dis
 
 That left two cases in which longer copies of every machine displaced a running cluster. Both tests had been expected to fail, and now pass with the same events and assertions.
 
-- **Neither side has begun an era since the fork.** An objection needed the start of an era as its proof. Now a primary that has outlasted a contradiction is proof too (`lacksCommitsOf` in `internal/vsr/rivals_v4.go`).
+- **Neither side has begun an era since the fork.** An objection needed the start of an era as its proof. Now a primary that has outlasted a contradiction is proof too (`lacksCommitsOf` in `internal/consensus/vsr/rivals_v4.go`).
   Where a replica would have set its data aside, it stays while a quorum of its members may not have joined that primary, and objects once such a quorum has answered. If both sides have the same members, the primary's own quorum rules that out.
   The test is `TestALongerCopyDoesNotDisplaceAClusterThatHasNeverRestarted`. `TestALongerCopyDoesNotDisplaceAClusterThatWasResumedBeforeTheCopies` and `TestAnOperatorChoosesBetweenAClusterAndItsCopiesThatBeganNoEra` failed before too.
 - **The real cluster has been idle since its resume.** Its voters look like those of an idle second cluster, which must give way. The difference is whether the primary holds their writes from before the era.
-  So such a voter now fetches one entry from the primary, with a rebuild's usual request: the entry after its own writes. It gives way at once only if that entry's parent is in its log (`Compare` in `internal/vsr/fork_v4.go`). Otherwise it gives up its seat.
+  So such a voter now fetches one entry from the primary, with a rebuild's usual request: the entry after its own writes. It gives way at once only if that entry's parent is in its log (`Compare` in `internal/consensus/vsr/fork_v4.go`). Otherwise it gives up its seat.
   The test is `TestALongerCopyDoesNotDisplaceAClusterThatHasBeenIdleSinceItsResume`. A first attempt asked with `Poll.CopyAfter`, and halted the real cluster in `TestASecondClusterDoesNotDisplaceARunningOne`: that poll is answered only from memory.
 
 A cluster then met its copies in 128 more combinations of eras, lengths, restarts and distances. No replica set its data aside, and the runbook ended each stall.
@@ -63,7 +63,7 @@ The last two rules change no message or format, but add stalls. Two sides withou
 Without an era the proof is only in memory. So if all the objecting replicas restart, the other side serves again for a few seconds. And a replica that arrives during the stall may not name the two branches in its status, although the others do.
 
 **Forks that only a quorum proves.** An independent review found two meetings in which no replica's own log contradicts the copies, and the real cluster lost writes without a word.
-Both tests had been expected to fail, and now pass with the same events and assertions. The rules are in `internal/vsr/othermembers_v4.go`, and apply only against a side with other members.
+Both tests had been expected to fail, and now pass with the same events and assertions. The rules are in `internal/consensus/vsr/othermembers_v4.go`, and apply only against a side with other members.
 
 - **The copies have trimmed and expired everything through the real cluster's last record.** The real voters installed the copies' checkpoint, as one that has been away for long must.
   Now a voter that has missed an election, and must pull, first polls its peers. Nothing commits without a quorum of its voters, so if such a quorum still lacks the primary's commit, the log has forked.
@@ -86,7 +86,7 @@ Without a fork, absent voters, deposed primaries and old images returned in 168 
 **Three ways around those proofs.** An independent tester of that fix found the first two on real processes, in four runs of four each. Our tests had let the copies keep either all their entries or no records, and had healed every link at once.
 
 - **The copies' log came as a checkpoint.** The proof from a stored write guarded every way to take entries, but not an install. So the write was lost once the copies had trimmed their log, with no retention at all.
-  Now the install seeks such a write among the checkpoint's records (`QuorumWrites` in `internal/vsr/othermembers_v4.go`, `checkRecordedBy` in `internal/statemachine/replaced.go`), and first waits for the replica to replay its own log.
+  Now the install seeks such a write among the checkpoint's records (`QuorumWrites` in `internal/consensus/vsr/othermembers_v4.go`, `checkRecordedBy` in `internal/execution/statemachine/replaced.go`), and first waits for the replica to replay its own log.
   An entry of nothing but repeats makes no record, and is not sought. The test is `TestACheckpointOfALongerCopyDoesNotReplaceTheOnlyWriteOfAClusterThatHasLostPower`.
   `TestAFormerMemberInstallsACheckpointThatFollowsAWriteOfAQuorum` takes the same path without a fork.
 - **One real voter met the copies three seconds before the others.** It proved the fork and gave up its seat, so the others found no quorum of voters to ask.

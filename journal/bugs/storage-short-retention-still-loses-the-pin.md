@@ -4,7 +4,7 @@
 
 **How it showed.** The load is 4,000 transfers a second with random ids, with 15 s of retention and a checkpoint every 6 s. A wiped replica copies at 1.14 times the log's rate. In two runs of three it went back from `checkpoint` to `segments` four or five times in 120 s, and its bytes left grew from 2 MB to over 10 MB. At 1.15 to 1.25 times, three runs of four lost targets. At 1.35 the copy ended, and without retention it gained steadily.
 
-**Cause, as the code then stood.** `onPlanned` in `internal/rebuild` pins early, for kept receipts, while the newest whole segments are still missing. The lease keeps neither those segments nor the log after the target, and with so small a gain the link cannot bring both in time. Each loss leaves more kept receipts to copy.
+**Cause, as the code then stood.** `onPlanned` in `internal/replica/rebuild` pins early, for kept receipts, while the newest whole segments are still missing. The lease keeps neither those segments nor the log after the target, and with so small a gain the link cannot bring both in time. Each loss leaves more kept receipts to copy.
 
 In the simulator, at 1.2 times the log's rate, the copy lost 15 pinned targets in 300 s. Ten times it had all the whole segments, but donors had trimmed the log. Five times it still lacked whole segments when a download became unavailable. Its bytes left grew from 0.3 MB to 3.3 MB. Without retention it ended in 136 s. Timing matters: at 1.15 times, the third pin held.
 

@@ -4,7 +4,7 @@
 
 **How it showed.** In the simulator, a wiped replica copies at 1.25 times the log's rate, under transfers with random ids and memos of 80 bytes. On a disk of 100 MiB it votes after 163 s. On one of 9 MiB it has more left to copy after 210 s than at the start. That disk suffices at 2.5 times the log's rate.
 
-**Cause, as the code then stood.** A copy that follows the latest checkpoint fetches each record twice: in its segment, and as a receipt. Only an early pin avoids that, and a pinned copy stages all the log until it installs its target. So `hasRoomToPin` in `internal/rebuild` refuses a pin that would not fit. In the run on 9 MiB it refused 28 times of 29, and the one pin was lost.
+**Cause, as the code then stood.** A copy that follows the latest checkpoint fetches each record twice: in its segment, and as a receipt. Only an early pin avoids that, and a pinned copy stages all the log until it installs its target. So `hasRoomToPin` in `internal/replica/rebuild` refuses a pin that would not fit. In the run on 9 MiB it refused 28 times of 29, and the one pin was lost.
 
 **Fix.** A copy that needs a pin and lacks the room fetches the old receipts first, and lets new segments expire unfetched. It then passes over the segments again, and pins when it lacks only the receipts of that pass.
 So the staged log no longer grows with all the receipts ever kept.

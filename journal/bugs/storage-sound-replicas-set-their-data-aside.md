@@ -9,8 +9,8 @@ That puts the writes since the resume out of service, in favour of those that th
 **The cause.** A contradiction shows that there are two branches, but not which is the cluster's. A replica gave way to any donor's checkpoint, to any donor's entries of a later
 view, and to a single message of any primary. So one flipped bit in the hash that a primary sends with each heartbeat would have emptied every follower, with no fork at all.
 
-**The fix.** Only the replica's own primary counts (`internal/vsr/fork_v4.go`). The replica stops acknowledging, and gives way once that primary has kept its office for four election timeouts,
-which it can do only with a quorum of other replicas. Any donor that contradicts a replica is treated as silent for ten seconds, and the replica logs an error (`internal/rebuild/fork.go`).
+**The fix.** Only the replica's own primary counts (`internal/consensus/vsr/fork_v4.go`). The replica stops acknowledging, and gives way once that primary has kept its office for four election timeouts,
+which it can do only with a quorum of other replicas. Any donor that contradicts a replica is treated as silent for ten seconds, and the replica logs an error (`internal/replica/rebuild/fork.go`).
 
 A sound replica now outlives a copy from the wrong branch, so its index must too. The copy could index a segment at positions that the replica had already executed. Those ids
 replaced the replica's own, and a retry was paid again. A copy now skips such segments.

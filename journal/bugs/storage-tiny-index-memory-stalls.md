@@ -8,6 +8,6 @@
 
 **The fix.** `storage.index_memory` must be at least 2 MiB, which is what the lab's hostile scenarios run with. `storage.memory` and `storage.wal_file_size` had no minimum either, and must be at least 1 MiB.
 
-**The test** is `TestAnErrorComesWithItsKeyAndRemedy` in `internal/config`.
+**The test** is `TestAnErrorComesWithItsKeyAndRemedy` in `internal/server/config`.
 
 **The cost.** A cluster file with smaller values is now refused.

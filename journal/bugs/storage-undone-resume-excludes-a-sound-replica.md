@@ -16,6 +16,6 @@ That replica took itself for part of a lost branch. If it was so far behind that
 **The fix.** A process never forgets a commit, so a resume can be undone only after a restart. A starting replica now drops the start of any era whose commit its disk does not show.
 If the era does commit, the replica records the start again, or learns it from a peer.
 
-**The test** is `TestTheStartOfAnEraThatWasUndoneExcludesNobody` in `internal/vsr`.
+**The test** is `TestTheStartOfAnEraThatWasUndoneExcludesNobody` in `internal/consensus/vsr`.
 
 **The cost.** None.

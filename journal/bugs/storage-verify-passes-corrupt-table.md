@@ -9,7 +9,7 @@
 **Fix.** `verify` reads every table. `salvage` makes a corrupt table again from the data, which the blob's name verifies. It also verifies the whole history before its first write,
 and refuses a directory whose data is corrupt. The simulator now requires that tables are repaired.
 
-**Tests.** `TestVerifyFindsACorruptTable` in `cmd/ledgerlog`; `TestACorruptTableIsMended` and `TestCorruptHistoryIsAProblemInThePlan` in `internal/salvage`.
+**Tests.** `TestVerifyFindsACorruptTable` in `cmd/ledgerlog`; `TestACorruptTableIsMended` and `TestCorruptHistoryIsAProblemInThePlan` in `internal/archive/salvage`.
 
 **Cost.** `salvage --accept-data-loss` takes as much longer as `verify` takes.
 

@@ -4,7 +4,7 @@
 
 **How it showed.** 6,080 open holds of 256 legs made a disk of 250 MB refuse writes with 191 MiB free. Status advised keeping less history, which frees no holds. In the simulator, 1,646 such holds stop writes on disks of 16.8 MB that have 12.8 MB free, and 0.16 MB of history.
 
-**Cause.** Every checkpoint stores the open holds, and a cut stores them again. `internal/headroom` reserves two checkpoints in the floor, and two more in the ballast. So the headroom grows by eight times the holds' size. Status did not know what the headroom was for, and the manual did not say.
+**Cause.** Every checkpoint stores the open holds, and a cut stores them again. `internal/replica/headroom` reserves two checkpoints in the floor, and two more in the ballast. So the headroom grows by eight times the holds' size. Status did not know what the headroom was for, and the manual did not say.
 
 **Fix.** A replica reports the part of its headroom that is for checkpoints. If that exceeds the retained history, status gives both sizes, and advises adding space. The manual gives the holds' share.
 

@@ -43,7 +43,7 @@ The review read every test, mutant, scenario and rule that lost a line between 8
 | The powerless primary's disks stay full, 559dc409. | Stricter. |
 | The marked test of `init` waits after the cut; the tests of kinds call live code; the known issues have moved. | As strict. |
 | The three directed tests of 2145a757 | Sound, and nothing was deleted. But two mutants are now killed by unit tests, where a simulated cluster once killed them. |
-| The relay's change to `internal/pki`, 51663244 | Sound, by reading. The peer in between overwrites the certificate that a sender claims. A missing, ambiguous or unreadable certificate counts as revoked, if the name is on the list. |
+| The relay's change to `internal/server/pki`, 51663244 | Sound, by reading. The peer in between overwrites the certificate that a sender claims. A missing, ambiguous or unreadable certificate counts as revoked, if the name is on the list. |
 
 Six mutants whose anchors or killers had changed were run, and all were killed.
 

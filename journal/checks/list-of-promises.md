@@ -51,13 +51,13 @@ A "kept" of that check covers only what the column before it says. A second read
 | W4 | An attempt that fails with any reason but `OUTCOME_UNKNOWN` has committed nothing, and never will, including one refused for its deadline. | guarantees; api, "Errors", "Overload" | refused | `refused`, on 584,024 attempts at writes that were only ever refused: `NOT_READY`, `OVERLOADED` (with deadlines from 1 ms), `NO_SPACE` and exit code 1. | kept | kept: `refused` |
 | W5 | A batch commits in the order given, with one receipt for each operation. | guarantees; ledger.proto | batch | `batch`, on 457,123 batches by `Submit` and the stream. It failed only after the log had forked in `older-images`. | kept | kept: `batch` |
 | W6 | An invalid request commits nothing, even if only one operation of a batch is invalid. | api, "Errors" | invalid | `spoilt` and `phantom`, with one amount of zero in a batch. They found nothing. | **BROKEN**: client-undecodable-request-looks-unknown, client-zero-id-pays-twice, ports-truncated-body-commits | kept: `spoilt`, `phantom` |
-| W7 | Outcomes follow the documented rules, no account passes its overdraft, and each currency sums to zero. | api, "Receipts"; tutorial | outcomes, limit | `replay` and `porcupine`, with one currency: applied, insufficient funds and unknown accounts. Overflow and the other outcomes were not tried. | kept | kept: `replay`, `porcupine`, and the model in `internal/statemachine`. Also [tested from outside](power-cuts-and-io-errors.md): every outcome |
+| W7 | Outcomes follow the documented rules, no account passes its overdraft, and each currency sums to zero. | api, "Receipts"; tutorial | outcomes, limit | `replay` and `porcupine`, with one currency: applied, insufficient funds and unknown accounts. Overflow and the other outcomes were not tried. | kept | kept: `replay`, `porcupine`, and the model in `internal/execution/statemachine`. Also [tested from outside](power-cuts-and-io-errors.md): every outcome |
 | W8 | Positions start at 1 and have no gaps. | api, "Values" | tail | `gap`, on two tails and every final log, from the position of the run's first write. | kept | kept: `gap` |
 | W9 | By default nothing expires; with a limit, at least that much history is kept, and neither an outage nor a clock shortens it. | guarantees, "The duplicate window"; storage, "Retention" | retention, clocks | `retention`, with no limit and with `retain_age` of 30 s, through outages. It found nothing. Clocks and `retain_size` were not tried. | **BROKEN**: operator-capitalised-key-skips-unit-check | kept: `retention`, and the simulator's scripts with wrong clocks. Also [tested from outside](power-cuts-and-io-errors.md): `retain_size`, and `retain_age` while all clocks jumped |
 | W10 | A request with a horizon runs only while all history from that position on is retained, however late it arrives. | guarantees; stream.proto | late-copy | Only by the reproductions named. | **BROKEN**: client-retry-inside-window-pays-twice | **STILL BROKEN**: [failing memory](../bugs/protocol-flipped-bit-gives-wrong-receipt.md). That takes the same wrong hash twice. `late-copy` found nothing, and a write that names no horizon is under B15 |
 | W11 | Accounts and balances never expire; opening an account again after its id has expired gives `ACCOUNT_EXISTS`. | guarantees; api | outcomes | `replay` of every balance after history had expired. Opening an account again was not tried. | kept | kept: `replay`. Also [tested from outside](power-cuts-and-io-errors.md): every outcome |
 | W12 | A receipt's time never goes back, and is right to within 0.1 s plus the network's delay while at most two clocks are wrong. | guarantees, "Clocks" | dates, clocks | `time`: it never went back, and was never 0.1 s ahead. Every clock was right, so most of this promise was not tested. | not checked | kept: `time`, and the simulator's scripts with wrong clocks. Also [tested from outside](power-cuts-and-io-errors.md): 47 episodes of wrong clocks |
-| W13 | No disagreement between clocks stops a commit, and P1 to P4 rest on no clock or timeout. | README; guarantees | clocks | Only by the reproductions named. | **BROKEN**: client-clock-step-breaks-deadlines | kept: the simulator's scripts, and the tests of `internal/clock` and `client`. Also [tested from outside](power-cuts-and-io-errors.md): 47 episodes of wrong clocks |
+| W13 | No disagreement between clocks stops a commit, and P1 to P4 rest on no clock or timeout. | README; guarantees | clocks | Only by the reproductions named. | **BROKEN**: client-clock-step-breaks-deadlines | kept: the simulator's scripts, and the tests of `internal/consensus/clock` and `client`. Also [tested from outside](power-cuts-and-io-errors.md): 47 episodes of wrong clocks |
 | W14 | The Go client's `ErrRefused` means that no attempt of that call has committed or ever will, and a call takes effect at most once. | client package; guarantees | refused, late-copy | `refused`, on 11,888 runs of `ledgerlog transfer` that exited with 1, and `id-twice`. Calls that outlast the window were not tried. | kept | **STILL BROKEN**: [failing memory](../bugs/protocol-flipped-bit-gives-wrong-receipt.md). That takes the same wrong hash twice. `refused` and `late-copy` found nothing |
 | W15 | The Go client fails over by itself, in the times that api.md lists, and follows changes of address. | api, "How the Go client fails over"; membership | speed (elsewhere) | Only by the reproductions named. | **BROKEN**: client-denied-tail-hangs-after-a-removal, client-idle-client-does-not-fail-over, client-one-hung-read-stops-every-tail, client-slow-link-livelock, client-slow-retry-is-resent-for-ever, client-sticks-behind-a-load-balancer, client-tail-ignores-new-addresses, known-clients-hammer-a-dead-replica | **STILL BROKEN**: [a failover during an overload is slower](audit-of-the-promises.md#narrower-promises-that-have-no-marked-test). [A write that waits through a restart can be refused](../bugs/client-write-through-a-restart-is-stale.md). `failover` and `slow-link` found nothing |
 | W16 | The command line exits with 0 only if it succeeded, 1 only if it committed nothing, 2 if declined, 3 if unknown and 4 if removed. | api, "The command line"; `--help` | exit-codes (only `transfer`) | `exit-code`, `refused`, `member` and `removal` found nothing. | **BROKEN**: client-tail-command-never-ends, client-unknown-exit-without-id, client-zero-id-pays-twice, operator-admin-calls-ignore-log-id, operator-exit-1-after-the-change, operator-finalize-succeeds-without-finalising, operator-removed-replica-never-exits, ports-largest-retention-breaks-status | **STILL BROKEN**: [a crash of a container's first process](../bugs/client-crashed-command-looks-declined.md) gives 2. `exit-code`, `member`, `removal` and `finalize` found nothing |
@@ -132,7 +132,7 @@ A "kept" of that check covers only what the column before it says. A second read
 | M8 | A `member` command that is interrupted or unknown can be run again, and makes its change once; one that fails with status 1, and a dry run, change nothing. | membership; api | **missing** | `member`, with interrupted commands and dry runs. It found nothing. | **BROKEN**: operator-exit-1-after-the-change, operator-remove-of-absent-slot-revokes | kept: `member` |
 | M9 | A removed replica exits with status 4 and leaves its directory alone, and its certificates, and no others, are revoked. | membership; guarantees | **missing** | `removal`, 72 times, for a replica that was running. It found nothing. | **BROKEN**: operator-dev-fails-after-a-removal, operator-remove-of-absent-slot-revokes, operator-removed-replica-never-exits | kept: `removal` |
 | M10 | A wrong address costs time but never safety; `member set` moves a replica with no restart of the others; and SIGHUP rereads addresses even with no quorum. | membership, "Addresses"; configuration | **missing** | 46 episodes of `relocate` found nothing. SIGHUP without a quorum was not tried. | **BROKEN**: client-tail-ignores-new-addresses, operator-runbook-steps-fail-as-written | kept: `relocate`, and the command's script `sighup`. Also [tested from outside](power-cuts-and-io-errors.md): one script with no quorum |
-| M11 | Changes of settings are compare-and-set: each takes effect once, and never after `SETTINGS_CONFLICT`; shortening retention needs confirmation. | api, "AdminService" | **missing** | Only by the reproductions named. | **BROKEN**: storage-retention-by-age-unconfirmed | kept: the tests of settings in `internal/server` and `internal/statemachine`. Also [tested from outside](power-cuts-and-io-errors.md): 664 changes of settings |
+| M11 | Changes of settings are compare-and-set: each takes effect once, and never after `SETTINGS_CONFLICT`; shortening retention needs confirmation. | api, "AdminService" | **missing** | Only by the reproductions named. | **BROKEN**: storage-retention-by-age-unconfirmed | kept: the tests of settings in `internal/server` and `internal/execution/statemachine`. Also [tested from outside](power-cuts-and-io-errors.md): 664 changes of settings |
 | M12 | The promises hold for three members with one fault, and for seven with three. | guarantees, first paragraph | membership | `progress` and the rules of safety, in 42 episodes of `shrink` and 44 of `grow`. At most two disks forgot. Images from before a growth are under B1 and M7. | kept | **STILL BROKEN**: [old disks fork the log](../bugs/protocol-a-quorum-of-old-disks-forks.md), [a failure soon after a long pause](../bugs/stall-follower-of-three-lags-after-a-pause.md), [very slow spares](../bugs/known-slow-spares-swing-and-stop-counting.md), [a restart on slow memory](../bugs/promise-restart-outlasts-p5-on-slow-memory.md) |
 
 ## D. Disks and memory
@@ -162,10 +162,10 @@ A "kept" of that check covers only what the column before it says. A second read
 |---|---|---|---|---|---|---|
 | X1 | Without a certificate a caller gets only health checks, and each role allows only what is listed; plain text is off by default. | configuration, "Certificates" | roles |  | not checked | kept: `TestEachCredentialOnEachProtocol`, `TestPlainTextIsOffUnlessAskedFor`. Also [tested from outside](power-cuts-and-io-errors.md): 13,439 forbidden calls |
 | X2 | A client's certificate is never taken for a replica's, and a replica's proves its cluster and slot. | configuration; protocol, "Who is who" | **missing** |  | not checked | kept: `TestWhoMayTalkToWhom`, `TestThePeerPortAdmitsOnlyReplicas` |
-| X3 | A revocation is as durable as a write, closes open connections on both ports, and is enforced before a restarted or blank replica serves anyone. | guarantees, "Revocation" | revocation | Only by the reproductions named. | **BROKEN**: ports-revoked-admin-stalls-rebuild | kept: the tests of revocation in `internal/server`, `internal/api` and `internal/transport`. Also [tested from outside](power-cuts-and-io-errors.md): 14,281 calls with revoked certificates |
+| X3 | A revocation is as durable as a write, closes open connections on both ports, and is enforced before a restarted or blank replica serves anyone. | guarantees, "Revocation" | revocation | Only by the reproductions named. | **BROKEN**: ports-revoked-admin-stalls-rebuild | kept: the tests of revocation in `internal/server`, `internal/front/api` and `internal/server/transport`. Also [tested from outside](power-cuts-and-io-errors.md): 14,281 calls with revoked certificates |
 | X4 | An admin's certificate cannot revoke itself, and a replica is not revoked if the others would be no quorum. | runbooks, "A key has leaked" | **missing** | Only by the reproductions named. | **BROKEN**: ports-revoke-behind-a-cut-link-loses-quorum, ports-revoke-two-in-a-row-loses-quorum | kept: `TestASecondRevocationCannotTakeTheQuorum`, and the command's script `runbooks`. Also [tested from outside](power-cuts-and-io-errors.md): one script |
-| X5 | Whatever strangers send, their memory and processor time are bounded, and authenticated clients are served. | ports | strangers | Only by the reproductions named. | **BROKEN**: ports-strangers-leak-memory-for-five-minutes, ports-strangers-outlive-their-connections | kept: the tests of `internal/api` and `internal/preauth` |
-| X6 | No certificate can take the others' connections, memory or log readers, and client memory stays within its quota. | api, "Sharing a replica"; ports | sharing (elsewhere) | Only by the reproductions named. | **BROKEN**: ports-grpc-web-trailers-escape-quota, ports-metrics-escape-quota, ports-unread-tail-is-never-disconnected | kept: the tests of quotas in `internal/api` |
+| X5 | Whatever strangers send, their memory and processor time are bounded, and authenticated clients are served. | ports | strangers | Only by the reproductions named. | **BROKEN**: ports-strangers-leak-memory-for-five-minutes, ports-strangers-outlive-their-connections | kept: the tests of `internal/front/api` and `internal/front/preauth` |
+| X6 | No certificate can take the others' connections, memory or log readers, and client memory stays within its quota. | api, "Sharing a replica"; ports | sharing (elsewhere) | Only by the reproductions named. | **BROKEN**: ports-grpc-web-trailers-escape-quota, ports-metrics-escape-quota, ports-unread-tail-is-never-disconnected | kept: the tests of quotas in `internal/front/api` |
 | X7 | With plain text on loopback, a web page from another site cannot call the API. | configuration, "Plain text" | **missing** |  | not checked | kept: `TestAWebPageCannotUseAPlainTextPort`. Also [tested from outside](power-cuts-and-io-errors.md): one script |
 | X8 | A renewed certificate is used within a second, with no restart, and the authority can be replaced without a quorum. | runbooks | **missing** | Only by the reproductions named. | **BROKEN**: operator-one-bad-certificate-blocks-admin-calls, operator-runbook-steps-fail-as-written, ports-resumption-locks-out-renewed-holder | kept: `TestARenewedCertificateNeedsNoRestart`, and the command's script `new-authority`. Also [tested from outside](power-cuts-and-io-errors.md): a renewal |
 
@@ -183,7 +183,7 @@ A "kept" of that check covers only what the column before it says. A second read
 | B15 | A transfer runs exactly once however often its client retries, also during a rebuild, and by any form of the API. **The docs promise less: L10.** | requirements, "Main job" | `id-twice`, and `late-copy` in `late-copies`. | **BROKEN**: client-late-single-call-pays-twice, client-retry-inside-window-pays-twice | **STILL BROKEN**: [a proxy holds a write past the window](../bugs/client-late-single-call-pays-twice.md), [old disks fork the log](../bugs/protocol-a-quorum-of-old-disks-forks.md), [failing memory](../bugs/protocol-flipped-bit-gives-wrong-receipt.md), [retention is lengthened and then shortened](../bugs/client-lengthened-window-pays-twice.md) |
 | B16 | "Two of five" counts the five members. A standby, a former member or a replaced machine costs none of the two. **The docs promise less: L8.** | requirements, as status reports it | The rules of safety, in `replaced-machines`, `snapshot-after-swaps` and `former-members`. | **BROKEN**: protocol-former-members-restart-old-cluster, protocol-one-snapshot-forks-after-a-swap, protocol-replaced-machines-restart-old-log | **STILL BROKEN**: [old disks fork the log](../bugs/protocol-a-quorum-of-old-disks-forks.md), [snapshots from before a growth](../bugs/protocol-snapshots-from-before-growth-fork.md), [a machine runs again after its copy has replaced it](../bugs/stall-false-proof-of-a-fork.md) |
 | R7 | A read that claims to have reached the log's end holds every write that was acknowledged before it began. In particular, an empty page of `ReadLog` means that there is no such write at or after its position. **The docs promise less: L11.** | requirements, promise 2; ledger.proto | `empty-page` and `short-page`, throughout each run and in `crowd`. | **BROKEN**: client-busy-replica-says-log-is-empty, client-readlog-lacks-acknowledged-write | **STILL BROKEN**: [old disks fork the log](../bugs/protocol-a-quorum-of-old-disks-forks.md) |
-| W18 | Openings are declined with `TOO_MANY_ACCOUNTS` at `max_accounts`, and not before. | api, "Receipts" | The promise check's `limit`. | not checked | kept: `limit` in [the promise check](whole-promise-check.md), and the model in `internal/statemachine`. Also [tested from outside](power-cuts-and-io-errors.md): every outcome |
+| W18 | Openings are declined with `TOO_MANY_ACCOUNTS` at `max_accounts`, and not before. | api, "Receipts" | The promise check's `limit`. | not checked | kept: `limit` in [the promise check](whole-promise-check.md), and the model in `internal/execution/statemachine`. Also [tested from outside](power-cuts-and-io-errors.md): every outcome |
 | C10 | After a salvage, the new log equals the old one through the position that the cluster names as shared. | runbooks, "Three disks are gone"; stream.proto | `salvage`. | **BROKEN**: client-salvage-overstates-shared-position | kept: `salvage` |
 | D10 | A write or a sync that fails stops the replica, unless the disk is merely full. So does a file that it cannot open. | guarantees, "Disk corruption" | | not checked | **STILL BROKEN**, harmlessly: [4 of 9 failed opens](power-cuts-and-io-errors.md) did not stop the replica. By reading, those opens only delete a file, or check that it exists. All 52 failed writes and syncs did stop it |
 | D11 | The scrubber rereads all retained data within `scrub_period`, and an alert fires if no round has ended for two periods. | guarantees, "Disk corruption" | | not checked | kept: the scrubber's tests in `internal/storage`, and `deploy/alerts_test.yml`. Also [tested from outside](power-cuts-and-io-errors.md): one script |

@@ -13,7 +13,7 @@ copy.
 - the *knee*: the rate at which a queue last appeared
 - the *throttle*: the rebuild's rate control
 
-`replica/courtesy.go` is now `internal/flow/catchup.go`, and the model is in `internal/rebuild/rate/scheduler_test.go`.
+`replica/courtesy.go` is now `internal/replica/flow/catchup.go`, and the model is in `internal/replica/rebuild/rate/scheduler_test.go`.
 
 ---
 
@@ -91,4 +91,4 @@ and from 9.2 to 14.7, with worst seconds of 35 and 54. We have no run of the old
 
 - On a long link, TCP's slow start passes for a slow donor, and costs a copy's first few seconds.
 - A floor above the link's capacity still fills the link's queue. That is what a floor is for.
-- The two queues in `internal/node` stay apart. One wakes a goroutine of its own, and the other is run by whoever finds it idle; they share a slice and a lock, and nothing else.
+- The two queues in `internal/server/node` stay apart. One wakes a goroutine of its own, and the other is run by whoever finds it idle; they share a slice and a lock, and nothing else.

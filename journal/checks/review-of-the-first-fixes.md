@@ -64,7 +64,7 @@ In the column "By", *area* is the review that attacked that area's fixes, and *l
 | Test | Change | Verdict | By |
 |---|---|---|---|
 | `TestAnExpiredHorizonIsRenewed…`, `TestAQuietClientLearns…`, `TestAClientThatWaited…` | They no longer require a resend under a later horizon. | Sound: they had asserted the bug. | area |
-| `coldstart.txtar` | The shared position may be 2 or 3. | Acceptable: `internal/salvage` pins it exactly, and is stricter. | area, last |
+| `coldstart.txtar` | The shared position may be 2 or 3. | Acceptable: `internal/archive/salvage` pins it exactly, and is stricter. | area, last |
 | `TestAnInitThatMayStillFinish…` | It follows the new search for a replica. | As strict: it fails with the fix undone. | area |
 | `exit_test.go` | It interrupts only after the change has been accepted. | As strict | last |
 | `TestDiskOfAnotherLogIsRefused` | It skips the new question to the peers. | As strict: it still tests the late exit. | last |

@@ -12,7 +12,7 @@ The review also attacked the two changes that shorten a restart, and found no fa
 | `TestPages` and `dev.txtar` | [A write's receipt may say "already committed"](../bugs/checks-first-call-is-taken-for-no-duplicate.md) (017df1da) | A command that sends every write twice passed both, and also the new example. A page could also leave the words out of a real retry. | **Looser, and mended.** `TestPages` now allows the words only for a command's first use, and ends with new payments until one lacks them. It catches both bugs. A single needless resend still passes, as the API allows it. |
 | The API's tests of memory | [`liveHeap` measures again while the process allocates](../bugs/checks-heap-is-measured-while-the-server-reads.md) (4ad3053c) | A quota three times too large failed three of the five attacks, and an eviction that closes nothing failed four. The old measurement failed the same ones. The fifth failed once large requests were not refused either. | As strict. In the three tests that were traced, no measurement was repeated more than once, so no timeout had time to free memory. |
 | The two tests of the bound on readers | [The server's timeouts are off](../bugs/checks-stalled-readers-time-out-during-their-test.md) (9ac4d897) | A bound of 1,025 failed both. One share for all certificates failed one, and places that are never freed failed the other. | As strict, or stricter. |
-| The tests of `internal/node` | [They use the default `Tuning.Taken`](../bugs/checks-restarted-node-is-taken-for-a-second-process.md) (017df1da) | A second process that never gives up failed `TestSecondProcessOnASlotGivesUp`. A restarted one that gives up at the first report failed `TestEveryReplicaIsWipedInTurn`. | As strict for the setting that ships. No deadline has changed. |
+| The tests of `internal/server/node` | [They use the default `Tuning.Taken`](../bugs/checks-restarted-node-is-taken-for-a-second-process.md) (017df1da) | A second process that never gives up failed `TestSecondProcessOnASlotGivesUp`. A restarted one that gives up at the first report failed `TestEveryReplicaIsWipedInTurn`. | As strict for the setting that ships. No deadline has changed. |
 | `operate.txtar` | [It waits for the log to age, and does not sleep](../bugs/checks-sleep-is-taken-for-the-age-of-the-log.md) | A dry run of retention that ignores the age of an idle log failed it. | The same output and exit status, with no bound on how fast the log ages. Its first try would have been accepted if the oldest record were under a second old, so the script now makes sure that it is older. |
 | `operate.txtar` | It repeats `set rebuild-max-rate`, and a write before the founding, until each gives the expected result | None; it was only read. | **Slightly looser:** a command that fails only now and then passes. Accepted, since a paused replica rightly causes that. |
 | Two tests of a resumed cluster | They share a body (683c5383) | A replica that never objects to a peer failed both. | The same steps and assertions. |

@@ -41,7 +41,7 @@ Two new rules of the outside checker are narrower than their first forms, which 
 | `paper-state-transfer`, `TestBeaconsAloneConfirmAnswers` | They hold the new messages too, to keep their premises. |
 | The trace `06-reads`, and the mutants of reads | The old rule keeps its trace and its mutants at version 4. `read-before-view-is-settled` is now caught by that trace, and not by a seed. |
 | The simulator's model | It judges the machine's outcome, where it computed its own. The rules that judge share no code with the ledger. |
-| The tests of `internal/health` and `rebuild/rate` | A slow follower now stays unproven while idle. `prove` sees the same links as before, and the guard's tests run for about as many ticks. |
+| The tests of `internal/replica/health` and `rebuild/rate` | A slow follower now stays unproven while idle. `prove` sees the same links as before, and the guard's tests run for about as many ticks. |
 | The rest | New signatures, new fields in expected output, and further cases. |
 
 ## Late dates on very thin links are within the promise

@@ -11,7 +11,7 @@ It also read six changes that came after [the first review](review-of-the-tests-
 |---|---|---|
 | The simulator's model of the settings | A change of settings that erases what the log knows of its archives | The signatures must stay, and what is verified must not shrink. |
 | The statement after pruned history | The refusal after an earlier release's pruning | That case is [marked](../bugs/archive-statement-just-after-pruned-history-is-expired.md). |
-| Two tests of revocations in `internal/pki` | A forged list that wins with a party which has no open connection. It can also make that party refuse the sound replicas. | The old cases fail, and are [marked](../bugs/ports-revocation-needs-a-witness.md). |
+| Two tests of revocations in `internal/server/pki` | A forged list that wins with a party which has no open connection. It can also make that party refuse the sound replicas. | The old cases fail, and are [marked](../bugs/ports-revocation-needs-a-witness.md). |
 | The restore's property test at version 5 | Any limits, if the plan called them unknown | It may do so only up to the log's first snapshot. |
 | The same | An unused id that the restored log calls expired | The test without both allowances is [marked](../bugs/archive-of-version-5-lacks-changes-between-snapshots.md). The third allowance, for settings in an outage, had a marked test already. |
 | `ForkedAt` in the test of `migrate` | Any time after the last record | It must also be before the new log's own entry. |

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"net"
 
-	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/server/pki"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client/internal/timing"
-	"github.com/ledgerlog/ledgerlog/internal/clientflow"
+	"github.com/ledgerlog/ledgerlog/internal/front/clientflow"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 

@@ -5,7 +5,7 @@ import (
 	"crypto/x509"
 	"net"
 
-	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/server/pki"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 

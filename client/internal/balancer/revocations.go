@@ -8,7 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/server/pki"
 )
 
 // A guardedSocket is a socket to a replica, which is closed when the client learns that the replica's certificate is revoked.

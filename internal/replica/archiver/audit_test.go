@@ -8,7 +8,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
 	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
-	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
 )
 
 // An unsteadyBucket fails one read in 500, and every other listing.

@@ -8,9 +8,9 @@ import (
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
-	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/testing/membucket"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 func TestNothingExpiresUntilTheBucketHoldsItIntact(t *testing.T) {

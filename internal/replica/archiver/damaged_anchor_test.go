@@ -3,7 +3,7 @@ package archiver
 import (
 	"testing"
 
-	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
 )
 
 func TestARepairMendsDamagedDescriptorsOfABucketThatHasLostItsSignatures(t *testing.T) {

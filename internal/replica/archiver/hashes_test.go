@@ -9,13 +9,13 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
-	oldreads "github.com/ledgerlog/ledgerlog/internal/history/archived"
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
-	"github.com/ledgerlog/ledgerlog/internal/restore"
-	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	oldreads "github.com/ledgerlog/ledgerlog/internal/archive/history/archived"
+	"github.com/ledgerlog/ledgerlog/internal/archive/restore"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 const beforeHashes = checkpoint.HashesVersion - 1

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
-	"github.com/ledgerlog/ledgerlog/internal/restore"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/archive/restore"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 )
 
 func TestTheLostOriginOfALaterLogIsNamed(t *testing.T) {

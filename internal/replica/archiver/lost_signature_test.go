@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
-	oldreads "github.com/ledgerlog/ledgerlog/internal/history/archived"
-	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	oldreads "github.com/ledgerlog/ledgerlog/internal/archive/history/archived"
+	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
 )
 
 // loseSignaturesAndLastDescriptor leaves only the signatures within older descriptors.

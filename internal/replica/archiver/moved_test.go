@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
 )
 
 func TestAMovedArchiveNoticesTheLossOfItsNewestExpiredSegment(t *testing.T) {

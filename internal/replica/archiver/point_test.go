@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
-	"github.com/ledgerlog/ledgerlog/internal/statemachine"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
 )
 
 func (f *fixture) set(edit func(*statemachine.Settings)) {

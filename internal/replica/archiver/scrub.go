@@ -11,7 +11,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
 	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
-	"github.com/ledgerlog/ledgerlog/internal/restore"
+	"github.com/ledgerlog/ledgerlog/internal/archive/restore"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
 )
 

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
-	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
 )
 
 var errRefused = errors.New("the bucket refuses this object")

@@ -3,8 +3,8 @@ package archiver
 import (
 	"testing"
 
-	"github.com/ledgerlog/ledgerlog/internal/statemachine"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
 )
 
 func TestASkipLastsUntilTheProgressReachesIt(t *testing.T) {

@@ -6,10 +6,10 @@ import (
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
-	"github.com/ledgerlog/ledgerlog/internal/history"
-	oldreads "github.com/ledgerlog/ledgerlog/internal/history/archived"
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
-	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/archive/history"
+	oldreads "github.com/ledgerlog/ledgerlog/internal/archive/history/archived"
+	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
 )
 
 // idAt reads the id at a position as a replica does, from the archive if need be.

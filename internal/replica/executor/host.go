@@ -7,11 +7,11 @@ package executor
 import (
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/health"
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/replica/health"
 	"github.com/ledgerlog/ledgerlog/internal/replica/loop"
-	"github.com/ledgerlog/ledgerlog/internal/statemachine"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // A Host is the replica around an [Executor].

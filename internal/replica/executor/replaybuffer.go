@@ -3,7 +3,7 @@ package executor
 import (
 	"slices"
 
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 )
 
 // A replayBuffer is a read buffer for the log on disk. It holds each read until its entries have been executed.

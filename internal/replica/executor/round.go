@@ -3,7 +3,7 @@ package executor
 import (
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 )
 
 // A catchUpRound tells whether execution keeps up with a commit index that moves, as Raft's

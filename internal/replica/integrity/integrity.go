@@ -8,9 +8,9 @@ package integrity
 import (
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/health"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/replica/health"
 	"github.com/ledgerlog/ledgerlog/internal/replica/loop"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // A Host is the replica around this package.

@@ -3,9 +3,9 @@ package sequencer
 import (
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/gateway"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/replica/gateway"
 	"github.com/ledgerlog/ledgerlog/internal/replica/loop"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // backupAfter is how late a gateway's hash may be, beyond the round trip. A distant replica sends its hash once a tick.

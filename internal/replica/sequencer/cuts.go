@@ -1,8 +1,8 @@
 package sequencer
 
 import (
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 )
 
 // An entry with a cut costs a checkpoint, however small the entry is, and flow control counts only bytes. So while

@@ -3,7 +3,7 @@ package sequencer
 import (
 	"testing"
 
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 )
 
 // A replaced entry would stand before the new view's entries, whose answers would wait until the log had passed its index.

@@ -3,8 +3,8 @@ package sequencer
 import (
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/clock"
-	"github.com/ledgerlog/ledgerlog/internal/gateway"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/clock"
+	"github.com/ledgerlog/ledgerlog/internal/replica/gateway"
 )
 
 // A postQueue holds the batches with posts until the members' clocks have answered. Other batches pass them.

@@ -3,7 +3,7 @@ package sequencer
 import (
 	"testing"
 
-	"github.com/ledgerlog/ledgerlog/internal/gateway"
+	"github.com/ledgerlog/ledgerlog/internal/replica/gateway"
 )
 
 func TestTheReplayFilterPassesOvertakenAttemptsOnce(t *testing.T) {

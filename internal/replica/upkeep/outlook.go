@@ -3,9 +3,9 @@ package upkeep
 import (
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/headroom"
-	"github.com/ledgerlog/ledgerlog/internal/statemachine"
-	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/base/status"
+	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/replica/headroom"
 )
 
 // forecastInterval is how often the outlook is brought up to date.

@@ -3,8 +3,8 @@ package upkeep
 import (
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/background"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/replica/background"
 )
 
 // These are amounts of busy time. The scenario "worst-restart" called for them.

@@ -3,9 +3,9 @@ package upkeep
 import (
 	"testing"
 
-	"github.com/ledgerlog/ledgerlog/internal/headroom"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/replica/headroom"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // A growingLog is a protocol that accepts entries until it is told that the disk is full.

@@ -1,10 +1,10 @@
 package upkeep
 
 import (
-	"github.com/ledgerlog/ledgerlog/internal/headroom"
-	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/replica/headroom"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // A MeasuredStore is the part of [statemachine.Machine] that knows what the store needs of the disk.

@@ -3,9 +3,9 @@ package upkeep
 import (
 	"testing"
 
-	"github.com/ledgerlog/ledgerlog/internal/statemachine"
-	"github.com/ledgerlog/ledgerlog/internal/status"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/base/status"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
 )
 
 func TestALargeLedgerKeepsMoreOfItsLogWhileItHasSpace(t *testing.T) {

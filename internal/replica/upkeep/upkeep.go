@@ -15,9 +15,9 @@ package upkeep
 import (
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/background"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/replica/background"
 	"github.com/ledgerlog/ledgerlog/internal/replica/loop"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // A Host is the replica around this package.

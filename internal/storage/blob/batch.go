@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"errors"
 
+	"github.com/ledgerlog/ledgerlog/internal/base/work"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
-	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
 // batchWriters is the queue depth that a batch puts to the disk.

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/ledgerlog/ledgerlog/internal/base/wire"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
-	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
 func must[T any](v T, err error) T {

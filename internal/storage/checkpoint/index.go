@@ -6,9 +6,9 @@ import (
 	"sort"
 	"sync/atomic"
 
-	"github.com/ledgerlog/ledgerlog/internal/order"
+	"github.com/ledgerlog/ledgerlog/internal/base/order"
+	"github.com/ledgerlog/ledgerlog/internal/base/wire"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
-	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
 // An Index finds, by position, any segment that a checkpoint's log has sealed: in the manifest, or in

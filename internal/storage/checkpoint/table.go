@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/ledgerlog/ledgerlog/internal/base/wire"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
-	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
 // A Table is a named list of rows, stored in parts. A manifest lists only tables that have rows.

@@ -16,9 +16,9 @@ import (
 	"io/fs"
 	"slices"
 
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/storage/repair"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // Format is the version of the label, and of the directory's layout. It need never rise again: what

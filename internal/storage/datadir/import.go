@@ -5,8 +5,8 @@ import (
 	"path"
 	"slices"
 
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // importMarker is the name of an empty file that exists while an import writes a directory.

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // migrationMarker is the name of an empty file that exists while a migration writes a directory.

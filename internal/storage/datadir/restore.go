@@ -3,8 +3,8 @@ package datadir
 import (
 	"errors"
 
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // restoreMarker is the name of an empty file that exists while a restore writes a directory.

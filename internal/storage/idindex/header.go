@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/ledgerlog/ledgerlog/internal/wire"
+	"github.com/ledgerlog/ledgerlog/internal/base/wire"
 )
 
 // openRun opens a file and reads its header. It returns ErrDamaged if the name is not valid, if both

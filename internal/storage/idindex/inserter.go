@@ -3,7 +3,7 @@ package idindex
 import (
 	"math/bits"
 
-	"github.com/ledgerlog/ledgerlog/internal/cacheline"
+	"github.com/ledgerlog/ledgerlog/internal/base/cacheline"
 )
 
 // A Key is a first computation of an id's hash. An [Inserter] computes the hash again before it relies on the key.

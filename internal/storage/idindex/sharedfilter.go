@@ -4,7 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/ledgerlog/ledgerlog/internal/cacheline"
+	"github.com/ledgerlog/ledgerlog/internal/base/cacheline"
 )
 
 const (

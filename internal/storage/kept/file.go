@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/ledgerlog/ledgerlog/internal/order"
+	"github.com/ledgerlog/ledgerlog/internal/base/order"
+	"github.com/ledgerlog/ledgerlog/internal/base/wire"
 	"github.com/ledgerlog/ledgerlog/internal/storage/segment"
-	"github.com/ledgerlog/ledgerlog/internal/wire"
 )
 
 // A File reads kept receipts. Every read verifies the pages that it uses, and reports a page that fails

@@ -19,8 +19,8 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 
-	"github.com/ledgerlog/ledgerlog/internal/order"
-	"github.com/ledgerlog/ledgerlog/internal/wire"
+	"github.com/ledgerlog/ledgerlog/internal/base/order"
+	"github.com/ledgerlog/ledgerlog/internal/base/wire"
 )
 
 const (

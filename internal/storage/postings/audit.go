@@ -3,7 +3,7 @@ package postings
 import (
 	"errors"
 
-	"github.com/ledgerlog/ledgerlog/internal/order"
+	"github.com/ledgerlog/ledgerlog/internal/base/order"
 )
 
 // ErrCorrupted reports a new list that is not what its inputs add up to. The list is dropped, and may be made again.

@@ -7,8 +7,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/ledgerlog/ledgerlog/internal/cacheline"
-	"github.com/ledgerlog/ledgerlog/internal/order"
+	"github.com/ledgerlog/ledgerlog/internal/base/cacheline"
+	"github.com/ledgerlog/ledgerlog/internal/base/order"
 )
 
 const (

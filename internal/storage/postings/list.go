@@ -7,7 +7,7 @@ import (
 	"sort"
 	"sync"
 
-	"github.com/ledgerlog/ledgerlog/internal/order"
+	"github.com/ledgerlog/ledgerlog/internal/base/order"
 )
 
 // A Descriptor is all that is needed to read a list, besides its bytes.

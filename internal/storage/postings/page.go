@@ -6,8 +6,8 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/ledgerlog/ledgerlog/internal/order"
-	"github.com/ledgerlog/ledgerlog/internal/wire"
+	"github.com/ledgerlog/ledgerlog/internal/base/order"
+	"github.com/ledgerlog/ledgerlog/internal/base/wire"
 )
 
 // A list is a static B-tree of pages. Each page ends with a CRC-32C that is seeded with the list's identity and the page's number.

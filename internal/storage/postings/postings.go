@@ -14,7 +14,7 @@ import (
 	"cmp"
 	"errors"
 
-	"github.com/ledgerlog/ledgerlog/internal/order"
+	"github.com/ledgerlog/ledgerlog/internal/base/order"
 )
 
 // ErrDamaged reports a list that fails a checksum, has lost its file, or contradicts its records.

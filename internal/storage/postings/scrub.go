@@ -3,7 +3,7 @@ package postings
 import (
 	"errors"
 
-	"github.com/ledgerlog/ledgerlog/internal/order"
+	"github.com/ledgerlog/ledgerlog/internal/base/order"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 )
 

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"io"
 
-	"github.com/ledgerlog/ledgerlog/internal/order"
+	"github.com/ledgerlog/ledgerlog/internal/base/order"
 )
 
 // scanWindowBytes is how much a scan looks ahead at first. That holds a block of records of about 1 KiB.

@@ -21,8 +21,8 @@ import (
 	"hash/crc32"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/opcount"
-	"github.com/ledgerlog/ledgerlog/internal/order"
+	"github.com/ledgerlog/ledgerlog/internal/base/opcount"
+	"github.com/ledgerlog/ledgerlog/internal/base/order"
 )
 
 const (

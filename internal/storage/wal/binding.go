@@ -6,8 +6,8 @@ import (
 	"io/fs"
 	"path"
 
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // A binding ties the hard state to the files in which it was stored, and so exposes a copy of those files. The original

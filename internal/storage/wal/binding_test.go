@@ -4,9 +4,9 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // copied is what a copy of a disk with the state seated finds.

@@ -9,8 +9,8 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // Files are recycled. Each goes through this cycle, of which only the writes to the current file

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"iter"
 
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 )
 
 // An entry already carries its length and its checksum. A frame adds only what ties the entry to

@@ -1,6 +1,6 @@
 package wal
 
-import "github.com/ledgerlog/ledgerlog/internal/vsr"
+import "github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 
 // An ending is the last stranded frame, if nothing shows that any frame was written after it.
 type ending struct {

@@ -3,8 +3,8 @@ package wal
 import (
 	"testing"
 
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 func TestALogWithAHoleKnowsItsEndOnlyIfThatIsIntact(t *testing.T) {

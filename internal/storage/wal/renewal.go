@@ -3,7 +3,7 @@ package wal
 import (
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 )
 
 // A backup that is written over the files in place keeps their birth times. Only a control file that is

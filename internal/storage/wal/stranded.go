@@ -8,8 +8,8 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // A frame is stranded if it is intact, but lies past a hole in the log. A power cut can leave a hole only in the

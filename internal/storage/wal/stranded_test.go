@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 var seated = vsr.HardState{View: 1, EverSeated: true, Vouched: true, Disk: 7, LastingID: true}

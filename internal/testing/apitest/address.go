@@ -1,6 +1,6 @@
 package apitest
 
-import "github.com/ledgerlog/ledgerlog/internal/loopback"
+import "github.com/ledgerlog/ledgerlog/internal/base/loopback"
 
 // FreeAddress returns a loopback address for a server that will start later. See [loopback.Reserve].
 func FreeAddress() (string, error) {

@@ -46,7 +46,7 @@ func payerOf(stack []uintptr) payer {
 			return theRig
 		case strings.HasPrefix(name, "client"):
 			return theClient
-		case strings.HasPrefix(name, "internal/api."):
+		case strings.HasPrefix(name, "internal/front/api."):
 			return theAPI
 		case strings.HasSuffix(name, ".onPrimary"):
 			return thePrimary

@@ -1,6 +1,6 @@
 package budget
 
-import "github.com/ledgerlog/ledgerlog/internal/opcount"
+import "github.com/ledgerlog/ledgerlog/internal/base/opcount"
 
 // traffic is what the rig sees the replicas do, all five together.
 type traffic struct {

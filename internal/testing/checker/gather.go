@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/ledgerlog/ledgerlog/internal/recording"
+	"github.com/ledgerlog/ledgerlog/internal/load/recording"
 )
 
 // A finalLog is the extent of what one replica held at the end.

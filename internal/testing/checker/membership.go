@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/ledgerlog/ledgerlog/internal/recording"
+	"github.com/ledgerlog/ledgerlog/internal/load/recording"
 )
 
 // The members may change during a run, and replicas learn of a change at different times. So the

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"math"
 
-	"github.com/ledgerlog/ledgerlog/internal/recording"
+	"github.com/ledgerlog/ledgerlog/internal/load/recording"
 )
 
 // A modelAccount is an account in the checker's model of the ledger.

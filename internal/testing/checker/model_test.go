@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/ledgerlog/ledgerlog/internal/recording"
+	"github.com/ledgerlog/ledgerlog/internal/load/recording"
 )
 
 var harborline = recording.Shape{Seed: 1, Accounts: 10_000_000, Zipf: 1.1, RandomIDs: 0.5, Sessions: 40_000, MemoBytes: 32}

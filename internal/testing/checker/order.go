@@ -3,7 +3,7 @@ package checker
 import (
 	"slices"
 
-	"github.com/ledgerlog/ledgerlog/internal/recording"
+	"github.com/ledgerlog/ledgerlog/internal/load/recording"
 )
 
 // checkCalls checks every call against the gathered log, and then checks that every position has an

@@ -1,7 +1,7 @@
 package checker
 
 import (
-	"github.com/ledgerlog/ledgerlog/internal/recording"
+	"github.com/ledgerlog/ledgerlog/internal/load/recording"
 )
 
 // Every position in the log must be attributed to a call of its own, which was sent before

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/recording"
+	"github.com/ledgerlog/ledgerlog/internal/load/recording"
 	"github.com/ledgerlog/ledgerlog/internal/testing/books"
 )
 

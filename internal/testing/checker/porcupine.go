@@ -5,7 +5,7 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
-	"github.com/ledgerlog/ledgerlog/internal/recording"
+	"github.com/ledgerlog/ledgerlog/internal/load/recording"
 )
 
 // Porcupine's search takes exponential time at worst, so only small recordings are given to it.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/ledgerlog/ledgerlog/internal/recording"
+	"github.com/ledgerlog/ledgerlog/internal/load/recording"
 )
 
 // A balanceRead is an answered read of one balance. It is checked when the replay reaches its

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"text/tabwriter"
 
-	"github.com/ledgerlog/ledgerlog/internal/recording"
+	"github.com/ledgerlog/ledgerlog/internal/load/recording"
 )
 
 // A rule is one thing that the checker verifies.

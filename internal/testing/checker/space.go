@@ -3,7 +3,7 @@ package checker
 import (
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/recording"
+	"github.com/ledgerlog/ledgerlog/internal/load/recording"
 )
 
 // spaceSlack is how long replicas may take to notice that a quorum has room again.

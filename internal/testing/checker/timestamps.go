@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/recording"
+	"github.com/ledgerlog/ledgerlog/internal/load/recording"
 )
 
 // The log's timestamps come from the cluster under test, so they cannot be the only evidence about its

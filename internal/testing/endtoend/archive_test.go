@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
-	"github.com/ledgerlog/ledgerlog/internal/config"
-	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/base/status"
+	"github.com/ledgerlog/ledgerlog/internal/server/config"
 	"github.com/ledgerlog/ledgerlog/internal/testing/seaweed"
 	"github.com/ledgerlog/ledgerlog/internal/testing/testcluster"
 )

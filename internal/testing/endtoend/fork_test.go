@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
-	"github.com/ledgerlog/ledgerlog/internal/config"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/server"
+	"github.com/ledgerlog/ledgerlog/internal/server/config"
 	"github.com/ledgerlog/ledgerlog/internal/testing/image"
 	"github.com/ledgerlog/ledgerlog/internal/testing/testcluster"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // A forkable is a cluster of three that a test puts back from images, which is beyond the fault budget.

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/config"
+	"github.com/ledgerlog/ledgerlog/internal/server/config"
 )
 
 // chaos runs random episodes, drawn from the seed, until its time is up. In each episode a few

@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/config"
-	"github.com/ledgerlog/ledgerlog/internal/recording"
-	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/base/status"
+	"github.com/ledgerlog/ledgerlog/internal/load/recording"
+	"github.com/ledgerlog/ledgerlog/internal/server/config"
 )
 
 // A ClockError says how wrong a machine's wall clock is. The zero ClockError is a correct clock.

@@ -12,7 +12,7 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/ledgerlog/ledgerlog/internal/recording"
+	"github.com/ledgerlog/ledgerlog/internal/load/recording"
 	"github.com/ledgerlog/ledgerlog/internal/testing/lab/faultfs"
 )
 

@@ -5,7 +5,7 @@ package lab
 import (
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/base/status"
 )
 
 // A diskGauge measures a directory's size, but spends at most a fiftieth of the time on that. A walk over

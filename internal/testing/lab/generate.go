@@ -11,8 +11,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/config"
-	"github.com/ledgerlog/ledgerlog/internal/recording"
+	"github.com/ledgerlog/ledgerlog/internal/load/recording"
+	"github.com/ledgerlog/ledgerlog/internal/server/config"
 	"github.com/ledgerlog/ledgerlog/internal/testing/lab/generated"
 )
 

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/ledgerlog/ledgerlog/internal/recording"
-	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/load/recording"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/testing/lab/generated"

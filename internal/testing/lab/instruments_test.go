@@ -12,11 +12,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/ledgerlog/ledgerlog/internal/base/stagetrace"
+	"github.com/ledgerlog/ledgerlog/internal/base/status"
+	"github.com/ledgerlog/ledgerlog/internal/base/work"
 	"github.com/ledgerlog/ledgerlog/internal/load"
-	"github.com/ledgerlog/ledgerlog/internal/stagetrace"
-	"github.com/ledgerlog/ledgerlog/internal/status"
 	"github.com/ledgerlog/ledgerlog/internal/testing/lab/link"
-	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
 func TestTheSeekerHoldsAQueueAtItsCapacity(t *testing.T) {

@@ -16,9 +16,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/pki"
-	"github.com/ledgerlog/ledgerlog/internal/recording"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/load/recording"
+	"github.com/ledgerlog/ledgerlog/internal/server/pki"
 )
 
 // placeExtraMachines gives the standbys and the spares the slots after the members'. From then on,

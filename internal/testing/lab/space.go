@@ -3,7 +3,7 @@
 package lab
 
 import (
-	"github.com/ledgerlog/ledgerlog/internal/recording"
+	"github.com/ledgerlog/ledgerlog/internal/load/recording"
 	"github.com/ledgerlog/ledgerlog/internal/testing/lab/faultfs"
 )
 

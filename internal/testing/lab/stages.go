@@ -10,8 +10,8 @@ import (
 	"sort"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/stagetrace"
-	"github.com/ledgerlog/ledgerlog/internal/work"
+	"github.com/ledgerlog/ledgerlog/internal/base/stagetrace"
+	"github.com/ledgerlog/ledgerlog/internal/base/work"
 )
 
 // stageNames are the parts of a write's latency, in order. The deciding voter is the one that completes the quorum.

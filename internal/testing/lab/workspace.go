@@ -20,7 +20,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/ledgerlog/ledgerlog/internal/stagetrace"
+	"github.com/ledgerlog/ledgerlog/internal/base/stagetrace"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/testing/image"
 )

@@ -16,8 +16,8 @@ import (
 	"sync/atomic"
 	"unsafe"
 
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
-	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
 )
 
 // A Target is a part of the state.

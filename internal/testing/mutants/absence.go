@@ -18,19 +18,19 @@ func init() {
 		simulated("absence-is-asked-again-too-soon", "DoNotCongest",
 			patch{"replica/integrity/absence.go", `2*q.window.replyTime, time.Duration(q.ids())*timePerID`, `0`}),
 		mutant{
-			name: "records-are-not-hashed", tests: []string{"./internal/statemachine", "-run=BeforeItIsRecorded"},
-			patches: []patch{{"legacy/decide.go", `x.AddToHash(record)`, `_ = record`}},
+			name: "records-are-not-hashed", tests: []string{"./internal/execution/statemachine", "-run=BeforeItIsRecorded"},
+			patches: []patch{{"execution/legacy/decide.go", `x.AddToHash(record)`, `_ = record`}},
 		},
 		mutant{
-			name: "blocks-are-not-hashed", tests: []string{"./internal/statemachine", "-run=FlipsInARunningPlan"},
-			patches: []patch{{"statemachine/execute.go", `	s.hash.add(uint64(x.open.Checksum()))`, `x.open.Checksum()`}},
+			name: "blocks-are-not-hashed", tests: []string{"./internal/execution/statemachine", "-run=FlipsInARunningPlan"},
+			patches: []patch{{"execution/statemachine/execute.go", `	s.hash.add(uint64(x.open.Checksum()))`, `x.open.Checksum()`}},
 		},
 		mutant{
-			name: "corrupt-plan-is-executed", tests: []string{"./internal/statemachine", "-run=InAWaitingPlan"},
-			patches: []patch{{"statemachine/group.go", `!ready.plan.Intact()`, `false`}},
+			name: "corrupt-plan-is-executed", tests: []string{"./internal/execution/statemachine", "-run=InAWaitingPlan"},
+			patches: []patch{{"execution/statemachine/group.go", `!ready.plan.Intact()`, `false`}},
 		},
 		mutant{
-			name: "key-is-computed-once", tests: []string{"./internal/statemachine", "-run=AFlippedKey"},
+			name: "key-is-computed-once", tests: []string{"./internal/execution/statemachine", "-run=AFlippedKey"},
 			patches: []patch{{"storage/idindex/inserter.go", ` || k != keyOf(in.seed, id)`, ``}},
 		},
 	)

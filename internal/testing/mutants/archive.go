@@ -7,11 +7,11 @@ func init() {
 	}
 	mutants = append(mutants,
 		archiver("expiry-ignores-the-archive", "NothingExpires",
-			patch{"statemachine/retention.go", `s.Archive.retainedFrom(rules)`, `0`}),
+			patch{"execution/statemachine/retention.go", `s.Archive.retainedFrom(rules)`, `0`}),
 		archiver("snapshot-is-not-read-back", "AnyOneDamagedWrite",
 			patch{"replica/archiver/batch.go", `ref.In.CheckBlob(ctx, ref.Ref); err != nil`, `ref.In.CheckBlob(ctx, ref.Ref); false`}),
 		archiver("late-archive-progress-counts", "BeforeAChangeOfBucket",
-			patch{"statemachine/archive.go", `next.Serial == a.Progress.Serial+1`, `true`}),
+			patch{"execution/statemachine/archive.go", `next.Serial == a.Progress.Serial+1`, `true`}),
 		archiver("archive-is-scattered", "OwnDirectory",
 			patch{"replica/archiver/batch.go", `origin.Mark != mark`, `origin.Mark == 0`}),
 		mutant{
@@ -44,8 +44,8 @@ func init() {
 			name: "mount-point-is-an-empty-bucket", tests: []string{"./internal/archive/bucket", "-run=AnOutageIsNever"},
 			patches: []patch{{"archive/bucket/directory.go", `[]string{ReadmeName, LogsDir}`, `[]string{"."}`}},
 		},
-		mutant{name: "rebuild-waits-for-the-archive", tests: []string{"./internal/rebuild", "-run=BadArchive"}, patches: []patch{
-			{"rebuild/archive.go", `r.now-a.keptUpAt > r.config.Timeout || r.archiveIsOverdue()`, `false`},
+		mutant{name: "rebuild-waits-for-the-archive", tests: []string{"./internal/replica/rebuild", "-run=BadArchive"}, patches: []patch{
+			{"replica/rebuild/archive.go", `r.now-a.keptUpAt > r.config.Timeout || r.archiveIsOverdue()`, `false`},
 		}},
 	)
 }

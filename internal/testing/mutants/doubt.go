@@ -5,22 +5,22 @@ func init() {
 	add := func(name, pkg, test string, change patch) {
 		mutants = append(mutants, mutant{name: name, tests: []string{"./internal/" + pkg, "-run=" + test}, patches: []patch{change}})
 	}
-	const machine, trial, fast = "statemachine", "NoIDRunsTwiceUnderRetainIDs", "FromAFastClockNeither"
-	add("forgotten-id-runs-again", "testing/sim", "PaymentSeeds", patch{"statemachine/retries.go", `spent.forgottenThrough != 0`, `false`})
-	add("version-6-refuses-ids-in-doubt", machine, "Version6RefusesNo", patch{"statemachine/release.go", `executor: frozen}`, `executor: planned}`})
-	add("old-after-proves-an-id-new", machine, "AForgottenIDDoesNotRunAgain", patch{"statemachine/forgotten.go", `f.through < max(since, 1)`, `f.through == 0 || since != 0`})
-	add("copy-in-doubt-answers-a-proven-copy", machine, trial, patch{"statemachine/retries.go", `x.answer(i, since, receipt)`, `x.answer(i, 0, receipt)`})
-	add("second-proven-copy-runs-too", machine, trial, patch{"statemachine/retries.go", `if receipt.Outcome == 0 {
+	const machine, trial, fast = "execution/statemachine", "NoIDRunsTwiceUnderRetainIDs", "FromAFastClockNeither"
+	add("forgotten-id-runs-again", "testing/sim", "PaymentSeeds", patch{"execution/statemachine/retries.go", `spent.forgottenThrough != 0`, `false`})
+	add("version-6-refuses-ids-in-doubt", machine, "Version6RefusesNo", patch{"execution/statemachine/release.go", `executor: frozen}`, `executor: planned}`})
+	add("old-after-proves-an-id-new", machine, "AForgottenIDDoesNotRunAgain", patch{"execution/statemachine/forgotten.go", `f.through < max(since, 1)`, `f.through == 0 || since != 0`})
+	add("copy-in-doubt-answers-a-proven-copy", machine, trial, patch{"execution/statemachine/retries.go", `x.answer(i, since, receipt)`, `x.answer(i, 0, receipt)`})
+	add("second-proven-copy-runs-too", machine, trial, patch{"execution/statemachine/retries.go", `if receipt.Outcome == 0 {
 		x.answerFromOpenSegment`, `if receipt.Outcome == 0 && !x.refuser.doubts {
 		x.answerFromOpenSegment`})
-	add("thinning-notes-no-date", machine, trial, patch{"statemachine/thinned_dates.go", `d.latestMillis = max(d.latestMillis, millisOf(id))`, ``})
-	add("fast-clocks-id-runs-again", machine, fast, patch{"statemachine/forgotten.go", ` || f.ahead.covers(id)`, ``})
-	add("far-future-id-runs-again", machine, fast, patch{"statemachine/forgotten.go", ` || f.far.covers(secondOf(id))`, ``})
-	add("neighbours-after-proves-an-id-new", "replica", "JudgedByItsOwnAfter", patch{"gateway/since.go", `run.Since = b.requests[i].since`, `run.Since = b.since`})
-	add("precheck-proves-an-id-new", "gateway", "PrechecksBoundIsNoAfter", patch{"gateway/since.go", `b.requests[i].whole == nil`, `true`})
-	add("earlier-clients-after-covers-its-batch", "api", "AnEarlierClientsAfterProves", patch{"api/session_writes.go", `count > 1 &&`, `false &&`})
-	add("unproven-since-proves-an-id-new", "replica", "JudgedByItsOwnAfter", patch{"gateway/since.go", ` && !b.requests[i].unproven`, ``})
-	add("one-after-covers-a-batch", "api", "OneOperationsAfter", patch{"api/unary.go", `!allHaveOne && least <= most`, `!allHaveOne && false`})
-	add("archive-adds-a-later-record", "history", "NoRecordFromAfterALookUps", patch{"history/lookup.go", ` && r.Position <= l.at`, ``})
-	add("earlier-client-gets-an-id-in-doubt", "api", "AnEarlierClientCannotMisread", patch{"api/expired.go", ` && understands >= streamcodec.DoubtVersion}`, `}`})
+	add("thinning-notes-no-date", machine, trial, patch{"execution/statemachine/thinned_dates.go", `d.latestMillis = max(d.latestMillis, millisOf(id))`, ``})
+	add("fast-clocks-id-runs-again", machine, fast, patch{"execution/statemachine/forgotten.go", ` || f.ahead.covers(id)`, ``})
+	add("far-future-id-runs-again", machine, fast, patch{"execution/statemachine/forgotten.go", ` || f.far.covers(secondOf(id))`, ``})
+	add("neighbours-after-proves-an-id-new", "replica", "JudgedByItsOwnAfter", patch{"replica/gateway/since.go", `run.Since = b.requests[i].since`, `run.Since = b.since`})
+	add("precheck-proves-an-id-new", "replica/gateway", "PrechecksBoundIsNoAfter", patch{"replica/gateway/since.go", `b.requests[i].whole == nil`, `true`})
+	add("earlier-clients-after-covers-its-batch", "front/api", "AnEarlierClientsAfterProves", patch{"front/api/session_writes.go", `count > 1 &&`, `false &&`})
+	add("unproven-since-proves-an-id-new", "replica", "JudgedByItsOwnAfter", patch{"replica/gateway/since.go", ` && !b.requests[i].unproven`, ``})
+	add("one-after-covers-a-batch", "front/api", "OneOperationsAfter", patch{"front/api/unary.go", `!allHaveOne && least <= most`, `!allHaveOne && false`})
+	add("archive-adds-a-later-record", "archive/history", "NoRecordFromAfterALookUps", patch{"archive/history/lookup.go", ` && r.Position <= l.at`, ``})
+	add("earlier-client-gets-an-id-in-doubt", "front/api", "AnEarlierClientCannotMisread", patch{"front/api/expired.go", ` && understands >= streamcodec.DoubtVersion}`, `}`})
 }

@@ -8,12 +8,12 @@ func init() {
 	add("front-refuses-after-a-doubt", "ARefusalStays", patch{"front/call.go", `c.inDoubt = c.inDoubt || a.InDoubt`, ``})
 	add("front-forgets-its-own-doubt", "OneCallsFailure", patch{"front/call.go", `(c.inDoubt || o.failure.GetReason()`, `(o.failure.GetReason()`})
 	add("front-shows-a-retry-as-new", "RetriesWait", patch{"front/merge.go", `r.Duplicate = true`, ``})
-	add("front-takes-no-evidence-from-records", "AFrontRefusesACluster", patch{"api/relay_results.go", `r != nil && r.Position > at`, `r != nil && false`})
-	add("front-trusts-what-a-client-has-seen", "AClientRefusesAFront", patch{"api/remote.go", `r.server.plainlyHolds(seen)`, `true`})
-	add("front-writes-for-an-admin", "AReplicaEnforces", patch{"api/relay.go", `caller.role != pki.RoleWrite`, `false`})
-	add("front-writes-for-a-stranger", "AReplicaEnforces", patch{"api/relay.go", `!s.server.options.Credentials.Delegations().Allows(front, subject)`, `false`})
+	add("front-takes-no-evidence-from-records", "AFrontRefusesACluster", patch{"front/api/relay_results.go", `r != nil && r.Position > at`, `r != nil && false`})
+	add("front-trusts-what-a-client-has-seen", "AClientRefusesAFront", patch{"front/api/remote.go", `r.server.plainlyHolds(seen)`, `true`})
+	add("front-writes-for-an-admin", "AReplicaEnforces", patch{"front/api/relay.go", `caller.role != pki.RoleWrite`, `false`})
+	add("front-writes-for-a-stranger", "AReplicaEnforces", patch{"front/api/relay.go", `!s.server.options.Credentials.Delegations().Allows(front, subject)`, `false`})
 	add("front-relays-a-revoked-callers-write", "AWriteThatWaits", patch{"front/write.go", `case from.Revoked():`, `case false:`})
-	add("front-relays-a-corrupt-write", "AWriteThatIsCorrupted", patch{"api/relay.go", `if !intact {`, `if !intact && false {`})
+	add("front-relays-a-corrupt-write", "AWriteThatIsCorrupted", patch{"front/api/relay.go", `if !intact {`, `if !intact && false {`})
 }
 
 // These mutants let a front pass for somebody else, or keep a right that it should have lost.
@@ -21,9 +21,9 @@ func init() {
 	add := func(name, pkg, test string, change patch) {
 		mutants = append(mutants, mutant{name: name, tests: []string{pkg, "-run=" + test}, patches: []patch{change}})
 	}
-	add("front-answers-at-any-address", "./internal/pki", "OnlyClientsAccept", patch{"pki/credentials.go", `VerifyHostname(state.ServerName); err != nil`, `VerifyHostname(state.ServerName); false`})
-	add("front-passes-for-a-replica", "./internal/pki", "OnlyClientsAccept", patch{"pki/credentials.go", `case !c.identity.Role.isClient():`, `case false:`})
-	add("fronts-revoke-a-replica", "./internal/pki", "FrontsAreWitnesses", patch{"pki/watchlist.go", `err == nil && h.Role == RoleFront &&`, `err == nil &&`})
-	add("front-logs-an-admin", "./internal/ledger", "AWriterThroughAFront", patch{"ledger/writers.go", `w.Admin && w.Front == ""`, `w.Admin`})
-	add("memo-matches-by-hash-alone", "./internal/h2", "FuzzMemo", patch{"h2/memo.go", ` || m.before != string(s.before)`, ``})
+	add("front-answers-at-any-address", "./internal/server/pki", "OnlyClientsAccept", patch{"server/pki/credentials.go", `VerifyHostname(state.ServerName); err != nil`, `VerifyHostname(state.ServerName); false`})
+	add("front-passes-for-a-replica", "./internal/server/pki", "OnlyClientsAccept", patch{"server/pki/credentials.go", `case !c.identity.Role.isClient():`, `case false:`})
+	add("fronts-revoke-a-replica", "./internal/server/pki", "FrontsAreWitnesses", patch{"server/pki/watchlist.go", `err == nil && h.Role == RoleFront &&`, `err == nil &&`})
+	add("front-logs-an-admin", "./internal/execution/ledger", "AWriterThroughAFront", patch{"execution/ledger/writers.go", `w.Admin && w.Front == ""`, `w.Admin`})
+	add("memo-matches-by-hash-alone", "./internal/front/h2", "FuzzMemo", patch{"front/h2/memo.go", ` || m.before != string(s.before)`, ``})
 }

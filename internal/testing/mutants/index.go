@@ -30,8 +30,8 @@ func init() {
 		index("flipped-run-is-compacted", "OutliveACrash",
 			patch{"storage/idindex/checkword.go", `if !corrupt {`, `if true || !corrupt {`}),
 		mutant{
-			name: "install-does-not-wait-for-the-index", tests: []string{"./internal/rebuild", "-run=Compaction"},
-			patches: []patch{{"rebuild/copy.go", `!r.copy.indexer.due && !r.local.Store.IndexCrowded`, `!r.copy.indexer.due`}},
+			name: "install-does-not-wait-for-the-index", tests: []string{"./internal/replica/rebuild", "-run=Compaction"},
+			patches: []patch{{"replica/rebuild/copy.go", `!r.copy.indexer.due && !r.local.Store.IndexCrowded`, `!r.copy.indexer.due`}},
 		},
 	)
 }

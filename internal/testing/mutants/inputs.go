@@ -5,7 +5,7 @@ func init() {
 	add := func(name, pkg, test string, change patch) {
 		mutants = append(mutants, mutant{name: name, tests: []string{pkg, "-run=" + test}, patches: []patch{change}})
 	}
-	add("nested-unknown-field-is-dropped", "./internal/api", "AWriteWithAnUnknownField", patch{"api/unknownfields.go", `nested != nil {`, `nested != nil && false {`})
-	add("unknown-field-of-a-batch-is-dropped", "./internal/api", "AWriteWithAnUnknownField", patch{"api/unknownfields.go", `length > 0 {`, `length > 0 && false {`})
-	add("spoilt-certificate-is-dropped", "./internal/pki", "NoSpoiltCertificate", patch{"pki/pem.go", `found != nil {`, `found != nil && false {`})
+	add("nested-unknown-field-is-dropped", "./internal/front/api", "AWriteWithAnUnknownField", patch{"front/api/unknownfields.go", `nested != nil {`, `nested != nil && false {`})
+	add("unknown-field-of-a-batch-is-dropped", "./internal/front/api", "AWriteWithAnUnknownField", patch{"front/api/unknownfields.go", `length > 0 {`, `length > 0 && false {`})
+	add("spoilt-certificate-is-dropped", "./internal/server/pki", "NoSpoiltCertificate", patch{"server/pki/pem.go", `found != nil {`, `found != nil && false {`})
 }

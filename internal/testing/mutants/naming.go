@@ -9,39 +9,39 @@ func init() {
 		},
 		{
 			name: "one-holder-confirms-at-once", tests: []string{"./internal/replica", "-run=TestTwoWrongDirectoriesDoNotConfirmEachOther"},
-			patches: []patch{{"vsr/naming.go", ` && r.now-a.heardAt > r.tuning.Election`, ``}},
+			patches: []patch{{"consensus/vsr/naming.go", ` && r.now-a.heardAt > r.tuning.Election`, ``}},
 		},
 		{
 			name: "restarting-quorum-opposes-nothing", tests: []string{"./internal/replica", "-run=BesideAQuorumThatCannotVoteYet"},
-			patches: []patch{{"vsr/replica.go", `r.noteOpponent(from)`, ``}},
+			patches: []patch{{"consensus/vsr/replica.go", `r.noteOpponent(from)`, ``}},
 		},
 		{
 			name: "only-a-quorum-confirms", tests: []string{"./internal/replica", "-run=TestOnePeerConfirmsALogThatNobodyOpposes"},
-			patches: []patch{{"vsr/naming.go", `a.holders != 0 && `, `false && `}},
+			patches: []patch{{"consensus/vsr/naming.go", `a.holders != 0 && `, `false && `}},
 		},
 		{
 			name: "hard-state-names-no-log", tests: []string{"./internal/replica", "-run=TestADirectoryInMidCopyServesOnlyItsOwnLog"},
-			patches: []patch{{"vsr/naming.go", `cmp.Or(d.Base.Roster.Log, d.DataLog)`, `cmp.Or(d.Base.Roster.Log)`}},
+			patches: []patch{{"consensus/vsr/naming.go", `cmp.Or(d.Base.Roster.Log, d.DataLog)`, `cmp.Or(d.Base.Roster.Log)`}},
 		},
 		{
 			name: "named-data-joins-any-log", tests: []string{"./internal/replica", "-run=TestADirectoryInMidCopyServesOnlyItsOwnLog"},
-			patches: []patch{{"vsr/replica.go", `cmp.Or(disk.Unconfirmed, r.logID)`, `cmp.Or(r.logID)`}},
+			patches: []patch{{"consensus/vsr/replica.go", `cmp.Or(disk.Unconfirmed, r.logID)`, `cmp.Or(r.logID)`}},
 		},
 		{
-			name: "unnamed-data-is-overwritten", tests: []string{"./internal/node", "-run=TestDataThatNamesNoLogIsSetAsideWhole"},
+			name: "unnamed-data-is-overwritten", tests: []string{"./internal/server/node", "-run=TestDataThatNamesNoLogIsSetAsideWhole"},
 			patches: []patch{{"replica/same_log.go", `return log, errUnnamed`, `return log, nil`}},
 		},
 		{
 			name: "watermark-refutes-no-directory", tests: []string{"./cmd/ledgerlog", "-run=TestVerifyFailsAnImageWhoseWatermarkHasMovedOnToAnotherLog"},
-			patches: []patch{{"vsr/naming.go", `(d.Vouched || d.Watermarked)`, `d.Vouched`}},
+			patches: []patch{{"consensus/vsr/naming.go", `(d.Vouched || d.Watermarked)`, `d.Vouched`}},
 		},
 		{
 			name: "init-founds-over-remains", tests: []string{"./internal/replica", "-run=TestADirectoryInMidCopyServesOnlyItsOwnLog"},
-			patches: []patch{{"vsr/founding.go", `r.remainsError(reports), `, ``}},
+			patches: []patch{{"consensus/vsr/founding.go", `r.remainsError(reports), `, ``}},
 		},
 		{
 			name: "empty-ledger-needs-no-consent", tests: []string{"./internal/testing/sim", "-run=TestInitFoundsNoLogBesideSurvivorsThatItCannotReach"},
-			patches: []patch{{"vsr/founding.go", ` && !r.founding.mayBegin`, ` && false`}},
+			patches: []patch{{"consensus/vsr/founding.go", ` && !r.founding.mayBegin`, ` && false`}},
 		},
 	}...)
 }

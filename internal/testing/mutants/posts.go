@@ -7,17 +7,17 @@ func init() {
 	}
 	add("post-waits-for-no-clocks", "APrimaryThatWasSuspended", patch{"replica/sequencer/posts.go", `p.question = s.host.QuestionFor(p.origin, p.Attempt)`, ``})
 	add("post-waits-for-no-read-at-version-6", "TestAPostWaitsOnlyForItsWitness", patch{"replica/deadlines.go", `Roster.Version < primaryAsksFrom`, `Roster.Version < primaryAsksFrom-1`})
-	add("readings-outlive-a-suspension", "TestFramesThatWaitedOut", patch{"clock/clock.go", ` && p.answered.covers(q)`, ``})
+	add("readings-outlive-a-suspension", "TestFramesThatWaitedOut", patch{"consensus/clock/clock.go", ` && p.answered.covers(q)`, ``})
 	add("old-reply-answers-a-new-question", "TestFramesThatWaitedOut", patch{"replica/clock.go", `clock.Question{Ticket: m.Ticket}`, `clock.Question{Ticket: m.Ticket + 9}`})
 	add("post-in-doubt-awaits-only-a-quorum", "TestOneFastClockAndAPause", patch{"replica/sequencer/posts.go", ` && s.host.AwaitsClocks(w.question)`, ` && false`})
 	add("echo-of-a-prepare-is-no-answer", "TestAMemberThatDoesNotVoteHelps", patch{"replica/clock.go", `clock.Question{At: m.Sent}`, `clock.Question{}`})
-	add("writes-wait-with-posts", "TestAPostWaitsOnlyForItsWitness", patch{"gateway/forward.go", `b.HasPost == req.hasPost &&`, ``})
+	add("writes-wait-with-posts", "TestAPostWaitsOnlyForItsWitness", patch{"replica/gateway/forward.go", `b.HasPost == req.hasPost &&`, ``})
 	add("slow-clock-is-told-no-time", "TestAHalfCutPrimary", patch{"replica/clock.go", `r.clock.ReachedFor(to)`, `0`})
 	add("post-has-no-witness", "TestAPostWaitsOnlyForItsWitness", patch{"replica/hosts.go", `r.showMark(m.Attempt)`, ``})
 	add("marks-at-version-6", "TestBundlesAndMarksBegin", patch{"replica/witness.go", `marksFrom vsr.Version = 7`, `marksFrom vsr.Version = 6`})
 	add("bundles-at-version-6", "TestBundlesAndMarksBegin", patch{"replica/outbox.go", `bundlesFrom vsr.Version = 7`, `bundlesFrom vsr.Version = 6`})
 	mark := func(name, rule string) {
-		mutants = append(mutants, mutant{name: name, tests: []string{"./internal/clock"}, patches: []patch{{"clock/question.go", rule, ``}}})
+		mutants = append(mutants, mutant{name: name, tests: []string{"./internal/consensus/clock"}, patches: []patch{{"consensus/clock/question.go", rule, ``}}})
 	}
 	mark("post-takes-an-earlier-mark", ` && shown.Serial >= m.Serial`)
 	mark("post-takes-another-process-mark", ` && shown.Process == m.Process`)
@@ -29,6 +29,6 @@ func init() {
 	date("dates-by-the-first-reading-after-a-gap", `s.state.Leading && !wasCurrent`, `false && !wasCurrent`)
 	mutants = append(mutants, mutant{
 		name: "delay-counts-as-skew", tests: []string{"./internal/testing/sim", "-run=TestAPrimaryWhoseReadingsAllWait"},
-		patches: []patch{{"clock/clock.go", `limit = max(limit, c.possible)`, ``}},
+		patches: []patch{{"consensus/clock/clock.go", `limit = max(limit, c.possible)`, ``}},
 	})
 }

@@ -5,31 +5,31 @@ func init() {
 	sim := func(test string) []string { return []string{"./internal/testing/sim", "-run=" + test} }
 	mutants = append(mutants, []mutant{
 		{name: "grey-primary-stays", tests: sim("Scripts/black-hole"), patches: []patch{
-			{"health/succession.go", `case p.service.verdict.holds && p.service.failing:`, `case false:`},
+			{"replica/health/succession.go", `case p.service.verdict.holds && p.service.failing:`, `case false:`},
 		}},
 		{name: "grey-primary-stands-again", tests: sim("Scripts/black-hole"), patches: []patch{
-			{"vsr/viewchange.go", `r.hints.Reluctant && !timer.designated`, `false`},
+			{"consensus/vsr/viewchange.go", `r.hints.Reluctant && !timer.designated`, `false`},
 		}},
 		{name: "successor-needs-no-trial", tests: sim("OverloadChangesNoPrimary|NoGreyReplicaSucceeds"), patches: []patch{
-			{"health/succession.go", `answered && result.Passed`, `answered`},
+			{"replica/health/succession.go", `answered && result.Passed`, `answered`},
 		}},
-		{name: "one-late-link-deposes-the-primary", tests: []string{"./internal/health", "-run=QuorumOfLateLinks"}, patches: []patch{
-			{"health/service.go", `2*served.Len() < live.Len()`, `served != live`},
+		{name: "one-late-link-deposes-the-primary", tests: []string{"./internal/replica/health", "-run=QuorumOfLateLinks"}, patches: []patch{
+			{"replica/health/service.go", `2*served.Len() < live.Len()`, `served != live`},
 		}},
 		{name: "link-fault-ends-without-proof", tests: sim("NearestReplicaLeadsAgain"), patches: []patch{
-			{"health/breaker.go", `BytesPerSecond: clearlyMore(bytesPerSecond)`, `BytesPerSecond: 0`},
+			{"replica/health/breaker.go", `BytesPerSecond: clearlyMore(bytesPerSecond)`, `BytesPerSecond: 0`},
 		}},
 		{name: "grey-gateway-keeps-its-clients", tests: sim("GreyFollower"), patches: []patch{
-			{"health/breaker.go", `case blamed && !b.open:`, `case blamed && false:`},
+			{"replica/health/breaker.go", `case blamed && !b.open:`, `case blamed && false:`},
 		}},
-		{name: "spare-behind-a-thin-link-is-no-reason", tests: []string{"./internal/health"}, patches: []patch{
-			{"health/service.go", `&& s.WaitsForSpare`, `&& false`},
+		{name: "spare-behind-a-thin-link-is-no-reason", tests: []string{"./internal/replica/health"}, patches: []patch{
+			{"replica/health/service.go", `&& s.WaitsForSpare`, `&& false`},
 		}},
-		{name: "trial-has-no-slow-start", tests: []string{"./internal/health", "-run=EndsEarly"}, patches: []patch{
-			{"health/trial.go", `if !request.LinksAreFull {`, `if true {`},
+		{name: "trial-has-no-slow-start", tests: []string{"./internal/replica/health", "-run=EndsEarly"}, patches: []patch{
+			{"replica/health/trial.go", `if !request.LinksAreFull {`, `if true {`},
 		}},
 		{name: "stalled-cluster-is-available", tests: sim("StatusIsNotAvailable"), patches: []patch{
-			{"health/progress.go", `return waiting && !answering`, `return waiting && !answering && false`},
+			{"replica/health/progress.go", `return waiting && !answering`, `return waiting && !answering && false`},
 		}},
 	}...)
 }

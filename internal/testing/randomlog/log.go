@@ -2,17 +2,17 @@
 //
 // Drawing a log executes nothing, so one log can be given to two executors, or to two builds. The logs have every
 // kind of entry and operation that their cluster version allows, up to version 6. This package must compile at
-// commit 862f73da too, and any change to what it draws outdates internal/statemachine/testdata/862f73da.txt.
+// commit 862f73da too, and any change to what it draws outdates internal/execution/statemachine/testdata/862f73da.txt.
 package randomlog
 
 import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
-	"github.com/ledgerlog/ledgerlog/internal/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // These are the first cluster versions whose logs may have more than the version before.

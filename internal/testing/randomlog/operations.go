@@ -6,8 +6,8 @@ import (
 	"math"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 )
 
 // firstAccounts is how many accounts the first entry of operations opens. Nothing amends the first two, which have no limit.

@@ -14,7 +14,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
-	"github.com/ledgerlog/ledgerlog/internal/loopback"
+	"github.com/ledgerlog/ledgerlog/internal/base/loopback"
 )
 
 // The only credentials that the service accepts.

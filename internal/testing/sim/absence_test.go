@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/replica/integrity"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"

@@ -3,7 +3,7 @@ package sim
 import (
 	"math"
 
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/testing/books"
 )
 

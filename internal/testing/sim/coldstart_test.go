@@ -4,8 +4,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
-	"github.com/ledgerlog/ledgerlog/internal/work"
+	"github.com/ledgerlog/ledgerlog/internal/base/work"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 )
 
 // applyColdStartOptions applies a script's options that concern the cold start.

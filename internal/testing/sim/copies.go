@@ -1,6 +1,6 @@
 package sim
 
-import "github.com/ledgerlog/ledgerlog/internal/vsr"
+import "github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 
 // fileCopy returns what cp would have made of an image: the same bytes and the same watermark, in new files.
 func (d *disk) fileCopy() *disk {

@@ -7,12 +7,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/flow"
+	"github.com/ledgerlog/ledgerlog/internal/base/status"
+	"github.com/ledgerlog/ledgerlog/internal/base/work"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
-	"github.com/ledgerlog/ledgerlog/internal/status"
+	"github.com/ledgerlog/ledgerlog/internal/replica/flow"
 	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
-	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
 // -credit-sweep runs every point of the sweeps of replication credit.

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
-	"github.com/ledgerlog/ledgerlog/internal/work"
+	"github.com/ledgerlog/ledgerlog/internal/base/work"
+	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 )
 
 func TestTransfersGoOnInAFloodOfSingleCuts(t *testing.T) {

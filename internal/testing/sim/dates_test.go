@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/clock"
-	"github.com/ledgerlog/ledgerlog/internal/flow"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/clock"
+	"github.com/ledgerlog/ledgerlog/internal/replica/flow"
 )
 
 // Every clock is right, and the network is fast. But the readings of its peers' clocks wait while the primary is paused.

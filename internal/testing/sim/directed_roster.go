@@ -3,7 +3,7 @@ package sim
 import (
 	"slices"
 
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 )
 
 // The protocol allows any message to arrive late or twice. The network's own

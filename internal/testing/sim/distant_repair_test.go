@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/flow"
-	"github.com/ledgerlog/ledgerlog/internal/rebuild"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/replica/flow"
+	"github.com/ledgerlog/ledgerlog/internal/replica/rebuild"
 )
 
 // Replica 2 returns and needs a segment that has since expired everywhere, so it must copy a checkpoint.

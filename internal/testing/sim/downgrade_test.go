@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ledgerlog/ledgerlog/internal/wire"
+	"github.com/ledgerlog/ledgerlog/internal/base/wire"
 )
 
 // A replica must stop when a peer sends it an entry of an unknown kind. It must not

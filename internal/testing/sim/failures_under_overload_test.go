@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/flow"
+	"github.com/ledgerlog/ledgerlog/internal/replica/flow"
 )
 
 // The faults are those of the lab's promises/calm-after-overload, with five replicas whose processors are the bottleneck.

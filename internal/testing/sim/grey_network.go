@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 )
 
 // A grey fault leaves a machine alive and answering, but too slow to do its work. This file holds

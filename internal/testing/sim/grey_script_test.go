@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/work"
+	"github.com/ledgerlog/ledgerlog/internal/base/work"
 )
 
 // greyCommand runs a script's command if it begins or ends a grey fault.

@@ -3,7 +3,7 @@ package sim
 import (
 	"runtime/debug"
 
-	"github.com/ledgerlog/ledgerlog/internal/hugepages"
+	"github.com/ledgerlog/ledgerlog/internal/base/hugepages"
 )
 
 // TuneHeap sets up the garbage collector of a process that runs simulations. A seed's live heap is tiny,

@@ -3,8 +3,8 @@ package sim
 import (
 	"testing"
 
+	"github.com/ledgerlog/ledgerlog/internal/base/work"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfault"
-	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
 // newClusterWithOldWrite returns a cluster in which the id of the write x is only in the index's files.

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/clientflow"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/front/clientflow"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // A hedgingClient is a model of a Go client that keeps a spare. When to hedge, and whether the budget pays,

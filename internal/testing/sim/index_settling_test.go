@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/ledgerlog/ledgerlog/internal/work"
+	"github.com/ledgerlog/ledgerlog/internal/base/work"
 )
 
 // The cold start needs replica 4, whose id index never finishes the compaction that makes look-ups cheap.

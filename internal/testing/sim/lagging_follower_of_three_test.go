@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/flow"
+	"github.com/ledgerlog/ledgerlog/internal/replica/flow"
 	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 

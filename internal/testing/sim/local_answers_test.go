@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/gateway"
-	"github.com/ledgerlog/ledgerlog/internal/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/replica/gateway"
 	"github.com/ledgerlog/ledgerlog/internal/replica/integrity"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // newThreeSiteScript has the reference deployment's round trips: 0.1 ms within a site, 2 ms to the

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/work"
+	"github.com/ledgerlog/ledgerlog/internal/base/work"
 )
 
 // rideOutStall stalls every log under a light load, whose callers have no deadline.

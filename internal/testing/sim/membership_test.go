@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 )
 
 // option returns the value of a word such as "standbys=2", or fallback if there is no such word.

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/flow"
+	"github.com/ledgerlog/ledgerlog/internal/base/work"
+	"github.com/ledgerlog/ledgerlog/internal/replica/flow"
 	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
-	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
 func TestStatusBlamesNoRightClockBesideASlowOne(t *testing.T) {

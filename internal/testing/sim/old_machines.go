@@ -1,8 +1,8 @@
 package sim
 
 import (
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // An idleMachine is a slot's second machine, which is switched off.

@@ -3,7 +3,7 @@ package sim
 import (
 	"slices"
 
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 )
 
 // The oracle does its own quorum arithmetic, so that a mistake in package vsr can't hide itself.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/gateway"
+	"github.com/ledgerlog/ledgerlog/internal/replica/gateway"
 )
 
 // Every replica is sound, and a link delivers two forwarded writes in the wrong order.

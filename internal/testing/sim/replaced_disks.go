@@ -5,7 +5,7 @@ import (
 	"math"
 	"strings"
 
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 )
 
 // anotherDisk reports whether a roster names a disk in a slot, and a given disk is neither that one nor its copy.

@@ -3,7 +3,7 @@ package sim
 import (
 	"slices"
 
-	"github.com/ledgerlog/ledgerlog/internal/gateway"
+	"github.com/ledgerlog/ledgerlog/internal/replica/gateway"
 )
 
 // loseRecallsOf keeps any recall from overtaking a write that a rule holds. The primary would

@@ -3,8 +3,8 @@ package sim
 import (
 	"testing"
 
+	"github.com/ledgerlog/ledgerlog/internal/base/work"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
-	"github.com/ledgerlog/ledgerlog/internal/work"
 )
 
 // On any other lane, the repair would race with garbage collection.

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
-	"github.com/ledgerlog/ledgerlog/internal/vsr"
 )
 
 // newSharedLinkCluster returns the lab's five replicas in three sites. All the replicas of a site share its links.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/clock"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/clock"
 )
 
 // The time on receipts is right while at most two clocks of five are wrong. This tests that limit from both sides.

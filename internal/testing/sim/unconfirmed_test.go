@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/work"
+	"github.com/ledgerlog/ledgerlog/internal/base/work"
 )
 
 // refuseAllAsLate makes one confirmation slow, and then hangs the followers' execution. The primary then refuses

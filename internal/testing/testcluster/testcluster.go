@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
-	"github.com/ledgerlog/ledgerlog/internal/config"
-	"github.com/ledgerlog/ledgerlog/internal/loopback"
-	"github.com/ledgerlog/ledgerlog/internal/pki"
+	"github.com/ledgerlog/ledgerlog/internal/base/loopback"
+	"github.com/ledgerlog/ledgerlog/internal/server/config"
+	"github.com/ledgerlog/ledgerlog/internal/server/pki"
 )
 
 // Every cluster begins with these accounts, at positions 1 and 2. Bank has no limit on its overdraft.

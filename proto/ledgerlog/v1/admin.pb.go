@@ -960,7 +960,7 @@ func (x *Revocation) GetToken() string {
 type SetRetentionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The limit on size. Zero means no limit.
-	// Retention is off by default: see RetainSize in internal/config/config.go.
+	// Retention is off by default: see RetainSize in internal/server/config/config.go.
 	RetainBytes int64 `protobuf:"varint,1,opt,name=retain_bytes,json=retainBytes,proto3" json:"retain_bytes,omitempty"`
 	// The limit on age. Zero means no limit.
 	RetainAge *durationpb.Duration `protobuf:"bytes,2,opt,name=retain_age,json=retainAge,proto3" json:"retain_age,omitempty"`
@@ -2094,7 +2094,7 @@ func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
 type SetRebuildMaxRateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The new maximum rate. Zero means no limit.
-	// Off by default: see MaxRate in internal/config/config.go.
+	// Off by default: see MaxRate in internal/server/config/config.go.
 	BytesPerSecond int64 `protobuf:"varint,1,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/ledgerlog/ledgerlog/internal/streamcodec"
+	"github.com/ledgerlog/ledgerlog/internal/front/streamcodec"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 

@@ -1,0 +1,190 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"testing/iotest"
+	"time"
+	_ "time/tzdata"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/storage/datadir"
+	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+)
+
+const (
+	someAccounts = "id,currency,overdraft\nbank,EUR,unlimited\nann,EUR,\nbob,eur,5\ndollars,USD,0\n"
+	header       = "time,id,debit,credit,amount\n"
+	wages        = "2020-01-31T12:00:00Z,w1,bank,ann,100\n"
+)
+
+var small = statemachine.Options{Index: idindex.Options{MemoryBytes: 1 << 20}}
+
+func newDisk(t testing.TB) vfs.FS {
+	disk, err := vfs.OS(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return disk
+}
+
+func optionsFor(accounts, history string) Options {
+	return Options{
+		Accounts: File{"a.csv", strings.NewReader(accounts)}, History: File{"h.csv", strings.NewReader(history)}, Separator: ',', Now: time.Unix(1.8e9, 0),
+		Cluster: "test", Log: vsr.LogID{1}, Membership: vsr.Membership{Members: vsr.FirstSlots(3)},
+		Settings: statemachine.DefaultSettings(), Machine: small, Advanced: func(Result) {},
+	}
+}
+
+// imported runs an import, and describes each of its records.
+func imported(t *testing.T, disk vfs.FS, o Options) (lines []string) {
+	t.Helper()
+	result, err := Run(t.Context(), disk, o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	machine, err := statemachine.Open(disk, small)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer machine.Close()
+	if _, _, err := machine.Apply(nil, false); err != nil { // which loads the accounts
+		t.Fatal(err)
+	}
+	for ledger.Position(len(lines)) < result.Position {
+		records, err := machine.RecordsThrough(ledger.Position(len(lines)+1), result.Position, 1<<20)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, r := range records {
+			lines = append(lines, fmt.Sprintf("%s %v %d %q %s", time.Unix(0, r.Time).UTC().Format(time.DateTime), r.Op.Kind, len(r.Moved()), r.Op.Memo, r.Writer.Name))
+		}
+	}
+	return lines
+}
+
+func TestFilesAsSpreadsheetsSaveThem(t *testing.T) {
+	accounts := "\ufeffName;Account ;Currency;Overdraft;Opened;Party\r\nLate;late;EUR;;2020-07-01;\r\n\"Bank; Ltd\";bank;EUR;Unlimited;;\r\nAnn;ann;EUR;;;7\r\n;;;;;\r\n"
+	history, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("Date;From;To;Amount;Leg;Memo;Currency\r\n" +
+		"2020-01-31 13:00;bank;ann;100;;\"für \"\"Januar\"\"\r\nund mehr\";eur\r\n\r\n2020-07-01;ann;late;60;1;rent;\r\n2020-07-01;ann;bank;1;2;;\r\n2020-07-01;late;ann;5;1;;")
+	o := optionsFor(accounts, history)
+	o.Separator, o.Zone, o.Ignore = ';', time.FixedZone("east", 3600), []string{"name"}
+	want := `2020-01-31 12:00:00 open-account 0 "" import
+2020-01-31 12:00:00 open-account 0 "" import
+2020-01-31 12:00:00 assign 0 "" import
+2020-01-31 12:00:00 transfer 1 "für \"Januar\"\nund mehr" import
+2020-06-30 23:00:00 open-account 0 "" import
+2020-06-30 23:00:00 transaction 2 "rent" import
+2020-06-30 23:00:00 transfer 1 "" import`
+	if got := strings.Join(imported(t, newDisk(t), o), "\n"); got != want {
+		t.Errorf("the records are\n%s\nwant\n%s", got, want)
+	}
+}
+
+func TestTheFirstBadLineIsNamedAndNothingIsLeft(t *testing.T) {
+	many := strings.Repeat("2020-02-01T00:00:00Z,,bank,bob,1\n", 3*batchOps)
+	for _, c := range [][3]string{
+		{"", header, "a.csv, line 1: the file is empty"},
+		{"id,currency\n", header, "a.csv, line 1: no account follows"},
+		{"id;currency\nann;EUR\n", header, `a.csv, line 1: there is no column "id"`},
+		{"id,account,currency\n", header, "a.csv, line 1: \"id\" and \"account\" are both"},
+		{someAccounts + "ann,USD,\n", header, "a.csv, line 6: the id ann has been used"},
+		{someAccounts + "eve,EURO,\n", header, "a.csv, line 6: currency"},
+		{someAccounts + "eve,EUR,-1\n", header, "a.csv, line 6: overdraft"},
+		{"id,currency,party\nann,EUR,65536\n", header, "a.csv, line 2: party"},
+		{"id,currency,overdraft,opened\nbank,EUR,100,\nann,EUR,,2021-01-01T00:00Z\n", header + wages, "h.csv, line 2: account ann is not in the file of accounts, or is opened later"},
+		{"id,currency,overdraft,balance\nbank,EUR,100,-100\nann,EUR,,99\n", header + wages, "a.csv, line 3: the balance is 99, and the history gives 100"},
+		{someAccounts, "time,from,to,amount,Ccy,status\n", `h.csv, line 1: the columns ["Ccy" "status"] are not known`},
+		{someAccounts, "time,from,to,amount,\n2020-01-31T11:00:00Z,bank,ann,1,000\n", "h.csv, line 2: a column without a heading"},
+		{someAccounts, "time,from,to,amount,memo\n2020-01-31T11:00:00Z,bank,ann,5,\"oops\n2020-01-31T11:00:00Z,bank,ann,7,5 inch\"\n", "h.csv, line 2: a quotation mark makes"},
+		{someAccounts, header + wages + wages, "h.csv, line 3: the id w1 has been used"},
+		{someAccounts, header + "2020-01-31T12:00:00Z,bob,bank,ann,1\n", "h.csv, line 2: the id bob has been used"},
+		{someAccounts, header + wages + "2020-01-31T11:00:00Z,w2,bank,ann,1\n", "h.csv, line 3: \"2020-01-31T11:00:00Z\" is earlier"},
+		{someAccounts, header + "2020-01-31,w2,bank,ann,1\n", "h.csv, line 2: time: \"2020-01-31\" has no time zone"},
+		{someAccounts, header + "1/31/2020,w2,bank,ann,1\n", "h.csv, line 2: time: \"1/31/2020\" is not a time"},
+		{someAccounts, header + ",w2,bank,ann,1\n", "h.csv, line 2: time: \"\" is not a time"},
+		{someAccounts, header + "2099-01-31T11:00:00Z,w2,bank,ann,1\n", "is in the future"},
+		{someAccounts, header + "2020-01-31T11:00:00Z,w2,bank,ann,1,000\n", "h.csv, line 2: there are 6 fields"},
+		{someAccounts, header + "2020-01-31T11:00:00Z,w2,bank,ann,10.00\n", "h.csv, line 2: amount"},
+		{someAccounts, header + "2020-01-31T11:00:00Z,w2,bank,ann,-5\n", "h.csv, line 2: the amount is not positive"},
+		{someAccounts, header + "2020-01-31T11:00:00Z,w2,bank,dollars,5\n", "h.csv, line 2: the ledger declines it as currency-mismatch"},
+		{someAccounts, header + wages + "\"2020-02-01T11:00:00Z,w2,bank,ann,5\n" + wages, "h.csv, line 3: extraneous or missing"},
+		{someAccounts, header + "2020-01-31T11:00:00Z,w\xfc,bank,ann,5\n", "h.csv, line 2: the text is not UTF-8"},
+		{someAccounts, header + many + "2020-03-01T00:00:00Z,w2,ann,bob,1\nnonsense\n" + many, fmt.Sprintf("h.csv, line %d: account ann lacks the funds", 3*batchOps+2)},
+		{someAccounts, "time,from,to,amount,currency\n2020-01-31T11:00:00Z,bank,ann,5,USD\n", `h.csv, line 2: the currency is "USD"`},
+		{someAccounts, "time,from,to,amount,memo\n2020-01-31T11:00:00Z,bank,ann,5," + strings.Repeat("m", 2000), "h.csv, line 2: the memo"},
+		{someAccounts, "time,from,to,amount,leg\n2020-01-31T11:00:00Z,bank,ann,5,1\n2020-01-31T11:00:00Z,bank,ann,5,3\n", "h.csv, line 3: leg 3 follows no leg 2"},
+		{someAccounts, "time,from,to,amount,leg\n2020-01-31T11:00:00Z,bank,ann,5,1\n2020-01-31T12:00:00Z,bank,ann,5,2\n", "h.csv, line 3: this leg has another"},
+		{someAccounts, "time,from,to,amount,leg\n2020-01-31T11:00:00Z,ann,bob,5,1\n2020-01-31T11:00:00Z,bank,ann,five,2\n", "h.csv, line 3: amount"},
+	} {
+		disk := newDisk(t)
+		_, err := Run(t.Context(), disk, optionsFor(c[0], c[1]))
+		left, _ := disk.List(".")
+		if _, named := errors.AsType[*LineError](err); !named || !strings.Contains(err.Error(), c[2]) || len(left) > 0 {
+			t.Errorf("the import gave %v, and left %v; want %s", err, left, c[2])
+		}
+	}
+}
+
+func TestAnImportThatIsStoppedCanRunAgain(t *testing.T) {
+	disk, o := newDisk(t), optionsFor(someAccounts, header+wages)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := Run(ctx, disk, o); !errors.Is(err, context.Canceled) {
+		t.Errorf("an interrupted import gave %v", err)
+	}
+	o = optionsFor(someAccounts, "")
+	o.History.Reader = iotest.ErrReader(iotest.ErrTimeout)
+	if _, err := Run(t.Context(), disk, o); !errors.Is(err, iotest.ErrTimeout) {
+		t.Errorf("an unreadable file gave %v", err)
+	}
+	if err := errors.Join(datadir.BeginImport(disk), disk.MkdirAll("blobs/half")); err != nil { // as after a crash
+		t.Fatal(err)
+	}
+	if got := imported(t, disk, optionsFor(someAccounts, header+wages)); len(got) != 5 {
+		t.Errorf("the records are %q", got)
+	}
+	_, err := Run(t.Context(), disk, optionsFor(someAccounts, header))
+	if _, labelErr := datadir.Read(disk); err == nil || labelErr != nil {
+		t.Errorf("an import over a finished one gave %v, and left the label with %v", err, labelErr)
+	}
+}
+
+func TestTheHourThatComesTwice(t *testing.T) {
+	o := optionsFor(someAccounts, header+"2020-10-25 02:30,,bank,ann,1\n2020-10-25 02:10,,bank,ann,1\n2020-10-25 02:40,,bank,ann,1\n")
+	o.Zone, _ = time.LoadLocation("Europe/Berlin")
+	got := imported(t, newDisk(t), o)[4:]
+	if got[0][11:16]+got[1][10:16]+got[2][10:16] != "00:30 01:10 01:40" {
+		t.Errorf("the records are %q", got)
+	}
+}
+
+// Each payment has a time of its own, and so an entry of its own.
+func BenchmarkImport(b *testing.B) {
+	const payments = 500_000
+	var accounts, history strings.Builder
+	accounts.WriteString("id,currency,overdraft\n")
+	for i := range payments / 2 {
+		fmt.Fprintf(&accounts, "a%d,EUR,unlimited\n", i)
+	}
+	history.WriteString("time,id,debit,credit,amount,memo\n")
+	for i := range payments {
+		at := time.Unix(1.6e9+int64(i), 0).UTC().Format(time.DateTime)
+		fmt.Fprintf(&history, "%s,p%d,a%d,a%d,25,\"invoice %[2]d, thanks\"\n", at, i, i%1000, 1000+i*7919%(payments/2-1000))
+	}
+	for b.Loop() {
+		o := optionsFor(accounts.String(), history.String())
+		o.Zone, o.Machine = time.UTC, statemachine.Options{}
+		if _, err := Run(b.Context(), newDisk(b), o); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

@@ -1,0 +1,77 @@
+package statemachine
+
+import (
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
+)
+
+// A log forgets ids under [Settings.RetainIDs], and earlier versions forgot them as they expired. An id of which
+// history has no trace is then in doubt, unless its caller's "after" or its date proves that it is not among those.
+// A look-up of such an id answers [ledger.IDInDoubt]. With [Rules.RefusesIDsInDoubt], so does execution.
+
+// An Upgrade describes the entry at which a log began to keep its ids. It never changes afterwards.
+type Upgrade struct {
+	LostThrough ledger.Position // the last position that had expired by then, and so left no trace of its id
+	Age         time.Duration   // of the log at that entry; zero if the log has kept its ids from the start
+}
+
+// ForgottenThrough returns the last position whose id may be forgotten once the log has reached an age,
+// if the settings stay as they are. It has a meaning only with [legacy.Rules.KeepsIDs].
+func (m *Machine) ForgottenThrough(age time.Duration) ledger.Position {
+	snap := m.snapshot.Load()
+	h, limit := &snap.history, snap.settings.RetainIDs
+	if limit == 0 {
+		return snap.spent.forgottenThrough
+	}
+	age = max(age, snap.applied.Age)
+	retention := snap.settings.actualRetention(snap.rules)
+	retention.KeepFrom = 0 // any entry may say that the archive has caught up
+	end := min(h.EndByAge(age-limit), h.FirstRetained(retention, 0, age))
+	return max(snap.spent.forgottenThrough+1, end) - 1
+}
+
+// LastUntraced returns the last position of an id that has left no trace, or zero.
+func (m *Machine) LastUntraced() ledger.Position { return m.snapshot.Load().spent.forgottenThrough }
+
+// Forgotten describes the ids of which a log has no trace left.
+type Forgotten struct {
+	through ledger.Position // the last position of such an id, or zero
+	// No such id is a UUIDv7 that is dated between these Unix times, unless its second is in ahead or in far.
+	afterMillis, beforeMillis int64
+	ahead                     closedSeconds
+	far                       secondsCover
+	ofParties                 partyDates // for a party's ids, in place of ahead and far
+}
+
+// MayInclude reports whether an id that a search has not found may have run nonetheless, at or after a position.
+func (f Forgotten) MayInclude(scoped ledger.ScopedID, since ledger.Position) bool {
+	id := scoped.ID
+	if f.through < max(since, 1) {
+		return false
+	}
+	isLater := Dated(id) && f.afterMillis < millisOf(id) && millisOf(id) < f.beforeMillis
+	if scoped.Party != 0 {
+		return !isLater || f.ofParties[scoped.Party].covers(secondOf(id))
+	}
+	return !isLater || f.ahead.covers(id) || f.far.covers(secondOf(id))
+}
+
+// Forgotten covers every look-up that has ended before the call.
+func (m *Machine) Forgotten() Forgotten {
+	snap := m.snapshot.Load()
+	return snap.spent.forgotten(snap.rules, snap.applied.Time)
+}
+
+// forgotten takes the log's time, in Unix nanoseconds.
+func (s *spentIDs) forgotten(rules *Rules, now int64) Forgotten {
+	f := Forgotten{
+		through: s.forgottenThrough, afterMillis: s.lostThroughMillis,
+		beforeMillis: time.Unix(0, now).Add(maxIDLag).UnixMilli(), // earlier versions noted no later date
+	}
+	if s.forgetsIDs() {
+		f.afterMillis, f.ahead, f.far = max(f.afterMillis, s.latestThinnedMillis(rules, now)), s.ahead, s.dates.far
+		f.ofParties = s.dates.ofParties
+	}
+	return f
+}

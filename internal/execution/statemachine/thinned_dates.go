@@ -1,0 +1,154 @@
+package statemachine
+
+import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/base/wire"
+	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
+)
+
+// thinnedDates bound the dates of the UUIDv7 ids of thinned records. Each such id is dated at or before latestMillis,
+// or is [datedAhead], or has its second in far. So a UUIDv7 with any other date has never been thinned, and needs no "after".
+//
+// Thinning before [Rules.RefusesIDsInDoubt] noted no such dates. For those records the bounds trust the clients' clocks.
+type thinnedDates struct {
+	latestMillis int64 // in Unix time; zero until a checkpoint has had that rule
+	far          secondsCover
+	// ofParties stands in for ahead and far, for the ids of parties. So one party's wrong clock puts no other's ids in doubt.
+	ofParties partyDates
+}
+
+// note takes in the id of a record that has a time in Unix nanoseconds. It leaves the covers unsorted, until [thinnedDates.with].
+func (d *thinnedDates) note(scoped ledger.ScopedID, at int64) {
+	id := scoped.ID
+	switch second := secondOf(id); {
+	case Dated(id) && scoped.Party != 0 && second >= unixSecond(at, maxIDLead):
+		d.ofParties.add(scoped.Party, secondRange{second, second})
+	case !Dated(id) || datedAhead(id, at):
+	case second > unixSecond(at, maxIDLag):
+		d.far = append(d.far, secondRange{second, second})
+	default:
+		d.latestMillis = max(d.latestMillis, millisOf(id))
+	}
+}
+
+func (d *thinnedDates) with(more thinnedDates) thinnedDates {
+	return thinnedDates{max(d.latestMillis, more.latestMillis), d.far.with(more.far), d.ofParties.with(more.ofParties)}
+}
+
+// beginThinnedDates runs at each checkpoint. It has no need of an upgrade's entry, which a restore does not replay.
+func (s *replicatedState) beginThinnedDates() {
+	if !s.rules().RefusesIDsInDoubt || s.spent.dates.latestMillis != 0 {
+		return
+	}
+	if history := s.history.Snapshot(); history.FirstRecord()-1 > s.spent.upgrade.LostThrough {
+		s.spent.dates.latestMillis = s.spent.latestThinnedMillis(s.rules(), s.applied.Time)
+	} else {
+		s.spent.dates.latestMillis = 1 // nothing has been thinned
+	}
+}
+
+// latestThinnedMillis returns [thinnedDates.latestMillis], or else a bound on it, given the log's time in Unix nanoseconds.
+func (s *spentIDs) latestThinnedMillis(rules *Rules, now int64) int64 {
+	if s.dates.latestMillis != 0 {
+		return s.dates.latestMillis
+	}
+	thinnedAt := cmp.Or(s.lastThinned.time, now-int64(rules.MinThinningAge))
+	return max(time.Unix(0, thinnedAt).Add(min(maxIDLead, rules.MinThinningAge)).UnixMilli(), 1)
+}
+
+func (d *thinnedDates) checkWord() uint64 {
+	word := uint64(d.latestMillis)
+	for _, r := range d.far {
+		word ^= uint64(r.first) ^ uint64(r.last)<<24
+	}
+	for party, cover := range d.ofParties {
+		for _, r := range cover {
+			word ^= uint64(party)<<48 ^ uint64(r.first) ^ uint64(r.last)<<12
+		}
+	}
+	return word
+}
+
+func (d *thinnedDates) append(b []byte) []byte {
+	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(d.latestMillis)), uint64(len(d.far)))
+	for _, r := range d.far {
+		b = wire.AppendUvarints(b, uint64(r.first), uint64(r.last))
+	}
+	for _, party := range slices.Sorted(maps.Keys(d.ofParties)) {
+		for _, r := range d.ofParties[party] {
+			b = wire.AppendUvarints(b, uint64(party), uint64(r.first), uint64(r.last))
+		}
+	}
+	return b
+}
+
+// readThinnedDates reads all that is left.
+func readThinnedDates(in *wire.Reader) (d thinnedDates) {
+	d.latestMillis = int64(in.Uvarint())
+	for range in.Count(2) {
+		d.far = append(d.far, secondRange{int64(in.Uvarint()), int64(in.Uvarint())})
+	}
+	for in.Len() > 0 && in.Err() == nil {
+		d.ofParties.add(ledger.Party(in.Uvarint()), secondRange{int64(in.Uvarint()), int64(in.Uvarint())})
+	}
+	return d
+}
+
+// partyDates has the seconds of each party's thinned ids that were dated ahead of their records.
+// Snapshots share the map, so only a map that is still being made may change.
+type partyDates map[ledger.Party]secondsCover
+
+// add leaves the party's ranges unsorted.
+func (d *partyDates) add(party ledger.Party, ranges ...secondRange) {
+	if *d == nil {
+		*d = partyDates{}
+	}
+	(*d)[party] = append((*d)[party], ranges...)
+}
+
+func (d partyDates) with(more partyDates) partyDates {
+	if len(more) == 0 {
+		return d
+	}
+	all := partyDates{}
+	maps.Copy(all, d)
+	for party, ranges := range more {
+		all[party] = d[party].with(ranges)
+	}
+	return all
+}
+
+// maxCoverRanges bounds a [secondsCover] to under a kilobyte.
+const maxCoverRanges = 64
+
+// A secondsCover is an immutable superset of some seconds, as sorted and disjoint ranges. It is exact for a few spells of a wrong
+// clock. Beyond those it fills its narrowest gaps, since one raw hash in 64 looks like a UUIDv7, and an exact set would grow for ever.
+type secondsCover []secondRange
+
+func (c secondsCover) covers(second int64) bool {
+	i := sort.Search(len(c), func(i int) bool { return c[i].last >= second })
+	return i < len(c) && c[i].first <= second
+}
+
+// with returns a cover that also has some ranges, in any order.
+func (c secondsCover) with(more []secondRange) secondsCover {
+	if len(more) == 0 {
+		return c
+	}
+	all := joinRanges(slices.Concat(c, more), 0)
+	if len(all) > maxCoverRanges {
+		gaps := make([]int64, len(all)-1)
+		for i := range gaps {
+			gaps[i] = all[i+1].first - all[i].last - 1
+		}
+		slices.Sort(gaps)
+		all = joinRanges(all, gaps[len(gaps)-maxCoverRanges])
+	}
+	return slices.Clone(all)
+}
