@@ -14,12 +14,12 @@ var ErrMakingRoom = upkeep.ErrMakingRoom
 
 // finishDiscarding runs before the data is opened. It returns the entry through which the log has no
 // checkpoint and no entries, or zero. If a checkpoint has superseded the stored base, the caller must drop that base.
-func (r *Replica) finishDiscarding() (_ vsr.Index, superseded bool, _ error) {
-	base, err := wal.StoredBase(r.config.FS)
+func (d *dataDir) finishDiscarding() (_ vsr.Index, superseded bool, _ error) {
+	base, err := wal.StoredBase(d.config.FS)
 	if err != nil || base.Index == 0 {
 		return 0, false, err
 	}
-	superseded, err = storage.DiscardThrough(r.config.FS, base.Index)
+	superseded, err = storage.DiscardThrough(d.config.FS, base.Index)
 	if err != nil {
 		return 0, false, fmt.Errorf("discard the old state: %w", err)
 	}
@@ -34,14 +34,14 @@ func (s *shared) awaitsCheckpoint() bool { return s.applied() < s.discardedThrou
 
 // dropBase drops the superseded base, and returns a scan of the log without it. The given scan has
 // continued that base if the store could not load the checkpoint that superseded it.
-func (r *Replica) dropBase(scan *wal.ScanResult) (*wal.ScanResult, error) {
-	if err := wal.DropBase(r.config.FS); err != nil {
+func (d *dataDir) dropBase(scan *wal.ScanResult) (*wal.ScanResult, error) {
+	if err := wal.DropBase(d.config.FS); err != nil {
 		scan.Discard()
 		return nil, err
 	}
-	if loaded := r.machine.State().Applied; scan.Disk().Base.Index != loaded.Index {
+	if loaded := d.machine.State().Applied; scan.Disk().Base.Index != loaded.Index {
 		scan.Discard()
-		return wal.Scan(r.config.FS, loaded), nil
+		return wal.Scan(d.config.FS, loaded), nil
 	}
 	return scan, nil
 }

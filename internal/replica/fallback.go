@@ -12,8 +12,8 @@ import (
 // leaves no choice, the disk must say that it has forgotten.
 
 // logLeads implements [storage.Options.LogLeads].
-func (r *Replica) logLeads(from vsr.Base, to vsr.Point) (bool, error) {
-	scan := wal.Scan(r.config.FS, from)
+func (d *dataDir) logLeads(from vsr.Base, to vsr.Point) (bool, error) {
+	scan := wal.Scan(d.config.FS, from)
 	defer scan.Discard()
 	return scan.Err() == nil && scan.Has(to), scan.Err()
 }
@@ -28,8 +28,8 @@ func commitThrough(disk *vsr.Disk, index vsr.Index) {
 
 // disownLostHistory makes the disk count as blank until it is seated again, if its log ends before a checkpoint
 // that it had committed. Both copies of that checkpoint's manifest are then damaged.
-func (r *Replica) disownLostHistory(disk *vsr.Disk) error {
-	markers, err := checkpoint.Markers(r.config.FS)
+func (d *dataDir) disownLostHistory(disk *vsr.Disk) error {
+	markers, err := checkpoint.Markers(d.config.FS)
 	lost := func(m checkpoint.Marker) bool { return !m.Copying && m.Index > disk.Head().Index }
 	if slices.ContainsFunc(markers, lost) {
 		disk.Hole = vsr.Hole{} // the disk has held more than its log shows
@@ -37,7 +37,7 @@ func (r *Replica) disownLostHistory(disk *vsr.Disk) error {
 	if err != nil || !disk.HadHistory() || !slices.ContainsFunc(markers, lost) {
 		return err
 	}
-	r.probe("disk has lost its newest checkpoint")
+	d.probe("disk has lost its newest checkpoint")
 	disk.HardState = wal.WithoutHistory(disk.HardState)
-	return r.log.Write(vsr.Write{HardState: disk.HardState})
+	return d.log.Write(vsr.Write{HardState: disk.HardState})
 }

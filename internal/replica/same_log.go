@@ -65,14 +65,14 @@ var errUnnamed = errors.New("the data directory holds data that names no log")
 
 // nameLog says which log a scanned directory's data belongs to, or returns zero if it holds no data. It refuses a
 // directory whose watermark has moved on. hadFiles says whether the store had files before it was opened.
-func (s *shared) nameLog(scan *wal.ScanResult, hadFiles bool, mark *vsr.Watermark) (vsr.LogID, error) {
+func (d *dataDir) nameLog(scan *wal.ScanResult, hadFiles bool, mark *vsr.Watermark) (vsr.LogID, error) {
 	disk := scan.Disk()
 	// Entries that no commit covers are those of an interrupted founding, which the next founding may replace.
 	if disk.Base.Index == 0 && !hadFiles && scan.Report().Stranded == 0 {
 		return vsr.LogID{}, nil
 	}
 	if disk.NamedLog() == (vsr.LogID{}) {
-		disk.DataLog = s.logInOtherFiles(&disk)
+		disk.DataLog = d.logInOtherFiles(&disk)
 	}
 	log := disk.NamedLog()
 	switch {
@@ -87,16 +87,16 @@ func (s *shared) nameLog(scan *wal.ScanResult, hadFiles bool, mark *vsr.Watermar
 
 // logInOtherFiles returns the log that a founding entry names, or the checkpoint that was being copied, or zero.
 // Those are all that a directory has if its hard state is lost, or is that of 862f73da.
-func (s *shared) logInOtherFiles(disk *vsr.Disk) vsr.LogID {
+func (d *dataDir) logInOtherFiles(disk *vsr.Disk) vsr.LogID {
 	if len(disk.Tail) > 0 && disk.Tail[0].Roster != nil {
 		return disk.Tail[0].Roster.Log
 	}
-	blobs, err := blob.Inspect(s.config.FS)
+	blobs, err := blob.Inspect(d.config.FS)
 	if err != nil {
 		return vsr.LogID{} // whatever cannot be read names nothing
 	}
 	defer blobs.Close()
-	markers, _ := checkpoint.Markers(s.config.FS)
+	markers, _ := checkpoint.Markers(d.config.FS)
 	for _, marker := range markers {
 		if encoded, err := blobs.ReadAll(marker.Manifest); err == nil {
 			if manifest, err := checkpoint.Decode(encoded); err == nil {
@@ -107,52 +107,52 @@ func (s *shared) logInOtherFiles(disk *vsr.Disk) vsr.LogID {
 	return vsr.LogID{}
 }
 
-// openNamedDisk opens the directory through an overlay. Data that names no log can never be confirmed, and may
+// open opens the directory through an overlay. Data that names no log can never be confirmed, and may
 // be the last of another log. So it is set aside, and the replica starts blank.
-func (r *Replica) openNamedDisk(real vfs.FS) (disk vsr.Disk, err error) {
-	if disk, err = r.openDeferred(real, false); errors.Is(err, errUnnamed) {
-		if err := r.closeDisk(); err != nil {
+func (d *dataDir) open(real vfs.FS) (disk vsr.Disk, err error) {
+	if disk, err = d.openDeferred(real, false); errors.Is(err, errUnnamed) {
+		if err := d.close(); err != nil {
 			return disk, err
 		}
-		r.machine = nil
-		disk, err = r.openDeferred(real, true)
+		d.machine = nil
+		disk, err = d.openDeferred(real, true)
 	}
 	if err != nil {
 		return disk, err
 	}
-	r.logCheck.waiting = disk.Unconfirmed != vsr.LogID{}
-	if r.logCheck.waiting {
+	d.logCheck.waiting = disk.Unconfirmed != vsr.LogID{}
+	if d.logCheck.waiting {
 		return disk, nil
 	}
-	return disk, r.flushOverlay()
+	return disk, d.flushOverlay()
 }
 
-func (r *Replica) openDeferred(real vfs.FS, setAside bool) (disk vsr.Disk, err error) {
-	if r.logCheck.overlay, err = deferred.New(real); err != nil {
+func (d *dataDir) openDeferred(real vfs.FS, setAside bool) (disk vsr.Disk, err error) {
+	if d.logCheck.overlay, err = deferred.New(real); err != nil {
 		return disk, fmt.Errorf("measure free space: %w", err)
 	}
-	r.config.FS = repair.UnreadableAsCorrupt(r.logCheck.overlay, r.repairs)
-	if r.dirLock, err = datadir.Claim(r.config.FS, r.config.Cluster, r.config.Slot, r.config.Release.Stored(), r.repairs); err != nil {
+	d.config.FS = repair.UnreadableAsCorrupt(d.logCheck.overlay, d.repairs)
+	if d.lock, err = datadir.Claim(d.config.FS, d.config.Cluster, d.config.Slot, d.config.Release.Stored(), d.repairs); err != nil {
 		return disk, err
 	}
 	if setAside {
-		if err := datadir.BeginSetAside(r.config.FS, errUnnamed.Error()); err != nil {
+		if err := datadir.BeginSetAside(d.config.FS, errUnnamed.Error()); err != nil {
 			return disk, err
 		}
 	}
-	return r.openDisk()
+	return d.openClaimed()
 }
 
 // flushOverlay makes the deferred writes. No other job may be using the disk.
-func (r *Replica) flushOverlay() error {
-	if err := r.logCheck.overlay.Flush(); err != nil {
+func (d *dataDir) flushOverlay() error {
+	if err := d.logCheck.overlay.Flush(); err != nil {
 		return err
 	}
-	if err := r.log.Renew(); err != nil {
+	if err := d.log.Renew(); err != nil {
 		return err
 	}
-	if !r.log.ExposesCopies() {
-		r.logger.Warn("the data directory's file system shows no birth times, so a copy of the directory would pass for the original; never start one")
+	if !d.log.ExposesCopies() {
+		d.logger.Warn("the data directory's file system shows no birth times, so a copy of the directory would pass for the original; never start one")
 	}
 	return nil
 }
@@ -171,14 +171,14 @@ func (r *Replica) stepUnconfirmed() {
 		r.executor.Step()
 	}
 
-	check := &r.logCheck
+	check := &r.dir.logCheck
 	check.confirmed = check.confirmed || r.protocol.LogConfirmed()
 	if !check.confirmed || check.flushing || check.running > 0 {
 		return
 	}
 	check.flushing = true
 	check.Env.Go(work.Log, func() func() {
-		err := r.flushOverlay()
+		err := r.dir.flushOverlay()
 		if vfs.IsNoSpace(err) {
 			err = errors.Join(err, check.overlay.FS.SetBallast(0)) // frees space for the next start
 		}

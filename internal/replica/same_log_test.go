@@ -106,7 +106,7 @@ func TestOnePeerConfirmsALogThatNobodyOpposes(t *testing.T) {
 	t.Parallel()
 	c := newRestartable(t)
 	c.restart(c.images(), vsr.SetOf(2, 3, 4))
-	if !c.within(time.Second, func() bool { return !c.machines[0].replica.logCheck.waiting }) {
+	if !c.within(time.Second, func() bool { return !c.machines[0].replica.dir.logCheck.waiting }) {
 		t.Error("the replica still waits")
 	}
 }

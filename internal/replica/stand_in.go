@@ -5,6 +5,8 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/replica/flow"
+	"github.com/ledgerlog/ledgerlog/internal/replica/gateway"
+	"github.com/ledgerlog/ledgerlog/internal/replica/health"
 )
 
 // After a failure the quorum may need a follower that was too slow to keep up. Writes stop until
@@ -22,43 +24,48 @@ const (
 
 // A standIn notes whether the quorum waits for this follower to catch up.
 type standIn struct {
+	*shared
+	health      *health.Monitor
+	flowControl *flowControl
+	gateway     *gateway.Gateway
+
 	awaited   bool
 	waryUntil time.Duration
 }
 
-func (r *Replica) tickStandIn() {
-	r.standIn.awaited = r.quorumAwaitsThisFollower()
-	if r.standIn.awaited {
-		r.probe("quorum waits for a follower that is behind")
-		r.standIn.waryUntil = r.now + standInTime
+func (f *standIn) tick() {
+	f.awaited = f.quorumAwaitsThisFollower()
+	if f.awaited {
+		f.probe("quorum waits for a follower that is behind")
+		f.waryUntil = f.now + standInTime
 	}
 }
 
 // quorumAwaitsThisFollower reports whether this voter lacks committed entries, and the running voters
 // that keep up are too few for a quorum.
-func (r *Replica) quorumAwaitsThisFollower() bool {
-	s, behind := &r.state, r.flowControl.behind
-	if !s.Voter || s.Leading || !r.lacksEntries() || !behind(s.Slot) {
+func (f *standIn) quorumAwaitsThisFollower() bool {
+	s, behind := &f.state, f.flowControl.behind
+	if !s.Voter || s.Leading || !f.lacksEntries() || !behind(s.Slot) {
 		return false
 	}
 	level := s.Membership.Members.Where(func(slot vsr.Slot) bool {
-		return r.health.Reachable(r.now, slot) && r.health.Peer(slot).Role.Votes() && !behind(slot)
+		return f.health.Reachable(f.now, slot) && f.health.Peer(slot).Role.Votes() && !behind(slot)
 	})
 	return !s.Membership.HasQuorum(level)
 }
 
 // lacksEntries reports whether the primary has executed entries that this follower has yet to receive.
-func (r *Replica) lacksEntries() bool {
-	return r.state.Head.Index < r.health.Peer(r.state.Primary).Applied
+func (f *standIn) lacksEntries() bool {
+	return f.state.Head.Index < f.health.Peer(f.state.Primary).Applied
 }
 
-// standInIsFull reports whether this follower should take no more of a tenant's writes now. It takes few if it has lately
+// isFull reports whether this follower should take no more of a tenant's writes now. It takes few if it has lately
 // held up the quorum. It also takes few of a flood while it has a backlog: the other gateways keep the
 // cluster busy, and forwarding would use the processor time that this follower needs to catch up.
-func (r *Replica) standInIsFull(t flow.Tenant) bool {
-	if r.state.Leading || r.gateway.UnansweredBytes() < standInBytes {
+func (f *standIn) isFull(t flow.Tenant) bool {
+	if f.state.Leading || f.gateway.UnansweredBytes() < standInBytes {
 		return false
 	}
-	backlog := r.flowControl.lagging() || r.flowControl.behind(r.state.Slot) && r.lacksEntries()
-	return r.now < r.standIn.waryUntil || backlog && r.gateway.Floods(t, r.state.Membership.Members.Len())
+	backlog := f.flowControl.lagging() || f.flowControl.behind(f.state.Slot) && f.lacksEntries()
+	return f.now < f.waryUntil || backlog && f.gateway.Floods(t, f.state.Membership.Members.Len())
 }

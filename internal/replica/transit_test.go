@@ -91,7 +91,7 @@ func TestARetryWithAFlippedBitGetsNoReceiptFromALookUp(t *testing.T) {
 			w.Checksum = ledger.ChecksumOf(w.Ops)
 			prepared := m.replica.Prepare(w)
 			fault(prepared.Ops)
-			m.replica.lookUpRetries(prepared, func(_ []ledger.Op, found []ledger.Receipt, _ error) { receipts = found })
+			m.replica.writer.lookUpRetries(prepared, func(_ []ledger.Op, found []ledger.Receipt, _ error) { receipts = found })
 		})
 		c.runFor(20 * ms)
 		return receipts

@@ -84,7 +84,7 @@ func (n *Node) AwaitRecord(ctx context.Context, at ledger.Position) error {
 		if !n.published.Load().status.Ready {
 			return replica.ErrNotReady
 		}
-		if at <= n.replica.ConfirmedPosition() {
+		if at <= n.replica.History().ConfirmedPosition() {
 			return nil
 		}
 		select {
@@ -95,27 +95,27 @@ func (n *Node) AwaitRecord(ctx context.Context, at ledger.Position) error {
 	}
 }
 
-// Records returns [replica.Replica.Records]. It reads on the caller's goroutine, so a slow reader
+// Records returns [replica.History.Records]. It reads on the caller's goroutine, so a slow reader
 // does not delay the loop.
 func (n *Node) Records(from ledger.Position, maxBytes int) ([]ledger.Record, error) {
 	defer crashOnPanic()
-	return n.replica.Records(from, maxBytes)
+	return n.replica.History().Records(from, maxBytes)
 }
 
-// RecordsOf returns [replica.Replica.RecordsOf]. It reads on the caller's goroutine.
+// RecordsOf returns [replica.History.RecordsOf]. It reads on the caller's goroutine.
 func (n *Node) RecordsOf(selection ledger.Selection, from ledger.Position, count, maxBytes int) ([]ledger.Record, ledger.Position, error) {
 	defer crashOnPanic()
-	return n.replica.RecordsOf(selection, from, count, maxBytes)
+	return n.replica.History().RecordsOf(selection, from, count, maxBytes)
 }
 
-// ReadHistory runs [replica.Replica.ReadHistory] on the caller's goroutine.
+// ReadHistory runs [replica.History.ReadHistory] on the caller's goroutine.
 func (n *Node) ReadHistory(ctx context.Context, withArchive bool, read func(*history.View) error) error {
 	defer crashOnPanic()
-	return n.replica.ReadHistory(ctx, withArchive, read)
+	return n.replica.History().ReadHistory(ctx, withArchive, read)
 }
 
-// HasArchive returns [replica.Replica.HasArchive].
-func (n *Node) HasArchive() bool { return n.replica.HasArchive() }
+// HasArchive returns [replica.History.HasArchive].
+func (n *Node) HasArchive() bool { return n.replica.History().HasArchive() }
 
 // OffsetInCut returns [statemachine.Machine.OffsetInCut]. It reads on the caller's goroutine.
 func (n *Node) OffsetInCut(id, account ledger.ID) (uint64, error) {
@@ -123,10 +123,10 @@ func (n *Node) OffsetInCut(id, account ledger.ID) (uint64, error) {
 	return n.replica.Store().OffsetInCut(id, account)
 }
 
-// ReadCut returns [replica.Replica.ReadCut]. It reads on the caller's goroutine.
+// ReadCut returns [replica.History.ReadCut]. It reads on the caller's goroutine.
 func (n *Node) ReadCut(id ledger.ID, from uint64, maxBytes int) (ledger.CutPage, error) {
 	defer crashOnPanic()
-	return n.replica.ReadCut(id, from, maxBytes)
+	return n.replica.History().ReadCut(id, from, maxBytes)
 }
 
 // TimeAt returns the time of the record at a position that has been executed. It reads on the
@@ -162,8 +162,8 @@ func (n *Node) Latest() (ledger.Position, int64) {
 	return n.replica.Store().Latest()
 }
 
-// ConfirmedPosition returns [replica.Replica.ConfirmedPosition].
-func (n *Node) ConfirmedPosition() ledger.Position { return n.replica.ConfirmedPosition() }
+// ConfirmedPosition returns [replica.History.ConfirmedPosition].
+func (n *Node) ConfirmedPosition() ledger.Position { return n.replica.History().ConfirmedPosition() }
 
 // Store returns [replica.Replica.Store].
 func (n *Node) Store() *statemachine.Machine { return n.replica.Store() }
@@ -249,8 +249,8 @@ func (n *Node) Growth() statemachine.Growth {
 	return n.replica.Store().Growth()
 }
 
-// RetentionImpact returns [replica.Replica.RetentionImpact].
+// RetentionImpact returns [replica.History.RetentionImpact].
 func (n *Node) RetentionImpact(next statemachine.Settings) statemachine.RetentionImpact {
 	defer crashOnPanic()
-	return n.replica.RetentionImpact(next)
+	return n.replica.History().RetentionImpact(next)
 }

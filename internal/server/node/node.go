@@ -230,7 +230,7 @@ func (n *Node) endTurn() bool {
 	if shown := &n.published.Load().status; statusDue || n.replica.Ready() != shown.Ready || n.replica.Role() != shown.Role {
 		n.publish()
 	}
-	if position := n.replica.ConfirmedPosition(); position != n.position {
+	if position := n.replica.History().ConfirmedPosition(); position != n.position {
 		n.position = position
 		n.advanced.notify()
 	}

@@ -56,13 +56,15 @@ func (b backend) Read(q replica.Query, done func(replica.Answer, error)) {
 	b.m.after(0, func() { b.m.replica.Read(q, done) })
 }
 
-func (b backend) Position() ledger.Position          { return b.m.replica.Store().Last() }
-func (b backend) Latest() (ledger.Position, int64)   { return b.m.replica.Store().Latest() }
-func (b backend) ConfirmedPosition() ledger.Position { return b.m.replica.ConfirmedPosition() }
-func (b backend) Forgets(at ledger.Position) bool    { return b.m.replica.Forgets(at) }
-func (b backend) HasArchive() bool                   { return false }
-func (b backend) Status() status.Replica             { return *b.status }
-func (b backend) LogID() vsr.LogID                   { return b.log }
+func (b backend) Position() ledger.Position        { return b.m.replica.Store().Last() }
+func (b backend) Latest() (ledger.Position, int64) { return b.m.replica.Store().Latest() }
+func (b backend) ConfirmedPosition() ledger.Position {
+	return b.m.replica.History().ConfirmedPosition()
+}
+func (b backend) Forgets(at ledger.Position) bool { return b.m.replica.Forgets(at) }
+func (b backend) HasArchive() bool                { return false }
+func (b backend) Status() status.Replica          { return *b.status }
+func (b backend) LogID() vsr.LogID                { return b.log }
 
 func (b backend) TimeAt(at ledger.Position) (int64, error) {
 	records, err := b.m.replica.Store().RecordsThrough(at, at, 0)

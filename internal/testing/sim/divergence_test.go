@@ -136,14 +136,14 @@ func TestReadersOutsideTheLoopDistrustARolledBackStore(t *testing.T) {
 	next := r.Store().State().Settings
 	next.RetainAge = time.Millisecond
 	s.runUntil(livenessTimeout, func() bool { return r.Store().Last() == 0 })
-	if records, err := r.Records(1, 0); !errors.Is(err, replica.ErrNotReady) {
+	if records, err := r.History().Records(1, 0); !errors.Is(err, replica.ErrNotReady) {
 		t.Errorf("a page of the log was answered with %v, %v", records, err)
 	}
-	if impact := r.RetentionImpact(next); !impact.Shortens {
+	if impact := r.History().RetentionImpact(next); !impact.Shortens {
 		t.Errorf("a change that deletes history needs no confirmation: %+v", impact)
 	}
 	s.playLines("expect ready 1")
-	if records, err := r.Records(1, 0); err != nil || len(records) == 0 {
+	if records, err := r.History().Records(1, 0); err != nil || len(records) == 0 {
 		t.Errorf("after the repair, a page of the log was answered with %v, %v", records, err)
 	}
 }

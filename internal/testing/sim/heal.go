@@ -160,7 +160,7 @@ func (w *world) requireQuorumProgress() {
 	end := w.oracle.reference.position()
 	for slot := range core.each {
 		w.require("a quorum of voters lets readers reach the end of the log", func() bool {
-			return broken() || w.machines[slot].process.replica.ConfirmedPosition() >= end
+			return broken() || w.machines[slot].process.replica.History().ConfirmedPosition() >= end
 		})
 	}
 	if !broken() {

@@ -65,7 +65,7 @@ func TestTheScrubberFindsACorruptPostingList(t *testing.T) {
 	c.next = c.newAccount // the transfers so far were declined, and have no postings
 	c.offer(fillRate, 2*time.Second)
 	c.runFor(2 * time.Second)
-	path := "postings/" + m.process.replica.Lists().Covering(opened).String()
+	path := "postings/" + m.process.replica.History().Lists().Covering(opened).String()
 	sound, err := vfs.ReadFile(m.disk.contents(), path)
 	must(err)
 	overwrite(m, path, 0)

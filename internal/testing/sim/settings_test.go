@@ -53,7 +53,7 @@ func TestALimitOnAgeNeedsConfirmationOnAnIdleCluster(t *testing.T) {
 	for limit, shortens := range map[time.Duration]bool{10 * time.Second: true, time.Hour: false} {
 		next := primary.replica.Store().State().Settings
 		next.RetainAge = limit
-		if impact := primary.replica.RetentionImpact(next); impact.Shortens != shortens {
+		if impact := primary.replica.History().RetentionImpact(next); impact.Shortens != shortens {
 			t.Errorf("a limit of %v on history that is 20 s old has the impact %+v", limit, impact)
 		}
 	}

@@ -194,7 +194,7 @@ func (w *world) requireStatements() {
 		return
 	}
 	w.require("every replica has posting lists for its history", w.every(func(p *process) bool {
-		state, lists := p.replica.Store().State(), p.replica.Lists()
+		state, lists := p.replica.Store().State(), p.replica.History().Lists()
 		return lists.Unlisted(postings.Range{First: state.Oldest, Last: state.Position}) < 2*lists.Geometry().LeafWidth
 	}))
 	for slot := range w.everyone().each {
