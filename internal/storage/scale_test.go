@@ -93,7 +93,7 @@ func (l *longHistory) corrupt(i int) {
 
 // scrubSegment takes a step of one segment, and reports whether the round has ended.
 func (l *longHistory) scrubSegment() bool {
-	wrapped, err := l.Scrub(l.ref(0).Size)
+	wrapped, err := l.Scrubber().Scrub(l.ref(0).Size)
 	l.must(err)
 	return wrapped
 }
@@ -200,10 +200,10 @@ func TestScrubbingResumesWhereAnEarlierProcessSavedIt(t *testing.T) {
 	l.scrubSegment()
 	l.scrubSegment()
 	endedAt := time.Unix(1_800_000_000, 0)
-	l.must(l.SaveScrub(endedAt))
+	l.must(l.Scrubber().SaveScrub(endedAt))
 
 	l = reopenLongHistory(t, l.fs.Clone())
-	if at, err := l.ResumeScrub(); err != nil || !at.Equal(endedAt) {
+	if at, err := l.Scrubber().ResumeScrub(); err != nil || !at.Equal(endedAt) {
 		t.Fatalf("the last round ended at %v: %v", at, err)
 	}
 	for !l.scrubSegment() {
@@ -213,7 +213,7 @@ func TestScrubbingResumesWhereAnEarlierProcessSavedIt(t *testing.T) {
 	}
 
 	l.must(vfs.WriteFileAtomic(l.fs, scrubFile, []byte("garbage")))
-	if at, err := l.ResumeScrub(); err != nil || !at.IsZero() {
+	if at, err := l.Scrubber().ResumeScrub(); err != nil || !at.IsZero() {
 		t.Errorf("a corrupt file gave %v: %v", at, err)
 	}
 }
@@ -233,9 +233,9 @@ func TestScrubbingResumesWithinTheIndex(t *testing.T) {
 				return
 			}
 		}
-		l.must(l.SaveScrub(time.Time{}))
+		l.must(l.Scrubber().SaveScrub(time.Time{}))
 		l = reopenLongHistory(t, l.fs.Clone())
-		_, err := l.ResumeScrub()
+		_, err := l.Scrubber().ResumeScrub()
 		l.must(err)
 	}
 	t.Error("the round has not ended")

@@ -63,11 +63,11 @@ func (f *archivedFixture) grow(entries int) {
 
 func (f *archivedFixture) upload() {
 	if newest := f.machine.State().Checkpoint; newest.Last > f.through() {
-		manifest, err := checkpoint.Read(f.machine.Blobs(), newest.Manifest)
+		manifest, err := checkpoint.Read(f.machine.Storage().Blobs(), newest.Manifest)
 		f.must(err)
 		fresh := slices.DeleteFunc(manifest.Segments, func(s checkpoint.Segment) bool { return s.First <= f.through() })
 		for _, s := range fresh {
-			f.must(f.reader.Archive.Upload(f.Context(), f.machine.Blobs(), s.Ref))
+			f.must(f.reader.Archive.Upload(f.Context(), f.machine.Storage().Blobs(), s.Ref))
 		}
 		f.must(f.reader.Archive.PublishSegments(f.Context(), f.reader.Log, fresh, 3))
 		f.uploaded = append(f.uploaded, fresh...)

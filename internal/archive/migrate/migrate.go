@@ -243,14 +243,14 @@ func (m *migration) execute(revoked statemachine.Revocations) error {
 func (m *migration) index() error {
 	segments, last := m.old.Checkpoint.Segments, uint64(m.machine.Last())
 	for !m.machine.Indexed() {
-		if damaged := m.machine.Damaged(); len(damaged) > 0 {
+		if damaged := m.machine.Storage().Damaged(); len(damaged) > 0 {
 			return fmt.Errorf("the new copy of %s cannot be read: delete it, and check the disk", damaged[0].Path())
 		}
 		if err := m.machine.Compact(); err != nil {
 			return err
 		}
 		// The newest segments are indexed first.
-		left := sort.Search(len(segments), func(i int) bool { return m.machine.Index().Covers(uint64(segments[i].First), last) })
+		left := sort.Search(len(segments), func(i int) bool { return m.machine.Storage().Index().Covers(uint64(segments[i].First), last) })
 		if err := m.report("Indexing ids", int64(len(segments)-left), int64(len(segments))); err != nil {
 			return err
 		}

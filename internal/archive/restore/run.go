@@ -135,7 +135,7 @@ func (p *Plan) rollForward(ctx context.Context, machine *statemachine.Machine, o
 		o.Advanced(bytes)
 	}
 	group.Go(func() error {
-		return download(ctx, machine.Blobs(), refs, func(i int) {
+		return download(ctx, machine.Storage().Blobs(), refs, func(i int) {
 			close(arrived[i])
 			if i >= len(p.redone) {
 				finish(refs[i].Size)
@@ -143,7 +143,9 @@ func (p *Plan) rollForward(ctx context.Context, machine *statemachine.Machine, o
 		})
 	})
 	contents := make(chan []byte)
-	group.Go(func() error { return readAhead(ctx, machine.Blobs(), refs[:len(p.redone)], arrived, contents) })
+	group.Go(func() error {
+		return readAhead(ctx, machine.Storage().Blobs(), refs[:len(p.redone)], arrived, contents)
+	})
 	group.Go(func() error {
 		for _, s := range redone {
 			select {

@@ -200,7 +200,7 @@ func BenchmarkIndexCopied(b *testing.B) {
 	b.ReportAllocs()
 	for first := uint64(1 << 40); b.Loop(); first += uint64(last.Count) {
 		check(b, index.ScanSegment(first, last.Count, func(take func([][16]byte)) error {
-			return segment.ScanIDs(n.Blobs().Stream(last.Ref), last.Span, format.DecodeIDs, take)
+			return segment.ScanIDs(n.store.Blobs().Stream(last.Ref), last.Span, format.DecodeIDs, take)
 		}))
 		for index.Expire(first); index.Due(); {
 			check(b, index.Work())

@@ -71,7 +71,7 @@ func runUntilCut(t *testing.T, s *Machine, entries []*vsr.Entry) (safe vsr.Index
 func checkStoredSegments(t *testing.T, s *Machine) {
 	t.Helper()
 	for _, each := range written(s) {
-		_, err := s.Blobs().ReadAll(each.Ref)
+		_, err := s.store.Blobs().ReadAll(each.Ref)
 		check(t, err)
 	}
 }

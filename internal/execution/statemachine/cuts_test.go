@@ -87,10 +87,10 @@ func TestADamagedCutStopsNoExecutionAndIsRepairedFromAPeer(t *testing.T) {
 	check(t, disk.Remove(lost.Path()))
 	s = open(t, disk, tiny)
 	applyAll(t, s, first, second)
-	if _, err := s.ReadCut(ledger.ID{1}, 0, 1000); !errors.Is(err, storage.ErrDamaged) || !slices.Contains(s.Damaged(), lost) || s.State().Checkpoint != peer.State().Checkpoint {
-		t.Fatalf("the read gave %v, and %v await repair", err, s.Damaged())
+	if _, err := s.ReadCut(ledger.ID{1}, 0, 1000); !errors.Is(err, storage.ErrDamaged) || !slices.Contains(s.store.Damaged(), lost) || s.State().Checkpoint != peer.State().Checkpoint {
+		t.Fatalf("the read gave %v, and %v await repair", err, s.store.Damaged())
 	}
-	must(s.Blobs().Put(must(peer.Blobs().ReadAll(lost)), int(lost.ChunkBytes)))
+	must(s.store.Blobs().Put(must(peer.store.Blobs().ReadAll(lost)), int(lost.ChunkBytes)))
 	if got := must(readWholeCut(s, ledger.ID{1}, 0)); !reflect.DeepEqual(got, must(readWholeCut(peer, ledger.ID{1}, 1000))) {
 		t.Errorf("the repaired cut is %+v", got)
 	}

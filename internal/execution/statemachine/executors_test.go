@@ -83,7 +83,7 @@ func compareInGroups(t *testing.T, seed uint64, log []*vsr.Entry, probe func(str
 	m := must(statemachine.Open(memfs.New(), statemachine.Options{Probe: probe}))
 	defer m.Close()
 	for len(log) > 0 {
-		if m.Index() != nil {
+		if m.Storage().Index() != nil {
 			m.QueuePrefetch(log[:min(rng.IntN(30), len(log))])
 			must(0, m.Prefetch())
 			tamper(m, rng)

@@ -115,8 +115,8 @@ func TestADamagedPartOfTheHashesStopsNoCheckpoint(t *testing.T) {
 	check(t, l.Close())
 	l.Machine = open(t, l.fs, tiny)
 	l.sealAndThin(5)
-	if _, err := l.Past().Hashes().At(1); !errors.Is(err, storage.ErrDamaged) || !slices.Contains(l.Damaged(), part) {
-		t.Errorf("a read says %v, and %v await repair", err, l.Damaged())
+	if _, err := l.Past().Hashes().At(1); !errors.Is(err, storage.ErrDamaged) || !slices.Contains(l.store.Damaged(), part) {
+		t.Errorf("a read says %v, and %v await repair", err, l.store.Damaged())
 	}
 	l.expectReplayAgrees(t)
 }

@@ -35,19 +35,19 @@ func TestNoIDOfACopiedBranchHidesWhatWasExecutedDuringItsIndexing(t *testing.T) 
 	})
 
 	target := f.peer.State().Checkpoint
-	must(f.own.Blobs().Put(must(f.peer.Blobs().ReadAll(target.Manifest)), int(target.Manifest.ChunkBytes)))
+	must(f.own.store.Blobs().Put(must(f.peer.store.Blobs().ReadAll(target.Manifest)), int(target.Manifest.ChunkBytes)))
 	arrived := storage.InMemorySegments{}
 	for _, ref := range must(f.own.BeginInstall(target)).Segments {
-		contents := must(f.peer.Blobs().ReadAll(ref))
-		must(f.own.Blobs().Put(contents, int(ref.ChunkBytes)))
+		contents := must(f.peer.store.Blobs().ReadAll(ref))
+		must(f.own.store.Blobs().Put(contents, int(ref.ChunkBytes)))
 		arrived[ref] = slowReader{bytes.NewReader(contents), execute}
 	}
-	must(f.own.IndexCopied(arrived))
+	must(f.own.store.IndexCopied(arrived))
 	if f.own.Last() < f.peer.Last() {
 		t.Fatal("the copy has read no segment")
 	}
 
-	f.own.AbortInstall()
+	f.own.store.AbortInstall()
 	f.confirm()
 	f.theirs = f.ours
 	f.requireNoSecondPayment()

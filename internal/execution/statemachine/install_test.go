@@ -62,15 +62,15 @@ func (f *fork) copyFrom(donor *Machine) error { return copyCheckpoint(f.t, donor
 // copyCheckpoint begins to install a donor's checkpoint, and copies and indexes all of it.
 func copyCheckpoint(t tester, donor, to *Machine) error {
 	target := donor.State().Checkpoint
-	must(to.Blobs().Put(must(donor.Blobs().ReadAll(target.Manifest)), int(target.Manifest.ChunkBytes)))
+	must(to.store.Blobs().Put(must(donor.store.Blobs().ReadAll(target.Manifest)), int(target.Manifest.ChunkBytes)))
 	plan, err := to.BeginInstall(target)
 	if err != nil {
 		return err
 	}
 	for _, ref := range append(plan.Segments, plan.State...) {
-		must(to.Blobs().Put(must(donor.Blobs().ReadAll(ref)), int(ref.ChunkBytes)))
+		must(to.store.Blobs().Put(must(donor.store.Blobs().ReadAll(ref)), int(ref.ChunkBytes)))
 	}
-	for must(to.IndexCopied(nil)) > 0 {
+	for must(to.store.IndexCopied(nil)) > 0 {
 		settle(t, to)
 	}
 	return nil
@@ -132,7 +132,7 @@ func TestNoIDOfAnotherHistoryOutlivesAnInstall(t *testing.T) {
 		check(f.t, f.copyFrom(other))
 	}
 	copyPeer := func(f *fork) { check(f.t, f.copyFrom(f.peer)) }
-	abort := func(f *fork) { f.own.AbortInstall(); settle(f.t, f.own) }
+	abort := func(f *fork) { f.own.store.AbortInstall(); settle(f.t, f.own) }
 	loseCheckpoints := func(f *fork) {
 		for _, name := range must(f.disk.List("checkpoints")) {
 			check(f.t, f.disk.Remove("checkpoints/"+name))
@@ -175,7 +175,7 @@ func TestNoIDOfACopiedBranchHidesTheReplicasOwn(t *testing.T) {
 			f.pay(f.own, &f.ours, 100, paidBefore)
 			applyAll(t, f.own, f.ours.next(vsr.KindCheckpoint, nil))
 			check(t, f.copyFrom(f.peer))
-			f.own.AbortInstall()
+			f.own.store.AbortInstall()
 			f.pay(f.own, &f.ours, 100+paidBefore, 200-paidBefore)
 			applyAll(t, f.own, f.ours.next(vsr.KindCheckpoint, nil))
 			f.confirm()
@@ -190,7 +190,7 @@ func TestARestartDuringACopyKeepsWhatWasIndexed(t *testing.T) {
 	f.finishPeer()
 	check(t, f.copyFrom(f.peer))
 	f.restart()
-	if waiting := must(f.own.IndexCopied(nil)); waiting > 1 || !f.own.Index().Covers(1, uint64(f.peer.Last())) {
+	if waiting := must(f.own.store.IndexCopied(nil)); waiting > 1 || !f.own.store.Index().Covers(1, uint64(f.peer.Last())) {
 		t.Errorf("the index has lost the copied ids, and %d segments wait", waiting)
 	}
 }

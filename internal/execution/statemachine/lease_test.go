@@ -11,14 +11,14 @@ func TestALeaseCanKeepSegmentsThatHaveBeenThinned(t *testing.T) {
 	l.pay(10, false)
 	l.checkpointAfter(0)
 	leased, segment := l.State().Checkpoint, written(l.Machine)[0].Ref
-	l.Pin(leased)
-	l.KeepSegmentsOf(leased)
+	l.store.Pin(leased)
+	l.store.KeepSegmentsOf(leased)
 	l.thinAll()
-	kept := l.Blobs().Has(segment)
-	l.KeepSegmentsOf(storage.Checkpoint{})
+	kept := l.store.Blobs().Has(segment)
+	l.store.KeepSegmentsOf(storage.Checkpoint{})
 	settle(t, l.Machine)
-	if !kept || l.Blobs().Has(segment) {
-		t.Errorf("the segment was held during the lease: %t, and afterwards: %t", kept, l.Blobs().Has(segment))
+	if !kept || l.store.Blobs().Has(segment) {
+		t.Errorf("the segment was held during the lease: %t, and afterwards: %t", kept, l.store.Blobs().Has(segment))
 	}
 }
 
@@ -30,21 +30,21 @@ func TestSegmentsThatAnAbandonedCopyReleasedAreNotTakenForDamage(t *testing.T) {
 	}
 	peer.thinAll()
 	check(t, copyCheckpoint(t, peer.Machine, own.Machine))
-	own.ReleaseBefore(peer.State().Oldest)
+	own.store.ReleaseBefore(peer.State().Oldest)
 	settle(t, own.Machine)
 	for when, m := range map[string]*Machine{"at once": own.Machine, "after a restart": open(t, own.fs.Clone(), tiny)} {
-		m.AbortInstall()
+		m.store.AbortInstall()
 		settle(t, m)
-		if len(m.Damaged()) == 0 {
+		if len(m.store.Damaged()) == 0 {
 			t.Fatalf("%s: nothing is to be fetched again", when)
 		}
-		for _, ref := range m.Damaged() {
-			if !m.Blobs().Marks().Released(ref) {
+		for _, ref := range m.store.Damaged() {
+			if !m.store.Blobs().Marks().Released(ref) {
 				t.Errorf("%s: %v counts as damage", when, ref)
 			}
 		}
-		m.Blobs().MarkDamaged(m.State().Checkpoint.Manifest)
-		if got := m.CorruptCount(); got != 1 {
+		m.store.Blobs().MarkDamaged(m.State().Checkpoint.Manifest)
+		if got := m.store.CorruptCount(); got != 1 {
 			t.Errorf("%s: with one corrupt file, status would count %d", when, got)
 		}
 	}

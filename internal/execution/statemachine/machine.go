@@ -23,8 +23,7 @@
 //	WriteState                 write the parts of checkpoints, and hash cuts
 //	CompactIndex               write and repair the id index
 //	Thin                       turn expired segments into kept receipts
-//	Scrub                      look for corruption
-//	BeginInstall, IndexCopied  prepare for an Install
+//	BeginInstall               prepare for an Install
 //
 // Any goroutine may read. After an error for which [storage.IsFatal] holds, other than a
 // [storage.ExpiredError], the Machine can only be closed.

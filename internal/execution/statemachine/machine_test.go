@@ -148,7 +148,7 @@ func TestCorruptionInTheNewestCheckpoint(t *testing.T) {
 	s := open(t, fs, tiny)
 	applyAll(t, s, entries...)
 	want, previous, part := s.State(), s.store.Checkpoints()[1].Checkpoint, s.store.Newest().Contents.Table(checkpoint.BalancesTable).Parts[0].Ref
-	sound := must(s.Blobs().ReadAll(part))
+	sound := must(s.store.Blobs().ReadAll(part))
 	corruptBlob(t, fs, part)
 
 	fallen := open(t, fs.Clone(), tiny)
@@ -160,12 +160,12 @@ func TestCorruptionInTheNewestCheckpoint(t *testing.T) {
 		t.Errorf("executing again gave %+v", fallen.State())
 	}
 
-	for !must(s.Scrub(100)) {
+	for !must(s.store.Scrubber().Scrub(100)) {
 	}
-	if got := s.Damaged(); len(got) != 1 || got[0] != part {
+	if got := s.store.Damaged(); len(got) != 1 || got[0] != part {
 		t.Fatalf("the scrubber found %v", got)
 	}
-	must(s.Blobs().Put(sound, int(part.ChunkBytes)))
+	must(s.store.Blobs().Put(sound, int(part.ChunkBytes)))
 	if s.State() != want || open(t, fs.Clone(), tiny).State().Checkpoint != want.Checkpoint {
 		t.Error("the repair did not take")
 	}
@@ -176,7 +176,7 @@ func TestCorruptionThatAllCheckpointsShareForgetsNothing(t *testing.T) {
 	s, entries := open(t, fs, tiny), payments(log, small, 30)
 	applyAll(t, s, entries...)
 	want, attributes := s.State(), s.store.Newest().Contents.Table(checkpoint.AttributesTable).Parts[0].Ref
-	sound := must(s.Blobs().ReadAll(attributes))
+	sound := must(s.store.Blobs().ReadAll(attributes))
 	corruptBlob(t, fs, attributes)
 
 	s = open(t, fs.Clone(), tiny)
@@ -189,7 +189,7 @@ func TestCorruptionThatAllCheckpointsShareForgetsNothing(t *testing.T) {
 	if !errors.Is(applying, storage.ErrDamaged) || !errors.Is(reading, storage.ErrDamaged) {
 		t.Fatalf("without accounts, Apply gave %v and Accounts %v", applying, reading)
 	}
-	must(s.Blobs().Put(sound, int(attributes.ChunkBytes)))
+	must(s.store.Blobs().Put(sound, int(attributes.ChunkBytes)))
 	if got := applyAll(t, s, entries...); got[0].Outcome != ledger.Applied || got[0].Position != want.Position+1 {
 		t.Errorf("after the repair, got %+v", got)
 	}
@@ -206,7 +206,7 @@ func TestARetryThatNeedsACorruptSegmentWaitsForRepair(t *testing.T) {
 	s := open(t, fs, tiny)
 	applyAll(t, s, payments(log, small, 30)...)
 	ref := written(s)[1].Ref // the first holds only the openings
-	sound := must(s.Blobs().ReadAll(ref))
+	sound := must(s.store.Blobs().ReadAll(ref))
 	corruptBlob(t, fs, ref)
 
 	entries := []*vsr.Entry{log.operations(transfer(900, 0, 1)), log.operations(transfer(901, 0, 1), transfer(2, 0, 1))}
@@ -216,7 +216,7 @@ func TestARetryThatNeedsACorruptSegmentWaitsForRepair(t *testing.T) {
 	if _, _, err := s.Lookup([]ledger.ID{numbered(2)}); !errors.Is(err, storage.ErrDamaged) {
 		t.Errorf("look-up gave %v", err)
 	}
-	must(s.Blobs().Put(sound, int(ref.ChunkBytes)))
+	must(s.store.Blobs().Put(sound, int(ref.ChunkBytes)))
 	if got := applyAll(t, s, entries[1]); got[0].Position != 304 || got[1].Position != 3 || !got[1].Duplicate {
 		t.Errorf("got %+v", got)
 	}
@@ -226,15 +226,15 @@ func TestAPinOutlastsNewerCheckpoints(t *testing.T) {
 	s, entries := open(t, memfs.New(), tiny), payments(&chain{}, small, 60)
 	applyAll(t, s, entries[:20]...)
 	c := s.State().Checkpoint
-	if once, twice := s.Pin(c), s.Pin(c); !once || !twice {
+	if once, twice := s.store.Pin(c), s.store.Pin(c); !once || !twice {
 		t.Fatal("the newest checkpoint can't be pinned")
 	}
-	s.Unpin(c)
+	s.store.Unpin(c)
 	applyAll(t, s, entries[20:]...)
-	mustLoad(readAccounts(s.Blobs(), must(checkpoint.Read(s.Blobs(), c.Manifest)), Options{}))
-	s.Unpin(c)
+	mustLoad(readAccounts(s.store.Blobs(), must(checkpoint.Read(s.store.Blobs(), c.Manifest)), Options{}))
+	s.store.Unpin(c)
 	settle(t, s)
-	if s.Blobs().Has(c.Manifest) || s.Pin(c) {
+	if s.store.Blobs().Has(c.Manifest) || s.store.Pin(c) {
 		t.Error("the checkpoint outlasted its pins")
 	}
 }
@@ -245,7 +245,7 @@ func TestACopyOutlastsARestart(t *testing.T) {
 	s, c := open(t, fs, tiny), donor.State().Checkpoint
 	fetch := func(refs ...blob.Ref) {
 		for _, ref := range refs {
-			must(s.Blobs().Put(must(donor.Blobs().ReadAll(ref)), int(ref.ChunkBytes)))
+			must(s.store.Blobs().Put(must(donor.store.Blobs().ReadAll(ref)), int(ref.ChunkBytes)))
 		}
 	}
 	fetch(c.Manifest)
@@ -254,7 +254,7 @@ func TestACopyOutlastsARestart(t *testing.T) {
 
 	s = open(t, fs.Crash(rand.New(rand.NewPCG(1, 1))), tiny)
 	check(t, s.store.Collect())
-	for must(s.IndexCopied(nil)) > 0 {
+	for must(s.store.IndexCopied(nil)) > 0 {
 	}
 	if err := s.Install(c); !errors.Is(err, storage.ErrDamaged) || s.State().Position != 0 {
 		t.Fatalf("installing without the accounts gave %v", err)
@@ -274,16 +274,16 @@ func TestOwnSegmentsStayUntilReleased(t *testing.T) {
 	applyAll(t, donor, entries...)
 	applyAll(t, s, entries[:20]...)
 	c, own := donor.State().Checkpoint, s.store.Newest().Contents.Segments[0].Ref
-	must(s.Blobs().Put(must(donor.Blobs().ReadAll(c.Manifest)), int(c.Manifest.ChunkBytes)))
+	must(s.store.Blobs().Put(must(donor.store.Blobs().ReadAll(c.Manifest)), int(c.Manifest.ChunkBytes)))
 	plan := must(s.BeginInstall(c))
 	settle(t, s)
-	if !s.Blobs().Has(own) {
+	if !s.store.Blobs().Has(own) {
 		t.Fatal("beginning an install was enough to delete a segment")
 	}
-	s.ReleaseBefore(plan.Oldest)
+	s.store.ReleaseBefore(plan.Oldest)
 	settle(t, s)
-	if s.Blobs().Has(own) || len(s.Damaged()) > 0 {
-		t.Errorf("the segment is still held, or %v are missed", s.Damaged())
+	if s.store.Blobs().Has(own) || len(s.store.Damaged()) > 0 {
+		t.Errorf("the segment is still held, or %v are missed", s.store.Damaged())
 	}
 }
 
@@ -300,8 +300,8 @@ func TestVerifyTellsReleasedSegmentsFromLostOnes(t *testing.T) {
 		t.Errorf("with no copy under way, got %+v", report)
 	}
 	c := donor.State().Checkpoint
-	must(s.Blobs().Put(must(donor.Blobs().ReadAll(c.Manifest)), int(c.Manifest.ChunkBytes)))
-	s.ReleaseBefore(must(s.BeginInstall(c)).Oldest)
+	must(s.store.Blobs().Put(must(donor.store.Blobs().ReadAll(c.Manifest)), int(c.Manifest.ChunkBytes)))
+	s.store.ReleaseBefore(must(s.BeginInstall(c)).Oldest)
 	settle(t, s)
 	if report := must(Verify(fs.Clone())); len(report.Problems) > 0 || report.Released == 0 {
 		t.Errorf("during the copy, got %+v", report)
@@ -324,8 +324,8 @@ func TestReleasedIDsAreNeverCalledAbsent(t *testing.T) {
 		t.Fatalf("before the release, a look-up gave %v, %v", found, err)
 	}
 	c := donor.State().Checkpoint
-	must(s.Blobs().Put(must(donor.Blobs().ReadAll(c.Manifest)), int(c.Manifest.ChunkBytes)))
-	s.ReleaseBefore(must(s.BeginInstall(c)).Oldest)
+	must(s.store.Blobs().Put(must(donor.store.Blobs().ReadAll(c.Manifest)), int(c.Manifest.ChunkBytes)))
+	s.store.ReleaseBefore(must(s.BeginInstall(c)).Oldest)
 	settle(t, s)
 	wantRefusal := func(when string) {
 		t.Helper()
@@ -337,7 +337,7 @@ func TestReleasedIDsAreNeverCalledAbsent(t *testing.T) {
 		}
 	}
 	wantRefusal("after the release")
-	s.AbortInstall()
+	s.store.AbortInstall()
 	settle(t, s)
 	wantRefusal("after the install was given up")
 	s = open(t, fs.Clone(), tiny)
@@ -400,7 +400,7 @@ func TestLanesRunSideBySide(t *testing.T) {
 	var lanes sync.WaitGroup
 	for _, step := range []func() error{
 		s.Flush, s.Compact, s.Prefetch,
-		func() error { _, err := s.Scrub(1000); return err },
+		func() error { _, err := s.store.Scrubber().Scrub(1000); return err },
 		func() error { return readBeside(s) },
 		func() error { return readBeside(s) },
 	} {
@@ -573,15 +573,15 @@ func TestLargeSegmentsAreIndexedSeveralAtATime(t *testing.T) {
 	donor, s := open(t, memfs.New(), Options{}), open(t, memfs.New(), Options{})
 	applyAll(t, donor, payments(&chain{}, Settings{SegmentBytes: defaults.ParallelIndexBytes, CheckpointBytes: entries * 4096, ChunkBytes: 1 << 16}, entries+10)...)
 	c := donor.State().Checkpoint
-	must(s.Blobs().Put(must(donor.Blobs().ReadAll(c.Manifest)), int(c.Manifest.ChunkBytes)))
+	must(s.store.Blobs().Put(must(donor.store.Blobs().ReadAll(c.Manifest)), int(c.Manifest.ChunkBytes)))
 	plan := must(s.BeginInstall(c))
 	for _, ref := range slices.Concat(plan.Segments, plan.State) {
-		must(s.Blobs().Put(must(donor.Blobs().ReadAll(ref)), int(ref.ChunkBytes)))
+		must(s.store.Blobs().Put(must(donor.store.Blobs().ReadAll(ref)), int(ref.ChunkBytes)))
 	}
-	if before, after := must(s.IndexCopied(nil)), must(s.IndexCopied(nil)); before != len(plan.Segments) || after != before-storage.MaxIndexers {
+	if before, after := must(s.store.IndexCopied(nil)), must(s.store.IndexCopied(nil)); before != len(plan.Segments) || after != before-storage.MaxIndexers {
 		t.Errorf("of %d segments, %d were waiting, and then %d", len(plan.Segments), before, after)
 	}
-	for must(s.IndexCopied(nil)) > 0 {
+	for must(s.store.IndexCopied(nil)) > 0 {
 	}
 	check(t, s.Install(c))
 	for n := uint64(0); n < 9*entries; n += 997 {

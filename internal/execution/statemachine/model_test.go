@@ -152,7 +152,7 @@ func (truth *truth) archive(s *Machine) {
 	}
 	for _, ref := range refs {
 		if truth.blobs[ref] == nil {
-			truth.blobs[ref] = must(s.Blobs().ReadAll(ref))
+			truth.blobs[ref] = must(s.store.Blobs().ReadAll(ref))
 		}
 	}
 }
@@ -210,7 +210,7 @@ func (r *trial) step() error {
 	case draw < 175:
 		return r.read()
 	case draw < 181:
-		_, err := r.store.Scrub(1000)
+		_, err := r.store.store.Scrubber().Scrub(1000)
 		return err
 	case draw < 184:
 		return r.repair()
@@ -221,7 +221,7 @@ func (r *trial) step() error {
 	case draw == 192 && r.rng.IntN(4) == 0:
 		return r.beginInstall(r.truth.states[min(int(r.state().Applied.Index)+r.rng.IntN(30), len(r.truth.entries))].Checkpoint)
 	case draw == 193 && r.rng.IntN(4) == 0:
-		r.store.AbortInstall()
+		r.store.store.AbortInstall()
 		r.target = storage.Checkpoint{}
 	case draw > 193 && r.target != (storage.Checkpoint{}):
 		return r.copy(r.rng.IntN(20))
@@ -352,12 +352,12 @@ func (r *trial) fetch(ref blob.Ref) error {
 	if r.truth.blobs[ref] == nil {
 		return nil
 	}
-	_, err := r.store.Blobs().Put(r.truth.blobs[ref], int(ref.ChunkBytes))
+	_, err := r.store.store.Blobs().Put(r.truth.blobs[ref], int(ref.ChunkBytes))
 	return err
 }
 
 func (r *trial) repair() error {
-	for _, ref := range r.store.Damaged() {
+	for _, ref := range r.store.store.Damaged() {
 		r.options.Probe("repaired")
 		if err := r.fetch(ref); err != nil {
 			return err
@@ -384,8 +384,8 @@ func (r *trial) copy(count int) error {
 	if err != nil {
 		return err
 	}
-	r.store.ReleaseBefore(plan.Oldest)
-	for _, ref := range slices.DeleteFunc(append(plan.Segments, plan.State...), r.store.Blobs().Has) {
+	r.store.store.ReleaseBefore(plan.Oldest)
+	for _, ref := range slices.DeleteFunc(append(plan.Segments, plan.State...), r.store.store.Blobs().Has) {
 		count--
 		if count < 0 {
 			return nil
@@ -394,7 +394,7 @@ func (r *trial) copy(count int) error {
 			return err
 		}
 		if r.rng.IntN(3) > 0 {
-			if _, err := r.store.IndexCopied(nil); err != nil {
+			if _, err := r.store.store.IndexCopied(nil); err != nil {
 				return err
 			}
 		}
@@ -417,7 +417,7 @@ func (r *trial) copy(count int) error {
 // heal ends the faults and demands that the store reaches the end of the log,
 // with all its history and no file to spare.
 func (r *trial) heal() {
-	r.store.AbortInstall()
+	r.store.store.AbortInstall()
 	final := r.truth.states[len(r.truth.entries)]
 	for round := 0; r.state().Applied != final.Applied; round++ {
 		err := r.apply()
@@ -428,7 +428,7 @@ func (r *trial) heal() {
 		check(r.t, r.repair())
 	}
 	for wrapped := false; !wrapped; {
-		wrapped = must(r.store.Scrub(4096))
+		wrapped = must(r.store.store.Scrubber().Scrub(4096))
 	}
 	check(r.t, errors.Join(r.repair(), r.store.ensureAccounts()))
 	settle(r.t, r.store)

@@ -16,7 +16,7 @@ func TestACheckpointThatIsPassedOverKeepsItsIntactFiles(t *testing.T) {
 	applyAll(t, s, payments(&chain{}, small, 30)...)
 	newest := s.store.Newest()
 	part := newest.Contents.Table(checkpoint.BalancesTable).Parts[0].Ref
-	sound := must(s.Blobs().ReadAll(part))
+	sound := must(s.store.Blobs().ReadAll(part))
 	corruptBlob(t, fs, part)
 
 	fs = fs.Clone()
@@ -25,7 +25,7 @@ func TestACheckpointThatIsPassedOverKeepsItsIntactFiles(t *testing.T) {
 		t.Fatal("the machine did not fall back")
 	}
 	check(t, fallen.store.Collect())
-	must(fallen.Blobs().Put(sound, int(part.ChunkBytes)))
+	must(fallen.store.Blobs().Put(sound, int(part.ChunkBytes)))
 	if state := open(t, fs.Clone(), tiny).State(); state.Checkpoint != newest.Checkpoint || state.Damaged > 0 {
 		t.Errorf("with its one bad file repaired, the newest checkpoint gave %+v", state)
 	}

@@ -19,7 +19,7 @@ func scrubbed(t *testing.T) (*Machine, *memfs.FS) {
 }
 
 func scrubRound(s *Machine) {
-	for !must(s.Scrub(4096)) {
+	for !must(s.store.Scrubber().Scrub(4096)) {
 	}
 }
 
@@ -28,10 +28,10 @@ func TestTheScrubberFindsASegmentThatWasDeletedWhileOpen(t *testing.T) {
 	ref := written(s)[1].Ref
 	check(t, fs.Remove(ref.Path()))
 	scrubRound(s)
-	if !slices.Contains(s.Damaged(), ref) {
-		t.Errorf("only %v await repair", s.Damaged())
+	if !slices.Contains(s.store.Damaged(), ref) {
+		t.Errorf("only %v await repair", s.store.Damaged())
 	}
-	if _, err := s.Blobs().ReadAll(ref); err != nil {
+	if _, err := s.store.Blobs().ReadAll(ref); err != nil {
 		t.Errorf("the open file, which may be the last copy, gives %v", err)
 	}
 }
@@ -41,8 +41,8 @@ func TestTheScrubberFindsASegmentThatWasReplacedWhileOpen(t *testing.T) {
 	ref := written(s)[1].Ref
 	check(t, vfs.WriteFileAtomic(fs, ref.Path(), []byte("another file")))
 	scrubRound(s)
-	if !slices.Contains(s.Damaged(), ref) {
-		t.Errorf("only %v await repair", s.Damaged())
+	if !slices.Contains(s.store.Damaged(), ref) {
+		t.Errorf("only %v await repair", s.store.Damaged())
 	}
 }
 
@@ -66,7 +66,7 @@ func TestTheScrubberRepairsTheNewestMarker(t *testing.T) {
 		s, fs := scrubbed(t)
 		marker := must(checkpoint.Markers(fs))[0]
 		check(t, damage(fs, marker.Path()))
-		check(t, s.ScrubMarker())
+		check(t, s.store.Scrubber().ScrubMarker())
 		if _, err := marker.ReadCopy(fs); err != nil {
 			t.Errorf("%s: %v", name, err)
 		}

@@ -54,7 +54,7 @@ func TestARevocationOutlivesRetentionAndArrivesWithTheManifest(t *testing.T) {
 		t.Fatal("no history expired")
 	}
 	c := donor.State().Checkpoint
-	must(s.Blobs().Put(must(donor.Blobs().ReadAll(c.Manifest)), int(c.Manifest.ChunkBytes)))
+	must(s.store.Blobs().Put(must(donor.store.Blobs().ReadAll(c.Manifest)), int(c.Manifest.ChunkBytes)))
 	must(s.BeginInstall(c))
 	if known := s.Revocations(); known.SettingsVersion != 1 || known.List.Cutoffs()["shop"].Unix() != 5 || known.Fronts != settings.Fronts {
 		t.Errorf("a store that has begun to copy knows %v, of version %d", known.List.Cutoffs(), known.SettingsVersion)

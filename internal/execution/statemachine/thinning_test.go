@@ -192,16 +192,16 @@ func TestAPinnedCheckpointKeepsReceiptsThatLaterOnesHaveMerged(t *testing.T) {
 	l := newExpiringLog(t, tiny)
 	l.thinAll()
 	pinned, first := l.State().Checkpoint, l.thinned()[0].Ref
-	l.Pin(pinned)
+	l.store.Pin(pinned)
 	for range 3 {
 		l.pay(1, false)
 		l.thinAll()
 	}
-	held := l.Blobs().Has(first)
-	l.Unpin(pinned)
+	held := l.store.Blobs().Has(first)
+	l.store.Unpin(pinned)
 	settle(t, l.Machine)
-	if !held || l.Blobs().Has(first) {
-		t.Errorf("the file was held while it was pinned: %t, and afterwards: %t", held, l.Blobs().Has(first))
+	if !held || l.store.Blobs().Has(first) {
+		t.Errorf("the file was held while it was pinned: %t, and afterwards: %t", held, l.store.Blobs().Has(first))
 	}
 }
 
@@ -210,7 +210,7 @@ func TestCorruptKeptReceiptsAreFoundAndNeverTakenForAbsent(t *testing.T) {
 	paid := l.pay(20, false)
 	l.thinAll()
 	ref := l.thinned()[0].Ref
-	intact, file := must(l.Blobs().ReadAll(ref)), must(vfs.ReadFile(l.fs, ref.Path()))
+	intact, file := must(l.store.Blobs().ReadAll(ref)), must(vfs.ReadFile(l.fs, ref.Path()))
 	file[100]++
 	check(t, vfs.WriteFileAtomic(l.fs, ref.Path(), file))
 	if report := must(Verify(l.fs)); len(report.Problems) != 1 || report.Kept.Count != 22 {
@@ -218,7 +218,7 @@ func TestCorruptKeptReceiptsAreFoundAndNeverTakenForAbsent(t *testing.T) {
 	}
 
 	scrubbed := open(t, l.fs.Clone(), tiny)
-	for !must(scrubbed.Scrub(4096)) {
+	for !must(scrubbed.store.Scrubber().Scrub(4096)) {
 		continue
 	}
 	l.Machine = open(t, l.fs.Clone(), tiny)
@@ -228,10 +228,10 @@ func TestCorruptKeptReceiptsAreFoundAndNeverTakenForAbsent(t *testing.T) {
 	if done, _, err := l.Apply([]*vsr.Entry{retry}, true); done != 0 || !errors.Is(err, storage.ErrDamaged) || !errors.Is(lookupErr, storage.ErrDamaged) {
 		t.Fatalf("a retry gave %d, %v, and a look-up %v", done, err, lookupErr)
 	}
-	if want := []blob.Ref{ref}; !slices.Equal(l.Damaged(), want) || !slices.Equal(scrubbed.Damaged(), want) {
-		t.Fatalf("the retry has found %v, and the scrubber %v", l.Damaged(), scrubbed.Damaged())
+	if want := []blob.Ref{ref}; !slices.Equal(l.store.Damaged(), want) || !slices.Equal(scrubbed.store.Damaged(), want) {
+		t.Fatalf("the retry has found %v, and the scrubber %v", l.store.Damaged(), scrubbed.store.Damaged())
 	}
-	must(l.Blobs().Put(intact, int(ref.ChunkBytes)))
+	must(l.store.Blobs().Put(intact, int(ref.ChunkBytes)))
 	if receipt := l.apply(retry)[0]; !receipt.Duplicate {
 		t.Errorf("after the repair, the retry got %+v", receipt)
 	}
@@ -271,7 +271,7 @@ func (l *expiringLog) install(peer *expiringLog, release bool) (indexed int) {
 	f := &fork{t: l.t.(*testing.T), own: l.Machine}
 	check(l.t, f.copyFrom(peer.Machine))
 	if release {
-		l.ReleaseBefore(peer.State().Oldest)
+		l.store.ReleaseBefore(peer.State().Oldest)
 		settle(l.t, l.Machine)
 	}
 	check(l.t, l.Install(peer.State().Checkpoint))
@@ -298,18 +298,18 @@ func TestExpiredSegmentsThatAnAbandonedCopyReleasedAreMissedAndRunNoIDAgain(t *t
 		}
 		expired := own.store.Newest().Contents.Expired[0]
 		check(t, (&fork{t: t, own: own.Machine}).copyFrom(peer.Machine))
-		own.ReleaseBefore(peer.State().Oldest)
+		own.store.ReleaseBefore(peer.State().Oldest)
 		settle(t, own.Machine)
-		own.AbortInstall()
+		own.store.AbortInstall()
 		settle(t, own.Machine)
-		if expired.Thinned() != thinned || own.Blobs().Has(expired.Ref) {
+		if expired.Thinned() != thinned || own.store.Blobs().Has(expired.Ref) {
 			t.Fatalf("thinned %v: %+v was not released in that form", thinned, expired)
 		}
 		retry := own.log.operations(paid[0])
 		for when, m := range map[string]*Machine{"at once": own.Machine, "after a restart": open(t, own.fs.Clone(), tiny)} {
 			settle(t, m)
-			if !slices.Contains(m.Damaged(), expired.Ref) {
-				t.Errorf("thinned %v, %s: only %v await repair", thinned, when, m.Damaged())
+			if !slices.Contains(m.store.Damaged(), expired.Ref) {
+				t.Errorf("thinned %v, %s: only %v await repair", thinned, when, m.store.Damaged())
 			}
 			if done, out, err := m.Apply([]*vsr.Entry{retry}, true); done != 0 || !errors.Is(err, storage.ErrDamaged) {
 				t.Errorf("thinned %v, %s: the retry gave %v and %v", thinned, when, out, err)
@@ -415,8 +415,8 @@ func TestAKeptReceiptThatTheIndexHidesIsFoundAfterAPeersHint(t *testing.T) {
 	l := newExpiringLog(t, tiny)
 	paid := l.pay(20, false)
 	l.thinAll()
-	check(t, l.Index().Truncate(0))
-	check(t, l.Index().ScanKept(0, idindex.ThinnedSegment{First: 1, End: uint64(l.Last()) + 1}, func(func(*[16]byte, uint64)) error { return nil }))
+	check(t, l.store.Index().Truncate(0))
+	check(t, l.store.Index().ScanKept(0, idindex.ThinnedSegment{First: 1, End: uint64(l.Last()) + 1}, func(func(*[16]byte, uint64)) error { return nil }))
 	if record, err := l.MissedRecord(ledger.ScopedID{ID: paid[0].ID}, 3); record != nil || !errors.Is(err, storage.ErrBusy) {
 		t.Fatalf("the hint gave %v and %v", record, err)
 	}

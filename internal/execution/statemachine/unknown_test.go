@@ -31,7 +31,7 @@ func rewriteCheckpoint(t *testing.T, rewrite func(*Machine, checkpoint.Manifest)
 	fs, log := memfs.New(), &chain{}
 	s := open(t, fs, tiny)
 	applyAll(t, s, append(payments(log, small, 30), log.next(vsr.KindCheckpoint, nil))...)
-	ref := must(s.Blobs().Put(rewrite(s, *s.store.Newest().Contents), 256))
+	ref := must(s.store.Blobs().Put(rewrite(s, *s.store.Newest().Contents), 256))
 	check(t, checkpoint.Mark(fs, checkpoint.Marker{Index: log.head.Index + 1, Manifest: ref}))
 	return fs.Clone()
 }
@@ -70,7 +70,7 @@ func TestARecordInAnUnknownFormatIsNotDamage(t *testing.T) {
 		for part := b.Drain(); part != nil; part = b.Drain() {
 			data = append(data, part...)
 		}
-		m.Segments = append(m.Segments, checkpoint.Segment{Span: b.Span(), Ref: must(s.Blobs().Put(data, 256))})
+		m.Segments = append(m.Segments, checkpoint.Segment{Span: b.Span(), Ref: must(s.store.Blobs().Put(data, 256))})
 		return m.Encode()
 	})
 	_, err := Verify(fs)
@@ -83,7 +83,7 @@ func TestARecordInAnUnknownFormatIsNotDamage(t *testing.T) {
 		err = s.Compact()
 	}
 	expectUnknownFormat(t, "indexing", err)
-	if damaged := s.Damaged(); len(damaged) > 0 {
+	if damaged := s.store.Damaged(); len(damaged) > 0 {
 		t.Errorf("%v would be replaced", damaged)
 	}
 }

@@ -63,10 +63,10 @@ func newQuietReplica(t *testing.T) *quietReplica {
 		r.Log.Commit(op.Append(nil))
 		execute(vsr.Entry{Kind: vsr.KindOperations}, op.Append(nil))
 		execute(vsr.Entry{Kind: vsr.KindCheckpoint}, nil)
-		manifest, err := checkpoint.Read(machine.Blobs(), machine.State().Checkpoint.Manifest)
+		manifest, err := checkpoint.Read(machine.Storage().Blobs(), machine.State().Checkpoint.Manifest)
 		must(err)
 		sealed := manifest.SealedFrom(p)
-		must(bucket.Upload(t.Context(), machine.Blobs(), sealed[0].Ref))
+		must(bucket.Upload(t.Context(), machine.Storage().Blobs(), sealed[0].Ref))
 		must(bucket.PublishSegments(t.Context(), r.reader.Log, sealed, 1))
 	}
 	if oldest := machine.Past().Oldest(); oldest < 40 || oldest >= quietRecords {

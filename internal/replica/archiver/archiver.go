@@ -30,7 +30,6 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/replica/background"
 	"github.com/ledgerlog/ledgerlog/internal/replica/loop"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
-	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 )
 
 // A Host is the replica as an [Archiver] sees it.
@@ -48,9 +47,7 @@ type Host interface {
 
 // A Store is the part of [statemachine.Machine] that an [Archiver] uses.
 type Store interface {
-	Blobs() *blob.Store
-	Pin(storage.Checkpoint) bool
-	Unpin(storage.Checkpoint)
+	Storage() *storage.Store
 	UnarchivedBytes() int64
 	RemembersArchives() bool
 	Past() statemachine.Past

@@ -52,7 +52,7 @@ func (f *fixture) thinAll() {
 }
 
 func (f *fixture) manifest() *checkpoint.Manifest {
-	m, err := checkpoint.Read(f.machine.Blobs(), f.machine.State().Checkpoint.Manifest)
+	m, err := checkpoint.Read(f.machine.Storage().Blobs(), f.machine.State().Checkpoint.Manifest)
 	f.must(err)
 	return m
 }

@@ -60,13 +60,13 @@ func (w *worker) abandon() {
 // start begins a task, unless this replica's newest confirmed checkpoint does not yet list what the task is about.
 func (w *worker) start(m Message) {
 	stored := w.host.Stored()
-	if stored.Checkpoint.Last+1 < m.Batch.End || !w.store.Pin(stored.Checkpoint) {
+	if stored.Checkpoint.Last+1 < m.Batch.End || !w.store.Storage().Pin(stored.Checkpoint) {
 		return
 	}
 	m.Age = cmp.Or(m.Age, w.host.LogAge()) // a primary of an earlier build sends none
 	ctx, cancel := context.WithCancel(w.lifetime)
 	j := &job{
-		config: w.config, order: m, settings: stored.Settings, checkpoint: stored.Checkpoint, blobs: w.store.Blobs(),
+		config: w.config, order: m, settings: stored.Settings, checkpoint: stored.Checkpoint, blobs: w.store.Storage().Blobs(),
 		store: w.store, oldest: stored.Oldest, remembers: w.store.RemembersArchives(),
 		freshMark: w.config.Rand.Uint64() | 1, meter: &meter{sleep: w.config.Sleep}, cancel: cancel,
 	}
@@ -79,7 +79,7 @@ func (w *worker) start(m Message) {
 			result.Problem = clip(err.Error())
 		}
 		return func() {
-			w.store.Unpin(j.checkpoint)
+			w.store.Storage().Unpin(j.checkpoint)
 			w.running = nil
 			if ctx.Err() == nil {
 				w.reply = result

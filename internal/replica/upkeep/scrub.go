@@ -49,7 +49,7 @@ type Scrubber struct {
 	roundEndedAt time.Time
 }
 
-// A ScrubbedStore is the part of the store that a [Scrubber] drives.
+// A ScrubbedStore is the store's own scrubber, which a [Scrubber] paces.
 type ScrubbedStore interface {
 	Scrub(budgetBytes int64) (wrapped bool, err error)
 	ScrubMarker() error

@@ -129,7 +129,7 @@ func (in *Injector) Corrupt(store *statemachine.Machine, target Target, random *
 // MiscomputeIDHashes makes the first few of the id index's computations of each hash go wrong in the same way,
 // until end is called. The index must be open, and nothing may use it during either call.
 func MiscomputeIDHashes(store *statemachine.Machine, computations int) (end func()) {
-	seeds := field(reflect.ValueOf(store.Index()), "disk", "hasher", "seeds")
+	seeds := field(reflect.ValueOf(store.Storage().Index()), "disk", "hasher", "seeds")
 	flip := func() {
 		for i := range computations {
 			*pointer[uint64](seeds.Index(i)) ^= 1
@@ -161,7 +161,7 @@ func setFilters(store *statemachine.Machine, to byte) {
 			bytes[i] = to
 		}
 	}
-	for _, runs := range field(reflect.ValueOf(store.Index()), "runs", "lists").Seq2() {
+	for _, runs := range field(reflect.ValueOf(store.Storage().Index()), "runs", "lists").Seq2() {
 		for _, run := range runs.Seq2() {
 			if shared := field(run, "shared"); !shared.IsNil() {
 				set(shared)

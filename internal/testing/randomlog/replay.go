@@ -66,7 +66,7 @@ func (r *replay) run(executed, next []*vsr.Entry) (steps []Step, err error) {
 		step.Version, step.Hash = state.Applied.Roster.Version, state.Hash
 		if state.Written.Base.Index == e.Index {
 			step.ManifestRef = state.Written.Manifest
-			if step.Manifest, err = checkpoint.Read(r.machine.Blobs(), step.ManifestRef); err != nil {
+			if step.Manifest, err = checkpoint.Read(r.machine.Storage().Blobs(), step.ManifestRef); err != nil {
 				return nil, err
 			}
 		}
