@@ -95,7 +95,7 @@ func sound() *Record {
 }
 
 // observed lists the rules that compare one observation with its documented value.
-var observed = []string{
+var observed = []string{"party",
 	"crash", "emptied", "exit-code", "init", "late-copy", "member", "readyz", "rebuild", "removal", "resume", "salvage", "sigterm", "standbys", "swap",
 	"unsafe-change", "verify", "watermark", "wrong-log", "slow-link", "failover", "old-batch", "set-aside", "unanswered", "finalize",
 	"late-retry", "denied", "replaced-disk", "copy-starts", "both-serve", "copied", "branch-kept",

@@ -146,7 +146,7 @@ func (c *cluster) harmAgainAndAgain(ctx context.Context, begin <-chan struct{}, 
 	for wait(3 * time.Second); ctx.Err() == nil; wait(2 * time.Second) {
 		how := []string{"kill", "terminate", "freeze", "freeze", "cut", "mute", "deafen", "deafen"}[draw.IntN(8)]
 		c.frontFaults++
-		if c.frontFaults%faultsBetweenRests == 0 {
+		if !*restless && c.frontFaults%faultsBetweenRests == 0 {
 			sleep(ctx, promptLimit)
 			c.note(mended, "")
 			sleep(ctx, promptLimit)

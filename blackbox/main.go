@@ -73,6 +73,12 @@ var (
 	// Turn it on in further runs, as the whole check in blackbox/README.md does.
 	// Journal: journal/fronts-under-a-crowd.md.
 	withFronts = flag.Bool("fronts", false, "local: also call through three fronts, one of which suffers faults")
+	// -restless gives the harmed front no rests.
+	// Gain: about half as many faults again at that front.
+	// Off because the rule `served` judges that front only in its rests.
+	// Turn it on in a further run with -fronts, as the whole check in blackbox/README.md does.
+	// Journal: journal/checks/cards-parties-and-import.md.
+	restless = flag.Bool("restless", false, "local: with -fronts, harm the third front without rests")
 	// -move-limit changes max_accounts about once a second.
 	// Gain: the rule `limit` is tested, and catches a checkpoint that forgets the limit.
 	// Off because many openings are then declined, and transfers between their accounts test little.

@@ -93,9 +93,9 @@ func (p *payers) submitFrom(from []endpoint, op Op) (c Call) {
 // pry tries to read another party's operation: by its id, in the log, and in the balance of an account that is not the reader's.
 func (p *payers) pry(e endpoint, party uint32, other Entry) {
 	found := p.exchange(e, single(lookup, Op{ID: other.Op.ID}), "", 0)[0]
-	p.observe("roles", false, found.Found && found.Entry.Position != 0, "party %d has looked up another's id: %+v", party, found)
+	p.observe("party", false, found.Found && found.Entry.Position != 0, "party %d has looked up another's id: %+v", party, found)
 	foreign := p.exchange(e, single(balance, Op{ID: fmt.Sprint(p.group, 2*(party%banks))}), "", 0)[0]
-	p.observe("roles", false, foreign.Found, "party %d has read another's account: %+v", party, foreign)
+	p.observe("party", false, foreign.Found, "party %d has read another's account: %+v", party, foreign)
 
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
@@ -109,7 +109,7 @@ func (p *payers) pry(e endpoint, party uint32, other Entry) {
 			return books.Party(p.ownerOf(strings.TrimRight(string(id[:]), "\x00")))
 		}
 		visible := r.Outcome == books.Applied && r.Writer == "" && slices.Equal(r.Legs, books.VisibleLegs(r.Legs, books.Party(party), owner))
-		p.observe("roles", true, visible, "party %d may see all of %v", party, record)
+		p.observe("party", true, visible, "party %d may see all of %v", party, record)
 	}
 }
 

@@ -41,6 +41,7 @@ func (r *rig) keepBusy() (stop func()) {
 }
 
 func TestAFrontThatStaysSaturatedSendsAwayTheClientsThatItRefuses(t *testing.T) {
+	began := time.Now()
 	r := newRig(t)
 	r.start(r.addReplica(0, r.log).address)
 	secured, err := client.LoadTLS(r.certs, "write")
@@ -58,14 +59,29 @@ func TestAFrontThatStaysSaturatedSendsAwayTheClientsThatItRefuses(t *testing.T) 
 
 	framer := http2.NewFramer(io.Discard, conn)
 	framer.ReadMetaHeaders = hpack.NewDecoder(4<<10, nil)
-	for refused, sentAway := false, false; !refused || !sentAway; {
+	// The call that sends the client away must get its refusal after the GOAWAY, so that its retry goes elsewhere.
+	// On a starved machine the front can stop serving first, for want of revocations, and then sends GOAWAY at any moment.
+	var refused, refusedAfterGoAway, sentAway, stoppedServing bool
+	for !refusedAfterGoAway && !(refused && sentAway && stoppedServing) {
 		frame, err := framer.ReadFrame()
 		r.must(err)
 		switch frame := frame.(type) {
 		case *http2.GoAwayFrame:
 			sentAway = true
+			if elapsed := time.Since(began); elapsed < 3*time.Second {
+				t.Errorf("the client was sent away after only %v", elapsed)
+			}
 		case *http2.MetaHeadersFrame:
-			refused = refused || slices.ContainsFunc(frame.Fields, func(f hpack.HeaderField) bool { return strings.Contains(f.Value, "saturated") })
+			saturated := slices.ContainsFunc(frame.Fields, func(f hpack.HeaderField) bool { return strings.Contains(f.Value, "saturated") })
+			unavailable := slices.ContainsFunc(frame.Fields, func(f hpack.HeaderField) bool { return f.Name == "grpc-status" && f.Value == "14" })
+			switch {
+			case saturated && !unavailable:
+				t.Fatalf("the refusal %v is not UNAVAILABLE", frame.Fields)
+			case saturated:
+				refused, refusedAfterGoAway = true, sentAway
+			case unavailable:
+				stoppedServing = true
+			}
 		}
 	}
 }

@@ -40,6 +40,8 @@ type commandLine struct {
 	Quick   bool   `help:"Take only the runs that are marked quick: some five minutes on 32 cores."`
 	Only    string `placeholder:"REGEXP" help:"Take only the runs whose names match."`
 	List    bool   `help:"Print the names of the runs, and take none."`
+	Offset  uint64 `name:"seed-offset" placeholder:"N" help:"Add N to every seed but those of planted faults, to draw other faults than the last check did."`
+	Resume  bool   `help:"Keep the result of each run that has already ended in --out, whether it passed or failed."`
 	Cores   int    `placeholder:"N" help:"How many cores the runs may use together. The default is all."`
 	Out     string `type:"path" placeholder:"DIR" help:"Where the table and each run's evidence go. The default is a new directory in lab-runs/."`
 	WorkDir string `type:"path" placeholder:"DIR" env:"LEDGERLAB_WORK_DIR" help:"Where replicas keep their data. The default is the temporary directory."`
@@ -64,6 +66,7 @@ func (flags commandLine) run(ctx context.Context) (status int, err error) {
 	if err != nil {
 		return 0, err
 	}
+	plan.seedOffset = flags.Offset
 	only, err := regexp.Compile(flags.Only)
 	if err != nil {
 		return 0, err
@@ -95,7 +98,7 @@ func (flags commandLine) run(ctx context.Context) (status int, err error) {
 }
 
 func (flags commandLine) newRunner() (_ *runner, err error) {
-	r := &runner{cores: flags.Cores, outDir: flags.Out}
+	r := &runner{cores: flags.Cores, outDir: flags.Out, resume: flags.Resume}
 	if r.cores <= 0 {
 		r.cores = runtime.GOMAXPROCS(0)
 	}

@@ -25,6 +25,8 @@ var (
 type plan struct {
 	Promises []promise  `toml:"promise"`
 	Cases    []testCase `toml:"case"`
+
+	seedOffset uint64 // from the command line
 }
 
 type promise struct {
@@ -130,10 +132,13 @@ func (p *plan) runs() (runs []*run) {
 			seeds = []uint64{1}
 		}
 		for _, replicas := range c.Replicas {
-			for _, seed := range seeds {
+			for j, seed := range seeds {
+				if c.Breaks == "" { // a planted fault is known to show only with its own seed
+					seed += p.seedOffset
+				}
 				runs = append(runs, &run{
 					testCase: c, name: fmt.Sprintf("%s-n%d-seed%d", c.name(), replicas, seed), replicas: replicas, seed: seed,
-					quick: seed == seeds[0] && slices.Contains(c.Quick, replicas),
+					quick: j == 0 && slices.Contains(c.Quick, replicas),
 				})
 			}
 		}

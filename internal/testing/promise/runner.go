@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -28,10 +29,15 @@ type runner struct {
 	cores   int
 	outDir  string // kept
 	workDir string // deleted at the end
+	resume  bool   // runs that have ended in outDir are not taken again
 }
 
 // takeAll takes the runs in order. An interruption leaves the rest inconclusive.
 func (t *runner) takeAll(ctx context.Context, plan *plan, runs []*run) error {
+	runs = slices.DeleteFunc(slices.Clone(runs), func(r *run) bool {
+		r.evidence = filepath.Join(t.outDir, r.name)
+		return t.resume && readJSON(filepath.Join(r.evidence, outcomeFile), &r.outcome) == nil
+	})
 	built := map[string]bool{}
 	for _, r := range runs { // before any run, so that the compiler does not compete with one
 		if !built[r.Mutant] {
@@ -45,7 +51,6 @@ func (t *runner) takeAll(ctx context.Context, plan *plan, runs []*run) error {
 	var running sync.WaitGroup
 	var ended atomic.Int64
 	for _, r := range runs {
-		r.evidence = filepath.Join(t.outDir, r.name)
 		cores := int64(min(cmp.Or(r.Cores, defaultCores), t.cores))
 		if err := free.Acquire(ctx, cores); err != nil {
 			r.outcome = plan.judge(r, nil, errors.New("the check was interrupted"))
@@ -56,6 +61,11 @@ func (t *runner) takeAll(ctx context.Context, plan *plan, runs []*run) error {
 			began := time.Now()
 			report, err := t.take(ctx, r)
 			r.outcome = plan.judge(r, report, err)
+			if ctx.Err() == nil {
+				if err := writeJSON(filepath.Join(r.evidence, outcomeFile), r.outcome); err != nil {
+					fmt.Fprintln(os.Stderr, "promise-check:", err)
+				}
+			}
 			if r.caught() { // the record of a planted bug is large, and of no further use
 				_ = os.RemoveAll(filepath.Join(r.evidence, "history"))
 				_ = os.RemoveAll(filepath.Join(r.evidence, recordFile))
@@ -166,6 +176,17 @@ func (t *runner) command(r *run) []string {
 
 // recordFile holds the record of a run of the outside checker that did not pass.
 const recordFile = "record.json.gz"
+
+// outcomeFile holds the outcome of a run that ended without an interruption.
+const outcomeFile = "outcome.json"
+
+func writeJSON(path string, value any) error {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, encoded, 0o644)
+}
 
 func readJSON(path string, value any) error {
 	encoded, err := os.ReadFile(path)

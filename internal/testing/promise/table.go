@@ -40,68 +40,68 @@ type coverage struct {
 
 // An outcome is what one run says about the promises. Its maps are by promise id.
 type outcome struct {
-	checked map[string]int64  // items; for a promise with several rules, those of the rule that covered the most
-	broken  map[string]string // the first violation
-	doubts  []string          // why the run is inconclusive
+	Checked map[string]int64  // items; for a promise with several rules, those of the rule that covered the most
+	Broken  map[string]string // the first violation
+	Doubts  []string          // why the run is inconclusive
 }
 
 // judge turns a run's report into an outcome. The report is nil if the run wrote none. A run is
 // conclusive only if both its report and its exit status say so.
 func (p *plan) judge(r *run, left *report, failure error) outcome {
 	o := p.judgeRules(r, left, failure)
-	o.checked[staysUp] = int64(max(r.replicas, 1))
-	if i := slices.IndexFunc(o.doubts, reportsExit); i >= 0 {
-		o.broken[staysUp] = o.doubts[i]
+	o.Checked[staysUp] = int64(max(r.replicas, 1))
+	if i := slices.IndexFunc(o.Doubts, reportsExit); i >= 0 {
+		o.Broken[staysUp] = o.Doubts[i]
 	}
 	return o
 }
 
 func (p *plan) judgeRules(r *run, left *report, failure error) outcome {
-	o := outcome{checked: map[string]int64{}, broken: map[string]string{}}
+	o := outcome{Checked: map[string]int64{}, Broken: map[string]string{}}
 	for _, id := range r.Shows {
-		o.checked[id] = 0
+		o.Checked[id] = 0
 	}
 	if left == nil {
 		for _, promise := range p.Promises {
 			if len(promise.Rules) > 0 {
-				o.checked[promise.ID] = 0
+				o.Checked[promise.ID] = 0
 			}
 		}
-		o.doubts = []string{fmt.Sprint(failure)}
+		o.Doubts = []string{fmt.Sprint(failure)}
 		return o
 	}
 	for _, id := range r.Shows {
-		o.checked[id] = left.Acknowledged
+		o.Checked[id] = left.Acknowledged
 	}
 	for _, c := range left.Coverage {
 		if id := p.promiseOf(c.Rule, c.Promise); id != "" && c.Checked > 0 {
-			o.checked[id] = max(o.checked[id], c.Checked)
+			o.Checked[id] = max(o.Checked[id], c.Checked)
 		}
 	}
-	o.doubts = slices.Clone(left.Failures)
+	o.Doubts = slices.Clone(left.Failures)
 	for _, v := range left.Violations {
 		text, id := v.Rule+": "+v.Detail, p.promiseOf(v.Rule, v.Promise)
 		if id == "" { // such as the lab's rule that its record covers every position
-			o.doubts = append(o.doubts, text)
+			o.Doubts = append(o.Doubts, text)
 			continue
 		}
 		for _, id := range append([]string{id}, r.Shows...) {
-			o.broken[id] = cmp.Or(o.broken[id], text)
+			o.Broken[id] = cmp.Or(o.Broken[id], text)
 		}
 	}
-	explained := len(o.doubts) > 0 || len(o.broken) > 0
+	explained := len(o.Doubts) > 0 || len(o.Broken) > 0
 	unsuccessful := !left.Passed || failure != nil || left.Acknowledged == 0
 	if unsuccessful && !explained {
-		o.doubts = []string{fmt.Sprintf("it failed or acknowledged nothing, and gave no reason; see output.txt (%v)", failure)}
+		o.Doubts = []string{fmt.Sprintf("it failed or acknowledged nothing, and gave no reason; see output.txt (%v)", failure)}
 	}
 	return o
 }
 
 // caught reports whether a run has a planted fault, and found it under the right promise.
-func (r *run) caught() bool { return r.Breaks != "" && r.outcome.broken[r.Breaks] != "" }
+func (r *run) caught() bool { return r.Breaks != "" && r.outcome.Broken[r.Breaks] != "" }
 
 func (r *run) summary() string {
-	broken := strings.Join(slices.Sorted(maps.Keys(r.outcome.broken)), ", ")
+	broken := strings.Join(slices.Sorted(maps.Keys(r.outcome.Broken)), ", ")
 	switch {
 	case r.caught():
 		return "caught, as it broke " + broken
@@ -109,7 +109,7 @@ func (r *run) summary() string {
 		return "MISSED, as it did not break " + r.Breaks
 	case broken != "":
 		return "BROKE " + broken
-	case len(r.outcome.doubts) > 0:
+	case len(r.outcome.Doubts) > 0:
 		return "INCONCLUSIVE"
 	}
 	return "passed"
@@ -159,15 +159,15 @@ func tabulate(p *plan, runs []*run, partial bool) *table {
 }
 
 func (row *row) add(r *run) {
-	checked, tested := r.outcome.checked[row.ID]
+	checked, tested := r.outcome.Checked[row.ID]
 	switch {
-	case r.outcome.broken[row.ID] != "":
+	case r.outcome.Broken[row.ID] != "":
 		row.broken = append(row.broken, r)
 	case r.Open == row.ID:
 		row.open = append(row.open, r)
 	case !tested:
 		return
-	case len(r.outcome.doubts) > 0:
+	case len(r.outcome.Doubts) > 0:
 		row.doubtful = append(row.doubtful, r)
 		return
 	}
@@ -197,7 +197,7 @@ func (row *row) verdict() (verdict, evidence string) {
 func (t *table) exitStatus() int {
 	isBroken := func(r *row) bool { return len(r.broken)+len(r.open)+len(r.skipped) > 0 }
 	isUnchecked := func(r *row) bool { return r.checked == 0 && r.Elsewhere == "" && !t.partial }
-	isDoubtful := func(r *run) bool { return len(r.outcome.doubts) > 0 }
+	isDoubtful := func(r *run) bool { return len(r.outcome.Doubts) > 0 }
 	isMissed := func(r *run) bool { return !r.caught() }
 	switch {
 	case slices.ContainsFunc(t.rows, isBroken):
@@ -219,10 +219,10 @@ func (t *table) String() string {
 	_ = columns.Flush() // a strings.Builder cannot fail
 
 	for _, r := range t.runs {
-		if len(r.outcome.broken)+len(r.outcome.doubts) > 0 {
+		if len(r.outcome.Broken)+len(r.outcome.Doubts) > 0 {
 			fmt.Fprintf(&text, "\n%s: %s\n", r.evidence, r.summary())
 		}
-		for _, reason := range slices.Concat(slices.Compact(slices.Sorted(maps.Values(r.outcome.broken))), r.outcome.doubts) {
+		for _, reason := range slices.Concat(slices.Compact(slices.Sorted(maps.Values(r.outcome.Broken))), r.outcome.Doubts) {
 			fmt.Fprintf(&text, "  %.300s\n", strings.Join(strings.Fields(reason), " "))
 		}
 	}

@@ -182,3 +182,15 @@ func TestACaseThatIsKnownToFailCountsEvenIfItIsNotRun(t *testing.T) {
 		}
 	}
 }
+
+func TestAResumedCheckKeepsAFailure(t *testing.T) {
+	p := &plan{Promises: []promise{{ID: "P1"}}}
+	earlier := &runner{outDir: t.TempDir(), resume: true, cores: 1}
+	r := &run{testCase: &testCase{}, name: "chaos"}
+	failed := p.judge(r, &report{Violations: []violation{{Promise: "P1"}}}, nil)
+	dir := filepath.Join(earlier.outDir, r.name)
+	err := errors.Join(os.Mkdir(dir, 0o755), writeJSON(filepath.Join(dir, outcomeFile), failed), earlier.takeAll(t.Context(), p, []*run{r}))
+	if verdict, evidence := tabulate(p, []*run{r}, false).rows[0].verdict(); err != nil || verdict != "BROKEN in 1" || evidence != dir {
+		t.Errorf("got %q in %s (%v)", verdict, evidence, err)
+	}
+}
