@@ -69,7 +69,7 @@ func welcome(cluster *dev.Cluster, dir string) {
 		fmt.Printf("  replica %d  %-5s  http://%s\n", slot, r.Site, r.Client)
 	}
 	if len(cluster.Config.Fronts) > 0 {
-		fmt.Print("\nThese fronts take calls too, with the certificate read or write. Give one to --address:\n\n")
+		fmt.Print("\nThese fronts take calls too, but only over TLS. Give one to --address, and add --as write:\n\n")
 	}
 	for _, f := range cluster.Config.Fronts {
 		fmt.Printf("  %-9s  %-5s  %s\n", f.Name, f.Site, f.Client)

@@ -51,6 +51,12 @@ type frontsAllowVerb struct {
 }
 
 func (v *frontsAllowVerb) Run(ctx context.Context) error {
+	for i := range v.Writers {
+		v.Writers[i] = strings.TrimSpace(v.Writers[i])
+		if party := pki.Role(v.Writers[i]).Party(); party != 0 {
+			return fmt.Errorf("%s is a role, and would allow no party: write party/%d", v.Writers[i], party)
+		}
+	}
 	switch v.Announce {
 	case "none":
 		v.Announce = ""

@@ -11,6 +11,7 @@ import (
 	"os"
 	"sync/atomic"
 	"time"
+	_ "time/tzdata" // for --zone: the container image has no time zones, and a small server may have none
 	"unicode/utf8"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive/importer"
@@ -25,7 +26,7 @@ type importVerb struct {
 	Dir       string   `arg:"" type:"path" help:"A new data directory, for one replica."`
 	Accounts  string   `required:"" placeholder:"FILE" help:"A CSV file with the columns id and currency, and perhaps overdraft, opened, party and balance. The history must lead to that balance."`
 	History   string   `placeholder:"FILE" help:"A CSV file, oldest first, with the columns time, debit, credit and amount, and perhaps id, currency, memo, reference and leg. Lines whose legs are 1, 2 and so on are one transaction."`
-	Ignore    []string `placeholder:"COLUMN" help:"The other columns of either file, which are otherwise refused."`
+	Ignore    []string `placeholder:"COLUMN" help:"Columns of either file that are not to be read. Any other unknown column is refused."`
 	Separator string   `default:"," placeholder:"CHARACTER" help:"What is between the fields, such as ';' or tab. By default a comma."`
 	Zone      string   `placeholder:"NAME" help:"The time zone, such as UTC or Europe/Berlin, of the times that give none."`
 	Slot      *uint8   `placeholder:"N" help:"The replica that will start on the directory. By default the first member."`
@@ -85,7 +86,7 @@ func (v *importVerb) options() (o importer.Options, err error) {
 	o.Separator, _ = utf8.DecodeRuneInString(v.Separator)
 	if v.Zone != "" {
 		if o.Zone, err = time.LoadLocation(v.Zone); err != nil {
-			return o, fmt.Errorf("--zone: %w", err)
+			return o, fmt.Errorf("--zone: %w: give a name such as UTC or Europe/Berlin", err)
 		}
 	}
 	o.Settings, err = server.FoundingSettings(cluster)

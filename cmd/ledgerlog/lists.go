@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
 
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/server/pki"
@@ -61,14 +62,17 @@ func (v *activityVerb) Run(ctx context.Context) error {
 }
 
 type listAccountsVerb struct {
-	Party client.Party `placeholder:"N" help:"List only this party's accounts."`
-	Limit uint32       `short:"n" placeholder:"N" help:"Stop after this many accounts."`
+	Party *client.Party `placeholder:"N" help:"List only this party's accounts, or with 0 those of no party."`
+	Limit uint32        `short:"n" placeholder:"N" help:"Stop after this many accounts."`
 	listFlags
 }
 
 func (v *listAccountsVerb) Run(ctx context.Context) error {
 	return v.list(v.Limit, func(c *client.Client, paging client.Paging, out *bufio.Writer) (int, []byte, error) {
-		page, err := c.ListAccounts(ctx, v.Party, paging)
+		page, err := c.ListAccounts(ctx, *cmp.Or(v.Party, new(client.Party)), paging)
+		if v.Party != nil { // for the server, party 0 means every account
+			page.Accounts = slices.DeleteFunc(page.Accounts, func(a client.Account) bool { return a.Party != *v.Party })
+		}
 		for i := range page.Accounts {
 			_ = v.print(out, balanceOf(&page.Accounts[i], page.Position)) // as above
 		}

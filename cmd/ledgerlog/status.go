@@ -64,6 +64,9 @@ func (v *statusVerb) Run(ctx context.Context) error {
 	if err := v.print(os.Stdout, overview(o)); err != nil || o.Available {
 		return err
 	}
+	if o.Cluster == "" {
+		return errors.New("no replica gave its status, so it is unknown whether the cluster is taking writes")
+	}
 	return errors.New("the cluster is not taking writes")
 }
 

@@ -2,7 +2,11 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
 	"fmt"
+	"net"
+	"net/http"
 	"strings"
 	"sync"
 	"text/tabwriter"
@@ -44,13 +48,39 @@ func (v *statusVerb) probeFront(ctx context.Context, c *client.Client, address s
 	if err != nil {
 		return err
 	}
+	if options.TLS == nil {
+		return errors.New("a front takes no plain text")
+	}
+	if options.TLS.ServerName, _, err = net.SplitHostPort(address); err != nil {
+		return err
+	}
 	options.Addresses, options.FixedAddresses = []string{address}, true
 	probe, err := c.Sibling(options)
 	if err != nil {
 		return err
 	}
 	defer probe.Close()
-	return probe.Connect(ctx)
+	if err := probe.Connect(ctx); err != nil {
+		return err
+	}
+	return askReadiness(ctx, address, options.TLS)
+}
+
+// askReadiness gets a front's /readyz. A front that the log does not allow takes connections and reads, and fails only this check.
+func askReadiness(ctx context.Context, address string, credentials *tls.Config) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+"/readyz", http.NoBody)
+	if err != nil {
+		return err
+	}
+	response, err := (&http.Transport{TLSClientConfig: credentials, DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return errors.New("it is not ready: see whether `ledgerlog fronts list` has it")
+	}
+	return nil
 }
 
 func showFronts(fronts []status.Front) string {

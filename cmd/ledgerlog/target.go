@@ -101,10 +101,20 @@ func (t *target) resolve(role pki.Role) error {
 			t.Address, t.fronts = cluster.ClientAddresses(), cluster.Fronts
 		}
 	}
-	if t.AllowPlaintext {
+	switch {
+	case t.AllowPlaintext && t.As != "":
+		return errors.New("plain text presents no certificate: leave out --allow-plaintext, or --as and LEDGERLOG_AS")
+	case t.AllowPlaintext:
 		t.Certs = ""
+	case t.Certs != "":
+		t.As = cmp.Or(t.As, leastCertificate(t.Certs, role))
+	case t.As != "": // plain text would make the caller an admin, with other rights and another space of ids
+		cluster, err := findCluster("")
+		if err != nil {
+			return fmt.Errorf("--as names a certificate, so give its directory with --certs: %w", err)
+		}
+		t.Certs = cluster.Certs
 	}
-	t.As = cmp.Or(t.As, leastCertificate(t.Certs, role))
 	return nil
 }
 

@@ -17,7 +17,9 @@ contents:
   - { src: LICENSE, dst: /usr/share/doc/ledgerlog/copyright }
   - { src: CHANGELOG.md, dst: /usr/share/doc/ledgerlog/CHANGELOG.md }
   - { src: deploy/cluster.toml, dst: /usr/share/doc/ledgerlog/examples/cluster.toml }
-  - { src: deploy/*.yml, dst: /usr/share/doc/ledgerlog/examples/ }
+  - { src: deploy/prometheus.yml, dst: /usr/share/doc/ledgerlog/examples/prometheus.yml }
+  - { src: deploy/alerts.yml, dst: /usr/share/doc/ledgerlog/examples/alerts.yml }
+  - { src: deploy/dashboard.json, dst: /usr/share/doc/ledgerlog/examples/dashboard.json }
 scripts:
   postinstall: deploy/debian/postinst
   postremove: deploy/debian/postrm

@@ -89,12 +89,22 @@ func TestFilesAsSpreadsheetsSaveThem(t *testing.T) {
 	}
 }
 
+func TestAnIgnoredColumnIsNotRead(t *testing.T) {
+	o := optionsFor(someAccounts, "time,date,id,debit,credit,amount,memo\n2020-01-31T12:00:00Z,31 January,no id,bank,ann,100,private\n")
+	o.Ignore = []string{"Date", "id", "memo"} // the accounts still need their ids
+	lines := imported(t, newDisk(t), o)
+	if got, want := lines[len(lines)-1], `2020-01-31 12:00:00 transfer 1 "" import`; got != want {
+		t.Errorf("the last record is %s, want %s", got, want)
+	}
+}
+
 func TestTheFirstBadLineIsNamedAndNothingIsLeft(t *testing.T) {
 	many := strings.Repeat("2020-02-01T00:00:00Z,,bank,bob,1\n", 3*batchOps)
 	for _, c := range [][3]string{
 		{"", header, "a.csv, line 1: the file is empty"},
 		{"id,currency\n", header, "a.csv, line 1: no account follows"},
 		{"id;currency\nann;EUR\n", header, `a.csv, line 1: there is no column "id"`},
+		{"id,currency\rann,EUR\r", header, "a.csv, line 1: the lines end with a carriage return alone"},
 		{"id,account,currency\n", header, "a.csv, line 1: \"id\" and \"account\" are both"},
 		{someAccounts + "ann,USD,\n", header, "a.csv, line 6: the id ann has been used"},
 		{someAccounts + "eve,EURO,\n", header, "a.csv, line 6: currency"},

@@ -35,6 +35,16 @@ type column struct {
 	required bool
 }
 
+// isNeededAs reports whether the column is required, and the heading is its name. Such a heading cannot be ignored,
+// so that ignoring the payments' id or currency leaves the accounts theirs.
+func (c column) isNeededAs(heading string) bool {
+	return c.required && strings.EqualFold(heading, c.headings[0])
+}
+
+func (o *Options) ignores(heading string) bool {
+	return slices.ContainsFunc(o.Ignore, func(ignored string) bool { return strings.EqualFold(strings.TrimSpace(ignored), heading) })
+}
+
 // A table reads the rows of a file, one at a time.
 type table struct {
 	name    string
@@ -59,13 +69,16 @@ func (o *Options) openTable(file File, columns []column) (*table, error) {
 	for at, heading := range t.row {
 		heading = strings.TrimSpace(heading)
 		switch i := slices.IndexFunc(columns, func(c column) bool { return slices.Contains(c.headings, strings.ToLower(heading)) }); {
+		case strings.Contains(heading, "\r"):
+			return nil, t.fault(errors.New(`the lines end with a carriage return alone: save the file as "CSV UTF-8"`))
+		case o.ignores(heading) && (i < 0 || !columns[i].isNeededAs(heading)):
 		case i >= 0 && t.indexes[i] >= 0:
 			return nil, t.fault(fmt.Errorf("%q and %q are both the column %q: remove or rename one", t.row[t.indexes[i]], heading, columns[i].headings[0]))
 		case i >= 0:
 			t.indexes[i] = at
 		case heading == "":
 			t.unnamed = append(t.unnamed, at)
-		case !slices.ContainsFunc(o.Ignore, func(ignored string) bool { return strings.EqualFold(ignored, heading) }):
+		default:
 			unknown = append(unknown, heading)
 		}
 	}

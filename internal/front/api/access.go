@@ -235,7 +235,7 @@ func (s *Server) checkRole(socket *clientConn, path, authority, origin string, n
 		}
 		return pki.RoleAdmin, nil
 	case !socket.secured:
-		return denied("this replica does not take plain text: connect with TLS and a client certificate from `ledgerlog certs`")
+		return denied("this port does not take plain text: connect with TLS and a client certificate from `ledgerlog certs`")
 	case socket.holder == nil:
 		return denied("present a client certificate from `ledgerlog certs`, with the %v role", needed)
 	}
