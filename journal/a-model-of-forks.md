@@ -15,7 +15,7 @@ Most were found by reading the rules against one more case, and then confirmed b
 
 | First rule | What went wrong | Today's rule | Mutant |
 |---|---|---|---|
-| In a roll call, a peer that fails G1 is silent. | Read with the caller as the tester, it silences every disk that has merely missed a cold start. | The answerer tests the caller's list. The caller tests a peer's list only to see whether a better log counts. | `g1-caller-tests` |
+| In a roll call, a peer that fails G1 is silent. | Read with the caller applying the test, it silences every disk that has merely missed a cold start. | The answerer tests the caller's list. The caller tests a peer's list only to see whether a better log counts. | `g1-caller-tests` |
 | An answer counts if its sender admits the caller's list. | The new opening ends the generation at the caller's head, which may be before the answerer's commit. This needs four entries, and the checker found it. | The list is tested with the new opening. | `g1-open-ended` |
 | A voter takes no view from another generation. | A replica that missed a cold start, and raised its view in a failed call, could never follow the primary. | A primary takes a higher view from any peer that admits its list. | `g2-own-views-only` |
 | If both sides have restarted, both stop. | After one power cut, any older copy could halt the real cluster. | The side that left the shared generation earlier stops. | `g4-restarted-stops` |

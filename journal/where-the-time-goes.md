@@ -7,7 +7,7 @@
 ## The question for separate machines
 
 On one machine the slowest 1% of the writes spend 20 to 27 ms in a sync, on a disk that five replicas share, and the threads wait for a processor as long as they run.
-The brief's 20 GB and 40,000 sessions do not fit there at all. So: **with a disk and processors for each replica, at the largest size that fits, which phase makes the tail, and what bounds the time until the vote?**
+The target's 20 GB and 40,000 sessions do not fit there at all. So: **with a disk and processors for each replica, at the largest size that fits, which phase makes the tail, and what bounds the time until the vote?**
 That needs five machines for the replicas and one in each site for its clients.
 
 ## At 0b742ac9, before the speed work
@@ -15,7 +15,7 @@ That needs five machines for the replicas and one in each site for its clients.
 **The machines.** Five replicas on virtual machines of eight cores, in sites of 2, 2 and 1, and a generator in each site. Round trips were 2 and 12 ms, and each machine could send 1 Gbit/s to another site.
 The network is tunnelled in user space, which took about one core on each machine. Their hosts stole 0.2 to 2.7 cores, and processors can differ by a factor of two. So read the proportions, and not the milliseconds.
 
-**The size.** The disks had 24 GB free, so the copy was 14.3 GB, and not the brief's 20. The load was the reference's: 120,000 transfers a second, half with random ids, on ten million accounts with a Zipf law.
+**The size.** The disks had 24 GB free, so the copy was 14.3 GB, and not the target's 20. The load was the reference's: 120,000 transfers a second, half with random ids, on ten million accounts with a Zipf law.
 The disks had no room for kept receipts, so no history expired, and nothing was thinned. A follower in the second site was wiped, and its link held to 1 Gbit/s. Each column is one run, unchecked.
 The run with 40,000 connections had a million busy accounts.
 

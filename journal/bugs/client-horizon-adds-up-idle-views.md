@@ -2,7 +2,7 @@
 
 **Status: fixed.**
 
-**How it showed.** An independent tester of [the hold on expiry](client-lengthened-window-pays-twice.md) found it. With `retain_age` at 26 s, the log was idle for 14 s, the primary handed over,
+**How it showed.** An independent check of [the hold on expiry](client-lengthened-window-pays-twice.md) found it. With `retain_age` at 26 s, the log was idle for 14 s, the primary handed over,
 and the log was idle for 14 s more. Then retention was lengthened. A retry that was sent within the new window, and delayed, paid twice.
 
 **Cause.** A view's first entry repeats the age of the entry before. A replica restarted its count of idle time only if that age changed, or if a tick found no primary. After a quick handover

@@ -2,7 +2,7 @@
 
 **Status: fixed.** No release had version 4 with this bug.
 
-**How it showed.** An independent tester of [the hold on expiry](client-lengthened-window-pays-twice.md) found it. In version 3, the log was idle for longer than `retain_age`, and then its primary changed.
+**How it showed.** An independent check of [the hold on expiry](client-lengthened-window-pays-twice.md) found it. In version 3, the log was idle for longer than `retain_age`, and then its primary changed.
 The operator finalised, and lengthened retention. A retry that was sent within the new window, and delayed, paid twice in 3 runs of 3.
 
 **Cause.** Replicas move their horizons during idle time that a new view does not count. Only version 4 records a bound on those horizons, so the hold missed those from version 3.

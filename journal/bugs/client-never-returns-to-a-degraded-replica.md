@@ -2,7 +2,7 @@
 
 **Status: fixed.**
 
-**How it showed.** A reviewer suspected it, and a test confirmed it: the client stayed in a distant site for good. Without `InOrder`, it returned only after up to ten minutes.
+**How it showed.** A review suspected it, and a test confirmed it: the client stayed in a distant site for good. Without `InOrder`, it returned only after up to ten minutes.
 
 **Cause.** The client leaves a degraded replica, and so does not hear that the replica has recovered. Only the measurements of round trips told it, and `InOrder` turns those off.
 

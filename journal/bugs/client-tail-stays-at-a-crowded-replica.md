@@ -2,11 +2,11 @@
 
 **Status: fixed.**
 
-**How it showed.** An independent tester of the clients found it, on real processes. 1,024 stock gRPC tails waited at one replica. A Go `Tail` with the same certificate and all five addresses delivered nothing for 15 s, in 3 of 3 tries.
+**How it showed.** An independent check of the clients found it, on real processes. 1,024 stock gRPC tails waited at one replica. A Go `Tail` with the same certificate and all five addresses delivered nothing for 15 s, in 3 of 3 tries.
 
 **Cause.** The limit belongs to one replica, but its refusal did not set `try_another`. The Go client retries a read of the log for ever, and moves only on that flag. Our tests checked the refusal, and not what a client does with it.
 
-**Fix.** Both refusals for that limit set `try_another`. In the tester's script the first record now comes within 40 ms.
+**Fix.** Both refusals for that limit set `try_another`. In the check's script the first record now comes within 40 ms.
 
 **Test.** `TestTailLeavesAReplicaWhoseReadersAreAllTaken` fails without the fix.
 

@@ -21,7 +21,7 @@
    that would carry the difference in three seconds. At first that was asked only up to 13 Mbit/s, and only of a follower more than 0.4 s behind.
 8. The train was also allowed three round trips, and time for jitter, so a distant link passed whatever its rate. A backlog now gets no allowance: the train must prove its rate, for 3.5 s, and a rate
    that it is too short to prove counts as too slow. The train has shrunk to 12 KiB, which fits in TCP's initial window, so distance does not slow it. The replicas' trains are spaced differently, so that they seldom meet on one link.
-   A backlog was also sized at the peer's pace when the tester itself was behind, and is now sized at the pace of whichever is behind (`TestABacklogIsSizedAtThePaceOfTheFollowerThatIsBehind`).
+   A backlog was also sized at the peer's pace when the testing replica itself was behind, and is now sized at the pace of whichever is behind (`TestABacklogIsSizedAtThePaceOfTheFollowerThatIsBehind`).
 9. On real connections, the empty probe shared a TLS record with nearly all of the train, and so arrived with its end. The simulator has no records, and hid that. Each probe now ends its record.
 10. Trains that followed each other at once delayed the beacons, and that jitter then excused the trains. The jitter is now taken before such a run.
 11. Each link was judged alone, though a new primary may have to send two backlogs over one link. A follower that several others trail now tests those links itself, and sends their trains together, so that

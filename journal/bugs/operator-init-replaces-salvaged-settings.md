@@ -2,7 +2,7 @@
 
 **Status: fixed.**
 
-**How it showed.** An independent tester of the operator's tools followed the runbook for three lost disks, and restarted one replica while another was finishing its copy.
+**How it showed.** An independent check of the operator's tools followed the runbook for three lost disks, and restarted one replica while another was finishing its copy.
 In 2 of 14 attempts `init` succeeded, and the cluster had the settings of the cluster file. A revoked certificate made a payment. History that the operator had chosen to keep expired,
 so a retry paid twice. The log no longer named its predecessor.
 

@@ -2,7 +2,7 @@
 
 **Status: fixed.**
 
-**How it showed.** An independent tester of the operator's tools rolled a quiet cluster back to bb8dd17 by the runbook, with slow reads to stand for a long history. Each replica was safe to stop within about 4 s of the last.
+**How it showed.** An independent check of the operator's tools rolled a quiet cluster back to bb8dd17 by the runbook, with slow reads to stand for a long history. Each replica was safe to stop within about 4 s of the last.
 A transfer then took 28 to 42 s. At 2 TB it would have waited for an hour or more. No write was lost.
 
 **The cause.** The first release discards an id index of a later format, and [votes while it indexes again](storage-unindexed-replica-votes.md). That bug's fix is only in later builds, so it protects an upgrade and not a rollback.

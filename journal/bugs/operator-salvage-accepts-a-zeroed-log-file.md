@@ -2,7 +2,7 @@
 
 **Status: fixed.**
 
-**How it showed.** An independent tester of the commands found it, by damaging each file of a survivor's copy in turn. With the newest file of the write-ahead log zeroed, `verify` passed,
+**How it showed.** An independent check of the commands found it, by damaging each file of a survivor's copy in turn. With the newest file of the write-ahead log zeroed, `verify` passed,
 and `salvage` dropped 3,600 and 7,200 acknowledged writes with no warning of damage.
 
 **Cause.** The check asked only that the file which the control file names was present, and [of its recorded size](operator-salvage-accepts-a-log-file-cut-short.md). A zeroed file looked like a spare.

@@ -2,7 +2,7 @@
 
 **Status: fixed.**
 
-**How it showed.** An independent tester of the operator's tools removed the first or a middle file of a survivor's log. `salvage --accept-data-loss` succeeded without `--from-checkpoint`,
+**How it showed.** An independent check of the operator's tools removed the first or a middle file of a survivor's log. `salvage --accept-data-loss` succeeded without `--from-checkpoint`,
 and dropped every later file: in one run, 3 of 31,005 acknowledged operations were left. The plan and `verify` blamed damage or a torn write. Neither said that another copy would save the writes.
 
 **The cause.** The checks knew of [a log with no files](operator-salvage-accepts-missing-log.md) and of [a missing newest file](operator-salvage-misses-the-newest-log-file.md), and the tests removed only those.

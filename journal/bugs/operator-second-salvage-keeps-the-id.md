@@ -2,7 +2,7 @@
 
 **Status: fixed.**
 
-**How it showed.** An independent tester of the operator's tools salvaged a log, founded it, and made a payment. Before the next checkpoint, the tester salvaged it again, from a disk that had lost its
+**How it showed.** An independent check of the operator's tools salvaged a log, founded it, and made a payment. Before the next checkpoint, the check salvaged it again, from a disk that had lost its
 write-ahead log, or had a flipped bit in the first entry. `salvage` printed the same id as the new log's. A client that named that id was not refused, and got one position for two payments.
 The directory with no write-ahead log was also accepted without `--from-checkpoint`.
 

@@ -163,7 +163,7 @@ A replica trusts its own index when it [renews a request's horizon](client-new-w
 |---|---|
 | No renewal at all | Five of the first 700 seeds broke "a sound quorum carries the load". |
 | The primary confirms a follower's renewal with its own index, and renews nothing itself | Seeds 48, 188 and 399 failed, although each index kept a second window of expired ids. |
-| The same, but the primary still renews its own writes (5c3b3f6b) | It passed the seeds, but only covered followers, and the script `old-retry` had to be weakened. An independent tester then ran it on real processes, with idle HTTP/1 connections and no fault. With `retain_size` of 2 MiB, 94 and 65 of about 1,500 new writes were refused, against 13 and 17 before. With a primary of the build before and a window of 60 s, 217 of 40,759 were, against none. |
+| The same, but the primary still renews its own writes (5c3b3f6b) | It passed the seeds, but only covered followers, and the script `old-retry` had to be weakened. An independent check then ran it on real processes, with idle HTTP/1 connections and no fault. With `retain_size` of 2 MiB, 94 and 65 of about 1,500 new writes were refused, against 13 and 17 before. With a primary of the build before and a window of 60 s, 217 of 40,759 were, against none. |
 
 The third was undone, and its tests were put back. It failed sound machines every day, to narrow a case that needs the same wrong computation twice and a late retry.
 

@@ -2,7 +2,7 @@
 
 **Status: fixed.**
 
-**How it showed.** An independent tester of the core ran three processes with `retain_age = "10s"`. One member was dead. The other follower still synced its write-ahead log, but its
+**How it showed.** An independent check of the core ran three processes with `retain_age = "10s"`. One member was dead. The other follower still synced its write-ahead log, but its
 checkpoints hung, so it stopped executing. For 35 s no client got a receipt. A JSON client retried one transfer throughout, without `after`. Its only receipt said "duplicate", and the money had moved twice.
 
 **The cause.** The log's age stood still only while the primary's own execution did. But an answer also [waits for a second replica](protocol-flipped-bit-gives-wrong-receipt.md), and a commit does not.
@@ -21,15 +21,15 @@ A log whose writes are all confirmed ages as before, whether it is idle or refus
 
 With a limit on size, the primary also proposes no operations after 2 s of such waiting, until a peer has caught up (`checkUnconfirmedHistory` in `internal/replica/sequencer.go`). Checkpoints and changes of settings still pass.
 
-**A gap in that fix.** Another independent tester used `retain_size`, and a follower whose syncs took 1 s, so that it confirmed every large batch too late. Each late confirmation let the whole queue through.
+**A gap in that fix.** Another independent check used `retain_size`, and a follower whose syncs took 1 s, so that it confirmed every large batch too late. Each late confirmation let the whole queue through.
 For 60 s nobody got a receipt, and five payments of 1 left a balance of up to 15. Our test had tried a late follower only with a limit on age.
 
 Now a stall that outlasts the first such release opens a circuit breaker (`internal/replica/stallprobe.go`). The primary proposes empty entries, which add no history, until one is confirmed in time.
 It then tries one entry of the smallest waiting batches. Once such trials add up to 1/64 of the limit, they back off exponentially. An answer in time, to any client, ends the stall.
 So a client that is unlucky while others are answered has only the usual window.
 
-**A stall that the breaker caused.** A third tester found that a lone client was never answered again, if each write took just over half of the time allowed. Its batch waited for the empty entry, was then the trial, and so was late.
-Batches that have waited for an empty entry are now refused, and a retry is the trial. `TestAStallEndsForALoneClientWhoseWritesTakeOverHalfOfTheirTime` fails without that. The tester's script went from 0 of 35 writes answered to 49 of 50.
+**A stall that the breaker caused.** A third check found that a lone client was never answered again, if each write took just over half of the time allowed. Its batch waited for the empty entry, was then the trial, and so was late.
+Batches that have waited for an empty entry are now refused, and a retry is the trial. `TestAStallEndsForALoneClientWhoseWritesTakeOverHalfOfTheirTime` fails without that. The check's script went from 0 of 35 writes answered to 49 of 50.
 
 **The tests** are in the simulator: `TestNothingExpiresWhileNoWriteCanBeAnswered`, `TestLargeBatchesUseLittleHistoryInAStallThatStillEndsPromptly`, `TestTheLogDoesNotAgeWhileThePrimaryCannotFinishARepair` and `TestAnIdleLogAgesAgainOnceItsWritesAreConfirmed`.
 The first catches the mutants `log-ages-while-answers-stall`, `late-answers-age-the-log` and `late-answers-push-history-out`.

@@ -2,7 +2,7 @@
 
 **Status: fixed.**
 
-**How it showed.** An independent tester of [the fix for a restored cluster](stall-lost-branch-without-an-era-lingers.md) restored all five machines from images, on real processes. One disk returned with the lost writes, and a blank replica started while that one copied the cluster's checkpoint.
+**How it showed.** An independent check of [the fix for a restored cluster](stall-lost-branch-without-an-era-lingers.md) restored all five machines from images, on real processes. One disk returned with the lost writes, and a blank replica started while that one copied the cluster's checkpoint.
 Each set its data aside in turn, six times in a minute, and neither voted. Two lost disks that returned three seconds apart did the same.
 
 **The cause.** A replica behind the cluster's trimmed log was contradicted only at the end of its copy. [The earlier fix](stall-lost-branch-without-an-era-lingers.md) trusted it as a donor as soon as it had found the primary,

@@ -2,7 +2,7 @@
 
 **Status: fixed.** No release had this bug.
 
-**How it showed.** An independent tester of [the hold](client-lengthened-window-pays-twice.md) found it. The disks were full, and the cluster had been down for longer than `retain_age`.
+**How it showed.** An independent check of [the hold](client-lengthened-window-pays-twice.md) found it. The disks were full, and the cluster had been down for longer than `retain_age`.
 `set retention --size 100MB --age 0` lifted the limit on age, and so began a hold. After that, neither `--size 5MB` nor `--age 1s` freed anything.
 
 **Cause.** The hold lasts until a recorded position expires, and that position was the end of history. So expiry needed a new write, and a new write needed expiry.

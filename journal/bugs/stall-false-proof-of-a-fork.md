@@ -3,7 +3,7 @@
 **Status: fixed.** The fix is [generations](../generations.md), from cluster version 5. Version 5 seeks no proofs. Two replicas have forked only if neither's generations admit the other's commits, which no sound cluster can show. `TestADiskThatItsCopyReplacedDoesNotHaltTheCluster` passes.
 The rest of this page describes version 4, which keeps the bug until its upgrade is finalised.
 
-**How it showed.** An independent tester of [the proofs by a quorum](storage-second-cluster-outranks-the-real-one.md) found it on real processes, with no second cluster and never more than two faulty members.
+**How it showed.** An independent check of [the proofs by a quorum](storage-second-cluster-outranks-the-real-one.md) found it on real processes, with no second cluster and never more than two faulty members.
 Two voters, V and Z, are cut off, and a blank machine takes Z's slot. The primary, W, is then cut off too, and V and W are swapped for standbys. Z's successor stops, and the network heals.
 In six runs of six the primary resigned, and four voters elected nobody until an operator stopped Z. If the successor kept running, V set its data aside up to 11 times in a minute, and logged that the cluster had lost writes. None was lost.
 

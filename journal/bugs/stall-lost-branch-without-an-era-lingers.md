@@ -26,7 +26,7 @@ And nothing told a blank replica which branch a donor was on. Our tests of forks
 
 These tests are in `internal/replica/restored_test.go`, with the review's two for the first case. The third and fifth rules close two more cases that the work on this fix found. In both, the primary cannot reach the returning replica.
 
-An independent tester then found two gaps on real processes: [retention hid the lost branch](storage-retention-hides-a-lost-branch.md), and [a slow copy still passed it on](stall-copying-replica-passes-on-a-lost-branch.md).
+An independent check then found two gaps on real processes: [retention hid the lost branch](storage-retention-hides-a-lost-branch.md), and [a slow copy still passed it on](stall-copying-replica-passes-on-a-lost-branch.md).
 
 A wrong state is no evidence of a fork under any of these rules. The first needs a report that is newer than the commit, and two of its fields. The second needs an entry that passes its checksum.
 `TestOnlyAFreshReportOfTheSameViewShowsThatThePrimarysLogIsTooShort` and `TestARepairEndsAlthoughTheClusterHasTrimmedPastItsLog` check the harmless twins.

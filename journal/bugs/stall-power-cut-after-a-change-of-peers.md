@@ -2,7 +2,7 @@
 
 **Status: fixed.**
 
-**How it showed.** An independent tester of the operator's tools killed every replica of a quiet cluster within 0.1 s of such a command's success, and started every member again. The cluster stayed down.
+**How it showed.** An independent check of the operator's tools killed every replica of a quiet cluster within 0.1 s of such a command's success, and started every member again. The cluster stayed down.
 After `unrevoke`, the others still refused the replica whose answer the roll call needed. After `remove`, three members awaited the two machines that the operator had just been told to erase. No write was lost.
 
 **The cause.** After a power cut, a replica executes only the entries that a later entry's header, or a checkpoint, shows to be committed. Revocations and removals take effect by execution.

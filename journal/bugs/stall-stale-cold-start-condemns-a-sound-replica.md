@@ -3,7 +3,7 @@
 **Status: fixed.** The fix is [generations](../generations.md), from cluster version 5. Version 5 neither writes the file nor judges by it. `TestAMajoritysRecordOfADrillSetsNothingAside` passes, on an upgraded cluster whose disks still have the stale records.
 The rest of this page describes version 4, which keeps the bug until its upgrade is finalised.
 
-**How it showed.** An independent tester of [the list of cold starts](storage-retention-hides-a-lost-branch.md) started copies of all five disks in isolation, as a restore drill, on real processes.
+**How it showed.** An independent check of [the list of cold starts](storage-retention-hides-a-lost-branch.md) started copies of all five disks in isolation, as a restore drill, on real processes.
 One disk of the real cluster was later replaced by its copy. That replica installed the cluster's checkpoint and voted, but kept the drill's record in `cold-starts`.
 A sound replica that had stopped before the drill then set its data aside, and reported lost writes. After a power cut with two blank disks, it refused every checkpoint, and the cold start never ended. No write was lost.
 An earlier build that sets a lost branch aside leaves such a file behind too.

@@ -2,7 +2,7 @@
 
 **Status: fixed.** The fix needs more than f peers that remember the cold start that lost the writes. At first it believed one, which [caused a bug](stall-stale-cold-start-condemns-a-sound-replica.md). [The earlier bug](stall-lost-branch-without-an-era-lingers.md) stays open for the rest.
 
-**How it showed.** An independent tester of [the fix for a restored cluster](stall-lost-branch-without-an-era-lingers.md) restored all five machines from images, on real processes, and let the cluster's retention pass the lost positions. A disk then returned with 15,000 lost writes.
+**How it showed.** An independent check of [the fix for a restored cluster](stall-lost-branch-without-an-era-lingers.md) restored all five machines from images, on real processes, and let the cluster's retention pass the lost positions. A disk then returned with 15,000 lost writes.
 It installed the cluster's checkpoint and voted within a second. It set nothing aside, and logged no warning.
 
 **The cause.** Such a cold start begins no era. The cluster had trimmed the entries and expired the records that could have been compared, so nothing that it stored told this disk from one that had only been away.

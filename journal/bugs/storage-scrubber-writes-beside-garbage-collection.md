@@ -1,6 +1,6 @@
 # The scrubber wrote checkpoint files while garbage collection deleted others
 
-**Status: fixed.** Seed 9296 of the simulator found it, at d2ae2695. It came with this round's repair of manifests, so no release has it.
+**Status: fixed.** Seed 9296 of the simulator found it, at d2ae2695. It came with the repair of manifests, so no release has it.
 
 **How it showed.** The seed never ended. The scrubber waited for the lock on blobs' names, which a suspended job held.
 

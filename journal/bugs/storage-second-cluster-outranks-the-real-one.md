@@ -83,7 +83,7 @@ The sides then met in 132 combinations of retention, eras, load, restarts and di
 Without a fork, absent voters, deposed primaries and old images returned in 168 combinations, with and without a change of members, a resume and retention. None saw a fork, and all voted again within 1.3 s.
 `TestFormerMembersRejoinAClusterThatHasGoneOnWithoutThem` keeps 20 such cases. In 3,000 seeds of the simulator none failed, and neither proof was reached.
 
-**Three ways around those proofs.** An independent tester of that fix found the first two on real processes, in four runs of four each. Our tests had let the copies keep either all their entries or no records, and had healed every link at once.
+**Three ways around those proofs.** An independent check of that fix found the first two on real processes, in four runs of four each. Our tests had let the copies keep either all their entries or no records, and had healed every link at once.
 
 - **The copies' log came as a checkpoint.** The proof from a stored write guarded every way to take entries, but not an install. So the write was lost once the copies had trimmed their log, with no retention at all.
   Now the install seeks such a write among the checkpoint's records (`QuorumWrites` in `internal/consensus/vsr/othermembers_v4.go`, `checkRecordedBy` in `internal/execution/statemachine/replaced.go`), and first waits for the replica to replay its own log.

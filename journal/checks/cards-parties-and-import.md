@@ -79,7 +79,7 @@ One failed because its model and its client were then of different versions. See
 
 At 29977673 a replica also refused one batch, in an episode in which a step took 234 ms on starved processors.
 
-## A newcomer
+## A first payment by the manual
 
 By the manual alone, a first payment worked from Python, with conda-forge's grpcio, and from Java, with Debian's libraries. PyPI and Maven Central were not tried.
 a0a4b925 mends three stumbles: a newer `protoc` on the path, an exception that the page did not name, and the directory to work in.

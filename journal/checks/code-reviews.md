@@ -186,7 +186,7 @@ before 318e22a, and both have mutants. Only the scripts catch those; 1,500 seeds
    too if an id is near its end (`Store.Fading`): within a batch's lifetime of its age, or a sixteenth of the size limit. Only batches with such an id pay the second commit,
    and that cost was not measured. The simulator, whose whole history can pass during one request, still meets the exception: 36 times in 1,500 seeds.
 
-**That left the exception** for an expiry that could not be foreseen. The reviewer weighed three ways to end it, and built none. Always asking first costs most
+**That left the exception** for an expiry that could not be foreseen. The review weighed three ways to end it, and built none. Always asking first costs most
 batches with an old retry a second commit. Never taking a receipt back lets a lagging replica say "conflict" of an operation that has committed.
 A condition that the primary checks is exact only if the batch waits there until all that was committed has been executed.
 

@@ -1,4 +1,4 @@
-# A fresh reader follows the manual
+# Following the manual from a fresh start
 
 **Status: current.**
 

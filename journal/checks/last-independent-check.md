@@ -84,5 +84,5 @@ In all, there were 237 kills, 508 pauses, 99 wipes, 23 old images, 44 changes of
 
 These runs did not test the other promises: unsynced writes in a power cut, full or corrupt disks, flipped bits, wrong clocks, id conflicts, overload, thin links, the claims of status, salvage, security, clusters of three or seven, speed and size.
 
-Another reviewer judged 2b0e9791, which skips a slow measurement of waiting sockets, to be less strict and its cause unconfirmed: while handshakes were being replaced, a socket measured at most 3,330 bytes, and not the 4,802 of the failure.
+Another review judged 2b0e9791, which skips a slow measurement of waiting sockets, to be less strict and its cause unconfirmed: while handshakes were being replaced, a socket measured at most 3,330 bytes, and not the 4,802 of the failure.
 The change was reverted in bd1ca684, and that one failure remains untraced.

@@ -2,7 +2,7 @@
 
 **Status: current.**
 
-An independent tester ran these at a03a63f2, with each replica as a process of its own, on a busy machine: load averages of 150 to 210 were seen, on 32 processors. No failed run was repeated to make it pass.
+An independent check ran these at a03a63f2, with each replica as a process of its own, on a busy machine: load averages of 150 to 210 were seen, on 32 processors. No failed run was repeated to make it pass.
 
 **The result.** Only known bugs lost a write or paid twice. Two small faults are new: `verify` can fail on a sound directory, and a failed open does not always stop a replica.
 

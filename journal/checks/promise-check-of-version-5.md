@@ -3,7 +3,7 @@
 **Status: current.**
 
 [The promise check](../../docs/testing.md#the-promise-check) had not run since [e077a522](whole-promise-check.md), and much had been rebuilt.
-An independent tester first ran a sample of its cases, to find failures while there was time to mend them, and then [the whole check](#the-whole-check).
+An independent check first ran a sample of its cases, to find failures while there was time to mend them, and then [the whole check](#the-whole-check).
 
 ## A sample of the cases
 

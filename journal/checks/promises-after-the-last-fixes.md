@@ -2,7 +2,7 @@
 
 **Status: superseded.** The code has changed since, and [later checks](../README.md#checks-of-the-promises) followed.
 
-An independent tester ran these at 672e5852, with no episode skipped, at load averages near 200 on 32 processors. No failed run was repeated. Nothing new was found in ledgerlog, and only the known fork lost writes.
+An independent check ran these at 672e5852, with no episode skipped, at load averages near 200 on 32 processors. No failed run was repeated. Nothing new was found in ledgerlog, and only the known fork lost writes.
 
 | Runs | Episodes | Faults | Writes acknowledged | Reads | Rules that failed |
 |---|---|---|---|---|---|

@@ -3,7 +3,7 @@
 **Status: current.**
 
 A fault test that is wrong may be replaced only by one that is as strict, and someone else must check the replacement. This page lists each existing test that the fixes after bb8dd17 changed,
-with the verdict of a reviewer who did not make the change. Tests that only gained cases are left out. A verdict comes from reading, unless it says what was run.
+with the verdict of an independent review. Tests that only gained cases are left out. A verdict comes from reading, unless it says what was run.
 
 **The result.** Three changes had loosened a test further than they needed to, and were tightened. The rows marked **looser** remain so, each for the reason given.
 
@@ -73,7 +73,7 @@ In the column "By", *area* is the review that attacked that area's fixes, and *l
 | `TestABlankReplicaTakesNoOrders`, the harness of `h2` | A valid rate, and a time limit. | As strict | area, last |
 | `TestReplayDoesNotAskTheDiskAboutItself` | It expects the index to be cut at a restart. | Sound: it had asserted the bug. | area, last |
 | `TestABookmarkOfCorruptSettingsIsPassedOver` | It keeps the check word right. | As strict | area, last |
-| `TestAReplicaStopsOnlyForACommittedFork` | Only a primary's lasting word stops a replica. | Sound: it follows a new rule, and has more cases. Another reviewer saw it catch 9 of 12 mutations of `vsr/fork.go`. | last |
+| `TestAReplicaStopsOnlyForACommittedFork` | Only a primary's lasting word stops a replica. | Sound: it follows a new rule, and has more cases. Another review saw it catch 9 of 12 mutations of `vsr/fork.go`. | last |
 | `TestALateGatewayServesAgainOnlyAfterATimelyTrial` | It keeps a load running. | Sound: its assertions are the same. | area, last |
 | `TestOneLatePollDoesNotUnseatAVoter` | It is now one of four cases. | Stricter | last |
 | `TestSteadyWritesCostTwoCalls…` | A file's first write may make three more calls. | **Looser** by exactly [the recorded cost of a fix](../bugs/operator-salvage-misses-the-newest-log-file.md). | last |
@@ -85,9 +85,9 @@ In the column "By", *area* is the review that attacked that area's fixes, and *l
 - The last review's own two changes, to `checkAvailability` and to the test of the smallest settings. Each only removes an excuse.
 - The changes to the model in `spec/ledgerlog.m` were not reviewed as tests, and neither were the outside checker's new episodes.
 - The new mutants and new tests were checked only by the reviews of their areas, and those that came after these reviews by nobody.
-- The reviewers ran few of the changed scenarios and mutants.
+- The reviews ran few of the changed scenarios and mutants.
 
-## Fixes that a reviewer made
+## Fixes made in review
 
 **Asking the peers before a start** ([the bug](../bugs/operator-wrong-directory-is-changed.md)) held on three real processes. A start took about 0.1 s beside running, blank or foreign peers, and 1.1 s beside frozen ones.
 It was refused only beside a quorum of another log's voters, also after a salvage. Fifteen refusals in a row did not disturb the cluster.

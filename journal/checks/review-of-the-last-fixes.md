@@ -2,7 +2,7 @@
 
 **Status: current.**
 
-Reviewers had made some fixes of their own, which an independent review then attacked. It found one fault, which is fixed: [sound followers could set their data aside](../bugs/storage-sound-replicas-set-their-data-aside.md) beside a corrupt primary whose timeout had grown.
+The reviews had brought some fixes of their own, which an independent review then attacked. It found one fault, which is fixed: [sound followers could set their data aside](../bugs/storage-sound-replicas-set-their-data-aside.md) beside a corrupt primary whose timeout had grown.
 
 ## The attack
 
@@ -24,7 +24,7 @@ Reviewers had made some fixes of their own, which an independent review then att
 
 ## The changed tests
 
-These existing tests, scripts, scenarios and mutants changed between 5bd3f7e1 and 0043ff84. Each verdict is by a reviewer who did not write the change, and most are from reading.
+These existing tests, scripts, scenarios and mutants changed between 5bd3f7e1 and 0043ff84. Each verdict is from an independent review, and most are from reading.
 A test that only lost its mark as expected to fail, only gained cases or assertions, or had its body moved to a helper, is left out. **Looser** means that the test now accepts something that it once refused, or covers less.
 
 ### Looser
@@ -70,17 +70,17 @@ The new episodes of the outside checker change the order of episodes for each ol
 
 ## Later changes
 
-Another reviewer, who wrote none of the three, checked these.
+Another independent review checked these.
 
 | Change | What was tried | Verdict |
 |---|---|---|
-| [The check of progress speeds up flushes in some plans](../bugs/check-calls-an-overloaded-quorum-sound.md) | Controls with no fault, also at 5bd3f7e1; the digests of every touched seed; two mutants | The test was wrong: with no fault, seed 9134's disks give out before the check's 5 s are over. The first replacement was **looser** for eight seeds that had passed. It was narrowed, and now changes only seed 9134 of CI's 9,600. The reviewer wrote that condition, which is judged below. |
+| [The check of progress speeds up flushes in some plans](../bugs/check-calls-an-overloaded-quorum-sound.md) | Controls with no fault, also at 5bd3f7e1; the digests of every touched seed; two mutants | The test was wrong: with no fault, seed 9134's disks give out before the check's 5 s are over. The first replacement was **looser** for eight seeds that had passed. It was narrowed, and now changes only seed 9134 of CI's 9,600. That condition came from the review, which is judged below. |
 | [A handover's wait ends once entries stop arriving](../bugs/stall-grey-primary-of-a-bare-quorum-stays.md) | Reading only | No fault found. It only lets a primary resign sooner, which is always safe. As before, the wait has no limit of its own while the successor answers and has received every entry, but has not flushed them. |
 | The monitor's rule for a primary that runs only for moments | Reading only | No fault found. One pause still counts for at most half of the patience, and the symptom that lingers does not feed the verdict. |
 
 ## A last review
 
-A third reviewer, who wrote none of these changes, attacked them with tests.
+A third independent review attacked them with tests.
 
 | Change | What was tried | Outcome |
 |---|---|---|

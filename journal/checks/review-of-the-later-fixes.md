@@ -2,7 +2,7 @@
 
 **Status: current.**
 
-This page lists the existing tests, scripts, scenarios and mutants that changed after commit d22cf1e. Each verdict is by a reviewer who did not write the change, and most are from reading.
+This page lists the existing tests, scripts, scenarios and mutants that changed after commit d22cf1e. Each verdict is from an independent review, and most are from reading.
 A test that only lost its mark as expected to fail, or only gained cases, is left out. **Looser** means that the test now accepts something that it once refused.
 
 | Test | Change | Verdict |
@@ -48,9 +48,9 @@ A test that only lost its mark as expected to fail, or only gained cases, is lef
 
 The new scenario `reconnect-storm` uses no emulated links. It missed its target in two of three runs, on a heavily loaded machine.
 
-## The reviewers' own fixes
+## Fixes made in review
 
-A further review attacked the fixes that the reviewers had made.
+A further review attacked the fixes made in review.
 
 - **Eras held.** 24 runs of three rounds each had a resume, a wiped or restored disk, partitions, restarts and wrong clocks, within the fault budget. In 16 more, two running voters of a longer, lost branch
   returned while the primary failed. None lost a write or stalled. The two rules that resist a second cluster need a contradiction, which one log cannot give.
