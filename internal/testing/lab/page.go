@@ -37,6 +37,16 @@ func plotPoints(stats *load.Stats, end time.Duration) (points []point) {
 	return points
 }
 
+func p99BySecond(stats *load.Stats, end time.Duration, sites []string) map[string][]float64 {
+	bySite := map[string][]float64{}
+	for _, site := range slices.Compact(slices.Sorted(slices.Values(sites))) {
+		for at := time.Duration(0); at+time.Second <= end; at += time.Second {
+			bySite[site] = append(bySite[site], stats.Summary(at, at+time.Second, site).P99Ms)
+		}
+	}
+	return bySite
+}
+
 // The plots are SVG, drawn here, so that the page needs no script. This is the
 // area inside a plot's axes; page.html leaves a margin around it.
 const plotWidth, plotHeight = 900.0, 160.0
