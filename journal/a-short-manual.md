@@ -32,7 +32,7 @@ A cut takes about a second of one core for every 12 million accounts, and later 
 ## A scale model of the id index
 
 Every new id is looked for among all the retained ids. The table comes from a scale model of [the index](partitioned-id-index.md): the real code,
-with history, memory and segments divided by 2,000. It counts reads and bytes, and times nothing. Run it with `go run ./internal/testing/indextrial -model`.
+with history, memory and segments divided by 2,000. It counts reads and bytes, and times nothing. Run it at e3f153ca, with `go run ./internal/testing/indextrial -model`.
 A machine with 4, 32 or 64 GiB gives the index 1.5, 15.5 or 31.5 GiB by default. A disk that does 70,000 reads a second can afford about 0.5 reads for each id at 120,000 transfers a second.
 
 | Retained ids | `index_memory` | Reads for each new id: mean | worst | just after a restart | when a rebuild votes | Bytes written for each id | in a rebuild |

@@ -14,7 +14,7 @@ our own immutable files with Bloom filters, called *runs*. We measured both, and
 - the *screen*: the duplicate pre-check
 - the index's *table*: its memtable
 
-`scripts/indextrial` is now `internal/testing/indextrial`.
+`scripts/indextrial` has been deleted; at e3f153ca it is `internal/testing/indextrial`.
 
 ---
 

@@ -7,7 +7,7 @@ With 34 billion random ids, a new id cost 4.1 disk reads in 16 GiB, and 11.7 in 
 ## The problem
 
 An independent review ran the real index with history, memory and segments all divided by 2,000. With random ids and the default memory, the cluster would have fallen below
-120,000 transfers a second after five hours, and nothing would have shown why. That model is now `go run ./internal/testing/indextrial -model`.
+120,000 transfers a second after five hours, and nothing would have shown why. At e3f153ca, that model is `go run ./internal/testing/indextrial -model`.
 
 A lookup reads the disk once for each run whose filters fail to rule the id out. No run could hold more than 4 billion ids, so 34 billion made a dozen large runs, each with
 its own false positives. With the best allotment of memory (Monkey), the reads are those of one large Bloom filter, times the exponential of the entropy of the runs' sizes.

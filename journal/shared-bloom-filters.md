@@ -16,7 +16,7 @@ one Bloom filter, which a new id checks first. So the runs need no compaction, a
 - *rot*: corruption
 - a *starved* index: an index with too little memory for its filters
 
-`tolerableBurden` is now `targetReadAmp`, and `scripts/indextrial` is `internal/testing/indextrial`.
+`tolerableBurden` is now `targetReadAmp`, and `scripts/indextrial` has been deleted (at e3f153ca it is `internal/testing/indextrial`).
 
 ## The problem
 

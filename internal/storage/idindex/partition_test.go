@@ -11,8 +11,7 @@ import (
 )
 
 // These tests use a small scale model, with the bits of memory for each id that 16 GiB gives to 34
-// billion ids. internal/testing/indextrial has the full model, in which less memory is lost
-// to whole blocks and to memtables.
+// billion ids. At full scale, less memory is lost to whole blocks and to memtables.
 const (
 	scaledHistory    = 400_000
 	scaledSegmentIDs = 500

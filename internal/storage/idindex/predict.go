@@ -2,8 +2,8 @@ package idindex
 
 import "sort"
 
-// These describe an index that has settled, and were fitted to the scale model
-// (internal/testing/indextrial). One run holds nearly all ids, and a few young runs hold the rest.
+// These describe an index that has settled, and were fitted to a scale model of billions of ids
+// (journal/partitioned-id-index.md). One run holds nearly all ids, and a few young runs hold the rest.
 const (
 	settledYoungShare = 0.05 // ids in the young runs, as a share of the retained ids
 	settledYoungRuns  = 6    // runs of equal size that would cost as many reads as the young runs do
