@@ -48,9 +48,16 @@ linters:
         - pattern: ^rand\.(N|Int|Uint|Float|Perm|Shuffle|Read|Text)[A-Za-z0-9]*$
           msg: simulated code is given its randomness
 
-    # Imports point one way: cmd, then node, then the rest.
+    # Imports point one way: server and front, then replica, archive, execution, storage, consensus and base.
+    # A path also names the packages below it, unless it ends in $. A file must pass every rule that lists it.
     depguard:
       rules:
+        below-the-replica:
+          files: ["**/internal/{archive,execution,storage,consensus,base}/**", "!$test"]
+          list-mode: lax
+          deny:
+            - { pkg: github.com/ledgerlog/ledgerlog/internal/replica, desc: the replica calls these groups }
+            - { pkg: github.com/ledgerlog/ledgerlog/internal/server, desc: the server calls these groups }
         protocol: # knows nothing of money, files or sockets
           files: ["**/internal/consensus/vsr/*.go", "!$test"]
           list-mode: strict
@@ -66,8 +73,8 @@ linters:
           allow:
             - $gostd
             - github.com/ledgerlog/ledgerlog/internal/base/cacheline
-            - github.com/ledgerlog/ledgerlog/internal/base/order
             - github.com/ledgerlog/ledgerlog/internal/base/opcount
+            - github.com/ledgerlog/ledgerlog/internal/base/order
             - github.com/ledgerlog/ledgerlog/internal/base/wire
             - github.com/ledgerlog/ledgerlog/internal/base/work
         statemachine: # joins money and storage
@@ -77,14 +84,14 @@ linters:
             - $gostd
             - github.com/zeebo/xxh3
             - github.com/ledgerlog/ledgerlog/internal/base/cacheline
+            - github.com/ledgerlog/ledgerlog/internal/base/opcount
+            - github.com/ledgerlog/ledgerlog/internal/base/wire
+            - github.com/ledgerlog/ledgerlog/internal/base/work
+            - github.com/ledgerlog/ledgerlog/internal/consensus/vsr
             - github.com/ledgerlog/ledgerlog/internal/execution/delegation
             - github.com/ledgerlog/ledgerlog/internal/execution/ledger
             - github.com/ledgerlog/ledgerlog/internal/execution/legacy
             - github.com/ledgerlog/ledgerlog/internal/storage
-            - github.com/ledgerlog/ledgerlog/internal/base/opcount
-            - github.com/ledgerlog/ledgerlog/internal/consensus/vsr
-            - github.com/ledgerlog/ledgerlog/internal/base/wire
-            - github.com/ledgerlog/ledgerlog/internal/base/work
         legacy: # the frozen cluster versions, which the state machine calls
           files: ["**/internal/execution/legacy/*.go", "!$test"]
           list-mode: strict
@@ -94,8 +101,8 @@ linters:
           list-mode: lax
           deny:
             - { pkg: github.com/ledgerlog/ledgerlog/internal/execution/legacy, desc: only the state machine knows the frozen versions }
-        flow: # pure controllers: samples and a time in, a limit out
-          files: ["**/internal/replica/flow/*.go", "!$test"]
+        controllers: # pure: samples and a time in, a limit out
+          files: ["**/internal/replica/{flow,rebuild/rate}/*.go", "!**/internal/replica/flow/*_test.go"]
           list-mode: strict
           allow: [$gostd]
         health: # only judges; the replica sends and acts
@@ -103,42 +110,38 @@ linters:
           list-mode: strict
           allow:
             - $gostd
-            - github.com/ledgerlog/ledgerlog/internal/execution/ledger
             - github.com/ledgerlog/ledgerlog/internal/base/status
-            - github.com/ledgerlog/ledgerlog/internal/consensus/vsr
             - github.com/ledgerlog/ledgerlog/internal/base/wire
+            - github.com/ledgerlog/ledgerlog/internal/consensus/vsr
+            - github.com/ledgerlog/ledgerlog/internal/execution/ledger
         gateway: # reaches the replica only through its Host
           files: ["**/internal/replica/gateway/*.go", "!$test"]
           list-mode: strict
           allow:
             - $gostd
-            - github.com/ledgerlog/ledgerlog/internal/replica/flow
-            - github.com/ledgerlog/ledgerlog/internal/execution/ledger
             - github.com/ledgerlog/ledgerlog/internal/base/stagetrace
-            - github.com/ledgerlog/ledgerlog/internal/execution/statemachine
             - github.com/ledgerlog/ledgerlog/internal/base/status
-            - github.com/ledgerlog/ledgerlog/internal/consensus/vsr
             - github.com/ledgerlog/ledgerlog/internal/base/wire
+            - github.com/ledgerlog/ledgerlog/internal/consensus/vsr
+            - github.com/ledgerlog/ledgerlog/internal/execution/ledger
+            - github.com/ledgerlog/ledgerlog/internal/execution/statemachine
+            - github.com/ledgerlog/ledgerlog/internal/replica/flow
         replica-parts: # each reaches the replica only through its Host
           files: ["**/internal/replica/*/*.go", "!**/internal/replica/rebuild/**", "!$test"]
           list-mode: lax
           deny:
             - { pkg: github.com/ledgerlog/ledgerlog/internal/replica$, desc: a part does not know the replica }
             - { pkg: github.com/ledgerlog/ledgerlog/internal/replica/rebuild, desc: a part names what it needs of the rebuild in an interface }
-        rate: # pure controllers: samples and a time in, a limit out
-          files: ["**/internal/replica/rebuild/rate/*.go"]
-          list-mode: strict
-          allow: [$gostd]
         rebuild: # copies blobs and entries, whatever they mean
           files: ["**/internal/replica/rebuild/*.go", "!$test"]
           list-mode: lax
           allow:
-            - github.com/ledgerlog/ledgerlog/internal/replica/rebuild/rate
             - github.com/ledgerlog/ledgerlog/internal/base/status
-            - github.com/ledgerlog/ledgerlog/internal/storage
-            - github.com/ledgerlog/ledgerlog/internal/consensus/vsr
             - github.com/ledgerlog/ledgerlog/internal/base/wire
             - github.com/ledgerlog/ledgerlog/internal/base/work
+            - github.com/ledgerlog/ledgerlog/internal/consensus/vsr
+            - github.com/ledgerlog/ledgerlog/internal/replica/rebuild/rate
+            - github.com/ledgerlog/ledgerlog/internal/storage
           deny:
             - { pkg: github.com/ledgerlog/ledgerlog/, desc: a rebuild reaches the replica and the state machine only through its own interfaces }
         recording: # the checker trusts it, so it shares none of the server's logic
@@ -161,19 +164,19 @@ linters:
           files: ["**/internal/storage/**"]
           list-mode: lax
           deny:
-            - { pkg: github.com/ledgerlog/ledgerlog/internal/execution/ledger, desc: storage does not interpret records or state }
+            - { pkg: github.com/ledgerlog/ledgerlog/internal/execution, desc: storage does not interpret records or state }
         storage:
           files: ["**/internal/storage/**", "!$test"]
           list-mode: lax
           allow:
             - github.com/ledgerlog/ledgerlog/internal/base/cacheline
-            - github.com/ledgerlog/ledgerlog/internal/consensus/lineage
-            - github.com/ledgerlog/ledgerlog/internal/base/order
-            - github.com/ledgerlog/ledgerlog/internal/storage
             - github.com/ledgerlog/ledgerlog/internal/base/opcount
-            - github.com/ledgerlog/ledgerlog/internal/consensus/vsr
+            - github.com/ledgerlog/ledgerlog/internal/base/order
             - github.com/ledgerlog/ledgerlog/internal/base/wire
             - github.com/ledgerlog/ledgerlog/internal/base/work
+            - github.com/ledgerlog/ledgerlog/internal/consensus/lineage
+            - github.com/ledgerlog/ledgerlog/internal/consensus/vsr
+            - github.com/ledgerlog/ledgerlog/internal/storage
           deny:
             - { pkg: github.com/ledgerlog/ledgerlog/, desc: storage sits below the rest }
         storage-engines: # files, logs and indexes, whatever the bytes in them mean
@@ -185,14 +188,14 @@ linters:
             - github.com/zeebo/xxh3
             - golang.org/x/sys/cpu
             - github.com/ledgerlog/ledgerlog/internal/base/cacheline
+            - github.com/ledgerlog/ledgerlog/internal/base/opcount
+            - github.com/ledgerlog/ledgerlog/internal/base/wire
+            - github.com/ledgerlog/ledgerlog/internal/base/work
             - github.com/ledgerlog/ledgerlog/internal/consensus/lineage
+            - github.com/ledgerlog/ledgerlog/internal/consensus/vsr
             - github.com/ledgerlog/ledgerlog/internal/storage/kept # the index and the receipts must agree on which ids are UUIDv7
             - github.com/ledgerlog/ledgerlog/internal/storage/repair
             - github.com/ledgerlog/ledgerlog/internal/storage/vfs
-            - github.com/ledgerlog/ledgerlog/internal/base/opcount
-            - github.com/ledgerlog/ledgerlog/internal/consensus/vsr
-            - github.com/ledgerlog/ledgerlog/internal/base/wire
-            - github.com/ledgerlog/ledgerlog/internal/base/work
         foundations: # anything may import them, so they import nothing of ours
           files: ["**/internal/{base/*,consensus/lineage,storage/vfs}/*.go", "!$test"]
           list-mode: strict
@@ -206,8 +209,8 @@ linters:
           list-mode: strict
           allow:
             - $gostd
-            - github.com/ledgerlog/ledgerlog/internal/execution/statemachine
             - github.com/ledgerlog/ledgerlog/internal/base/status
+            - github.com/ledgerlog/ledgerlog/internal/execution/statemachine
             - github.com/ledgerlog/ledgerlog/internal/storage/idindex
             - github.com/ledgerlog/ledgerlog/internal/storage/vfs
         simulated:
@@ -220,8 +223,8 @@ linters:
             - { pkg: os, desc: every file goes through vfs }
             - { pkg: net, desc: simulated code has no sockets }
             - { pkg: crypto/rand, desc: simulated code is given its randomness }
-            - { pkg: github.com/ledgerlog/ledgerlog/internal/server/transport, desc: simulated code has no sockets }
-            - { pkg: github.com/ledgerlog/ledgerlog/internal/front/api, desc: the API calls the replica }
+            - { pkg: github.com/ledgerlog/ledgerlog/internal/server, desc: simulated code has no sockets }
+            - { pkg: github.com/ledgerlog/ledgerlog/internal/front, desc: the front calls the replica }
             - { pkg: github.com/ledgerlog/ledgerlog/client, desc: the client calls the replica }
         standalone: # the client links pki, and must not get the protocol through it
           files: ["**/internal/{server/pki,front/preauth,execution/delegation}/*.go", "!$test"]
@@ -240,11 +243,11 @@ linters:
           files: ["**/internal/server/transport/*.go", "!$test"]
           list-mode: lax
           allow:
-            - github.com/ledgerlog/ledgerlog/internal/server/pki
-            - github.com/ledgerlog/ledgerlog/internal/front/preauth
-            - github.com/ledgerlog/ledgerlog/internal/front/reactor
             - github.com/ledgerlog/ledgerlog/internal/base/status
             - github.com/ledgerlog/ledgerlog/internal/consensus/vsr
+            - github.com/ledgerlog/ledgerlog/internal/front/preauth
+            - github.com/ledgerlog/ledgerlog/internal/front/reactor
+            - github.com/ledgerlog/ledgerlog/internal/server/pki
           deny:
             - { pkg: github.com/ledgerlog/ledgerlog/, desc: the transport sits below the node }
         api: # reaches the replica only through its Backend
@@ -257,15 +260,15 @@ linters:
           files: ["**/client/*.go", "**/client/internal/{balancer,timing}/*.go", "**/internal/front/streamcodec/*.go", "!$test"]
           list-mode: lax
           allow:
-            - github.com/ledgerlog/ledgerlog/internal/base/exactjson
             - github.com/ledgerlog/ledgerlog/client/internal
-            - github.com/ledgerlog/ledgerlog/internal/front/clientflow
-            - github.com/ledgerlog/ledgerlog/internal/execution/ledger
-            - github.com/ledgerlog/ledgerlog/internal/server/pki
+            - github.com/ledgerlog/ledgerlog/internal/base/exactjson
             - github.com/ledgerlog/ledgerlog/internal/base/stagetrace
             - github.com/ledgerlog/ledgerlog/internal/base/status
-            - github.com/ledgerlog/ledgerlog/internal/front/streamcodec
             - github.com/ledgerlog/ledgerlog/internal/base/wire
+            - github.com/ledgerlog/ledgerlog/internal/execution/ledger
+            - github.com/ledgerlog/ledgerlog/internal/front/clientflow
+            - github.com/ledgerlog/ledgerlog/internal/front/streamcodec
+            - github.com/ledgerlog/ledgerlog/internal/server/pki
             - github.com/ledgerlog/ledgerlog/proto
           deny:
             - { pkg: github.com/ledgerlog/ledgerlog/, desc: the client imports neither the protocol nor the server }
