@@ -19,6 +19,15 @@
 //
 // Start reading at descriptor.go. catalog.go finds descriptors, blobs.go reads what they name, absence.go tells a loss from a gap,
 // and listed.go tells the log's objects from a copy's.
+//
+// The packages below this one read the past, or begin a log on it:
+//
+//	bucket    the interface to an object store
+//	history   statements and old balances, from the disk and the archive
+//	restore   makes a data directory from an archive
+//	salvage   begins a new log on one data directory; restore, migrate and importer end with that
+//	migrate   converts a data directory that this build cannot run
+//	importer  makes a data directory from CSV files
 package archive
 
 import (

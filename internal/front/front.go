@@ -9,6 +9,15 @@
 //   - write.go and merge.go commit writes, and let a retry wait for the attempt that is under way.
 //   - read.go reads. Every read goes to a replica after it has arrived, so reads stay linearizable.
 //   - policy.go follows the revocations. A front that cannot learn of them stops serving.
+//
+// The packages below this one are the client port itself, on a front and on a replica alike:
+//
+//	api          the services, their limits and their quotas; a write's path starts here
+//	h2           the server side of HTTP/2
+//	reactor      holds many connections without a goroutine for each
+//	preauth      limits the connections that have not authenticated
+//	streamcodec  the encoding of the batch stream, which the Go client shares
+//	clientflow   the Go client's flow control, which a front uses towards the cluster
 package front
 
 import (

@@ -9,7 +9,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 )
 
-// Package node tests the dialling itself.
+// The dialling itself is tested in package node.
 func TestPeersSeekAnotherAddressOnlyWhileAReplacedDiskAnswers(t *testing.T) {
 	t.Parallel()
 	c, _ := newDiallingCluster(t)

@@ -112,9 +112,6 @@ func (r *Replica) HeadTime() int64 { return r.log.headTime() }
 // HeadAge returns the log's age at its last entry.
 func (r *Replica) HeadAge() time.Duration { return r.log.headAge() }
 
-// LacksCommitted reports whether the primary has announced a commit beyond the end of this log.
-func (r *Replica) LacksCommitted() bool { return r.upstream.commit > r.log.head().Index }
-
 // After returns how many entries follow an index, and their size in bytes. It counts
 // only the entries that are still in memory.
 func (r *Replica) After(index Index) (entries, bytes int64) {

@@ -116,7 +116,7 @@ func (r *Replica) mayCampaign() bool {
 
 // advancePreVote begins an election if the poll shows that this replica would win: a quorum
 // of voters has no primary and no better log. So a replica that returns from a partition
-// cannot depose a working primary. reviewPreVote reports whether the pre-vote was won, even
+// cannot depose a working primary. advancePreVote reports whether the pre-vote was won, even
 // if this replica then waits for another candidate.
 func (r *Replica) advancePreVote() bool {
 	reports, head := &r.poll.reports, r.log.head()

@@ -81,7 +81,7 @@ func (k Kind) EndsHold() bool { return k == Expiry || k == HoldEnd }
 // HasLegs reports whether an operation's terms begin with those of a [Transaction].
 func (k Kind) HasLegs() bool { return k == Transaction || k == Guarded }
 
-// NamesHold reports whether an operation acts on the open hold that [Op.HoldID] names, and may end that hold.
+// NamesHold reports whether an operation acts on the open hold that [Op.Hold] names, and may end that hold.
 func (k Kind) NamesHold() bool { return k == Resolve || k == Adjust }
 
 // NeedsVersion7 reports whether a kind is one that the frozen cluster versions lack.

@@ -135,14 +135,6 @@ type shortLeg struct {
 	amount int64
 }
 
-// ShortLegs returns the number of legs of a transaction in short form, and otherwise zero.
-func (op *Op) ShortLegs() int {
-	if !op.shortLegs {
-		return 0
-	}
-	return op.legCount()
-}
-
 func appendShortLegs(b []byte, legs []shortLeg) []byte {
 	b = binary.AppendUvarint(b, uint64(len(legs)))
 	for _, leg := range legs {

@@ -79,9 +79,6 @@ func appendPartyTag(b []byte, party Party) []byte {
 	return binary.AppendUvarint(append(b, partyTag, 0), uint64(party))
 }
 
-// Party returns the writer's party.
-func (w WriterRef) Party() Party { return w.party }
-
 // EndingWriter returns the tag of the record that ends a hold. It names no writer, but has the hold's party.
 func EndingWriter(party Party) WriterRef { return WriterRef{party: party} }
 

@@ -18,10 +18,6 @@
 //	lag.go          how long each follower needs to catch up
 //	credit.go       how fast the log may grow, given that lag
 //	overload.go     how much the log must leave to a replica that has been away
-//
-// On every replica:
-//
-//	iobudget.go     how much of the disk's time background work may take
 package flow
 
 import (

@@ -17,7 +17,7 @@ type HashSample struct {
 	Index    vsr.Index
 	Hash     uint64
 	Position ledger.Position // the last operation that the hash covers
-	// Branch is [vsr.Base.BranchTag] at the entry. The states of different branches may rightly differ.
+	// Branch is the log's last generation at the entry. The states of different branches may rightly differ.
 	Branch uint64
 }
 
