@@ -20,6 +20,8 @@ import (
 
 const (
 	pollPeriod = 100 * time.Millisecond
+	// A poll that has taken overlapAfter no longer holds up the next. So the lease holds while polls take up to 2.5 s.
+	overlapAfter = 500 * time.Millisecond
 	// policyLifetime is a lease: the front serves for this long after it asked for the policy that it has.
 	// So it takes no call of a certificate that was revoked longer ago. It is several times the length of an election.
 	policyLifetime = delegation.Lease
@@ -52,39 +54,64 @@ func (f *Front) unready(now time.Duration) *pb.Failure {
 	return failure(pb.Reason_REASON_NOT_READY, "this front cannot reach the cluster, and so cannot tell which certificates are revoked: use another (%v)", why)
 }
 
+// A poll is one read of the policy.
+type poll struct {
+	askedAt time.Duration
+	known   uint64 // the version that the front had then
+	read    *streamcodec.Policy
+	err     error
+}
+
 // follow keeps the policy fresh until ctx ends, and logs what an operator should know.
 func (f *Front) follow(ctx context.Context, options client.Options) {
 	var using string
-	var complainedAt time.Duration
+	var complainedAt, nextPollAt time.Duration
 	var serving bool
+	var err error // of the poll that ended last
+	ended := make(chan *poll, 2*policyLifetime/overlapAfter)
+	latest := f.ask(ended)
+	nextPollAt = latest.askedAt + overlapAfter
 	for ticker := time.NewTicker(pollPeriod); ctx.Err() == nil; {
-		err, now := f.poll(options), f.now()
-		if err == nil {
-			f.pollFailure.Store(nil)
-		} else {
-			f.pollFailure.Store(&err)
+		select {
+		case p := <-ended:
+			if p == latest {
+				nextPollAt = 0
+			}
+			if err = f.enforce(p, options); err == nil {
+				f.pollFailure.Store(nil)
+			} else {
+				f.pollFailure.Store(new(err))
+			}
+		case <-ticker.C:
+			if f.now() >= nextPollAt {
+				latest = f.ask(ended)
+				nextPollAt = latest.askedAt + overlapAfter
+			}
+			f.forgetOld()
+		case <-ctx.Done():
 		}
+		now := f.now()
 		if serving != (f.unready(now) == nil) { // clients that know only fronts go by the lists of those that serve
 			serving = !serving
 			f.credentials.SetServing(serving)
 		}
 		switch address := f.main.Client.Address(); {
-		case err == nil && (address != using || complainedAt != 0):
+		case err == nil && serving && (address != using || complainedAt != 0):
 			using, complainedAt = address, 0
 			f.logger.Info("relaying to a replica", "replica", address)
 		case err != nil && ctx.Err() == nil && f.unready(now) != nil && now-complainedAt > complaintPeriod:
 			complainedAt = now
 			f.logger.Warn("refusing calls: cannot read the revocations", "error", err, "advice", adviceOn(err))
 		}
-		for _, class := range []*admission{&f.writes, &f.balances, &f.lookups} {
-			class.forgetIdle(now)
-		}
-		f.merger.forgetOld(now)
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-		}
 	}
+}
+
+func (f *Front) forgetOld() {
+	now := f.now()
+	for _, class := range []*admission{&f.writes, &f.balances, &f.lookups} {
+		class.forgetIdle(now)
+	}
+	f.merger.forgetOld(now)
 }
 
 func adviceOn(err error) string {
@@ -94,25 +121,37 @@ func adviceOn(err error) string {
 	return "check `ledgerlog status`, the way to the replicas' client ports, and that this front's certificate is valid"
 }
 
-// poll reads the policy, and enforces it.
-func (f *Front) poll(options client.Options) error {
-	old, askedAt := f.policy.Load(), f.now()
+// ask begins a poll, and sends it to a channel when it ends. If the channel is full, the poll is lost.
+func (f *Front) ask(ended chan<- *poll) *poll {
+	p := &poll{askedAt: f.now(), known: f.policy.Load().version}
 	call := &streamcodec.RelayedCall{Caller: streamcodec.Caller{Role: string(pki.RoleFront), Name: f.name}, Verb: pb.Verb_VERB_PING}
-	call.Payload = binary.AppendUvarint(nil, old.version)
+	call.Payload = binary.AppendUvarint(nil, p.known)
 	call.Checksum = ledger.ChecksumOf(call.Payload)
-	var read *streamcodec.Policy
-	ended := make(chan error, 1)
-	f.main.Call(time.Now().Add(policyLifetime/2), call, func(a *streamcodec.RelayedAnswer, err error) {
-		if err == nil {
+	f.main.Call(time.Now().Add(policyLifetime), call, func(a *streamcodec.RelayedAnswer, err error) {
+		if p.err = err; err == nil {
 			f.observe(a)
-			read, err = decodePolicy(a, call)
+			p.read, p.err = decodePolicy(a, call)
 		}
-		ended <- err
+		select {
+		case ended <- p:
+		default:
+		}
 	})
-	if err := <-ended; err != nil {
-		return err
+	return p
+}
+
+// overtaken reports whether a poll may have read older settings than another has brought meanwhile.
+func (p *poll) overtaken(present *policy) bool {
+	return p.askedAt < present.askedAt || p.known != present.version && p.read.Version != present.version
+}
+
+// enforce puts what a poll has read into force, and renews the lease.
+func (f *Front) enforce(p *poll, options client.Options) error {
+	old, read := f.policy.Load(), p.read
+	if p.err != nil || p.overtaken(old) {
+		return p.err
 	}
-	next := &policy{askedAt: askedAt, version: read.Version, log: old.log, hasArchive: read.HasArchive, oldest: read.Oldest}
+	next := &policy{askedAt: p.askedAt, version: read.Version, log: old.log, hasArchive: read.HasArchive, oldest: read.Oldest}
 	if read.Predecessor != "" {
 		next.predecessor = &status.Predecessor{LogID: read.Predecessor, Position: read.PredecessorPosition}
 	}

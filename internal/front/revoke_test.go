@@ -2,6 +2,7 @@ package front
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/front/api"
+	"github.com/ledgerlog/ledgerlog/internal/front/streamcodec"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
@@ -64,5 +66,41 @@ func TestAWriteThatWaitsInThePortGetsNoUseOfALaterLease(t *testing.T) {
 				t.Errorf("the revoked caller's write ended with %v", err)
 			}
 		})
+	}
+}
+
+func TestAFrontServesThoughEveryPollTakesHalfOfItsLease(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	f := r.addReplica(0, r.log)
+	var polls atomic.Int32
+	var overlapped atomic.Bool
+	f.afterSettings.Store(new(func() {
+		overlapped.CompareAndSwap(false, polls.Add(1) > 2)
+		defer polls.Add(-1)
+		time.Sleep(policyLifetime * 11 / 20)
+	}))
+	r.start(f.address)
+	r.eventually("polls overlap", overlapped.Load)
+}
+
+func TestAPollThatIsOvertakenUndoesNoRevocation(t *testing.T) {
+	present := &policy{askedAt: 10, version: 2}
+	for name, c := range map[string]struct {
+		askedAt     time.Duration
+		known, read uint64
+		want        bool
+	}{
+		"the usual poll":                          {11, 2, 2, false},
+		"it brings a change":                      {11, 2, 3, false},
+		"it brings the same change as another":    {11, 1, 2, false},
+		"it began earlier":                        {9, 2, 2, true},
+		"it began later, but read before another": {11, 1, 1, true},
+		"likewise, and it brings an older change": {11, 0, 1, true},
+	} {
+		p := poll{askedAt: c.askedAt, known: c.known, read: &streamcodec.Policy{Version: c.read}}
+		if p.overtaken(present) != c.want {
+			t.Errorf("%s: overtaken is %v", name, !c.want)
+		}
 	}
 }

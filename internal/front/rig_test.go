@@ -5,12 +5,14 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/execution/delegation"
 	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/front/api"
 	"github.com/ledgerlog/ledgerlog/internal/front/streamcodec"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
@@ -39,6 +41,16 @@ type fake struct {
 	mu sync.Mutex
 	// intercept reports whether it has taken the write over. commit runs the write after all.
 	intercept func(w replica.Write, done func([]ledger.Receipt, error), commit func()) bool
+	// afterSettings runs once the settings have been read for a front's poll, and before they are sent.
+	afterSettings atomic.Pointer[func()]
+}
+
+func (f *fake) Settings(ctx context.Context) (statemachine.Settings, error) {
+	settings, err := f.Replica.Settings(ctx)
+	if after := f.afterSettings.Load(); after != nil {
+		(*after)()
+	}
+	return settings, err
 }
 
 func (f *fake) Submit(w replica.Write, done func([]ledger.Receipt, error)) {
@@ -95,6 +107,8 @@ func (r *rig) addReplica(slot int, log *apitest.Log) *fake {
 	f, credentials := &fake{Replica: &apitest.Replica{Log: log, Slot: slot}}, r.load(pki.ReplicaName(slot))
 	settings, _ := f.Settings(r.Context())
 	table, err := delegation.Table{}.With(delegation.Grant{Front: frontName, Writers: []string{"write", "bank-*"}})
+	r.must(err)
+	table, err = table.With(delegation.Grant{Front: "front-2", Writers: []string{"other"}})
 	r.must(err)
 	if settings.Fronts != table {
 		settings.Fronts = table

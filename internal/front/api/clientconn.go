@@ -41,6 +41,7 @@ type clientConn struct {
 	entry      connEntry       // guarded by the limiter's lock
 	admitted   atomic.Bool     // admit has succeeded, so later calls need not take the limiter's lock
 	revoked    atomic.Bool     // reads and writes fail, and the socket is about to be closed
+	shed       atomic.Bool     // a saturated front has sent the client away
 	calls      atomic.Int32    // handlers that are running
 	open       context.Context // ends when the connection is closed
 	markClosed context.CancelFunc

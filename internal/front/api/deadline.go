@@ -97,7 +97,7 @@ func (c unaryCall) answerPaced(err error, answer func()) {
 	if errors.Is(err, replica.ErrNotReady) {
 		c.server.redirect.refusals.Add(1)
 	}
-	if c.socket.redirectsAtOnce(err) {
+	if c.socket.refusesAtOnce(err) {
 		c.run(answer)
 		return
 	}

@@ -13,7 +13,8 @@ import (
 // A frontDirectory is what a server tells clients of fronts, as of one version of the log's table.
 type frontDirectory struct {
 	*delegation.Index
-	site string // the server's own
+	site  string // the server's own
+	count int    // of fronts
 }
 
 // refreshFronts follows the log's table of fronts, and reports whether that has changed.
@@ -26,7 +27,8 @@ func (s *Server) refreshFronts(report *status.Replica) (changed bool) {
 	if old == nil && index.Table() == (delegation.Table{}) || old != nil && old.Index == index {
 		return false
 	}
-	next, grants := &frontDirectory{Index: index, site: report.Site}, index.Table().Grants()
+	grants := index.Table().Grants()
+	next := &frontDirectory{Index: index, site: report.Site, count: len(grants)}
 	if i := slices.IndexFunc(grants, func(g delegation.Grant) bool { return g.Front == credentials.Identity().Name }); i >= 0 {
 		next.site = grants[i].Site
 	}

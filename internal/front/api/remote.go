@@ -44,7 +44,7 @@ func (s *Server) refuseAdministration(w http.ResponseWriter, r *http.Request) {
 }
 
 func (r remote) startWrite(t *tenant, from Connection, w replica.Write, done func([]ledger.Receipt, error)) {
-	if err := r.server.saturation.admit(&t.calls); err != nil {
+	if err := r.server.saturation.admitWrite(&t.calls, w.Checksum); err != nil {
 		done(nil, err)
 		return
 	}

@@ -1,8 +1,13 @@
 package api
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 )
 
 // A busyFront has time for 1,000 answers in a period, and a refusal costs four fifths as much. What it has no time for waits.
@@ -89,7 +94,7 @@ func TestOnlyALastingSaturationShedsConnectionsAndTheyReturnSoonAfterIt(t *testi
 	run := func(d, lag time.Duration) (shed bool) {
 		for range d / saturationPeriod {
 			s.follow(lag)
-			shed = shed || s.shedding.Load()
+			shed = shed || s.toShed.Load() > 0
 		}
 		return shed
 	}
@@ -103,5 +108,76 @@ func TestOnlyALastingSaturationShedsConnectionsAndTheyReturnSoonAfterIt(t *testi
 	}
 	if run(2500*time.Millisecond, 0) || s.handshakeGap != 0 {
 		t.Errorf("afterwards connections are shed, or %v is left between handshakes", s.handshakeGap)
+	}
+}
+
+// saturate offers a front 1,000 writes in each period, and one of a modest tenant. A share of the refused writes come back.
+func saturate(t *testing.T, s *saturation, lag time.Duration, comeBack float64) (answered, redirected, exhausted int) {
+	random := rand.New(rand.NewPCG(1, 2)) //nolint:gosec // no secret
+	var noisy, modest callCount
+	var repeats []ledger.Checksum
+	for range 2 * shedPeriods {
+		answered, redirected, exhausted = 0, 0, 0
+		writes := repeats
+		for repeats = nil; len(writes) < 1000; {
+			writes = append(writes, ledger.Checksum(random.Uint32()))
+		}
+		for _, sum := range writes {
+			err := s.refuseEarly(&noisy)
+			if err == nil {
+				err = s.admitWrite(&noisy, sum)
+			}
+			switch codeOf(writeFailure(err)) {
+			case connect.CodeResourceExhausted:
+				exhausted++
+			case connect.CodeUnavailable:
+				redirected++
+				if random.Float64() < comeBack {
+					repeats = append(repeats, sum)
+				}
+			default:
+				answered++
+			}
+		}
+		if err := s.admit(&modest); err != nil {
+			t.Fatalf("a modest tenant's call ended with %v", err)
+		}
+		s.follow(lag)
+	}
+	return answered, redirected, exhausted
+}
+
+func TestASaturatedFrontRefusesForGoodOnlyIfItsClientsHaveNoOther(t *testing.T) {
+	for name, c := range map[string]struct {
+		onlyFront  bool
+		comeBack   float64
+		lastResort bool
+	}{
+		"the log has no other front":            {onlyFront: true, lastResort: true},
+		"every refused write returns":           {comeBack: 1, lastResort: true},
+		"clients take turns with another front": {comeBack: 0.5},
+	} {
+		s := &saturation{onlyFront: c.onlyFront, connections: 1000}
+		answered, redirected, exhausted := saturate(t, s, 400*time.Millisecond, c.comeBack)
+		if (exhausted > 0) != c.lastResort || (redirected > 0) == c.lastResort || answered < 450 {
+			t.Errorf("%s: in a period, %d writes were answered, %d sent elsewhere and %d refused for good", name, answered, redirected, exhausted)
+		}
+		if sheds := s.toShed.Load() > 0; sheds == c.lastResort {
+			t.Errorf("%s: shedding is %v", name, sheds)
+		}
+		for range 3 * calmPeriods {
+			s.follow(0)
+		}
+		if s.lastResort.Load() || s.allowance.Load() != 0 || s.handshakeGap != 0 {
+			t.Errorf("%s: the limits outlast the overload", name)
+		}
+	}
+}
+
+func TestALastResortThatCannotEvenRefuseInTimeShedsFewConnectionsAtOnce(t *testing.T) {
+	s := &saturation{onlyFront: true, connections: 1000}
+	answered, _, _ := saturate(t, s, 5*time.Second, 0)
+	if toShed := s.toShed.Load(); toShed == 0 || toShed > 100 || answered < 450 {
+		t.Errorf("a period sheds %d connections, and answers %d writes", toShed, answered)
 	}
 }

@@ -38,7 +38,7 @@ func (c shortcut) Wants(stream *h2.Stream) bool {
 	return stream.Header(":method") == "POST" && encodingOf(stream) != nil && shortcuts[stream.Header(":path")] != nil
 }
 
-// admit checks a call's headers. It returns no encoding if the call needs the ordinary handlers. It answers a write that is sure to be refused.
+// admit checks a call's headers. It returns no encoding if the call needs the ordinary handlers. It answers a call that is sure to be refused.
 func (c shortcut) admit(stream *h2.Stream, path string) (_ unaryCall, _ encoding, refused bool) {
 	needed := procedures[path].role
 	e := encodingOf(stream)
@@ -51,13 +51,14 @@ func (c shortcut) admit(stream *h2.Stream, path string) (_ unaryCall, _ encoding
 	if c.server.checkLogHeader(path, stream.Header(logIDField)) != nil {
 		return call, nil, false
 	}
-	if needed == pki.RoleWrite {
-		if err := c.server.state.RefuseEarly(call.tenant.id, 1); err != nil {
-			call.refuseEarly(stream, e, err)
-			return call, e, true
-		}
+	err := c.server.saturation.refuseEarly(&call.tenant.calls)
+	if err == nil && needed == pki.RoleWrite {
+		err = c.server.state.RefuseEarly(call.tenant.id, 1)
 	}
-	return call, e, false
+	if err != nil {
+		call.refuseEarly(stream, e, err)
+	}
+	return call, e, err != nil
 }
 
 func (c unaryCall) refuseEarly(stream *h2.Stream, e encoding, refusal error) {

@@ -261,7 +261,7 @@ func (s *Stream) writeHeaders(fields []Field, last bool) {
 	if s.err != nil {
 		return
 	}
-	block := make([]byte, 0, 64)
+	block := make([]byte, 0, 512)
 	if !c.sentHeaders {
 		block, c.sentHeaders = append(block, emptyTable), true
 	}

@@ -118,13 +118,14 @@ func (s *Socket) resume() {
 }
 
 // Read makes one system call each time that the reader is resumed, so that no socket keeps the others waiting.
+// An urgent socket is read until it is empty.
 func (s *Socket) Read(p []byte) (n int, err error) {
 	if s.yield == nil || len(p) == 0 {
 		return s.file.Read(p)
 	}
 	for s.mayRead || s.yield(struct{}{}) {
-		s.mayRead = false
 		n, err := s.receive(p)
+		s.mayRead = s.urgent && n == len(p)
 		switch {
 		case errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR):
 		case err != nil:
