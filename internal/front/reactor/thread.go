@@ -30,6 +30,7 @@ type Thread struct {
 	mu        sync.Mutex
 	tasks     []func()
 	next      int       // the first of tasks that has not begun
+	roundEnd  int       // the first of tasks that waits for the sockets to be read
 	asleep    bool      // a new task must wake the goroutine
 	taskBegan time.Time // zero unless a task is running
 	runner    int       // counts the goroutines that have run the thread; all but the last must end
@@ -147,7 +148,10 @@ func (t *Thread) run(runner int) {
 func (t *Thread) runTasks(runner int) (replaced, idle, closed bool) {
 	t.mu.Lock()
 	t.asleep = false
-	for end := len(t.tasks); t.next < end; {
+	if t.next == 0 { // otherwise this goroutine takes over a round, which must not grow, or the sockets might never be read
+		t.roundEnd = len(t.tasks)
+	}
+	for t.next < t.roundEnd {
 		task := t.tasks[t.next]
 		t.next++
 		t.taskBegan = time.Now()

@@ -140,3 +140,39 @@ func TestLagShowsAThreadThatDoesNotGetToItsSockets(t *testing.T) {
 		time.Sleep(time.Millisecond)
 	}
 }
+
+func TestSocketsAreReadThoughEveryTaskLeavesAndAddsAnother(t *testing.T) {
+	thread := startThread(t)
+	near, far := adoptedPair(t, thread)
+	serving, read := make(chan struct{}), make(chan struct{})
+	go Serve(near, func() {
+		close(serving)
+		_, _ = near.Read(make([]byte, 1)) // any end will do
+		close(read)
+	})
+	<-serving
+	gaveUp := make(chan struct{})
+	var task func()
+	began := time.Now()
+	task = func() {
+		select {
+		case <-read:
+		default:
+			if time.Since(began) > 30*time.Second {
+				close(gaveUp)
+				return
+			}
+			thread.Go(task)
+			thread.Leave()
+		}
+	}
+	thread.Go(func() {
+		_, _ = far.Write([]byte{1}) // a failure shows below
+		task()
+	})
+	select {
+	case <-read:
+	case <-gaveUp:
+		t.Error("the socket was never read")
+	}
+}
