@@ -77,7 +77,8 @@ func (f *Front) follow(ctx context.Context, options client.Options) {
 			if p == latest {
 				nextPollAt = 0
 			}
-			if err = f.enforce(p, options); err == nil {
+			err = f.enforce(p, options)
+			if err == nil {
 				f.pollFailure.Store(nil)
 			} else {
 				f.pollFailure.Store(new(err))
@@ -128,7 +129,8 @@ func (f *Front) ask(ended chan<- *poll) *poll {
 	call.Payload = binary.AppendUvarint(nil, p.known)
 	call.Checksum = ledger.ChecksumOf(call.Payload)
 	f.main.Call(time.Now().Add(policyLifetime), call, func(a *streamcodec.RelayedAnswer, err error) {
-		if p.err = err; err == nil {
+		p.err = err
+		if err == nil {
 			f.observe(a)
 			p.read, p.err = decodePolicy(a, call)
 		}

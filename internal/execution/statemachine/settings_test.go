@@ -3,6 +3,7 @@ package statemachine
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -73,8 +74,8 @@ func TestTheListOfRevocationsIsBounded(t *testing.T) {
 		t.Error("a full list does not decode to itself")
 	}
 	cutoffs["one-name-too-many"] = time.Unix(2e9, 0)
-	if _, err := NewRevocations(cutoffs); err == nil {
-		t.Error("the list outgrew its bound")
+	if _, err := NewRevocations(cutoffs); !strings.Contains(fmt.Sprint(err), "is full, at 2978 names: use `ledgerlog certs unrevoke`") {
+		t.Errorf("a list beyond its bound gives the error %v", err)
 	}
 }
 
