@@ -95,11 +95,11 @@ func sound() *Record {
 }
 
 // observed lists the rules that compare one observation with its documented value.
-var observed = []string{"party",
+var observed = []string{
 	"crash", "emptied", "exit-code", "init", "late-copy", "member", "readyz", "rebuild", "removal", "resume", "salvage", "sigterm", "standbys", "swap",
 	"unsafe-change", "verify", "watermark", "wrong-log", "slow-link", "failover", "old-batch", "set-aside", "unanswered", "finalize",
 	"late-retry", "denied", "replaced-disk", "copy-starts", "both-serve", "copied", "branch-kept",
-	"cut", "cut-digest", "expiry", "old-reader", "archive",
+	"cut", "cut-digest", "expiry", "old-reader", "archive", "party",
 }
 
 func everyLog(r *Record, change func([]Entry) []Entry) {
