@@ -29,14 +29,14 @@ func TestALimitOnRebuildsIsSuspendedWhileNoOperatorCouldLiftIt(t *testing.T) {
 	// Replicas that neither serve nor hear a serving peer cannot tell that their lists are current.
 	var seats [5]vsr.Index
 	for slot, m := range c.machines {
-		seats[slot], m.replica.seatedAt = m.replica.seatedAt, 1<<40
+		seats[slot], m.replica.revocations.seatedAt = m.replica.revocations.seatedAt, 1<<40
 	}
 	c.runFor(10 * time.Second)
 	expect("after a short outage", [4]int64{low, low, high, 0})
 	c.runFor(time.Minute)
 	expect("after a long outage", [4]int64{configured, configured, high, 0})
 	for slot, m := range c.machines {
-		m.replica.seatedAt = seats[slot]
+		m.replica.revocations.seatedAt = seats[slot]
 	}
 	c.runFor(time.Second)
 	expect("once the replicas serve again", [4]int64{low, low, high, 0})

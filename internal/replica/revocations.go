@@ -17,6 +17,27 @@ func (r *Replica) RevocationHashOf(slot vsr.Slot) uint64 {
 	return r.health.Peer(slot).Revocations.ListHash
 }
 
+// A revocationGuard keeps a replica from serving by an old list of revocations, and keeps revoked replicas from being seated.
+type revocationGuard struct {
+	*shared
+	health *health.Monitor
+
+	seatedAt    vsr.Index // the commit index when this incarnation began to vote
+	lag         revocationLag
+	servingList servingList
+	bans        banList
+}
+
+// onBeacon takes in the list that a peer enforces.
+func (g *revocationGuard) onBeacon(m *health.Beacon, sameLog bool) {
+	if sameLog {
+		g.lag.observe(m.Revocations, m.Applied, &g.machineState, g.now+g.config.StallAfter)
+	}
+	if m.Eligible && (sameLog || g.state.Log == (vsr.LogID{})) {
+		g.servingList = servingList{m.Revocations.ListHash, g.now + g.tuning.Election}
+	}
+}
+
 // revocationLag bounds how long a replica serves clients with an old list of revocations.
 //
 // A replica enforces a revocation once it has executed it. But it can forward writes and
@@ -50,11 +71,11 @@ func (l *revocationLag) overdue(own *statemachine.State, now time.Duration) bool
 	return l.waiting(own) && now >= l.deadline
 }
 
-// knowsRevocations reports whether this replica's list is recent enough to serve clients by.
+// upToDate reports whether this replica's list is recent enough to serve clients by.
 // The replica must have executed as far as its own seat. In the log, that seat comes after every
 // revocation that was committed before the process started.
-func (r *Replica) knowsRevocations() bool {
-	return r.applied() >= r.seatedAt && !r.revocationLag.overdue(&r.machineState, r.now)
+func (g *revocationGuard) upToDate() bool {
+	return g.applied() >= g.seatedAt && !g.lag.overdue(&g.machineState, g.now)
 }
 
 // A servingList is the list of revocations that a peer reported while it was fit to serve clients.
@@ -69,7 +90,8 @@ type servingList struct {
 // older than the latest revocation. So its list counts only while a serving peer reports the same one.
 func (r *Replica) CurrentRevocations() (statemachine.Revocations, error) {
 	list := r.machine.Revocations().List
-	confirmed := r.now < r.servingList.expires && r.servingList.hash == list.Hash()
+	serving := r.revocations.servingList
+	confirmed := r.now < serving.expires && serving.hash == list.Hash()
 	if !confirmed && !r.fitToServe() {
 		return statemachine.Revocations{}, ErrNotReady
 	}
@@ -134,44 +156,44 @@ type banList struct {
 // banAhead is for how many election timeouts a ban awaits its revocation. It outlasts an election and a client's retry.
 const banAhead = 5
 
-func (r *Replica) tickBans() {
-	certificates, list, bans := r.config.Certificates, r.machineState.Settings.Revoked, &r.bans
+func (g *revocationGuard) tickBans() {
+	certificates, list, bans := g.config.Certificates, g.machineState.Settings.Revoked, &g.bans
 	if certificates == nil {
 		return
 	}
 	// A replica that is catching up executes old revocations, of slots that may only be out of its reach.
-	if list != bans.list && r.state.Voter && r.applied() > r.seatedAt {
+	if list != bans.list && g.state.Voter && g.applied() > g.seatedAt {
 		named := certificates.Named(bans.list, list)
 		bans.slots |= named
 		bans.ahead &^= named
 	}
 	bans.list = list
-	bans.slots &= r.state.Membership.Slots()
+	bans.slots &= g.state.Membership.Slots()
 	if bans.slots != 0 {
-		bans.slots &= r.mayBeRevoked()
+		bans.slots &= g.mayBeRevoked()
 	}
-	if bans.ahead != 0 && r.now >= bans.aheadUntil && r.loggedSettings().Revoked == list {
+	if bans.ahead != 0 && g.now >= bans.aheadUntil && g.loggedSettings().Revoked == list {
 		bans.ahead = 0
 	}
-	r.protocol.SetBanned(bans.slots | bans.ahead)
+	g.protocol.SetBanned(bans.slots | bans.ahead)
 }
 
 // unseatRevoked bans the replicas that a change of settings would cut off, and reports whether they are known to have no seats.
-func (r *Replica) unseatRevoked(body []byte) bool {
-	named, spared := r.effectOnReplicas(body)
+func (g *revocationGuard) unseatRevoked(body []byte) bool {
+	named, spared := g.effectOnReplicas(body)
 	cutOff := named &^ spared
 	if cutOff == 0 {
 		return true
 	}
-	r.bans.ahead |= cutOff
-	r.bans.aheadUntil = r.now + banAhead*r.health.ElectionTimeout(r.now, &r.state)
-	if cutOff.Has(r.config.Slot) {
-		r.protocol.HandOver(r.health.BestSuccessor(r.now), "its certificate is being revoked")
+	g.bans.ahead |= cutOff
+	g.bans.aheadUntil = g.now + banAhead*g.health.ElectionTimeout(g.now, &g.state)
+	if cutOff.Has(g.config.Slot) {
+		g.protocol.HandOver(g.health.BestSuccessor(g.now), "its certificate is being revoked")
 		return false
 	}
-	r.tickBans()
-	state := r.protocol.State()
-	return state.Roster.Seated()&cutOff == 0 && len(r.protocol.EntriesOfKind(vsr.KindSeat, state.Commit.Index)) == 0
+	g.tickBans()
+	state := g.protocol.State()
+	return state.Roster.Seated()&cutOff == 0 && len(g.protocol.EntriesOfKind(vsr.KindSeat, state.Commit.Index)) == 0
 }
 
 // mayBeRevoked returns the replicas that the list in force names, and that are not known to use a certificate which it spares.
@@ -188,18 +210,18 @@ func (s *shared) mayBeRevoked() vsr.SlotSet {
 //
 // A member that an earlier change revoked may have answered a moment ago. So the members that
 // remain are judged by their certificates, against the whole new list.
-func (s *shared) revokesQuorum(body []byte, since time.Duration) bool {
-	named, spared := s.effectOnReplicas(body)
-	named &= s.state.Membership.Counted()
-	return named != 0 && !s.protocol.QuorumAmong(spared&^named, since)
+func (g *revocationGuard) revokesQuorum(body []byte, since time.Duration) bool {
+	named, spared := g.effectOnReplicas(body)
+	named &= g.state.Membership.Counted()
+	return named != 0 && !g.protocol.QuorumAmong(spared&^named, since)
 }
 
 // effectOnReplicas returns the replicas that a change of settings newly names, and those that its whole list is known to spare.
-func (s *shared) effectOnReplicas(body []byte) (named, spared vsr.SlotSet) {
+func (g *revocationGuard) effectOnReplicas(body []byte) (named, spared vsr.SlotSet) {
 	next, err := statemachine.DecodeSettings(body)
-	current := s.loggedSettings()
-	if s.config.Certificates == nil || err != nil || next.Version != current.Version+1 {
+	current := g.loggedSettings()
+	if g.config.Certificates == nil || err != nil || next.Version != current.Version+1 {
 		return 0, 0 // a change that does not build on the latest settings has no effect
 	}
-	return s.config.Certificates.Named(current.Revoked, next.Revoked), s.config.Certificates.Spared(next.Revoked)
+	return g.config.Certificates.Named(current.Revoked, next.Revoked), g.config.Certificates.Spared(next.Revoked)
 }

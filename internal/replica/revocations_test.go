@@ -36,7 +36,7 @@ func TestACorruptSettingsVersionIsAwaitedOnlyAsFarAsItsSenderHadExecuted(t *test
 // A replica that is being rebuilt does not serve, and may have its list from any old checkpoint.
 func TestAReplicaThatIsNotServingTrustsItsListOnlyWhileAServingPeerHasTheSame(t *testing.T) {
 	r := newCluster(t, evenDistances).machines[1].replica
-	r.seatedAt = r.applied() + 1 // so it does not serve
+	r.revocations.seatedAt = r.applied() + 1 // so it does not serve
 	own := r.machineState.Settings.Revoked.Hash()
 	expect := func(when string, want error) {
 		t.Helper()

@@ -201,7 +201,7 @@ func (r *Replica) tickUnconfirmed() {
 	if r.primaryLost() {
 		r.executor.Tick(false)
 		r.background.Tick(r.state.AppendedBytes, 0)
-		r.scrubber.Tick(r.maintenance.Checkpoint())
+		r.housekeeping.tickScrubber()
 		r.divergence.Tick(r.executor.Idle())
 	}
 }

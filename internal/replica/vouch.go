@@ -2,31 +2,47 @@ package replica
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/ledgerlog/ledgerlog/internal/base/work"
 	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/replica/background"
+	"github.com/ledgerlog/ledgerlog/internal/replica/gateway"
 	"github.com/ledgerlog/ledgerlog/internal/replica/integrity"
 )
 
 // maxVouching bounds the searches for notes that wait for this replica's disk. Further requests go without a note.
 const maxVouching = 1024
 
-// Vouch has this replica and one peer search for the same claims. Every replica will trust the note, so one member's word would not do.
-// Both search a committed prefix of the log, and the request's entry comes later, so what they find absent stays absent.
+// A notary gets the notes that spare every replica a search of its disk. See [ledger.Note].
+type notary struct {
+	*shared
+	gateway *gateway.Gateway
+	absence *integrity.AbsenceCheck
+	epoch   *integrity.Epoch
+
+	notesPay atomic.Bool // see [notary.tick]; any goroutine may read it
+	vouching int         // searches for notes that have yet to end here
+}
+
 func (h gatewayHost) Vouch(claims []ledger.Claim, done func(note []byte)) {
-	r := h.r
-	if len(claims) == 0 || r.machineState.Applied.Roster.Version < statemachine.NotesVersion || r.vouching == maxVouching {
+	h.r.notary.vouch(claims, done)
+}
+
+// vouch has this replica and one peer search for the same claims. Every replica will trust the note, so one member's word would not do.
+// Both search a committed prefix of the log, and the request's entry comes later, so what they find absent stays absent.
+func (n *notary) vouch(claims []ledger.Claim, done func(note []byte)) {
+	if len(claims) == 0 || n.machineState.Applied.Roster.Version < statemachine.NotesVersion || n.vouching == maxVouching {
 		done(nil)
 		return
 	}
-	epoch, notes := r.divergence.Epoch().Current(), []ledger.Note(nil)
+	epoch, notes := n.epoch.Current(), []ledger.Note(nil)
 	collect := func(asked []ledger.Claim, reply *integrity.AbsenceReply) {
 		notes = append(notes, noteOf(asked, reply))
 		switch {
 		case len(notes) < 2:
-		case r.divergence.Epoch().SoundSince(epoch):
+		case n.epoch.SoundSince(epoch):
 			done(ledger.EncodeNote(notes[0], notes[1]))
 		default:
 			done(nil)
@@ -34,26 +50,26 @@ func (h gatewayHost) Vouch(claims []ledger.Claim, done func(note []byte)) {
 	}
 	// Each search has its own copy, so that a flipped bit misleads only one.
 	own, peers := slices.Clone(claims), slices.Clone(claims)
-	request := r.requestFor(own)
-	r.vouching++
-	r.background.Go(background.Precheck, work.Precheck, func() func() {
-		reply := integrity.Search(r.machine, &request)
+	request := n.requestFor(own)
+	n.vouching++
+	n.background.Go(background.Precheck, work.Precheck, func() func() {
+		reply := integrity.Search(n.machine, &request)
 		return func() {
-			r.vouching--
+			n.vouching--
 			collect(own, reply)
 		}
 	})
-	r.absence.Ask(r.requestFor(peers), func(reply *integrity.AbsenceReply) { collect(peers, reply) })
+	n.absence.Ask(n.requestFor(peers), func(reply *integrity.AbsenceReply) { collect(peers, reply) })
 }
 
-// tickNotes decides whether a starved index's new ids get notes. A note takes a round trip to the nearest peer. Far
+// tick decides whether a starved index's new ids get notes. A note takes a round trip to the nearest peer. Far
 // from any peer, that is worse than every replica's read of a quick disk, which ends before the entry commits.
-func (r *Replica) tickNotes() {
-	r.notesPay.Store(r.absence.RoundTrip() < farPeer || r.gateway.ReadsAreSlow(r.now))
+func (n *notary) tick() {
+	n.notesPay.Store(n.absence.RoundTrip() < farPeer || n.gateway.ReadsAreSlow(n.now))
 }
 
-func (r *Replica) requestFor(claims []ledger.Claim) integrity.AbsenceRequest {
-	request := integrity.AbsenceRequest{Entry: r.machineState.Applied.Point}
+func (n *notary) requestFor(claims []ledger.Claim) integrity.AbsenceRequest {
+	request := integrity.AbsenceRequest{Entry: n.machineState.Applied.Point}
 	for i := range claims {
 		request.Operations = append(request.Operations, claims[i].ID)
 		if claims[i].Hold != (ledger.ScopedID{}) {

@@ -12,7 +12,7 @@ func init() {
 	add("post-in-doubt-awaits-only-a-quorum", "TestOneFastClockAndAPause", patch{"replica/sequencer/posts.go", ` && s.host.AwaitsClocks(w.question)`, ` && false`})
 	add("echo-of-a-prepare-is-no-answer", "TestAMemberThatDoesNotVoteHelps", patch{"replica/clock.go", `clock.Question{At: m.Sent}`, `clock.Question{}`})
 	add("writes-wait-with-posts", "TestAPostWaitsOnlyForItsWitness", patch{"replica/gateway/forward.go", `b.HasPost == req.hasPost &&`, ``})
-	add("slow-clock-is-told-no-time", "TestAHalfCutPrimary", patch{"replica/clock.go", `r.clock.ReachedFor(to)`, `0`})
+	add("slow-clock-is-told-no-time", "TestAHalfCutPrimary", patch{"replica/clock.go", `x.clock.ReachedFor(to)`, `0`})
 	add("post-has-no-witness", "TestAPostWaitsOnlyForItsWitness", patch{"replica/hosts.go", `r.showMark(m.Attempt)`, ``})
 	add("marks-at-version-6", "TestBundlesAndMarksBegin", patch{"replica/witness.go", `marksFrom vsr.Version = 7`, `marksFrom vsr.Version = 6`})
 	add("bundles-at-version-6", "TestBundlesAndMarksBegin", patch{"replica/outbox.go", `bundlesFrom vsr.Version = 7`, `bundlesFrom vsr.Version = 6`})
