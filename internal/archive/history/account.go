@@ -11,7 +11,8 @@ import (
 // An accountReader finds one account's records and changes in the pieces of a view.
 type accountReader struct {
 	*View
-	account ledger.Ordinal // zero if the account does not exist
+	account ledger.Ordinal        // zero if the account does not exist
+	spare   []ledger.StoredRecord // memory for the result of one read; may be nil
 }
 
 // accountRecords are some of an account's records, not expanded, and what each changes.
@@ -176,9 +177,10 @@ func (a accountReader) readSelected(selections ...selection) (found accountRecor
 	if len(positions) == 0 {
 		return found, nil
 	}
-	if found.records, err = a.recordsAt(positions...); err != nil {
+	if found.records, err = a.readRecordsAt(slices.Grow(a.spare[:0], len(positions))[:len(positions)], positions); err != nil {
 		return found, err
 	}
+	found.changes = make([]postings.Sums, 0, len(positions))
 	addChanges := a.matching(func(_ *ledger.StoredRecord, change postings.Sums) { found.changes = append(found.changes, change) })
 	for _, s := range selections {
 		first := len(found.changes)

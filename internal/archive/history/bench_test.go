@@ -63,7 +63,7 @@ func BenchmarkLists(b *testing.B) {
 			})
 			b.Run("scan", func(b *testing.B) {
 				for b.Loop() {
-					_, err := accountReader{s.view(), 1}.sum(piece{Range: wanted})
+					_, err := accountReader{View: s.view(), account: 1}.sum(piece{Range: wanted})
 					s.must(err)
 				}
 				b.ReportMetric(float64(b.Elapsed())/float64(b.N)/transfers, "ns/transfer")

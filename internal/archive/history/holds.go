@@ -39,7 +39,7 @@ func NewHoldSearch(account ledger.ID, before ledger.Position, limit int) *HoldSe
 
 // Step does some of the work, and reports whether all is done.
 func (s *HoldSearch) Step(v *View) (done bool, err error) {
-	a := accountReader{v, v.Retained.Directory().Find(s.account)}
+	a := accountReader{View: v, account: v.Retained.Directory().Find(s.account)}
 	if a.account == 0 || v.Retained.Last() < s.before-1 {
 		return false, storage.ErrDamaged // a repair has taken the state back
 	}

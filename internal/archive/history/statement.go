@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
@@ -157,6 +158,16 @@ func (s *Statement) step(v *View) (done bool, err error) {
 	return done, v.endStep(err)
 }
 
+// Finish is [Statement.Verify], and then gives the memory of the lines to another page.
+func (s *Statement) Finish() error {
+	err := s.Verify()
+	if len(s.Lines) >= stepLines {
+		spareLines.Put(new(s.Lines[:0]))
+	}
+	s.Lines = nil
+	return err
+}
+
 // MayEnd reports whether the page may be returned before it is done. It may then have no lines.
 func (s *Statement) MayEnd() bool { return s.phase == listing && !s.Finished() }
 
@@ -285,12 +296,21 @@ func (s *Statement) sumPieces(a accountReader) error {
 	return nil
 }
 
+// A record in memory takes 300 bytes, so new memory for each step and page would be a third of a long statement's time.
+var (
+	spareRecords = sync.Pool{New: func() any { return new([stepLines]ledger.StoredRecord) }}
+	spareLines   = sync.Pool{New: func() any { return new([]Line) }} // of the pages that have taken several steps
+)
+
 // list adds the next lines to the page.
 func (s *Statement) list(a accountReader) error {
 	lines, lists := stepLines, stepWork
 	if a.archived(s.Next) {
 		lines, lists = lines/4, lists/8 // each line or list may take four requests
 	}
+	spare := spareRecords.Get().(*[stepLines]ledger.StoredRecord)
+	defer spareRecords.Put(spare)
+	a.spare = spare[:]
 	found, next, err := a.find(postings.Range{First: s.Next, Last: s.Through}, min(s.room.Lines, lines), lists)
 	if err != nil {
 		return err
@@ -308,26 +328,24 @@ func (s *Statement) list(a accountReader) error {
 
 // addLines adds as many records as the page has room for, and at least one if there is one. It returns how many.
 func (s *Statement) addLines(a accountReader, found accountRecords) (added int, _ error) {
-	records, err := a.Retained.Expand(found.records, s.room.Bytes)
+	count, err := a.Retained.ExpandInPlace(found.records, s.room.Bytes)
 	if err != nil {
 		return 0, err
 	}
-	more := len(records)
-	if len(s.Lines) >= stepLines { // the page is likely to fill, and to copy it at each step would take a fifth of its time
-		more = max(more, min(s.room.Lines, s.room.Bytes/lineBytes))
+	if s.Lines == nil && count == stepLines {
+		s.Lines = *spareLines.Get().(*[]Line)
 	}
-	if len(records) > cap(s.Lines)-len(s.Lines) {
-		s.Lines = slices.Grow(s.Lines, more)
-	}
-	for i := range records {
-		if viewer := s.anchor.Viewer; viewer != 0 && !a.Retained.Directory().SightOf(viewer).With(s.anchor.Account.ID).Redact(&records[i]) {
+	s.Lines = slices.Grow(s.Lines, count)
+	for i := range count {
+		record := &found.records[i].Record
+		if viewer := s.anchor.Viewer; viewer != 0 && !a.Retained.Directory().SightOf(viewer).With(s.anchor.Account.ID).Redact(record) {
 			return 0, storage.ErrDamaged // each line touches the account
 		}
-		if err := s.addLine(&records[i], found.changes[i]); err != nil {
+		if err := s.addLine(record, found.changes[i]); err != nil {
 			return 0, err
 		}
 	}
-	return len(records), nil
+	return count, nil
 }
 
 func (s *Statement) addLine(r *ledger.Record, sums postings.Sums) error {
@@ -338,8 +356,10 @@ func (s *Statement) addLine(r *ledger.Record, sums postings.Sums) error {
 		return RangeError(fmt.Sprintf("the record at position %d changes the balance by more than 64 bits can show: ask for the statements on either side of it", r.Position))
 	}
 	s.Running = running
-	s.Lines = append(s.Lines, Line{*r, change.Balance, change.Held, b.Balance, b.Held})
-	s.checksums.lines += s.Lines[len(s.Lines)-1].digest()
+	s.Lines = s.Lines[:len(s.Lines)+1] // addLines has made room
+	line := &s.Lines[len(s.Lines)-1]
+	line.Record, line.Change, line.HeldChange, line.Balance, line.Held = *r, change.Balance, change.Held, b.Balance, b.Held
+	s.checksums.lines += line.digest()
 	s.room.Lines--
 	s.room.Bytes -= lineBytes + r.VariableBytes()
 	return nil

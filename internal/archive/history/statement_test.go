@@ -136,7 +136,7 @@ func TestStatementsAgreeWithAPlainScan(t *testing.T) {
 type shiftedSource struct{ *View }
 
 func (s shiftedSource) Collect(c *postings.Collector, r postings.Range) error {
-	return s.scan(r, accountReader{s.View, 1}.matching(func(r *ledger.StoredRecord, sums postings.Sums) { c.Add(2, r.Position, sums) }))
+	return s.scan(r, accountReader{View: s.View, account: 1}.matching(func(r *ledger.StoredRecord, sums postings.Sums) { c.Add(2, r.Position, sums) }))
 }
 
 func TestAListThatContradictsItsRecordsGivesNoStatement(t *testing.T) {

@@ -153,7 +153,11 @@ func (v *View) read(from ledger.Position, limit int, background bool, decode seg
 
 // recordsAt returns the records at some positions, which must be in order. The records are not expanded.
 func (v *View) recordsAt(positions ...ledger.Position) ([]ledger.StoredRecord, error) {
-	records := make([]ledger.StoredRecord, len(positions))
+	return v.readRecordsAt(make([]ledger.StoredRecord, len(positions)), positions)
+}
+
+// readRecordsAt is [View.recordsAt], given a list with an element for each position.
+func (v *View) readRecordsAt(records []ledger.StoredRecord, positions []ledger.Position) ([]ledger.StoredRecord, error) {
 	keepFrom := func(i int) visitor {
 		return func(read []ledger.StoredRecord) {
 			for j := range read {

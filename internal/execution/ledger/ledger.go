@@ -11,7 +11,6 @@
 package ledger
 
 import (
-	"encoding/hex"
 	"fmt"
 
 	"github.com/ledgerlog/ledgerlog/internal/base/order"
@@ -22,12 +21,20 @@ import (
 type ID [16]byte
 
 // String formats the id as a UUID.
-func (id ID) String() string {
-	b := make([]byte, 0, 36)
-	for _, group := range [...][]byte{id[:4], id[4:6], id[6:8], id[8:10]} {
-		b = append(hex.AppendEncode(b, group), '-')
+func (id ID) String() string { return string(id.AppendUUID(make([]byte, 0, IDTextBytes))) }
+
+// IDTextBytes is the length of a UUID as text.
+const IDTextBytes = 36
+
+// AppendUUID appends what [ID.String] returns.
+func (id ID) AppendUUID(b []byte) []byte {
+	var text [IDTextBytes]byte
+	for i, at := range [idBytes]uint8{0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34} {
+		const digits = "0123456789abcdef"
+		text[at], text[at+1] = digits[id[i]>>4], digits[id[i]&15]
 	}
-	return string(hex.AppendEncode(b, id[10:]))
+	text[8], text[13], text[18], text[23] = '-', '-', '-', '-'
+	return append(b, text[:]...)
 }
 
 // A Position is an operation's sequence number in the one total order.

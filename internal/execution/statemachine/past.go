@@ -82,6 +82,11 @@ func (p Past) Expand(stored []ledger.StoredRecord, maxBytes int) ([]ledger.Recor
 	return expandRecords(stored, p.snap, maxBytes)
 }
 
+// ExpandInPlace is [Past.Expand] without the copy. It returns how many of the records it has expanded.
+func (p Past) ExpandInPlace(stored []ledger.StoredRecord, maxBytes int) (int, error) {
+	return expandInPlace(stored, p.snap, maxBytes)
+}
+
 // Scan is [storage.Store.Scan].
 func (p Past) Scan(from ledger.Position, limit int, background bool, decode segment.Decoder) error {
 	return p.read(from, from, func() error { return p.m.store.Scan(&p.snap.history, from, limit, background, decode) })

@@ -223,16 +223,27 @@ func (m *Machine) readRetained(stored *recordList, from ledger.Position, limit, 
 }
 
 // expandRecords returns about maxBytes of records, and at least one, with their accounts' ids.
-// Those ids come from memory, where neither a record's checksum nor the state hash covers them, so
-// each is checked.
 func expandRecords(stored []ledger.StoredRecord, snap *snapshot, maxBytes int) ([]ledger.Record, error) {
-	records := make([]ledger.Record, 0, len(stored))
+	count, err := expandInPlace(stored, snap, maxBytes)
+	if err != nil {
+		return nil, err
+	}
+	records := make([]ledger.Record, count)
+	for i := range records {
+		records[i] = stored[i].Record
+	}
+	return records, nil
+}
+
+// expandInPlace expands the records that [expandRecords] returns, and counts them. The accounts' ids come
+// from memory, where neither a record's checksum nor the state hash covers them, so each is checked.
+func expandInPlace(stored []ledger.StoredRecord, snap *snapshot, maxBytes int) (count int, _ error) {
 	for i := range stored {
 		if i%ledger.Stride == 0 {
 			snap.accounts.WarmParties(stored[i:min(i+ledger.Stride, len(stored))])
 		}
 		if !stored[i].Expand(snap.accounts) {
-			return nil, errUnknownOrdinal
+			return 0, errUnknownOrdinal
 		}
 		maxBytes -= recordBytes + stored[i].VariableBytes()
 		if maxBytes < 0 && i > 0 {
@@ -240,13 +251,13 @@ func expandRecords(stored []ledger.StoredRecord, snap *snapshot, maxBytes int) (
 		}
 		if err := snap.accounts.VerifyParties(&stored[i]); err != nil {
 			snap.history.Corruption().Report(err)
-			return nil, storage.ErrDamaged
+			return 0, storage.ErrDamaged
 		}
-		records = append(records, stored[i].Record)
+		count++
 	}
 	if err := snap.accounts.Corruption(); err != nil { // the check word of a leg's account, or of a writer, has failed
 		snap.history.Corruption().Report(err)
-		return nil, storage.ErrDamaged
+		return 0, storage.ErrDamaged
 	}
-	return records, nil
+	return count, nil
 }

@@ -31,10 +31,12 @@ func (s ledgerService) Activity(ctx context.Context, r *connect.Request[pb.Activ
 		return nil, rpcError(f)
 	}
 	page, err := s.showStatement(ctx, query, newestUnderstood)
-	return respond(&pb.ActivityResponse{
-		Lines: page.GetLines(), NextPage: page.GetNextPage(), Currency: page.GetCurrency(), From: page.GetFrom(), Through: page.GetThrough(),
+	response := &pb.ActivityResponse{
+		NextPage: page.GetNextPage(), Currency: page.GetCurrency(), From: page.GetFrom(), Through: page.GetThrough(),
 		Balance: page.GetClosingBalance(), Held: page.GetClosingHeld(), LogId: page.GetLogId(),
-	}, err)
+	}
+	response.ProtoReflect().SetUnknown(page.ProtoReflect().GetUnknown()) // the lines
+	return respond(response, err)
 }
 
 func unpackActivityQuery(request *pb.StreamRequest) (*statementQuery, *pb.Failure) {

@@ -191,6 +191,7 @@ type Server struct {
 	preauth      *preauth.Limiter
 	pages        *pageScheduler
 	archivePages *pageScheduler
+	statements   readAhead
 	seenChecks   *semaphore.Weighted // bounds the reads of history that checkSeen makes
 
 	mu       sync.Mutex

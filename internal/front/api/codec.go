@@ -5,9 +5,9 @@ import (
 	"strings"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/ledgerlog/ledgerlog/internal/base/wirejson"
 	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 )
 
@@ -29,14 +29,9 @@ func codecs() []connect.HandlerOption {
 	largeDecodes := make(chan struct{}, largeDecoders)
 	return []connect.HandlerOption{
 		connect.WithCodec(&codec{"proto", proto.Marshal, unmarshalProto, largeDecodes}),
-		connect.WithCodec(&codec{"json", marshalJSON, unmarshalJSON, largeDecodes}),
-		connect.WithCodec(&codec{"json; charset=utf-8", marshalJSON, unmarshalJSON, largeDecodes}),
+		connect.WithCodec(&codec{"json", wirejson.Marshal, unmarshalJSON, largeDecodes}),
+		connect.WithCodec(&codec{"json; charset=utf-8", wirejson.Marshal, unmarshalJSON, largeDecodes}),
 	}
-}
-
-func marshalJSON(message proto.Message) ([]byte, error) {
-	text, err := protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(message)
-	return append(text, '\n'), err
 }
 
 type codec struct {

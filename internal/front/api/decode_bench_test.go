@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/ledgerlog/ledgerlog/internal/base/wirejson"
 	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
@@ -36,7 +37,7 @@ func BenchmarkDecodeBatch(b *testing.B) {
 func BenchmarkDecodeTransfer(b *testing.B) {
 	const id = "0192f3a4-5b6c-7d8e-9f01-23456789abcd"
 	transfer := &pb.TransferRequest{Id: id, Debit: id, Credit: id, Amount: 1, Note: &pb.TransferRequest_MemoData{MemoData: make([]byte, 32)}}
-	for _, c := range []*codec{{"proto", proto.Marshal, unmarshalProto, nil}, {"json", marshalJSON, unmarshalJSON, nil}} {
+	for _, c := range []*codec{{"proto", proto.Marshal, unmarshalProto, nil}, {"json", wirejson.Marshal, unmarshalJSON, nil}} {
 		body, _ := c.marshal(transfer)
 		run := func(name string, decode func(*pb.TransferRequest) error) {
 			b.Run(c.name+"/"+name, func(b *testing.B) {

@@ -4,6 +4,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/ledgerlog/ledgerlog/internal/base/wirejson"
 	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
 )
 
@@ -11,7 +12,7 @@ import (
 func (s *Server) BeforeEncoding(procedure string, before func()) {
 	marshal := func(message proto.Message) ([]byte, error) {
 		before()
-		return marshalJSON(message)
+		return wirejson.Marshal(message)
 	}
 	_, handler := rpc.NewLedgerServiceHandler(ledgerService{s}, connect.WithCodec(&codec{"json", marshal, unmarshalJSON, nil}), connect.WithInterceptors(interceptor{}))
 	s.handleService(procedure, handler)

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/ledgerlog/ledgerlog/internal/base/wirejson"
 	"github.com/ledgerlog/ledgerlog/internal/front/preauth"
 	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
 )
@@ -49,7 +50,7 @@ func (s *Server) CorruptJSON(procedure string, arriving func(*http.Request), dec
 		defer decoded(b, message)
 		return unmarshalJSON(b, message)
 	}
-	_, handler := rpc.NewLedgerServiceHandler(ledgerService{s}, connect.WithCodec(&codec{"json", marshalJSON, unmarshal, nil}), connect.WithInterceptors(interceptor{}))
+	_, handler := rpc.NewLedgerServiceHandler(ledgerService{s}, connect.WithCodec(&codec{"json", wirejson.Marshal, unmarshal, nil}), connect.WithInterceptors(interceptor{}))
 	s.handleService(procedure, handler)
 	routes := s.mux
 	s.mux = http.NewServeMux()

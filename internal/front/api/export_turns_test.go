@@ -4,6 +4,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/ledgerlog/ledgerlog/internal/base/wirejson"
 	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
 )
 
@@ -16,7 +17,7 @@ func (s *Server) BeforeDecoding(procedure string, before func()) {
 		before()
 		return unmarshalJSON(data, message)
 	}
-	_, handler := rpc.NewLedgerServiceHandler(ledgerService{s}, connect.WithCodec(&codec{"json", marshalJSON, unmarshal, nil}), connect.WithInterceptors(interceptor{}))
+	_, handler := rpc.NewLedgerServiceHandler(ledgerService{s}, connect.WithCodec(&codec{"json", wirejson.Marshal, unmarshal, nil}), connect.WithInterceptors(interceptor{}))
 	s.handleService(procedure, handler)
 }
 

@@ -125,11 +125,8 @@ func (s ledgerService) ReadLog(ctx context.Context, r *connect.Request[pb.ReadLo
 	if !memory.Take(costOfPage(page.records)) {
 		return nil, errEvicted
 	}
-	records, err := page.show()
-	if err != nil {
-		return nil, err
-	}
-	return respond(&pb.ReadLogResponse{Records: records, LogId: logID, Next: uint64(page.next), AtEnd: page.atEnd}, nil)
+	response := &pb.ReadLogResponse{LogId: logID, Next: uint64(page.next), AtEnd: page.atEnd}
+	return respond(response, page.showIn(response))
 }
 
 // Tail reads a page only after it has sent the previous one, so a client that stops reading holds
@@ -157,11 +154,11 @@ func (s ledgerService) Tail(ctx context.Context, r *connect.Request[pb.TailReque
 		if !memory.Take(cost) {
 			return errEvicted
 		}
-		records, err := page.show()
-		if err != nil {
+		response := &pb.TailResponse{LogId: logID, Next: uint64(page.next)}
+		if err := page.showIn(response); err != nil {
 			return err
 		}
-		if err := stream.Send(&pb.TailResponse{Records: records, LogId: logID, Next: uint64(page.next)}); err != nil {
+		if err := stream.Send(response); err != nil {
 			return err
 		}
 		memory.Give(cost)

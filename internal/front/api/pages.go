@@ -92,11 +92,9 @@ func (s *Server) beginPage(ctx context.Context, memory *reservation, seen *pb.Se
 	if !memory.acquire(pageRead) {
 		return nil, nil, errNoPlace
 	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	stop := context.AfterFunc(s.draining, func() { cancel(replica.ErrNotReady) })
+	ctx, cancel := s.untilDraining(ctx)
 	end = func() {
-		stop()
-		cancel(nil)
+		cancel()
 		memory.release(pageRead)
 	}
 	if err := s.source.checkSeen(ctx, seen, memory.tenant); err != nil {
@@ -104,6 +102,16 @@ func (s *Server) beginPage(ctx context.Context, memory *reservation, seen *pb.Se
 		return nil, nil, err
 	}
 	return ctx, end, nil
+}
+
+// untilDraining returns a context that also ends when the server begins to drain.
+func (s *Server) untilDraining(ctx context.Context) (context.Context, func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	stop := context.AfterFunc(s.draining, func() { cancel(replica.ErrNotReady) })
+	return ctx, func() {
+		stop()
+		cancel(nil)
+	}
 }
 
 // readPage returns a page of the log. Unless the query only follows the log, the read is linearizable.

@@ -28,6 +28,9 @@ type remote struct {
 
 const maxFetches = 16
 
+// leastLineBytes is the usual least size of a packed line of a statement.
+const leastLineBytes = 64
+
 func newRemote(s *Server, upstream Upstream) remote {
 	return remote{s, upstream, &pageScheduler{
 		turns: semaphore.NewWeighted(maxFetches), slow: semaphore.NewWeighted(4 * maxFetches),
@@ -193,19 +196,20 @@ func (r remote) readStatement(ctx context.Context, memory *reservation, seen *pb
 	page := &statementPage{StatementResponse: new(pb.StatementResponse)}
 	err := r.fetch(ctx, memory, seen, PageRequest{request, 0, format == messagePages}, false, func(response *pb.StreamResponse, list *streamcodec.Unpacker) int {
 		list.Message(page.StatementResponse)
+		page.lines = make([]history.Line, 0, len(response.GetPayload())/leastLineBytes)
 		for line := (history.Line{}); list.More() && list.Record(&line.Record); line = (history.Line{}) {
 			line.Change, line.HeldChange, line.Balance, line.Held = list.Amount(), list.Amount(), list.Amount(), list.Amount()
 			page.lines = append(page.lines, line)
 		}
 		summary := proto.CloneOf(page.StatementResponse)
-		page.verify = func() error { // the page must still give the bytes that the replica sent
+		page.finish = func() error { // the page must still give the bytes that the replica sent
 			again, err := packStatement(summary, page.lines, streamcodec.DoubtVersion)
 			if err == nil && uint32(ledger.Checksum(request.GetChecksum()).Extend(again)) != response.GetChecksum() {
 				return errCorruptResult
 			}
 			return err
 		}
-		return len(page.lines)
+		return format.worthOfLines(page.lines)
 	})
 	if err != nil {
 		return statementPage{}, err

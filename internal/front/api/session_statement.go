@@ -36,7 +36,7 @@ func (s *session) readStatement(r reply, unpack func(*pb.StreamRequest) (*statem
 			return 0
 		}
 		r.packed, r.err = packStatement(page.StatementResponse, page.lines, r.understands)
-		r.err = cmp.Or(r.err, page.verify())
+		r.err = cmp.Or(r.err, page.finish())
 		return cap(r.packed)
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/anypb"
 
+	"github.com/ledgerlog/ledgerlog/internal/base/wirejson"
 	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/front/h2"
 	"github.com/ledgerlog/ledgerlog/internal/front/streamcodec"
@@ -105,7 +106,7 @@ func (jsonEncoding) decode(body []byte, request proto.Message) bool {
 }
 
 func (e jsonEncoding) respond(stream *h2.Stream, response proto.Message) {
-	text, err := marshalJSON(response)
+	text, err := wirejson.Marshal(response)
 	if err != nil {
 		e.fail(stream, writeFailure(err))
 		return

@@ -64,11 +64,11 @@ func parsePastBalance(r *pb.GetBalanceRequest) (*statementQuery, *pb.Failure) {
 	return q, nil
 }
 
-// A statementPage is a response whose lines have not been converted yet.
+// A statementPage is a response whose lines have not been encoded yet.
 type statementPage struct {
 	*pb.StatementResponse
 	lines  []history.Line
-	verify func() error // fails if the page has changed; call it after the lines are converted
+	finish func() error // fails if the page has changed; call it after the lines are encoded, and do not use them again
 }
 
 func (s ledgerService) Statement(ctx context.Context, r *connect.Request[pb.StatementRequest]) (*connect.Response[pb.StatementResponse], error) {
@@ -82,7 +82,7 @@ func (s ledgerService) Statement(ctx context.Context, r *connect.Request[pb.Stat
 	return respond(s.showStatement(ctx, query, r.Msg.GetUnderstands()))
 }
 
-// showStatement reads a page for a single call.
+// showStatement reads a page for a single call. The lines are set as [setList] does.
 func (s *Server) showStatement(ctx context.Context, query *statementQuery, understands uint32) (*pb.StatementResponse, error) {
 	memory := callerOf(ctx).memory
 	page, err := s.source.readStatement(ctx, memory, nil, query, messagePages)
@@ -95,10 +95,8 @@ func (s *Server) showStatement(ctx context.Context, query *statementQuery, under
 	if !memory.Take(costOfLines(page.lines)) {
 		return nil, errEvicted
 	}
-	page.Lines = showEach(page.lines, func(l *history.Line) *pb.StatementLine {
-		return &pb.StatementLine{Record: showRecord(&l.Record), Change: l.Change, HeldChange: l.HeldChange, Balance: l.Balance, Held: l.Held}
-	})
-	if err := page.verify(); err != nil {
+	err = setList(page.StatementResponse, page.lines, appendLine)
+	if err := cmp.Or(page.finish(), err); err != nil {
 		return nil, rpcError(readFailure(err))
 	}
 	return page.StatementResponse, nil
@@ -118,34 +116,19 @@ func (s *Server) readStatement(ctx context.Context, memory *reservation, seen *p
 		return statementPage{}, err
 	}
 	defer end()
-	anchor, err := s.readExisting(ctx, memory.tenant, q.account)
+	t := memory.tenant
+	anchor, err := s.readExisting(ctx, t, q.account)
+	if err != nil {
+		return statementPage{}, err
+	}
+	statement, err := s.statements.take(ctx, q.key(t, q.token))
+	if statement == nil && err == nil {
+		statement, err = s.fillStatement(ctx, t, anchor, *q, format)
+	}
 	if err != nil {
 		return statementPage{}, err
 	}
 	log := s.backend.LogID()
-	limits := history.PageLimits{Lines: int(min(q.lines, statementPageBytes)), Bytes: statementPageBytes}
-	statement := history.NewStatement(anchor, q.from, q.through, limits)
-	if len(q.token) > 0 {
-		cursor, ok := history.ParseToken(q.token, log, q.account)
-		if !ok || cursor.NewestFirst != q.newestFirst {
-			return statementPage{}, invalidRead(errWrongStatementToken)
-		}
-		statement = history.ResumeStatement(anchor, cursor, limits)
-	} else if q.newestFirst {
-		statement = history.NewActivity(anchor, q.through, limits)
-	}
-	began := time.Now()
-	err = s.inSteps(ctx, memory.tenant, format, func(v *history.View) (done bool, records int, err error) {
-		done, err = statement.Step(v)
-		if done || statement.MayEnd() && time.Since(began) > statementPageTime {
-			// Only the last turn lasts for the encoding. A sleep takes a millisecond on an idle machine, which is longer than a step.
-			return true, len(statement.Lines), err
-		}
-		return false, 0, err
-	})
-	if err != nil {
-		return statementPage{}, err
-	}
 	from, opening := statement.Start()
 	response := &pb.StatementResponse{
 		Currency: anchor.Account.Currency.String(), From: uint64(from), Through: uint64(statement.Through), AtEnd: statement.AtEnd,
@@ -155,7 +138,40 @@ func (s *Server) readStatement(ctx context.Context, memory *reservation, seen *p
 	if !statement.Finished() {
 		response.NextPage = statement.Token(log, q.account)
 	}
-	return statementPage{response, statement.Lines, statement.Verify}, nil
+	if followsPages := len(q.token) > 0; followsPages && !statement.Finished() && len(statement.Lines) >= minLinesAhead {
+		next := *q
+		next.token = response.GetNextPage()
+		s.statements.start(q.key(t, next.token), func() (*history.Statement, error) {
+			ctx, cancel := s.untilDraining(context.Background())
+			defer cancel()
+			return s.fillStatement(ctx, t, anchor, next, format)
+		})
+	}
+	return statementPage{response, statement.Lines, statement.Finish}, nil
+}
+
+// fillStatement reads the lines of one page.
+func (s *Server) fillStatement(ctx context.Context, t *tenant, anchor history.Anchor, q statementQuery, format pageFormat) (*history.Statement, error) {
+	limits := history.PageLimits{Lines: int(min(q.lines, statementPageBytes)), Bytes: statementPageBytes}
+	statement := history.NewStatement(anchor, q.from, q.through, limits)
+	if len(q.token) > 0 {
+		cursor, ok := history.ParseToken(q.token, s.backend.LogID(), q.account)
+		if !ok || cursor.NewestFirst != q.newestFirst {
+			return nil, invalidRead(errWrongStatementToken)
+		}
+		statement = history.ResumeStatement(anchor, cursor, limits)
+	} else if q.newestFirst {
+		statement = history.NewActivity(anchor, q.through, limits)
+	}
+	began := time.Now()
+	return statement, s.inSteps(ctx, t, format, func(v *history.View) (done bool, records int, err error) {
+		done, err = statement.Step(v)
+		if done || statement.MayEnd() && time.Since(began) > statementPageTime {
+			// Only the last turn lasts for the encoding. A sleep takes a millisecond on an idle machine, which is longer than a step.
+			return true, format.worthOfLines(statement.Lines), err
+		}
+		return false, 0, err
+	})
 }
 
 // readPastBalance answers a GetBalance that asks about the past.

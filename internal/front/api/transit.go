@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"hash/maphash"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/front/streamcodec"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
@@ -65,13 +67,16 @@ func checkReceipts(receipts []ledger.Receipt) error {
 	return nil
 }
 
-// show converts a page's records to messages, and then checks that the records are as they were read.
-func (p *logPage) show() ([]*pb.Record, error) {
-	shown := showEach(p.records, showRecord)
+// showIn encodes a page's records as the list of a response, and then checks that the records are as they were read.
+func (p *logPage) showIn(response proto.Message) error {
+	err := setList(response, p.records, appendRecord)
 	if digestOfPage(p.records) != p.digest {
-		return nil, rpcError(readFailure(errCorruptResult))
+		err = errCorruptResult
 	}
-	return shown, nil
+	if err != nil {
+		return rpcError(readFailure(err))
+	}
+	return nil
 }
 
 // digestOfPage returns a hash of a page of the log.

@@ -32,14 +32,17 @@ func ParseID(text string) (id ledger.ID, err error) {
 }
 
 // FormatID writes an id as a name if it is one, and otherwise as a UUID.
-func FormatID(id ledger.ID) string {
-	if name := string(bytes.TrimRight(id[:], "\x00")); isName(name) {
-		return name
+func FormatID(id ledger.ID) string { return string(AppendID(make([]byte, 0, ledger.IDTextBytes), id)) }
+
+// AppendID appends what [FormatID] returns.
+func AppendID(b []byte, id ledger.ID) []byte {
+	if name := bytes.TrimRight(id[:], "\x00"); isName(name) {
+		return append(b, name...)
 	}
-	return id.String()
+	return id.AppendUUID(b)
 }
 
-func isName(text string) bool {
+func isName[Text string | []byte](text Text) bool {
 	for _, c := range []byte(text) {
 		switch {
 		case 'a' <= c && c <= 'z', 'A' <= c && c <= 'Z', '0' <= c && c <= '9':
@@ -48,5 +51,5 @@ func isName(text string) bool {
 			return false
 		}
 	}
-	return text != ""
+	return len(text) > 0
 }
