@@ -27,7 +27,7 @@ type HoldSearch struct {
 
 const (
 	// holdsPerLine is how many open holds are scanned in the time that a line of activity takes to read.
-	holdsPerLine = 128
+	holdsPerLine = 1024
 	// firstWalkLines is how many lines the walk's first step reads. Each later step reads as many as all before it.
 	firstWalkLines = 32
 )

@@ -188,7 +188,7 @@ func TestScansOfHoldsDoNotPileUpBehindALongSnapshot(t *testing.T) {
 	for range 50 {
 		scan := s.SnapshotOfHolds()
 		s.expect(changing(Change{Capture: 1}), Applied)
-		if found := scan.ScanHolds(1, math.MaxInt64, 5); len(found) != 1 || len(s.snapshots) > 2 {
+		if found := scan.ScanHolds(1, 1, math.MaxInt64, 5); len(found) != 1 || len(s.snapshots) > 2 {
 			t.Fatalf("found %v, with %d snapshots", found, len(s.snapshots))
 		}
 		scan.Release()

@@ -16,9 +16,11 @@ import (
 // bound for its group. Such a node is replaced when it reaches the root. See journal/holds-are-written-once.md.
 type holdList struct {
 	groups []holdGroup
-	free   []uint32 // the indexes of groups that have no open hold
-	newest uint32   // the index of the group that is being filled, unless there is no group
-	count  int      // of open holds
+	free   []uint32    // the indexes of groups that have no open hold
+	newest uint32      // the index of the group that is being filled, unless there is no group
+	count  int         // of open holds
+	sparse uint32      // the index plus one of the group that became sparse last, and has not been shrunk; or zero
+	spare  []holdEntry // the empty entries of a group that has ended, which no snapshot shares; or nil
 
 	// winners has a node for each group, and then a level with a node for every treeArity nodes below. The last level is the root.
 	winners [][]winner
@@ -92,7 +94,7 @@ func (l *holdList) add(e holdEntry) holdPlace {
 
 func (l *holdList) beginGroup() {
 	if len(l.groups) > 0 {
-		l.shrinkIfSparse(l.newest)
+		l.tidy(l.newest, true)
 	}
 	if n := len(l.free); n > 0 {
 		l.newest, l.free = l.free[n-1], l.free[:n-1]
@@ -100,26 +102,44 @@ func (l *holdList) beginGroup() {
 		l.newest, l.groups = uint32(len(l.groups)), append(l.groups, holdGroup{})
 		l.growTree()
 	}
-	l.groups[l.newest].entries = make([]holdEntry, 0, groupHolds)
+	if l.spare == nil {
+		l.spare = make([]holdEntry, 0, groupHolds)
+	}
+	l.groups[l.newest].entries, l.spare = l.spare, nil
 }
 
-// remove ends the open hold at a place.
-func (l *holdList) remove(p holdPlace) {
+// remove ends the open hold at a place. shared says that a snapshot may read the entries.
+func (l *holdList) remove(p holdPlace, shared bool) {
 	l.groups[p/groupHolds].open &^= p.bit()
 	l.count--
 	if group := uint32(p / groupHolds); group != l.newest {
-		l.shrinkIfSparse(group)
+		l.tidy(group, shared)
 	}
 }
 
-func (l *holdList) shrinkIfSparse(group uint32) {
-	g := &l.groups[group]
-	switch open := bits.OnesCount64(g.open); {
-	case open == 0:
+// tidy frees a full group that has no open hold. A sparse group is shrunk only once another is sparse too: holds
+// mostly end in order, and then the group has gone by that time.
+func (l *holdList) tidy(group uint32, shared bool) {
+	switch g := &l.groups[group]; {
+	case g.open == 0:
+		if !shared && cap(g.entries) == groupHolds {
+			l.spare = g.entries[:0]
+		}
+		if l.sparse == group+1 {
+			l.sparse = 0
+		}
 		*g, l.free = holdGroup{}, append(l.free, group)
-	case len(g.entries)-open > maxEndedPerOpen*open:
-		g.entries, g.listed = g.appendOpen(make([]holdEntry, 0, open)), g.open
+	case l.sparse != group+1 && len(g.entries) > (maxEndedPerOpen+1)*bits.OnesCount64(g.open):
+		if uint(l.sparse-1) < uint(len(l.groups)) {
+			l.groups[l.sparse-1].shrink()
+		}
+		l.sparse = group + 1
 	}
+}
+
+// shrink drops the entries of the holds that have ended.
+func (g *holdGroup) shrink() {
+	g.entries, g.listed = g.appendOpen(make([]holdEntry, 0, bits.OnesCount64(g.open))), g.open
 }
 
 // growTree adds the nodes that a new group needs.

@@ -95,10 +95,10 @@ func (a *Accounts) decideHold(d *Decision, op *Op, logged []byte, c *Context) Ou
 func (a *Accounts) changeHolds(d *Decision) {
 	sign := d.holdsAdded
 	if sign > 0 {
-		a.holds.insert(&d.hold)
+		a.holds.insert(&d.hold, signatureOfNets(d.nets))
 	} else {
 		freed := a.freedCells()
-		*freed = a.holds.remove(d.hold.link, *freed)
+		*freed = a.holds.remove(d.hold.link, *freed, len(a.snapshots) > 0)
 	}
 	a.holdBytes += sign * int64(len(d.hold.row))
 	if party := d.hold.id.Party; party != 0 {

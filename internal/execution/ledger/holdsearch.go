@@ -1,14 +1,28 @@
 package ledger
 
 import (
-	"bytes"
 	"cmp"
+	"math/bits"
 	"slices"
-
-	"github.com/ledgerlog/ledgerlog/internal/base/cacheline"
 )
 
 // This file finds the open holds that name an account. They have no index, which would cost every hold memory and time.
+
+// An accountSignature is a Bloom filter of one word over the accounts of a hold, as in a signature file. With two
+// accounts, about one hold in 250 passes for an account that it does not name.
+type accountSignature uint32
+
+func signatureOf(o Ordinal) accountSignature {
+	hash := mix(uint64(o))
+	return 1<<(hash>>59) | 1<<(hash>>54&31) | 1<<(hash>>49&31) | 1<<(hash>>44&31)
+}
+
+func signatureOfNets(nets []net) (s accountSignature) {
+	for i := range nets {
+		s |= signatureOf(nets[i].account)
+	}
+	return s
+}
 
 // A MadeHold is a hold, and the position of the record that made it.
 type MadeHold struct {
@@ -64,46 +78,46 @@ func (a *Accounts) mergeReleasedScans() {
 	}
 }
 
-// ScanHolds reads every open hold. It returns up to count of those that name an account and were made before a position, newest first.
-func (s *Snapshot) ScanHolds(o Ordinal, before Position, count int) (found []MadeHold) {
+// ScanHolds returns up to count of the open holds that name an account and were made before a position, newest first.
+// naming is [Accounts.HoldsNaming] as of the snapshot. The scan stops once it has met so many holds, and memory is corrupt if it meets fewer.
+func (s *Snapshot) ScanHolds(o Ordinal, naming int, before Position, count int) (found []MadeHold) {
 	newest := func() []MadeHold {
 		slices.SortFunc(found, func(x, y MadeHold) int { return cmp.Compare(y.Position, x.Position) })
 		return found[:min(len(found), count)]
 	}
-	ordinal, scan := s.FilterFor(o).encoded, new(holdScan)
-	var entries, ahead []holdEntry
-	for group := 0; group <= len(s.holdOrder.groups); group++ {
-		entries, ahead = ahead, s.warmGroup(entries[:0], group)
-		for _, e := range entries {
-			if c := s.holds.cells.at(e.first); c.more != 0 || bytes.Contains(c.data[min(c.idAt(), len(c.data)):], ordinal) {
-				if made, names := scan.read(s, e.first, o); names && made.Position < before {
-					found = append(found, made)
-				}
+	wanted, scan := signatureOf(o), new(holdScan)
+	var candidates []slot
+	for group := 0; group < len(s.holdOrder.groups) && naming > 0; group++ {
+		candidates = s.holdOrder.groups[group].appendMatching(candidates[:0], wanted)
+		for _, first := range candidates {
+			made, names := scan.read(s, first, o)
+			if names {
+				naming--
+			}
+			if names && made.Position < before {
+				found = append(found, made)
 			}
 		}
 		if len(found) > 2*count {
 			found = newest()
 		}
 	}
+	if naming != 0 {
+		s.reportCorruption()
+	}
 	return newest()
 }
 
-// warmGroup appends the open holds of a group, which need not exist, and begins to load their first cells.
-func (s *Snapshot) warmGroup(entries []holdEntry, group int) []holdEntry {
-	if group >= len(s.holdOrder.groups) {
-		return entries
-	}
-	lines := make([]cacheline.Address, 0, 2*groupHolds)
-	entries = s.holdOrder.groups[group].appendOpen(entries)
-	for _, e := range entries {
-		if !s.holds.cells.has(e.first) {
-			s.reportCorruption()
-			return nil
+// appendMatching appends the first cells of the open holds that have all the bits of a signature.
+func (g *holdGroup) appendMatching(cells []slot, wanted accountSignature) []slot {
+	listed := g.listed
+	for i := range g.entries {
+		if e := &g.entries[i]; e.names&wanted == wanted && g.open>>bits.TrailingZeros64(listed)&1 != 0 {
+			cells = append(cells, e.first)
 		}
-		lines = s.holds.appendLines(lines, e.first)
+		listed &= listed - 1
 	}
-	cacheline.Prefetch(lines)
-	return entries
+	return cells
 }
 
 // A holdScan is the working memory of [Snapshot.ScanHolds].

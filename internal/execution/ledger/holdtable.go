@@ -40,7 +40,8 @@ type holdKey struct {
 
 type holdEntry struct {
 	holdKey
-	first slot // of the hold's cells
+	first slot             // of the hold's cells
+	names accountSignature // fills what would be padding
 }
 
 func (e holdEntry) compare(other holdEntry) int {
@@ -129,7 +130,7 @@ func (t *holdTable) link(name holdName) *slot {
 	return nil
 }
 
-func (t *holdTable) insert(h *openHold) {
+func (t *holdTable) insert(h *openHold, names accountSignature) {
 	first := t.cells.allocate()
 	c := t.cells.at(first)
 	h.id.name().put(&c.id)
@@ -145,9 +146,9 @@ func (t *holdTable) insert(h *openHold) {
 		c.more = t.cells.allocate()
 	}
 	t.chain(first)
-	t.cells.at(first).place = t.list.add(holdEntry{h.holdKey, first})
+	t.cells.at(first).place = t.list.add(holdEntry{h.holdKey, first, names})
 	if t.heap != nil {
-		t.heap.push(holdEntry{h.holdKey, first})
+		t.heap.push(holdEntry{h.holdKey, first, names})
 	}
 	t.reserve(t.list.count)
 }
@@ -193,11 +194,11 @@ func (t *holdTable) split() {
 	}
 }
 
-// remove deletes the hold that a link leads to, and appends the slots of its cells to freed.
-func (t *holdTable) remove(link *slot, freed []slot) []slot {
+// remove deletes the hold that a link leads to, and appends the slots of its cells to freed. shared says that a snapshot may read the table.
+func (t *holdTable) remove(link *slot, freed []slot, shared bool) []slot {
 	first, c := *link, t.cells.at(*link)
 	*link = c.chained
-	t.list.remove(c.place)
+	t.list.remove(c.place, shared)
 	if t.heap != nil {
 		t.heap.remove(first)
 	}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -129,5 +130,60 @@ func TestAHintBesideExecutionFindsNoHoldThatEndedBefore(t *testing.T) {
 		if found := a.HoldHint().WasJustOpen(ScopedID{ID: numbered(n)}); found != (n > holds-window) {
 			t.Fatalf("at rest, hold %d is found: %t", n, found)
 		}
+	}
+}
+
+func TestAScanOfHoldsReportsASignatureThatHidesAHold(t *testing.T) {
+	a, c := populated(3), Unbounded()
+	for ; c.Position <= 3*groupHolds; c.Position++ {
+		a.Execute(hold(numbered(int(c.Position)), math.MaxInt64, leg(1, 2+int(c.Position%2), 1)), new(Resolved), c)
+	}
+	scan := func() []MadeHold { return a.SnapshotOfHolds().ScanHolds(3, a.HoldsNaming(3), math.MaxInt64, 1000) }
+	if found := scan(); len(found) != 3*groupHolds/2 || a.Directory().Corruption() != nil {
+		t.Fatalf("found %d holds, and %v", len(found), a.Directory().Corruption())
+	}
+	lowest := signatureOf(3) & -signatureOf(3)
+	a.holds.list.groups[1].entries[0].names &^= lowest
+	a.holds.list.groups[1].entries[1].names &^= lowest
+	if scan(); a.Directory().Corruption() == nil {
+		t.Error("a hold is hidden, and no corruption is reported")
+	}
+}
+
+func TestASnapshotKeepsItsHoldsWhileTheirGroupsEndAndOthersBegin(t *testing.T) {
+	a, c := populated(2), Unbounded()
+	turnOver := func(count int) {
+		for range count {
+			c.Position++
+			a.Execute(hold(numbered(int(c.Position)), int64(c.Position), leg(1, 2, 1)), new(Resolved), c)
+			if op, due := a.DueExpiry(int64(c.Position) - 3*groupHolds); due {
+				a.Execute(&op, nil, &Context{Time: math.MaxInt64})
+			}
+		}
+	}
+	turnOver(10 * groupHolds)
+	want, s := a.Snapshot(), a.Snapshot()
+	rows := string(want.AppendHolds(nil, 0, 3*groupHolds))
+	want.Release()
+	turnOver(10 * groupHolds)
+	if a.OpenHolds() != 3*groupHolds || string(s.AppendHolds(nil, 0, 3*groupHolds)) != rows {
+		t.Errorf("%d holds are open, or the snapshot has changed", a.OpenHolds())
+	}
+}
+
+// BenchmarkScanHolds looks for an account's one hold, which is the last of a million.
+func BenchmarkScanHolds(b *testing.B) {
+	const accounts, holds = 100_000, 1_000_000
+	a, c, random := populated(accounts), Unbounded(), rand.New(rand.NewPCG(1, 2))
+	for ; c.Position < holds; c.Position++ {
+		a.Execute(hold(numbered(int(c.Position)), math.MaxInt64, leg(2+random.IntN(accounts/2-1), accounts-random.IntN(accounts/2), 1)), new(Resolved), c)
+	}
+	a.Execute(hold(numbered(holds), math.MaxInt64, leg(1, 2, 1)), new(Resolved), c)
+	for b.Loop() {
+		s := a.SnapshotOfHolds()
+		if found := s.ScanHolds(1, 1, math.MaxInt64, 50); len(found) != 1 || a.OpenHolds() < holds-1 {
+			b.Fatalf("found %d of %d holds", len(found), a.OpenHolds())
+		}
+		s.Release()
 	}
 }

@@ -132,10 +132,10 @@ func (m *Machine) snapshotWithHolds(ids []ledger.ScopedID) (*snapshot, []*ledger
 }
 
 // mayNeedOpenHolds reports whether some id may be that of an open hold whose record has expired, given what a search has found, if any has run.
-func (s *snapshot) mayNeedOpenHolds(ids []ledger.ScopedID, found []*firstUse) bool {
+func (s *snapshot) mayNeedOpenHolds(ids []ledger.ScopedID, found []*foundUse) bool {
 	if s.openHolds == 0 || s.history.Oldest() == 1 {
 		return false
 	}
-	expired := func(first *firstUse) bool { return first != nil && first.Position < s.history.Oldest() }
+	expired := func(first *foundUse) bool { return first != nil && first.Position < s.history.Oldest() }
 	return slices.ContainsFunc(found, expired) || slices.ContainsFunc(ids, func(id ledger.ScopedID) bool { return s.spent.mayHaveLost(id.ID) })
 }

@@ -21,11 +21,15 @@ func (p Past) KeepOpen(holds []ledger.MadeHold, account ledger.Ordinal) (open []
 // ScanHolds is [ledger.Snapshot.ScanHolds]. Execution goes on meanwhile.
 func (p Past) ScanHolds(account ledger.Ordinal, before ledger.Position, count int) ([]ledger.MadeHold, error) {
 	p.m.executing.Lock()
-	holds, unloaded := p.m.state.accounts.SnapshotOfHolds(), p.m.state.unloaded
+	s := &p.m.state
+	holds, naming, unloaded := s.accounts.SnapshotOfHolds(), s.accounts.HoldsNaming(account), s.unloaded
 	p.m.executing.Unlock()
 	defer holds.Release()
-	found := holds.ScanHolds(account, before, count)
-	if unloaded != nil || holds.Corruption() != nil {
+	if unloaded != nil {
+		return nil, storage.ErrDamaged
+	}
+	found := holds.ScanHolds(account, naming, before, count)
+	if holds.Corruption() != nil {
 		return nil, storage.ErrDamaged
 	}
 	return found, nil

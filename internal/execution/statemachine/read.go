@@ -71,7 +71,7 @@ func (m *Machine) LookupScoped(ids []ledger.ScopedID) ([]*ledger.Record, ledger.
 	return recordsOf(ids, uses, snap), snap.history.Last(), nil
 }
 
-func recordsOf(ids []ledger.ScopedID, uses []*firstUse, snap *snapshot) []*ledger.Record {
+func recordsOf(ids []ledger.ScopedID, uses []*foundUse, snap *snapshot) []*ledger.Record {
 	records := make([]*ledger.Record, len(ids))
 	for i, first := range uses {
 		if first != nil {
@@ -90,7 +90,7 @@ func recordsOf(ids []ledger.ScopedID, uses []*firstUse, snap *snapshot) []*ledge
 //
 // An open hold may have outlived its record. But reading the open holds waits for execution, and then holds it up.
 // So lookup reads them only if history may have lost the record of some id.
-func (m *Machine) lookup(ids []ledger.ScopedID, verifyAbsence bool) ([]*firstUse, *snapshot, error) {
+func (m *Machine) lookup(ids []ledger.ScopedID, verifyAbsence bool) ([]*foundUse, *snapshot, error) {
 	if !m.snapshot.Load().mayNeedOpenHolds(ids, nil) {
 		found, snap, err := m.lookupIn(ids, verifyAbsence, func() (*snapshot, []*ledger.Record, error) { return m.snapshot.Load(), nil, nil })
 		if err != nil || !snap.mayNeedOpenHolds(ids, found) {
@@ -101,7 +101,7 @@ func (m *Machine) lookup(ids []ledger.ScopedID, verifyAbsence bool) ([]*firstUse
 }
 
 // lookupIn is lookup, given what takes a snapshot and finds the open holds among the ids.
-func (m *Machine) lookupIn(ids []ledger.ScopedID, verifyAbsence bool, take func() (*snapshot, []*ledger.Record, error)) ([]*firstUse, *snapshot, error) {
+func (m *Machine) lookupIn(ids []ledger.ScopedID, verifyAbsence bool, take func() (*snapshot, []*ledger.Record, error)) ([]*foundUse, *snapshot, error) {
 	memory := searches.Get().(*search)
 	defer searches.Put(memory)
 	keys := memory.seek(ids)
@@ -110,18 +110,18 @@ func (m *Machine) lookupIn(ids []ledger.ScopedID, verifyAbsence bool, take func(
 		if err != nil {
 			return nil, nil, err
 		}
-		found := make([]*firstUse, len(ids))
-		err = m.search(memory, snap, snap.history.FirstID(), keys, func(i int, first *firstUse) { found[i] = new(*first) })
+		found := make([]*foundUse, len(ids))
+		err = m.search(memory, snap, snap.history.FirstID(), keys, func(i int, first *firstUse) { found[i] = first.found() })
 		for i, hold := range holds {
 			if hold != nil {
-				found[i] = &firstUse{StoredRecord: ledger.StoredRecord{Record: *hold}, openHold: true}
+				found[i] = &foundUse{Record: *hold, openHold: true}
 				found[i].Remainder = nil // a record is the same whether or not history still has it
 			}
 		}
 		if err == nil && verifyAbsence && slices.Contains(found, nil) {
 			m.options.Probe("store: look-up searches again")
 			absent, indexes := without(keys, func(i int) bool { return found[i] != nil })
-			err = m.searchIndex(memory, snap, snap.history.FirstID(), absent, func(i int, first *firstUse) { found[indexes[i]] = new(*first) })
+			err = m.searchIndex(memory, snap, snap.history.FirstID(), absent, func(i int, first *firstUse) { found[indexes[i]] = first.found() })
 			snap.verifyClosedSeconds()
 		}
 		switch {
@@ -150,7 +150,7 @@ func (m *search) seek(ids []ledger.ScopedID) sought {
 
 // closedSince reports whether the second of an id that a search has not found has been closed since the search's snapshot.
 // The thinning that closes a second takes its ids out of the index, which all snapshots share.
-func (m *Machine) closedSince(snap *snapshot, ids []ledger.ScopedID, found []*firstUse) bool {
+func (m *Machine) closedSince(snap *snapshot, ids []ledger.ScopedID, found []*foundUse) bool {
 	now := m.snapshot.Load()
 	for i, id := range ids {
 		if found[i] == nil && now.spent.closes(id.ID) && !snap.spent.closes(id.ID) {

@@ -136,9 +136,17 @@ func (s *spentIDs) refuseIfClosed(op *ledger.Op, receipt *ledger.Receipt, rules 
 // receipt, the operation has its id and nothing else.
 type firstUse struct {
 	ledger.StoredRecord
-	digest   uint32 // of a kept receipt
-	openHold bool   // the record is from the table of open holds
+	digest uint32 // of a kept receipt
 }
+
+// A foundUse is what a look-up keeps of a [firstUse], once that has been expanded.
+type foundUse struct {
+	ledger.Record
+	digest   uint32
+	openHold bool // the record is from the table of open holds
+}
+
+func (f *firstUse) found() *foundUse { return &foundUse{Record: f.Record, digest: f.digest} }
 
 // keptID returns the id of a kept receipt, which stores the key.
 func keptID(r *kept.Receipt) ledger.ScopedID {
@@ -163,10 +171,14 @@ func bodyDigest(op *ledger.Op, time int64) uint32 {
 func digestOf(body []byte, time int64) uint32 { return uint32(xxh3.HashSeed(body, uint64(time))) }
 
 // answer returns the receipt for an expanded operation that has the same id.
-func (f *firstUse) answer(op *ledger.Op) ledger.Receipt {
-	first := f.Receipt()
-	if f.Op.Kind == 0 {
-		return first.ForUsedID(f.digest == bodyDigest(op, f.Time))
+func (f *firstUse) answer(op *ledger.Op) ledger.Receipt { return answerFrom(&f.Record, f.digest, op) }
+
+func (f *foundUse) answer(op *ledger.Op) ledger.Receipt { return answerFrom(&f.Record, f.digest, op) }
+
+func answerFrom(r *ledger.Record, digest uint32, op *ledger.Op) ledger.Receipt {
+	first := r.Receipt()
+	if r.Op.Kind == 0 {
+		return first.ForUsedID(digest == bodyDigest(op, r.Time))
 	}
-	return first.ForUsedID(op.Equal(&f.Op))
+	return first.ForUsedID(op.Equal(&r.Op))
 }
