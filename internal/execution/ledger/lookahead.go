@@ -64,14 +64,8 @@ func (a *Accounts) ListPlan(l *Lookahead, p *Plan) {
 		switch s := &p.steps[i]; {
 		case s.form == shortTransfer:
 			l.parties = append(l.parties, s.named)
-			if p.counts.OfParties > 0 {
-				l.lines = a.directory.table.owners.appendLine(l.lines, s.named.Debit)
-			}
 		case s.named.Known():
 			l.addLegs(p.legsOf(s))
-			if p.counts.OfParties > 0 {
-				l.lines = a.directory.table.owners.appendLine(l.lines, p.legsOf(s)[0].Debit)
-			}
 			if p.terms(s)[s.legsSize] != 0 {
 				l.lines = append(l.lines, cacheline.Of(a.holds.bucket(nameOf(p.ID(i), p.Party(i)))))
 			}
@@ -198,8 +192,17 @@ func (a *Accounts) appendRows(lines []cacheline.Address, parties []Parties) []ca
 	return lines[:count]
 }
 
-// appendStandings reads some accounts' rows, and appends the addresses of their standings. There must be some standing.
+// appendStandings reads some accounts' rows, and appends the addresses of their standings, and of the owners that those displace. There must be some standing.
 func (a *Accounts) appendStandings(lines []cacheline.Address, parties []Parties) []cacheline.Address {
+	if owners := &a.directory.table.owners; !owners.empty() {
+		for _, p := range parties {
+			for _, o := range [...]Ordinal{p.Debit, p.Credit} {
+				if a.directory.has(o) && a.row(o).standing() != 0 {
+					lines = owners.appendLine(lines, o)
+				}
+			}
+		}
+	}
 	for _, p := range parties {
 		if a.has(p) {
 			// An account with no standing loads the first, since a branch would often be mispredicted.

@@ -58,6 +58,9 @@ func (c *ownerColumn) set(o Ordinal, party Party) {
 	c.cell(o).Store(uint32(party)<<16 | uint32(party))
 }
 
+// empty reports whether no account has ever been assigned.
+func (c *ownerColumn) empty() bool { return c.pages.Load() == nil }
+
 // appendLine appends the address of an account's word, if it has one.
 func (c *ownerColumn) appendLine(lines []cacheline.Address, o Ordinal) []cacheline.Address {
 	if word := c.cell(o); word != nil {
@@ -83,6 +86,9 @@ func (d *Directory) owner(o Ordinal) Party {
 func (a *Accounts) assign(next assignment) {
 	a.ownersHash += next.hash() - assignment{next.account, a.directory.owner(next.account)}.hash()
 	a.directory.table.owners.set(next.account, next.party)
+	if r := a.row(next.account); r.standing() == 0 {
+		r.setOwner(next.party)
+	}
 	a.assignments.set(a.assignments.length, next)
 }
 

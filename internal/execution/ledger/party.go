@@ -93,7 +93,7 @@ func (k Kind) openToParties() bool {
 // mayDebit reports whether the context's writer may debit an account, which need not exist.
 // So a party cannot tell another's account from one that was never opened.
 func (a *Accounts) mayDebit(o Ordinal, c *Context) bool {
-	return c.Writer.party == 0 || a.directory.owner(o) == c.Writer.party
+	return c.Writer.party == 0 || a.ownerOf(o) == c.Writer.party
 }
 
 // foreignDebit returns the first debit account of a decision's legs that the context's writer may not debit.
@@ -160,7 +160,7 @@ func (a *Accounts) rightToChange(hold holdName, legs []shortLeg, needed side, c 
 	}
 	involved, allowed := hold.party == party, true
 	for _, leg := range legs {
-		owned := side(flagIf(a.directory.owner(leg.Debit) == party, byte(payerSide)) | flagIf(a.directory.owner(leg.Credit) == party, byte(payeeSide)))
+		owned := side(flagIf(a.ownerOf(leg.Debit) == party, byte(payerSide)) | flagIf(a.ownerOf(leg.Credit) == party, byte(payeeSide)))
 		involved, allowed = involved || owned != 0, allowed && owned&needed == needed
 	}
 	switch {

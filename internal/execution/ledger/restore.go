@@ -235,6 +235,7 @@ func (r *Restorer) endBalances() error {
 			o := Ordinal(i + 1)
 			t, row := a.directory.unpack(a.directory.attributes(o)), a.row(o)
 			*row = newRow(&t, row.balance)
+			row.setOwner(a.directory.owner(o))
 			leaves[i/treeFanout] += t.hash(o) + balanceHash(o, row.balance)
 		}
 	})

@@ -8,13 +8,18 @@ import (
 // An accountRow has all that a payment needs of an account, in a quarter of a cache line. Rows never move.
 type accountRow struct {
 	balance int64 // in minor units
-	// terms has these fields, from the top: the slot of the account's [standing] (32 bits), its currency (16),
-	// the length in bits of the overdraft that it was opened with (8), and a check byte that makes the parity of the whole row zero.
+	// terms has these fields, from the top: the extra (32 bits), the account's currency (16), the length in bits
+	// of the overdraft that it was opened with (8), and a check byte that makes the parity of the whole row zero.
+	//
+	// The extra is [maxParty] plus the slot of the account's [standing]. An account with no standing
+	// has a copy of its owner there instead, which saves a party's transfer the cache miss of the [ownerColumn].
 	terms uint64
 }
 
 const (
-	rowSlotShift     = 32
+	rowExtraShift    = 32
+	rowStandingShift = 48 // the terms have a bit from here on only if the account has a standing
+	maxParty         = 1<<16 - 1
 	rowCurrencyShift = 16
 	rowCurrencyMask  = 0xffff << rowCurrencyShift
 
@@ -57,17 +62,34 @@ func (c Currency) number() (n uint16) {
 func (r *accountRow) intact() bool { return parity(uint64(r.balance)^r.terms) == 0 }
 
 // standing returns the slot of the account's standing, or zero.
-func (r *accountRow) standing() slot { return slot(r.terms >> rowSlotShift) }
+func (r *accountRow) standing() slot { return slot(max(r.extra(), maxParty) - maxParty) }
 
-// setBalance and setStanding change the check byte by the difference, so a row that was corrupt still fails its check.
+func (r *accountRow) extra() uint32 { return uint32(r.terms >> rowExtraShift) }
+
+// setBalance and setExtra change the check byte by the difference, so a row that was corrupt still fails its check.
 func (r *accountRow) setBalance(balance int64) {
 	r.terms ^= uint64(parity(uint64(r.balance ^ balance)))
 	r.balance = balance
 }
 
-func (r *accountRow) setStanding(s slot) {
-	difference := uint64(r.standing()^s) << rowSlotShift
+func (r *accountRow) setExtra(extra uint32) {
+	difference := uint64(r.extra()^extra) << rowExtraShift
 	r.terms ^= difference | uint64(parity(difference))
+}
+
+func (r *accountRow) setStanding(s slot) { r.setExtra(maxParty + uint32(s)) }
+
+// setOwner takes the place of any standing.
+func (r *accountRow) setOwner(party Party) { r.setExtra(uint32(party)) }
+
+// ownerOf returns an account's party. The account need not exist.
+func (a *Accounts) ownerOf(o Ordinal) Party {
+	if a.directory.has(o) {
+		if r := a.row(o); r.standing() == 0 && r.intact() {
+			return Party(r.extra())
+		}
+	}
+	return a.directory.owner(o)
 }
 
 func sameCurrency(x, y *accountRow) bool { return (x.terms^y.terms)&rowCurrencyMask == 0 }

@@ -107,7 +107,7 @@ func (a *Accounts) editStanding(o Ordinal, r *accountRow) (s *standing, existed 
 func (a *Accounts) endEdit(o Ordinal, r *accountRow, s *standing, before, after uint64) {
 	if s.holds == 0 && s.version == 0 {
 		a.standings.free = append(a.standings.free, r.standing())
-		r.setStanding(0)
+		r.setOwner(a.directory.owner(o))
 		a.tree.addToStanding(o, -before)
 		return
 	}

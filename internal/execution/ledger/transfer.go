@@ -106,9 +106,9 @@ func (a *Accounts) ExecuteTransfer(plan *Plan, i int, c *Context) Outcome {
 // checkTransfer has the rules of a transfer between two accounts that exist, given their rows. They are those of a
 // transaction with one leg, and need no wide arithmetic unless an account has a standing.
 func (a *Accounts) checkTransfer(p Parties, debit, credit *accountRow, amount int64, c *Context) Outcome {
-	plain := (debit.terms|credit.terms)>>rowSlotShift == 0 && debit.intact() && credit.intact()
+	plain := (debit.terms|credit.terms)>>rowStandingShift == 0 && debit.intact() && credit.intact()
 	switch {
-	case !a.mayDebit(p.Debit, c):
+	case c.Writer.party != 0 && (!plain || debit.extra() != uint32(c.Writer.party)) && !a.mayDebit(p.Debit, c):
 		return NotOwner
 	case !plain || p.Debit == p.Credit || !sameCurrency(debit, credit) || overflows(debit, credit, amount):
 		return a.checkLeg(p, amount, c)

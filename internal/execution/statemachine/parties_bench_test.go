@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +11,8 @@ import (
 )
 
 // BenchmarkParty compares a party's transfers with a writer's, in turns on one store, from the request to its receipts.
-// The party owns every account. Run it with -benchtime=4000000x.
+// It reports the median ratio of two adjacent turns, which other work on the machine hardly moves. The party owns every account.
+// Run it with -benchtime=4000000x.
 func BenchmarkParty(b *testing.B) {
 	n := newBenchAt(b, 7)
 	ops := make([]ledger.Op, 10_000)
@@ -30,24 +32,36 @@ func BenchmarkParty(b *testing.B) {
 	}{{"batch=100/skewed", 100, false}, {"batch=100/uniform", 100, true}, {"batch=1/skewed", 1, false}} {
 		b.Run(c.name, func(b *testing.B) {
 			n.uniform = c.uniform
-			var spent [2][3]time.Duration
-			var shortening [2]time.Duration
-			for count := 0; count < b.N; count += 10_000 {
-				turn := count / 10_000 % 2
-				writer := ledger.Writer{Name: "bank", Party: ledger.Party(7 * turn)}
-				entries := make([]*vsr.Entry, 10_000/c.size)
-				for i := range entries {
-					body := n.transfers(c.size, true)
-					request, began := must(ledger.ParseRequest(body, ledger.ChecksumOf(body), writer)), time.Now()
-					short := n.ShortenRequest(request, n.Sign(writer, n.Last()))
-					shortening[turn] += time.Since(began)
-					entries[i] = n.log.next(vsr.KindOperations, short.Ops)
+			var inApply, inAll []float64 // the ratio for each pair of turns
+			var total time.Duration
+			for pair := 0; pair*2*turnOps < b.N; pair++ {
+				var apply, all [2]time.Duration
+				for _, turn := range []int{pair % 2, 1 - pair%2} {
+					apply[turn], all[turn] = n.timeTurn(b, ledger.Writer{Name: "bank", Party: ledger.Party(7 * turn)}, c.size)
 				}
-				n.run(b, entries, &spent[turn])
+				total += apply[0]
+				inApply, inAll = append(inApply, float64(apply[1])/float64(apply[0])), append(inAll, float64(all[1])/float64(all[0]))
 			}
-			b.ReportMetric(2*float64(spent[0][1])/float64(b.N), "ns/op")
-			b.ReportMetric(float64(spent[1][1])/float64(spent[0][1]), "party/writer-in-apply")
-			b.ReportMetric(float64(spent[1][0]+spent[1][1]+shortening[1])/float64(spent[0][0]+spent[0][1]+shortening[0]), "party/writer-in-all")
+			b.ReportMetric(float64(total)/float64(len(inApply)*turnOps), "ns/op")
+			b.ReportMetric(slices.Sorted(slices.Values(inApply))[len(inApply)/2], "party/writer-in-apply")
+			b.ReportMetric(slices.Sorted(slices.Values(inAll))[len(inAll)/2], "party/writer-in-all")
 		})
 	}
+}
+
+const turnOps = 10_000
+
+// timeTurn returns the time of a writer's transfers in Apply, and in all lanes from the gateway to the receipts.
+func (n *bench) timeTurn(b *testing.B, writer ledger.Writer, batch int) (apply, all time.Duration) {
+	entries := make([]*vsr.Entry, turnOps/batch)
+	for i := range entries {
+		body := n.transfers(batch, true)
+		request, began := must(ledger.ParseRequest(body, ledger.ChecksumOf(body), writer)), time.Now()
+		short := n.ShortenRequest(request, n.Sign(writer, n.Last()))
+		all += time.Since(began)
+		entries[i] = n.log.next(vsr.KindOperations, short.Ops)
+	}
+	var spent [3]time.Duration
+	n.run(b, entries, &spent)
+	return spent[1], all + spent[0] + spent[1]
 }
