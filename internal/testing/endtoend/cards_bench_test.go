@@ -3,12 +3,14 @@ package endtoend
 import (
 	"context"
 	"fmt"
+	"os/exec"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/testing/testcluster"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
@@ -45,6 +47,7 @@ func BenchmarkCards(b *testing.B) {
 				return err
 			}, func(s stock) error { return unary(s.ListAccounts, &pb.ListAccountsRequest{Limit: 50}) }, "account", "list", "-n", "50")
 			k.timeWrites(b, hold.ID, card, busy)
+			k.timeCut(b)
 		})
 	}
 }
@@ -81,6 +84,32 @@ func (k *books) timeReadsOf(b *testing.B, name string, account client.ID) {
 		_, err := k.ledger.ListHolds(b.Context(), account, paging)
 		return err
 	}, func(s stock) error { return unary(s.ListHolds, &pb.ListHoldsRequest{Account: id, Limit: 50}) }, "hold", "list", id, "-n", "50")
+}
+
+// timeCut makes a cut, and times the reading of all of it, and of one account.
+func (k *books) timeCut(b *testing.B) {
+	id, ctx, last := client.NewID(), b.Context(), k.accounts[len(k.accounts)-1]
+	k.load(1, 1, func() client.Op { return client.Op{Kind: client.KindCut, ID: id} })
+	k.each(b, "cut", func() error { return k.ledger.ReadCut(ctx, id, func(client.CutPage) error { return nil }) }, func(s stock) error {
+		for request := (&pb.ReadCutRequest{Id: id.String(), Understands: 7}); ; {
+			page, err := s.ReadCut(ctx, connect.NewRequest(request))
+			if err != nil || len(page.Msg.GetNextPage()) == 0 {
+				return err
+			}
+			request.Page = page.Msg.GetNextPage()
+		}
+	}, "cut", "show", id.String())
+	k.each(b, "one-account-of-cut", func() error {
+		_, _, err := k.ledger.BalanceAt(ctx, id, last)
+		return err
+	}, func(s stock) error {
+		return unary(s.ReadCut, &pb.ReadCutRequest{Id: id.String(), Account: last.String()})
+	}, "balance", last.String(), "--cut", id.String())
+	b.Run("verify/command", func(b *testing.B) {
+		for b.Loop() {
+			k.Must(exec.Command(testcluster.Program, "cut", "verify", id.String(), "--config", k.ConfigPath()).Run())
+		}
+	})
 }
 
 func (k *books) timeWrites(b *testing.B, hold, from, to client.ID) {

@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/base/loopback"
 	"github.com/ledgerlog/ledgerlog/internal/server/config"
 	"github.com/ledgerlog/ledgerlog/internal/testing/testcluster"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
@@ -24,7 +25,13 @@ type books struct {
 }
 
 func openBooks(b *testing.B, accounts int) *books {
-	c := testcluster.Start(b, 3, 0, func(file *config.Cluster) { file.Log = config.Log{} })
+	addresses, err := loopback.Reserve(0, 1)
+	if err != nil {
+		b.Fatal(err)
+	}
+	front := config.Front{Name: "front-0", Client: addresses[0]}
+	c := testcluster.Start(b, 3, 0, func(file *config.Cluster) { file.Log, file.Fronts = config.Log{}, []config.Front{front} })
+	c.StartFront(front)
 	k := &books{c, c.Client(client.Options{}), nil}
 	k.load(accounts, 8000, func() client.Op {
 		k.accounts = append(k.accounts, client.NewID())
@@ -56,7 +63,7 @@ func (k *books) legs(count int) []client.Leg {
 	return legs
 }
 
-// each times one job through every interface.
+// each times one job through every interface. For a front, it replaces the client that the native job uses.
 func (k *books) each(b *testing.B, name string, native func() error, schema func(stock) error, command ...string) {
 	run := func(kind string, job func() error) {
 		b.Run(name+"/"+kind, func(b *testing.B) {
@@ -72,6 +79,17 @@ func (k *books) each(b *testing.B, name string, native func() error, schema func
 	for _, encoding := range []string{"grpc", "json"} {
 		s := stockClient(k.Cluster, 0, "admin", encodings[encoding])
 		run(encoding, func() error { return schema(s) })
+	}
+	for _, front := range k.Config.Fronts {
+		credentials, err := client.LoadTLS(k.Config.Certs, "write")
+		k.Must(err)
+		direct, s := k.ledger, stockClientAt(k.Cluster, front.Client, "write", encodings["grpc"])
+		k.ledger, err = client.New(client.Options{Addresses: []string{front.Client}, TLS: credentials})
+		k.Must(err)
+		run("front-go", native)
+		run("front-grpc", func() error { return schema(s) })
+		k.ledger.Close()
+		k.ledger = direct
 	}
 	command = slices.Concat(command, []string{"--config", k.ConfigPath()})
 	run("command", func() error { return exec.Command(testcluster.Program, command...).Run() })
@@ -124,8 +142,6 @@ func BenchmarkSingleCalls(b *testing.B) {
 // BenchmarkReports times the reading of two million accounts, of four million transfers, and of as many legs in transactions of eight.
 func BenchmarkReports(b *testing.B) {
 	k, ctx := openBooks(b, 2_000_000), b.Context()
-	cut := client.Op{Kind: client.KindCut}
-	newCut := func() client.Op { cut.ID = client.NewID(); return cut }
 	statement := func(name string, from uint64) {
 		account := k.accounts[0]
 		k.each(b, name, func() error {
@@ -135,7 +151,7 @@ func BenchmarkReports(b *testing.B) {
 			return err
 		}, "tail", fmt.Sprint("--from=", from), "--account", account.String())
 	}
-	opening := k.load(1, 1, newCut)
+	opening := k.load(1, 1, func() client.Op { return client.Op{Kind: client.KindCut, ID: client.NewID()} })
 	transfers := k.load(4_000_000, 8000, func() client.Op {
 		leg := k.legs(1)[0]
 		return client.Transfer{ID: client.NewID(), Debit: leg.Debit, Credit: leg.Credit, Amount: leg.Amount}.Op()
@@ -144,27 +160,5 @@ func BenchmarkReports(b *testing.B) {
 	k.load(500_000, 2000, func() client.Op { return client.Transaction{ID: client.NewID(), Legs: k.legs(8)}.Op() })
 	statement("filter-legs", transfers)
 
-	k.load(1, 1, newCut)
-	k.each(b, "cut", func() error { return k.ledger.ReadCut(ctx, cut.ID, func(client.CutPage) error { return nil }) }, func(s stock) error {
-		for request := (&pb.ReadCutRequest{Id: cut.ID.String()}); ; {
-			page, err := s.ReadCut(ctx, connect.NewRequest(request))
-			if err != nil || len(page.Msg.GetNextPage()) == 0 {
-				return err
-			}
-			request.Page = page.Msg.GetNextPage()
-		}
-	}, "cut", "show", cut.ID.String())
-	last := k.accounts[len(k.accounts)-1]
-	k.each(b, "one-account-of-cut", func() error {
-		_, _, err := k.ledger.BalanceAt(ctx, cut.ID, last)
-		return err
-	}, func(s stock) error {
-		_, err := s.ReadCut(ctx, connect.NewRequest(&pb.ReadCutRequest{Id: cut.ID.String(), Account: last.String()}))
-		return err
-	}, "balance", last.String(), "--cut", cut.ID.String())
-	b.Run("verify/command", func(b *testing.B) {
-		for b.Loop() {
-			k.Must(exec.Command(testcluster.Program, "cut", "verify", cut.ID.String(), "--config", k.ConfigPath()).Run())
-		}
-	})
+	k.timeCut(b)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"slices"
@@ -33,11 +34,16 @@ type stock struct {
 }
 
 func stockClient(c *testcluster.Cluster, slot int, certificate string, encoding connect.ClientOption) stock {
+	return stockClientAt(c, c.Config.ClientAddresses()[slot], certificate, encoding)
+}
+
+func stockClientAt(c *testcluster.Cluster, address, certificate string, encoding connect.ClientOption) stock {
 	credentials, err := client.LoadTLS(c.Config.Certs, certificate)
 	c.Must(err)
+	credentials.ServerName, _, _ = net.SplitHostPort(address) // for a front
 	transport := &http.Transport{TLSClientConfig: credentials, ForceAttemptHTTP2: true}
 	c.Cleanup(transport.CloseIdleConnections)
-	return stock{c, rpc.NewLedgerServiceClient(&http.Client{Transport: transport}, "https://"+c.Config.ClientAddresses()[slot], encoding)}
+	return stock{c, rpc.NewLedgerServiceClient(&http.Client{Transport: transport}, "https://"+address, encoding)}
 }
 
 // readToEnd follows the pages of a request until one says that it is the last.

@@ -117,19 +117,38 @@ func (c *Cluster) Path(slot int, suffix string) string {
 // StartReplica starts a replica's process, and does not wait for it.
 func (c *Cluster) StartReplica(slot int) {
 	c.Helper()
-	log, err := os.OpenFile(c.Path(slot, ".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
-	c.Must(err)
-	defer log.Close()
 	file := c.Path(slot, ".toml")
 	if _, err := os.Stat(file); err != nil {
 		file = c.ConfigPath()
 	}
-	p := exec.Command(Program, "start", "--config", file, "--slot", strconv.Itoa(slot), "--dir", c.Path(slot, ""), "--stop-with-stdin")
+	c.processes[slot] = c.start(c.Path(slot, ".log"), "start", "--config", file, "--slot", strconv.Itoa(slot), "--dir", c.Path(slot, ""))
+}
+
+// StartFront lets a front of the cluster file speak for every writer, starts its process, and does not wait for it.
+func (c *Cluster) StartFront(front config.Front) {
+	c.Helper()
+	_, err := c.Client(client.Options{}).AllowFront(c.Within(time.Minute), client.Front{Name: front.Name, Writers: []string{"*"}})
+	c.Must(err)
+	p := c.start(filepath.Join(c.Dir, front.Name+".log"), "front", "--config", c.ConfigPath(), "--name", front.Name)
+	c.Cleanup(func() { kill(p) })
+}
+
+func (c *Cluster) start(logPath string, arguments ...string) *exec.Cmd {
+	c.Helper()
+	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	c.Must(err)
+	defer log.Close()
+	p := exec.Command(Program, append(arguments, "--stop-with-stdin")...)
 	p.Env, p.Stdout, p.Stderr = append(os.Environ(), "GOMAXPROCS=2"), log, log
 	_, err = p.StdinPipe()
 	c.Must(err)
 	c.Must(p.Start())
-	c.processes[slot] = p
+	return p
+}
+
+func kill(p *exec.Cmd) {
+	_ = p.Process.Kill()
+	_ = p.Wait()
 }
 
 // Signal sends a signal to a running replica.
@@ -138,8 +157,7 @@ func (c *Cluster) Signal(slot int, s syscall.Signal) { _ = c.processes[slot].Pro
 // Kill ends a replica's process at once, if there is one.
 func (c *Cluster) Kill(slot int) {
 	if p := c.processes[slot]; p != nil {
-		_ = p.Process.Kill()
-		_ = p.Wait()
+		kill(p)
 		delete(c.processes, slot)
 	}
 }
