@@ -145,7 +145,8 @@ func TestAScanOfHoldsReportsASignatureThatHidesAHold(t *testing.T) {
 	lowest := signatureOf(3) & -signatureOf(3)
 	a.holds.list.groups[1].entries[0].names &^= lowest
 	a.holds.list.groups[1].entries[1].names &^= lowest
-	if scan(); a.Directory().Corruption() == nil {
+	scan()
+	if a.Directory().Corruption() == nil {
 		t.Error("a hold is hidden, and no corruption is reported")
 	}
 }

@@ -7,8 +7,8 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/ledgerlog/ledgerlog/internal/base/wirejson"
 	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/front/wirejson"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/ledgerlog/ledgerlog/internal/base/wirejson"
+	"github.com/ledgerlog/ledgerlog/internal/front/wirejson"
 	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
 )
 

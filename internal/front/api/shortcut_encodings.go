@@ -13,10 +13,10 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/anypb"
 
-	"github.com/ledgerlog/ledgerlog/internal/base/wirejson"
 	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/front/h2"
 	"github.com/ledgerlog/ledgerlog/internal/front/streamcodec"
+	"github.com/ledgerlog/ledgerlog/internal/front/wirejson"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 

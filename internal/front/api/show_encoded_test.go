@@ -9,8 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive/history"
-	"github.com/ledgerlog/ledgerlog/internal/base/wirejson"
 	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/front/wirejson"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 

@@ -69,7 +69,8 @@ func planOf(d protoreflect.MessageDescriptor) *plan {
 	p.isPlain = !isWellKnown(d) && d.Syntax() == protoreflect.Proto3 && d.Fields().Len() <= maxFields
 	for i := 0; p.isPlain && i < d.Fields().Len(); i++ {
 		f := d.Fields().Get(i)
-		if p.isPlain = isPlain(f); p.isPlain {
+		p.isPlain = isPlain(f)
+		if p.isPlain {
 			p.fields, p.indexes[f.Number()] = append(p.fields, newField(f)), uint8(i+1)
 		}
 	}
@@ -185,6 +186,7 @@ func (f *field) appendValue(text, encoded []byte) (_, rest []byte, err error) {
 			return append(text, name...), rest, nil
 		}
 		return strconv.AppendInt(text, int64(int32(n)), 10), rest, nil
+	default: // n is a length
 	}
 	if n > uint64(len(rest)) {
 		return nil, nil, fmt.Errorf("the field %s is cut short", f.key)
