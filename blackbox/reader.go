@@ -22,14 +22,14 @@ type reader struct {
 	span         *span // since the latest cut, if this reader serves the auditor
 }
 
-// archivedRecordTime is what a final read may take for each record of an archived log.
+// recordTime is what a final read may take for each record.
 // Seven readers on busy processors each took about a third of this.
-const archivedRecordTime = time.Millisecond
+const recordTime = time.Millisecond
 
-// readOn reads up to last within a limit. A log with an archive has any length, so the limit then grows with the records to read.
+// readOn reads up to last within a limit. A log has any length, so the limit grows with the records to read.
 func (l *load) readOn(r *reader, last uint64, limit time.Duration) error {
-	if l.Archived && r.next <= last {
-		limit = max(limit, time.Duration(last-r.next)*archivedRecordTime)
+	if r.next <= last {
+		limit = max(limit, time.Duration(last-r.next)*recordTime)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
