@@ -8,7 +8,8 @@
 //
 //	write.go           checks that this replica can serve it
 //	package gateway    batches it with other clients' writes, and forwards the batch
-//	frame.go           carries it to the primary, and outbox.go joins it with other messages
+//	send.go            carries it to the primary, and outbox.go joins it with other messages
+//	receive.go         takes it in there; frame.go has the format
 //	package sequencer  batches it into an entry, once flowcontrol.go has credit and the disks have room
 //	package executor   executes the entry once it is committed, and execution.go passes on the result
 //	package integrity  holds the receipt until a peer has computed the same
