@@ -43,3 +43,48 @@ func TestBatching(t *testing.T) {
 		})
 	}
 }
+
+// The cluster answers a request as a whole, and takes longer over posts. A post must not pass its hold, though.
+func TestPostsShareNoRequestWithOtherWritesAndPassNone(t *testing.T) {
+	inWorld(t, []float64{4}, func(w *world) {
+		const calls = 3000
+		c, random := w.connected(client.Options{}), rand.New(rand.NewPCG(1, 1))
+		ops, answered := make([]client.Op, calls), sync.WaitGroup{}
+		for i := range ops {
+			time.Sleep(time.Duration(random.ExpFloat64() * float64(40*time.Microsecond)))
+			ops[i] = payment().Op()
+			call := []client.Op{ops[i]}
+			if random.IntN(5) == 0 { // a call with a post has two operations, by which the replica can tell it
+				ops[i] = client.Resolve{ID: client.NewID(), Hold: client.NewID(), Action: client.Post}.Op()
+				call = append(call, ops[i])
+			}
+			start := time.Now()
+			answered.Add(1)
+			c.SubmitAsync(time.Time{}, call, func(_ []client.Receipt, err error) {
+				if took := time.Since(start); err != nil || took > 6*time.Millisecond {
+					w.Errorf("call %d took %v: %v", i, took, err)
+				}
+				answered.Done()
+			})
+			sizes := map[int]bool{}
+			for from, to := range w.machines[0].LastWrite().Calls.All() {
+				sizes[to-from] = true
+			}
+			if len(sizes) > 1 {
+				w.Fatal("one request has both kinds of call")
+			}
+		}
+		answered.Wait()
+		if requests, _ := w.machines[0].Seen(); requests > calls/5 {
+			w.Errorf("%d calls took %d requests", calls, requests)
+		}
+		var latest uint64
+		for i, op := range ops {
+			if at := w.position(op.ID); op.Kind != client.KindResolve {
+				latest = max(latest, at)
+			} else if at < latest {
+				w.Fatalf("the post of call %d is at position %d, and an earlier write at %d", i, at, latest)
+			}
+		}
+	})
+}

@@ -45,7 +45,7 @@ const (
 )
 
 func (q *batcher) isGathering(s *stream, b *batch, now timing.Instant) bool {
-	if q.thread == nil || q.open[b.verb] != b {
+	if q.thread == nil || !q.open[b.verb].has(b) {
 		return false
 	}
 	sinceWrite := now.Since(s.wroteAt) // zero during a write, which takes every batch that is due

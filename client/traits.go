@@ -13,6 +13,7 @@ type callTraits struct {
 	after   afterRange
 	needs   needs
 	variant variant
+	posts   bool // some operation may post a hold
 }
 
 // A variant changes the request of a read. Reads of holds are paced as look-ups, and pages of cuts as pages of
@@ -59,6 +60,11 @@ func (op *Op) needs() (n needs) {
 		n |= needsNoParty
 	}
 	return n
+}
+
+// mayPost reports whether the cluster may have to ask its clocks before it takes an operation.
+func (op *Op) mayPost() bool {
+	return op.Kind == KindResolve && op.Action == Post || op.Kind == KindAdjust
 }
 
 // unmetNeed returns the need to which a refusal of the batch may be due. Of two, it takes the one that more certificates lack.

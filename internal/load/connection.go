@@ -8,12 +8,18 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/load/recording"
 )
 
+// A lane is the calls that may share a flight. Each kind of call has the lane of its own number.
+type lane int
+
+// postsLane is for coalesced writes that may post a hold, since the Go client gives such calls a request of their own.
+const postsLane = lane(recording.GetHold + 1)
+
 // A connection is a client, and the site that the client is in. Only its pacer's sender uses it.
 type connection struct {
 	client caller
 	site   string
-	open   [recording.GetHold + 1]*flight // by kind of call, the flight that is not sent yet
-	listed bool                           // in its pacer's unsent
+	open   [postsLane + 1]*flight // by lane, the flight that is not sent yet
+	listed bool                   // in its pacer's unsent
 
 	unanswered *sync.WaitGroup        // the calls of client
 	leavesAt   time.Duration          // when client is replaced; zero until its first call
