@@ -95,6 +95,9 @@ func TestMistakesAreFoundBeforeTheRun(t *testing.T) {
 			t.Errorf("%s gave %v, want %s", override, err, want)
 		}
 	}
+	if _, err := ReadScenario(scenarioPath("targets/floor"), "step.3.do=drop-clients"); err == nil || !strings.Contains(err.Error(), "direct_clients = false") {
+		t.Errorf("a fault that direct clients would escape gave %v", err)
+	}
 }
 
 func TestOnlyARequiredTargetFailsARun(t *testing.T) {
