@@ -60,6 +60,8 @@ A whole run took 1,004 s and 465 core-minutes at 02cad75c. At 29977673, with the
 |---|---|---|
 | Simulated files store no runs of zeros, and save none for a power cut | A part of the grey sweep, twice: 37.0 and 23.1 core-seconds, of which the kernel took 22.5 and 7.8 | 16.2 and 17.2. The digests of 24 seeds are equal. |
 | The models of `statemachine` and `wal` try a fifth and a third of their seeds under the race detector. The step `test` tries all. | `race-serial`: about 1,900 core-seconds | 1,600, with more tests |
+| Jobs reuse their coroutines, `vsr.State` looks for forks once, and the list of a slot's disks is on the stack | 40 seeds, three times, side by side on a busy machine: 19.6, 21.5 and 19.8 core-seconds | 19.2, 20.2 and 19.1, with equal digests. The three changes were not measured apart. |
+| Five packages that start no goroutine are not raced: the three of `consensus`, `flow` and `rate`. The step `race-sim` still races their code. | About 190 s of their test binaries, several of which use many cores | None |
 
 ## How a mutant is switched
 

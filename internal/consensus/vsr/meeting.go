@@ -122,7 +122,12 @@ func (r *Replica) yields() bool {
 
 // halted reports whether this side takes no writes and confirms no reads. Its primary stays in office.
 // Otherwise two sides that yield to each other would both fall silent, and then both serve again.
-func (r *Replica) halted() bool { return r.now < r.meeting.haltedUntil || r.yields() }
+func (r *Replica) halted() bool { return r.haltedGiven(r.forked()) }
+
+// haltedGiven is halted for a caller that has the result of forked. Only a forked peer can be a rival.
+func (r *Replica) haltedGiven(forked SlotSet) bool {
+	return r.now < r.meeting.haltedUntil || forked != 0 && r.yields()
+}
 
 // noteHalt takes the word of this replica's primary, or of a follower that yields. The two may hear different peers.
 func (r *Replica) noteHalt(halt bool) {

@@ -68,6 +68,7 @@ func (r *Replica) State() State {
 	}
 	mayPull := r.recovery.knowsView || r.recovery.catchesUp || r.election.levelling.pulls
 	mayPull = mayPull && r.syncedHardState.DataLog == r.logID // a disk names its log before it takes any of that log's files
+	forked := r.forked()
 	return State{
 		ReadableThrough: r.readableThrough(), PrimaryIncarnation: primary, Version: r.log.committed.Roster.Version,
 		Sender: r.Self(), HardState: r.hardState,
@@ -79,8 +80,8 @@ func (r *Replica) State() State {
 		CallsSoon:        r.lagging() != 0,
 		MustPull:         r.recovery.pulling && mayPull && r.lead == nil && r.call == nil,
 		Behind:           r.recovery.lackedCommit.Beats(r.log.committed.Point) || r.upstream.pulled,
-		Forked:           r.forked(),
-		Halted:           r.halted(),
+		Forked:           forked,
+		Halted:           r.haltedGiven(forked),
 		StandingUnstored: r.standingUnstored(),
 		Taken:            r.recovery.taken && r.recovery.takenAt-r.recovery.takenSince > 2*r.tuning.Election,
 		Outsider:         r.recovery.outsider,

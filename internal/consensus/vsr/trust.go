@@ -73,20 +73,23 @@ func (r *Replica) AnsweredByReplaced() SlotSet {
 
 // succeeded reports whether a report is from a disk with history, and a listed roster names another disk in its slot.
 func (r *Replica) succeeded(report peerReport) bool {
-	return report.History && report.Disk.Replaced(r.log.listedDisks(report.from.Slot)...)
+	return report.History && report.Disk.Replaced(r.log.appendListedDisks(make([]DiskID, 0, usualRosters), report.from.Slot)...)
 }
 
 // replaced reports whether another disk or a copy has taken the place of a report's disk. The report's
 // disk then lacks whatever its successor acknowledged, just as a blank disk does.
 func (r *Replica) replaced(report peerReport) bool {
-	named := r.log.listedDisks(report.from.Slot)
+	named := r.log.appendListedDisks(make([]DiskID, 0, usualRosters), report.from.Slot)
 	// A disk keeps its whole id while it is vouched for. So if no seat names it, a copy has taken its place.
 	copied := report.Vouched && report.Disk != 0 && len(named) > 0 && !slices.Contains(named, report.Disk)
 	return r.succeeded(report) || copied
 }
 
-// listedDisks returns the disks that the listed rosters name in a slot. An earlier build may have named none.
-func (w *logTail) listedDisks(slot Slot) (disks []DiskID) {
+// usualRosters is room on the stack for the disks of the listed rosters.
+const usualRosters = 4
+
+// appendListedDisks appends the disks that the listed rosters name in a slot. An earlier build may have named none.
+func (w *logTail) appendListedDisks(disks []DiskID, slot Slot) []DiskID {
 	w.everyListedRoster(func(roster *Roster) bool {
 		if disk := roster.Disks[slot]; disk != 0 {
 			disks = append(disks, disk)

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -131,22 +130,18 @@ func (p *process) takesLock(which work.Lane) bool {
 func (p *process) runAsCoroutine(which work.Lane) {
 	l, d, locks := &p.lanes[which], &p.coroutines, p.takesLock(which)
 	var then func()
-	resume, stop := iter.Pull(func(yield func(time.Duration) bool) {
-		defer func() {
-			if cause := recover(); cause != nil {
-				panic(asViolation(cause))
-			}
-		}()
+	c := p.w.coroutinePool.take(func(yield func(time.Duration) bool) {
 		d.yield, d.lane = yield, which
 		then, d.yield = l.jobs[0](), nil
 	})
-	l.cancel, d.locked = stop, d.locked || locks
+	l.cancel, d.locked = c.stop, d.locked || locks
 	var step func()
 	step = func() {
-		if delay, more := resume(); more {
+		if delay, _ := c.resume(); c.run != nil {
 			p.later(delay, step)
 			return
 		}
+		p.w.coroutinePool.put(c)
 		l.cancel, d.locked = nil, d.locked && !locks
 		p.finish(which, then)
 	}

@@ -89,6 +89,7 @@ func (w *world) abandon() (violation *Violation) {
 		p.dead = true
 		violation = cmp.Or(violation, w.catchViolation(p.abandonJobs))
 	}
+	w.coroutinePool.stopAll()
 	return violation
 }
 

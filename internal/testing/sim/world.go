@@ -27,6 +27,8 @@ type world struct {
 	plan plan
 	rand *rand.Rand
 
+	coroutinePool coroutinePool
+
 	machines     []*machine             // by slot
 	twins        [vsr.MaxSlots]*machine // a second machine that claims the slot
 	amnesia      [vsr.MaxSlots]amnesia
