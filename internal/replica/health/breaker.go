@@ -1,6 +1,10 @@
 package health
 
-import "time"
+import (
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+)
 
 // A link that fails only now and then can pass a trial by luck. So a breaker that soon opens again
 // waits for relapseFactor times Tuning.TrialPause, as in the damping of route flaps.
@@ -11,6 +15,7 @@ const relapseFactor = 4
 type breaker struct {
 	open     bool
 	proof    TrialRequest  // what that trial must show
+	starved  vsr.SlotSet   // the followers to which the links failed, if the others' did not
 	trialAt  time.Duration // when it is due; zero if none is
 	closedAt time.Duration // when a trial last closed the breaker; zero if none has
 

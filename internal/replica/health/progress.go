@@ -143,6 +143,7 @@ func (p *Progress) Tick(now time.Duration, s Sample) (d Decision) {
 	p.execution.measure(now, now-p.tickedAt, p.peers.config.Tick, p.tuning, &s)
 	p.execution.judge(elapsed, p.tuning, s.State.Voter, p.quorumBusyShare(now, s.Applied))
 	p.service.update(now, elapsed, p.tuning, late, &s, p.peers)
+	p.service.findStarved(elapsed, p.tuning, p.peers, int64(rate))
 	p.stall.noteLostGateways(now, p.peers)
 	p.stall.update(now, p.tuning, &s, p.RefusesClients())
 	p.contact.update(&s, p.peers.exchangesBeacons(now, s.State.Primary))

@@ -17,9 +17,13 @@ const maxMessageBytes = 512 << 10
 type serviceCheck struct {
 	view      vsr.View
 	followers [vsr.MaxSlots]followerService
-	useful    int // the followers that are served and keep pace
+	unserved  vsr.SlotSet // of the live followers
+	useful    int         // the followers that are served and keep pace
 	failing   bool
 	verdict   verdict // that the primary has kept failing
+	// starved are the sound followers whose links have kept carrying clearly less than the log. Commits do not need
+	// them, but their clients' reads do.
+	starved vsr.SlotSet
 
 	received    rateMeter     // bytes from other gateways
 	sustained   rateMeter     // bytes committed, over a longer window, since the verdict began
@@ -32,6 +36,7 @@ type followerService struct {
 	heardAt   time.Duration // when the beacon arrived from which transit was worked out
 	transit   time.Duration // how much longer the follower's oldest write had then waited than any write here
 	blame     verdict       // its writes are late on their way, while most followers are served
+	starving  verdict       // see serviceCheck.starved
 }
 
 func (c *serviceCheck) update(now, elapsed time.Duration, tuning Tuning, late time.Duration, s *Sample, peers *Monitor) {
@@ -63,6 +68,7 @@ func (c *serviceCheck) update(now, elapsed time.Duration, tuning Tuning, late ti
 			served |= vsr.SetOf(slot) & live
 		}
 	}
+	c.unserved = live &^ served
 	c.useful = served.Where(func(slot vsr.Slot) bool { return peers.Peer(slot).keepsPace() }).Len()
 	mostUnserved := 2*served.Len() < live.Len()
 	lacksQuorum := c.useful < peers.followersNeeded() && s.HeldFor > 2*late
@@ -79,6 +85,21 @@ func (c *serviceCheck) update(now, elapsed time.Duration, tuning Tuning, late ti
 		c.sustained = rateMeter{samples: c.sustained.samples[:0]}
 	}
 	c.sustained.add(now, settleFactor*tuning.Patience, s.committedBytes())
+}
+
+// findStarved must follow update. It is given the bytes that are committed in a second.
+func (c *serviceCheck) findStarved(elapsed time.Duration, tuning Tuning, peers *Monitor, committedRate int64) {
+	c.starved = 0
+	for slot := range peers.otherMembers().All {
+		peer, f := peers.Peer(slot), &c.followers[slot]
+		sound := peer.Role.Votes() && peer.Progress.Fault == status.NoFault && !peer.fetching()
+		waitsForLink := c.unserved.Has(slot) && peer.Replication.Bottleneck == status.LinkBottleneck
+		delivered := f.delivered.perSecond(0)
+		starving := sound && waitsForLink && delivered > 0 && clearlyMore(delivered) < committedRate
+		if f.starving.update(starving, elapsed, tuning.Patience); starving && f.starving.holds {
+			c.starved |= vsr.SetOf(slot)
+		}
+	}
 }
 
 // quorumIsCatchingUp reports whether a failure has just made the quorum need a follower that was

@@ -111,12 +111,21 @@ func (p *Progress) reasonToHandOver(now, elapsed time.Duration) (Reason, vsr.Slo
 		return LinksAreSlow, followers.Where(func(slot vsr.Slot) bool {
 			return peers.Peer(slot).keepsPace() && (peers.eligible(now, slot) || reachMore.Has(slot))
 		})
+	case p.starvesOnlyBystanders():
+		return LinksAreSlow, (sound &^ p.service.starved).Where(func(slot vsr.Slot) bool { return peers.Peer(slot).BadLinks&p.service.starved == 0 })
 	case misplaced.holds && sound&reachMore != 0:
 		return MissesReplicas, sound & reachMore
 	case misplaced.holds && nearer != 0:
 		return FartherFromQuorum, nearer
 	}
 	return "", 0
+}
+
+// starvesOnlyBystanders reports whether this primary serves its quorum but starves another follower, and a trial could show that a successor would not.
+// A trial asks for at most a quorum and a spare. Only with up to five members are those all of the successor's other followers.
+func (p *Progress) starvesOnlyBystanders() bool {
+	trialCoversAll := p.peers.otherMembers().Len()-1 <= p.peers.followersNeeded()+1
+	return p.service.starved != 0 && !p.service.failing && trialCoversAll
 }
 
 // queueExplainsDistance reports whether this primary may seem farther from a quorum than a peer only because it sends entries.
@@ -176,7 +185,7 @@ func (p *Progress) trialFor(now time.Duration, reason Reason) TrialRequest {
 	if last := p.succession.attempts[p.succession.candidate]; now-last.at < settleFactor*p.tuning.Patience {
 		rate = max(rate, last.BytesPerSecond)
 	}
-	return TrialRequest{BytesPerSecond: rate, LinksAreFull: true, WithSpare: spares == 0 && p.sample.WaitsForSpare}
+	return TrialRequest{BytesPerSecond: rate, LinksAreFull: true, WithSpare: spares == 0 && p.sample.WaitsForSpare || p.starvesOnlyBystanders()}
 }
 
 // candidatePassed reports whether the candidate has just passed a trial that answers the present reason.
@@ -192,7 +201,7 @@ func (p *Progress) candidatePassed(now time.Duration, reason Reason) bool {
 		return false
 	}
 	s.awaiting, asked.at, asked.unanswered = false, now, !answered
-	provedBetter := asked.LinksAreFull && asked.BytesPerSecond >= clearlyMore(p.throughput())*8/9
+	provedBetter := asked.LinksAreFull && (asked.WithSpare || !p.starvesOnlyBystanders()) && asked.BytesPerSecond >= clearlyMore(p.throughput())*8/9
 	if passed && (reason == "" || reason == LinksAreSlow && !provedBetter) {
 		*asked = attempt{} // the primary has recovered meanwhile, so this candidate may be asked again at once
 		return false
@@ -205,6 +214,9 @@ func (p *Progress) decide(now time.Duration, reason Reason) Reason {
 	if reason == LinksAreSlow {
 		p.leaderBreaker.trip(now, p.tuning, p.throughput())
 		p.leaderBreaker.proof.WithSpare = p.trialFor(now, reason).WithSpare
+		if p.starvesOnlyBystanders() {
+			p.leaderBreaker.starved = p.service.starved
+		}
 	}
 	p.succession.decided = true
 	p.counters.Handovers++

@@ -89,6 +89,9 @@ func (p *Progress) beginTrial(now time.Duration) *trial {
 		request.BytesPerSecond = max(request.BytesPerSecond, p.committed.perSecond(0))     // a link that cannot carry the load is still too slow
 		if t := p.quorumTrial(now, request); t.counted.Len() > p.peers.followersNeeded() { // in a bare quorum, every commit needs this link
 			t.breaker = &p.leaderBreaker
+			if starved := t.breaker.starved & t.counted; starved != 0 {
+				t.targets, t.counted, t.needed = starved, starved, starved.Len()
+			}
 			return t
 		}
 	}

@@ -22,7 +22,11 @@ func TestOnlyADiskThatKeepsFallingBehindSendsClientsAway(t *testing.T) {
 		"a bit slow":  {func(_ *overloadCluster, m *machine) { m.slowness[work.Log] = slow / 30 }, false},
 		"all as slow": {func(c *overloadCluster, _ *machine) { c.plan.jobTime[work.Log] = slow / 2 }, false},
 		"one hiccup":  {func(c *overloadCluster, m *machine) { c.after(2*slow, m.process.hang(work.Log)) }, false},
-		"late stream": {func(c *overloadCluster, m *machine) { c.net.links[c.primary().slot][m.slot].rate /= 20 }, false},
+		"late stream": {func(c *overloadCluster, m *machine) {
+			for _, from := range c.machines { // or another primary would take over
+				c.net.links[from.slot][m.slot].rate /= 20
+			}
+		}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -38,16 +38,24 @@ func TestAReplicaThatSaysReadyAnswersReads(t *testing.T) {
 				t.Parallel()
 				c := newCreditCluster(t, 5, flow.DefaultMaxFollowerLag)
 				slow := c.follower(4)
-				rate := &slow.executeRate
-				if stage == "link" {
-					rate = &c.net.links[c.primary().slot][slow.process.slot].rate
+				rates := []*int64{&slow.executeRate}
+				if stage == "link" { // from any primary, or another would take over
+					rates = nil
+					for from := range (c.everyone() &^ only(slow.process.slot)).each {
+						rates = append(rates, &c.net.links[from][slow.process.slot].rate)
+					}
 				}
-				fullRate := *rate
-				*rate = percent * largeOpBytes
+				fullRate := *rates[0]
+				setRate := func(to int64) {
+					for _, rate := range rates {
+						*rate = to
+					}
+				}
+				setRate(percent * largeOpBytes)
 				if failures := c.readBesideWrites(t, slow.process); failures == 0 {
 					t.Error("no read failed")
 				}
-				*rate = fullRate
+				setRate(fullRate)
 				c.offer(100, 5*time.Second)
 				if slow.process.replica.Status().ReadsLate {
 					t.Error("5 s after the fault, the replica still says that its reads are late")
