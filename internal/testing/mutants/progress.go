@@ -25,6 +25,12 @@ func init() {
 		{name: "spare-behind-a-thin-link-is-no-reason", tests: []string{"./internal/replica/health"}, patches: []patch{
 			{"replica/health/service.go", `&& s.WaitsForSpare`, `&& false`},
 		}},
+		{name: "primary-that-starves-one-follower-stays", tests: sim("StarvesOneFollowerMakesWay"), patches: []patch{
+			{"replica/health/succession.go", `case p.starvesOnlyBystanders():`, `case false:`},
+		}},
+		{name: "lagging-follower-holds-reads", tests: sim("NoPrimaryCanServe"), patches: []patch{
+			{"replica/read.go", `if lags {`, `if false {`},
+		}},
 		{name: "trial-has-no-slow-start", tests: []string{"./internal/replica/health", "-run=EndsEarly"}, patches: []patch{
 			{"replica/health/trial.go", `if !request.LinksAreFull {`, `if true {`},
 		}},
