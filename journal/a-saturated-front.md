@@ -37,6 +37,25 @@ Not built: a gRPC health stream on each connection, by which a front could pause
 
 If every front is saturated, sessions that wait for a connection queue their calls themselves. No front can refuse those.
 
+## A front that is its clients' last resort
+
+Both remedies above send load elsewhere. With nowhere else, each refused call came back after 10 ms, and each connection came back with its backlog. [A check](checks/cards-parties-and-import.md#what-was-found) saw 9,000 answers a second from a front that had carried 40,000.
+
+A front knows that it is a last resort if the log allows no other, or if 56 of a sample of 64 refused writes come back. Round robin over two fronts brings back half at most. Reads are not sampled, since clients repeat those anyway.
+Such a front refuses as `RESOURCE_EXHAUSTED`, which gRPC does not repeat, and before it decodes the call. The share that it admits falls with the square of its lag beyond 250 ms. AIMD would learn of each step a lag too late.
+
+**Wrong guess: that an early refusal is cheap.** At a lag of 150 ms, several calls share each read and write, and an answer costs about 10 µs in all. A refusal still costs about 0.6 of that, in TLS, HTTP/2 and the kernel.
+The first version let the share fall to zero, and shed nothing. Once its lag had passed the clients' timeout of 1 s, they repeated every call, and the front answered nothing, even after the surge.
+So the share stops at a half. Beyond a lag of 500 ms the front sheds up to a sixteenth of its connections in each period, and paces their return. Those clients wait without a refusal, and cost the front nothing.
+
+Not built: lowering `SETTINGS_MAX_CONCURRENT_STREAMS` by the lag. It would hold calls at the client without a handshake, but Go's `net/http` dials again instead, and the lab's thin client ignores it.
+
+## The lease
+
+Polls of the revocations ran one at a time, with a timeout of 1.5 s, so a poll of over 1.5 s ended a lease of 3 s. A poll may now take the whole lease, and the next begins after 500 ms at the latest.
+An answer is ignored if it began before the one in force, or if it may have read older settings. The connection to the replica is also read until it is empty in each round, where it had one read.
+The failures of tests under load had [another cause](bugs/ports-rescued-thread-reads-no-socket.md).
+
 ## A front that hangs
 
 | Recipe and supervisor | Failed writes, of 216,000 in 12 s | Slowest, s |

@@ -33,6 +33,9 @@ So the command waits out the lease, which takes three seconds, in a cluster that
 A stolen key can then tie a client that knows just two fronts to itself, until it is revoked. That client sent it calls anyway. A list signed by a replica would prevent even this, but a front could replay an old list.
 
 **A front passes on any list of revocations that the log holds.** The log's own bound of 64 KiB stays, and `certs revoke` says when it is reached. Every change of settings repeats the list, and a replica's loop decodes it, so a longer one needs another format.
+The bound is the state machine's, and applies without fronts too. 862f73da's decoder rejects an entry or a manifest with a longer list, so version 6 cannot have one.
+A name takes its length and 15 bytes, or 37 with `--keep-latest`, and covers all of its certificates. So the list holds 2,114 or 1,236 names of 16 bytes.
+Version 7 could raise the bound, but "any length" needs entries that change one name, and a table in the checkpoint. Neither was built.
 
 ## Discovery
 

@@ -96,7 +96,8 @@ func (c *serviceCheck) findStarved(elapsed time.Duration, tuning Tuning, peers *
 		waitsForLink := c.unserved.Has(slot) && peer.Replication.Bottleneck == status.LinkBottleneck
 		delivered := f.delivered.perSecond(0)
 		starving := sound && waitsForLink && delivered > 0 && clearlyMore(delivered) < committedRate
-		if f.starving.update(starving, elapsed, tuning.Patience); starving && f.starving.holds {
+		f.starving.update(starving, elapsed, tuning.Patience)
+		if starving && f.starving.holds {
 			c.starved |= vsr.SetOf(slot)
 		}
 	}
