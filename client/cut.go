@@ -70,7 +70,7 @@ func (c *Client) Cut(ctx context.Context, id ID) (Receipt, error) {
 // fails, ReadCut resumes at another. It waits [Options.Timeout] for each page, on a connection of its own.
 // The error is that of ctx or of visit, or may match [ErrNoCut] or [ErrCutExpired].
 func (c *Client) ReadCut(ctx context.Context, id ID, visit func(CutPage) error) error {
-	return c.readCut(ctx, id, ID{}, func(p *page) error { return visit(CutPage{p.cutHeader(), p.records, p.accounts}) })
+	return c.readCut(ctx, id, func(p *page) error { return visit(CutPage{p.cutHeader(), p.records, p.accounts}) })
 }
 
 // BalanceAt reads one account of a cut, as for a statement. It returns nil, and no error, if the account had not been
@@ -79,20 +79,20 @@ func (c *Client) BalanceAt(ctx context.Context, cut, id ID) (account *Account, p
 	if id == (ID{}) {
 		return nil, 0, invalid(errors.New("the account's id is all zeros"))
 	}
-	err = c.readCut(ctx, cut, id, func(p *page) error {
-		position = p.cut.GetPosition()
-		if len(p.accounts) > 0 {
-			account = &p.accounts[0]
-		}
-		return nil
-	})
-	return account, position, err
+	p, err := c.fetchOnePage(ctx, variant{verb: pb.Verb_VERB_READ_CUT, account: id}, cut[:])
+	if err != nil {
+		return nil, 0, orCutExpired(err)
+	}
+	if len(p.accounts) > 0 {
+		account = &p.accounts[0]
+	}
+	return account, p.cut.GetPosition(), nil
 }
 
-func (c *Client) readCut(ctx context.Context, id, account ID, visit func(*page) error) error {
+func (c *Client) readCut(ctx context.Context, id ID, visit func(*page) error) error {
 	var visitErr error
 	err := pager{
-		variant: variant{verb: pb.Verb_VERB_READ_CUT, account: account}, first: id[:],
+		variant: variant{verb: pb.Verb_VERB_READ_CUT}, first: id[:],
 		advance: func(p *page) ([]byte, error) {
 			if len(p.cut.GetNextPage()) == 0 {
 				return nil, nil
@@ -104,7 +104,14 @@ func (c *Client) readCut(ctx context.Context, id, account ID, visit func(*page) 
 			return visitErr
 		},
 	}.run(ctx, c)
-	if expired, ok := errors.AsType[*ExpiredError](err); ok && visitErr == nil {
+	if visitErr != nil {
+		return err
+	}
+	return orCutExpired(err)
+}
+
+func orCutExpired(err error) error {
+	if expired, ok := errors.AsType[*ExpiredError](err); ok {
 		return callError(false, &balancer.RemoteError{Message: expired.message, Cause: ErrCutExpired})
 	}
 	return err
@@ -124,7 +131,7 @@ func (p *page) cutHeader() CutHeader {
 // An auditor then compares the header's digest with the one that was handed over when the cut was made.
 func (c *Client) VerifyCut(ctx context.Context, id ID, visit func(CutPage) error) (header CutHeader, err error) {
 	var digest *ledger.Digest
-	err = c.readCut(ctx, id, ID{}, func(p *page) error {
+	err = c.readCut(ctx, id, func(p *page) error {
 		if p.redacted {
 			return callError(false, fmt.Errorf("%w: a party sees only its own part of a cut, and so cannot compute the digest", ErrDenied))
 		}

@@ -107,12 +107,16 @@ func (p *page) decodeList(verb pb.Verb, list *streamcodec.Unpacker) {
 	}
 }
 
-// readOnePage makes a call on a second connection, which it keeps for later calls. So pages delay no payment, and need no handshake.
 func (c *Client) readOnePage(ctx context.Context, verb pb.Verb, message proto.Message) (*page, error) {
 	request, err := proto.Marshal(message)
 	if err != nil {
 		return nil, invalid(err)
 	}
+	return c.fetchOnePage(ctx, variant{verb: verb}, request)
+}
+
+// fetchOnePage makes a call on a second connection, which it keeps for later calls. So pages delay no payment, and need no handshake.
+func (c *Client) fetchOnePage(ctx context.Context, v variant, request []byte) (*page, error) {
 	reader, err := c.sharedReader(ctx)
 	if err != nil {
 		return nil, callError(false, err)
@@ -121,7 +125,7 @@ func (c *Client) readOnePage(ctx context.Context, verb pb.Verb, message proto.Me
 	defer reader.shareSeen(c)
 	p, _, err := first(await(ctx, reader, func(deadline time.Time, done func([]*page, uint64, error)) callRef {
 		waiter := pageFunc(func(p page, err error) { done([]*page{&p}, 0, err) })
-		return reader.batcher.enqueue(pb.Verb_VERB_READ_LOG, reader.deadlineOrDefault(deadline), callTraits{variant: variant{verb: verb}}, 1, len(request), waiter,
+		return reader.batcher.enqueue(pb.Verb_VERB_READ_LOG, reader.deadlineOrDefault(deadline), callTraits{variant: v}, 1, len(request), waiter,
 			func(b []byte) []byte { return append(b, request...) })
 	}))
 	return p, err

@@ -111,23 +111,15 @@ func (c *Client) PastBalance(ctx context.Context, id ID, at Point) (balance *Pas
 	if at.point == nil {
 		return nil, 0, invalid(errors.New("a past balance needs a position or a time"))
 	}
-	request, err := proto.Marshal(&pb.GetBalanceRequest{Account: id.String(), At: at.point})
+	p, err := c.readOnePage(ctx, pb.Verb_VERB_PAST_BALANCE, &pb.GetBalanceRequest{Account: id.String(), At: at.point})
 	if err != nil {
-		return nil, 0, invalid(err)
+		return nil, 0, err
 	}
-	err = pager{
-		variant: variant{verb: pb.Verb_VERB_PAST_BALANCE}, first: request,
-		advance: func(*page) ([]byte, error) { return nil, nil },
-		visit: func(p *page) (err error) {
-			position = p.balance.GetPosition()
-			if past := p.balance.GetPast(); past != nil {
-				balance = &PastBalance{Money: Money{past.GetBalance(), past.GetHeld()}}
-				balance.Currency, err = ParseCurrency(past.GetCurrency())
-			}
-			return err
-		},
-	}.run(ctx, c)
-	return balance, position, err
+	if past := p.balance.GetPast(); past != nil {
+		balance = &PastBalance{Money: Money{past.GetBalance(), past.GetHeld()}}
+		balance.Currency, err = ParseCurrency(past.GetCurrency())
+	}
+	return balance, p.balance.GetPosition(), err
 }
 
 // packedLines are the lines of a page, which have been checked. To convert them takes several times

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
@@ -119,13 +120,13 @@ func (s *Server) awaitCut(ctx context.Context, t *tenant, q *cutQuery) (*ledger.
 	if !ok {
 		return nil, errWrongToken
 	}
-	format := q.format
+	from := offset
 	if q.account != (ledger.ID{}) {
-		format.maxBytes = 1 // only the header is wanted
+		from = math.MaxUint64 // only the header is wanted
 	}
 	for began := time.Now(); ; time.Sleep(cutPoll) {
-		page, err := inTurn(ctx, s.pages, t, format, func() (*ledger.CutPage, int, error) {
-			page, err := s.backend.ReadCut(q.id, offset, q.format.maxBytes)
+		page, err := inTurn(ctx, s.pages, t, q.format, func() (*ledger.CutPage, int, error) {
+			page, err := s.backend.ReadCut(q.id, from, q.format.maxBytes)
 			return &page, len(page.Accounts)/accountsPerRecord + messagesIn(page.OpenHolds), err
 		})
 		switch {
