@@ -96,7 +96,7 @@ func (s *Server) readArchivedPage(ctx context.Context, t *tenant, q *pageQuery, 
 			}
 			return records, next, err
 		})
-		return page, messagesIn(page.records), err
+		return page, q.format.worthOfRecords(page.records), err
 	})
 }
 

@@ -137,7 +137,7 @@ func (s *Server) readPage(ctx context.Context, memory *reservation, q *pageQuery
 		}
 		page, err := inTurn(ctx, s.pages, memory.tenant, q.format, func() (logPage, int, error) {
 			page, err := fillPage(q, next, last, s.scan)
-			return page, messagesIn(page.records), err
+			return page, q.format.worthOfRecords(page.records), err
 		})
 		if q.from != 0 && s.mayBeArchived(err) {
 			page, err = s.readArchivedPage(ctx, memory.tenant, q, next, last)

@@ -159,7 +159,7 @@ func (r remote) readPage(ctx context.Context, memory *reservation, q *pageQuery)
 	err := r.fetch(ctx, memory, q.seen, PageRequest{request, q.limit, q.format == messagePages}, mayWait, func(response *pb.StreamResponse, list *streamcodec.Unpacker) int {
 		page.records, page.next, page.atEnd = unpackRecords(list, packedPageBytes), ledger.Position(response.GetNext()), response.GetAtEnd()
 		page.digest, page.idle = digestOfPage(page.records), response.GetNext() <= max(uint64(q.from), 1)
-		return messagesIn(page.records)
+		return q.format.worthOfRecords(page.records)
 	})
 	if err != nil {
 		return logPage{}, err

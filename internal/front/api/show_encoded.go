@@ -114,16 +114,30 @@ func endField(b []byte, start int) []byte {
 	return b
 }
 
-// directPerMessage is how many transfers are encoded and sent in the time of one message.
-const directPerMessage = 4
+// transfersPerMessage is how many transfers are encoded and sent in the time of one message.
+const transfersPerMessage = 4
 
-// worthOfLines returns how many of a format's records some lines take as long to encode as.
+// worthOf returns for how many of a format's records a page counts, given its worth if each record were a message.
+func (f pageFormat) worthOf(messages, transfers int) int {
+	if f != messagePages {
+		return messages
+	}
+	return messages - transfers + transfers/transfersPerMessage
+}
+
 func (f pageFormat) worthOfLines(lines []history.Line) int {
-	direct := 0
-	for i := 0; f == messagePages && i < len(lines); i++ {
-		if lines[i].Op.Kind == ledger.Transfer {
-			direct++
+	return f.worthOf(len(lines), countIf(lines, func(l *history.Line) bool { return l.Op.Kind == ledger.Transfer }))
+}
+
+func (f pageFormat) worthOfRecords(records []ledger.Record) int {
+	return f.worthOf(messagesIn(records), countIf(records, func(r *ledger.Record) bool { return r.Op.Kind == ledger.Transfer }))
+}
+
+func countIf[T any](items []T, counts func(*T) bool) (count int) {
+	for i := range items {
+		if counts(&items[i]) {
+			count++
 		}
 	}
-	return len(lines) - direct + direct/directPerMessage
+	return count
 }

@@ -10,6 +10,8 @@ func init() {
 	served, simulated := judgedBy("./internal/server", "-run=APartyMoves"), judgedBy(simulator, "-run=TestPaymentSeeds")
 	archived := judgedBy("./internal/server", "-run=APartySees")
 	served("party-debits-any-account", "execution/ledger/party.go", `a.ownerOf(o) == c.Writer.party`, `o != 0`)
+	served("party-transfers-from-any-row", "execution/ledger/transfer.go", `debit.extra() != uint32(c.Writer.party)`, `debit.extra() > maxParty`)
+	simulated("restart-loses-the-owners-in-rows", "execution/ledger/restore.go", `row.setOwner(a.directory.owner(o))`, `row.setOwner(0)`)
 	served("party-ends-any-hold", "execution/ledger/party.go", `case !allowed:`, `case !allowed && false:`)
 	served("party-learns-of-an-open-hold", "execution/ledger/party.go", `case !involved:`, `case !involved && false:`)
 	served("party-learns-of-an-ending", "execution/ledger/party.go", `ending == 0 || hidden`, `ending == 0 || hidden && false`)

@@ -18,6 +18,8 @@ func init() {
 		tested("gap-proves-that-an-id-never-ran", "archive/history", "AGapInTheArchive", "archive/history/lookup.go", `!l.coveredAfter.After(statemachine.ClosedAfter(id.ID))`, `id.ID != (ledger.ID{})`),
 		tested("lost-descriptor-is-a-gap", "archive/history", "ALostDescriptor", "archive/absence.go", `Holes(owed, own.Gaps)`, `Holes(owed, []Range{absent})`),
 		tested("empty-bucket-is-believed", "archive/history", "AnOutage", "archive/history/archived/reader.go", `cmp.Or[error](r.checkGivenUp(p, noSegment), `, `cmp.Or[error](nil, `),
+		tested("party-gets-a-page-read-ahead", "front/api", "APageThatIsReadAhead", "front/api/statement_ahead.go", `key.reader.party != 0 || `, ``),
+		tested("hidden-hold-goes-unnoticed", "execution/ledger", "AScanOfHolds", "execution/ledger/holdsearch.go", `if naming != 0 {`, `if naming < 0 {`),
 		tested("corrupt-leg-reaches-a-reader", "archive/history", "ACorruptID", "execution/statemachine/read.go", `snap.accounts.Corruption(); err != nil {`, `snap.accounts.Corruption(); false {`),
 	)
 }
