@@ -158,6 +158,9 @@ func (v *View) recordsAt(positions ...ledger.Position) ([]ledger.StoredRecord, e
 
 // readRecordsAt is [View.recordsAt], given a list with an element for each position.
 func (v *View) readRecordsAt(records []ledger.StoredRecord, positions []ledger.Position) ([]ledger.StoredRecord, error) {
+	for i := range records {
+		records[i].Position, records[i].Outcome = 0, 0 // so that no earlier record passes for one that a read has missed
+	}
 	keepFrom := func(i int) visitor {
 		return func(read []ledger.StoredRecord) {
 			for j := range read {

@@ -72,9 +72,13 @@ func TestReadersOfLongStatementsGetEveryLineWhileOthersWriteAndAReplicaDies(t *t
 	read("go", readNatively(ledger, func(int) {}))
 	readers.Wait()
 
-	read("go, from a replica that dies", readNatively(c.Client(client.Options{Addresses: c.Config.ClientAddresses()[2:], Timeout: time.Minute}), func(got int) {
+	restart := sync.OnceFunc(func() {
+		c.Kill(2)
+		c.StartReplica(2)
+	})
+	read("go, from a replica that is killed", readNatively(c.Client(client.Options{Addresses: c.Config.ClientAddresses()[2:], Timeout: time.Minute}), func(got int) {
 		if got > lines/3 {
-			c.Kill(2)
+			restart()
 		}
 	}))
 	readers.Wait()
