@@ -66,7 +66,7 @@ func RunFront(ctx context.Context, o FrontOptions) error {
 	life, end := context.WithCancelCause(context.Background()) // it outlasts ctx, since the front serves while it drains
 	defer end(nil)
 	held := new(atomic.Int64)
-	go tuneGC(life, held)
+	go tuneGC(life, held, 0)
 	upstream, err := front.New(front.Options{Replicas: o.replicas(self), Credentials: credentials, Logger: logger})
 	if err != nil {
 		return err

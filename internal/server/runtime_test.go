@@ -26,7 +26,25 @@ func TestGarbageFollowsTheCostOfMarking(t *testing.T) {
 		{"partly held by clients", 1 << 30, 40 << 20, 256 << 20, 13},
 		{"enormous", 64 << 30, 10 << 20, 0, 1},
 	} {
-		if got := garbagePercent(c.live, c.scanned, c.held); got != c.want {
+		if got := garbagePercent(c.live, c.scanned, c.held, 4<<30); got != c.want {
+			t.Errorf("a heap that is %s allows %d%% of garbage, want %d%%", c.heap, got, c.want)
+		}
+	}
+}
+
+func TestALargeHeapOnALargeMachineIsCollectedLessOften(t *testing.T) {
+	for _, c := range []struct {
+		heap               string
+		live, held, memory uint64
+		want               int
+	}{
+		{"large", 2 << 30, 0, 32 << 30, 25},
+		{"large, on a smaller machine", 2 << 30, 0, 8 << 30, 13},
+		{"large, on an unknown machine", 2 << 30, 0, 0, 7},
+		{"of middling size", 512 << 20, 0, 32 << 30, 50},
+		{"mostly held by clients", 1 << 30, 900 << 20, 32 << 30, 13},
+	} {
+		if got := garbagePercent(c.live, 10<<20, c.held, c.memory); got != c.want {
 			t.Errorf("a heap that is %s allows %d%% of garbage, want %d%%", c.heap, got, c.want)
 		}
 	}
@@ -52,7 +70,7 @@ func TestGarbageWithPointersEarnsNoRoomForMore(t *testing.T) {
 		kept = make([]byte, 512<<20) // never touched
 		defer func() { kept = nil }()
 		runtime.GC()
-		go tuneGC(t.Context(), new(atomic.Int64))
+		go tuneGC(t.Context(), new(atomic.Int64), 4<<30)
 		samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}}
 		for range 25 {
 			time.Sleep(time.Second)
