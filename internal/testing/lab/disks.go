@@ -187,7 +187,7 @@ func (d *stepRun) setDisk(m *member, condition faultfs.Condition) error {
 }
 
 func (d *stepRun) slowDisk(m *member) error {
-	return d.setDisk(m, faultfs.Condition{Slowdown: d.Factor, ReadDelay: d.ReadDelay.Duration})
+	return d.setDisk(m, faultfs.Condition{Slowdown: d.Factor, ReadDelay: d.ReadDelay.Duration, BytesPerSecond: int64(d.Throughput)})
 }
 
 // powerOff cuts the links of machines that are about to lose power, so that their peers don't even

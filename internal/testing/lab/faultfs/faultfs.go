@@ -27,6 +27,8 @@ type Condition struct {
 	Full     bool    // no file can be made, and a write can only overwrite
 	// ReadDelay is added to each read, as if none were cached. It runs from the read's announcement, so reads can overlap.
 	ReadDelay time.Duration
+	// BytesPerSecond caps writes and direct reads together, as a cloud's volume does. Calls wait in one queue.
+	BytesPerSecond int64
 }
 
 // An FS wraps the file system of a real directory.
@@ -38,6 +40,7 @@ type FS struct {
 	changed   sync.Cond
 	condition Condition
 	announced announcements
+	busyUntil time.Time // when the transfers that wait under BytesPerSecond will have ended
 }
 
 // Wrap returns a sound disk that cannot lose power.
@@ -75,6 +78,19 @@ func (fs *FS) timed(call func() error) error {
 	return err
 }
 
+// transfer waits for the disk's queue, and then for as long as the bytes take at the capped throughput.
+func (fs *FS) transfer(bytes int) {
+	limit := fs.await().BytesPerSecond
+	if limit == 0 {
+		return
+	}
+	fs.mutex.Lock()
+	wait := max(time.Until(fs.busyUntil), 0) + time.Duration(int64(bytes)*int64(time.Second)/limit)
+	fs.busyUntil = time.Now().Add(wait)
+	fs.mutex.Unlock()
+	sleep(wait)
+}
+
 // sleep is not time.Sleep, which would round a few microseconds up to a millisecond.
 func sleep(d time.Duration) {
 	rest := unix.NsecToTimespec(int64(d))
@@ -89,7 +105,7 @@ func (fs *FS) Create(name string, mode vfs.Mode) (vfs.File, error) {
 	if fs.await().Full {
 		return nil, full(name)
 	}
-	f := &file{fs: fs, name: name}
+	f := &file{fs: fs, name: name, mode: mode}
 	err := fs.undo.changeName("", name, func() (err error) {
 		f.File, err = fs.FS.Create(name, mode)
 		return err
@@ -100,7 +116,7 @@ func (fs *FS) Create(name string, mode vfs.Mode) (vfs.File, error) {
 // Open implements [vfs.FS].
 func (fs *FS) Open(name string, mode vfs.Mode) (vfs.File, error) {
 	inner, err := fs.FS.Open(name, mode)
-	return (&file{File: inner, fs: fs, name: name}).opened(err)
+	return (&file{File: inner, fs: fs, name: name, mode: mode}).opened(err)
 }
 
 // Remove implements [vfs.FS].
@@ -124,6 +140,7 @@ type file struct {
 	vfs.File
 	fs       *FS
 	name     string
+	mode     vfs.Mode
 	contents *contents // nil if the power never fails
 	// holeBytes is the length of the hole that Truncate has left at the file's end. A write there needs space.
 	holeBytes atomic.Int64
@@ -143,6 +160,9 @@ func (f *file) opened(err error) (vfs.File, error) {
 func (f *file) ReadAt(p []byte, offset int64) (n int, err error) {
 	if delay := f.fs.await().ReadDelay; delay > 0 {
 		sleep(delay - f.fs.announced.age(f.name, offset, len(p)))
+	}
+	if f.mode&vfs.Direct != 0 {
+		f.fs.transfer(len(p))
 	}
 	err = f.fs.timed(func() error { n, err = f.File.ReadAt(p, offset); return err })
 	if holdsBadSector(p[:n], offset) {
@@ -168,6 +188,7 @@ func (f *file) WriteAt(p []byte, offset int64) (n int, err error) {
 		}
 		f.holeBytes.Store(min(hole, max(size-end, 0)))
 	}
+	f.fs.transfer(len(p))
 	err = f.fs.timed(func() error {
 		return f.contents.change(offset, offset+int64(len(p)), func() error {
 			n, err = f.File.WriteAt(p, offset)
