@@ -99,6 +99,8 @@ func (g *LatencyGuard) updateBaseline(median time.Duration) {
 	case g.quietRun == 2 && median < g.baseline-g.allowance():
 		g.baseline, g.slowLatency = median+g.allowance()/2, 0
 	case g.slowLatency == 0:
+		// One stall must not excuse a copy that begins soon after it, so each sample is clamped.
+		median = min(median, g.baseline+2*g.allowance())
 		g.deviation += ((median - g.baseline).Abs() - g.deviation) / 42
 		g.baseline += (median - g.baseline) / 8
 	case g.quietRun > 1: // in a pause's first period the copy's queues drain

@@ -59,3 +59,20 @@ func TestTheGuardTripsSoonerForAGreaterRise(t *testing.T) {
 		}
 	}
 }
+
+func TestAStallBeforeACopyDoesNotExcuseIt(t *testing.T) {
+	var g LatencyGuard
+	spend := func(periods int, latency time.Duration, atSpeed bool) {
+		for range periods * guardTicks {
+			g.Observe(latency, atSpeed)
+		}
+	}
+	spend(100, 3*time.Millisecond, false)
+	spend(2, 50*time.Millisecond, false)
+	spend(12, 3*time.Millisecond, false)
+	spend(2, 3*time.Millisecond, true)
+	spend(slowPeriods, 5*time.Millisecond, true)
+	if !g.Tripped() {
+		t.Errorf("a rise from 3 to 5 ms is within the limit of %v", g.baseline+g.allowance())
+	}
+}
