@@ -5,8 +5,12 @@ import (
 	"hash/crc32"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 )
 
 // A Pool is single-instance storage for the segments that the load adds, which in an hour come to 25 GB on each replica.
@@ -18,7 +22,9 @@ type Pool struct {
 }
 
 // shareOrWarn only warns, because a blob that is not shared costs nothing but space.
+// All replicas end a segment at once. Sharing it at once, and at full speed, stalled every log for 50 ms.
 func (p Pool) shareOrWarn(dir, name string) {
+	time.Sleep(rand.N(2 * time.Second))
 	if err := p.share(dir, name); err != nil && !errors.Is(err, os.ErrNotExist) {
 		slog.Warn("the lab cannot share a blob among replicas", "blob", name, "error", err)
 	}
@@ -40,7 +46,15 @@ func (p Pool) share(dir, name string) error {
 	if err := os.Symlink(shared, link); err != nil {
 		return err
 	}
-	return os.Rename(link, own)
+	// The file keeps a name until it can be freed gradually, as a replica frees its files.
+	outside, err := vfs.OS(filepath.Dir(dir))
+	if err != nil {
+		return err
+	}
+	if err := os.Link(own, link+".old"); err != nil {
+		return errors.Join(err, os.Remove(link))
+	}
+	return errors.Join(os.Rename(link, own), outside.Remove(filepath.Base(link)+".old"))
 }
 
 // copyAtomically never replaces a file, because a reader of that file would keep its space in use.
@@ -54,7 +68,11 @@ func copyAtomically(from, to string) error {
 	if err != nil {
 		return err
 	}
-	if _, err = io.Copy(copied, source); err == nil {
+	for err == nil {
+		_, err = io.CopyN(copied, source, 256<<10)
+		time.Sleep(time.Millisecond)
+	}
+	if errors.Is(err, io.EOF) {
 		if err = os.Link(copied.Name(), to); errors.Is(err, os.ErrExist) {
 			err = nil
 		}
