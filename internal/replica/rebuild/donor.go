@@ -304,8 +304,17 @@ func (d *Donor) serve(to vsr.Slot, request requestHeader, read func() (header, d
 	receiver.busyAt = d.now
 	receiver.activeUntil = d.now + rate.IdleTime
 	d.setPace(to, request.Rate)
+	gate := d.config.ReadGate
+	if d.config.Unthrottled || d.diskLimit.Starved() { // the copy must be able to end
+		gate = nil
+	}
 	d.host.Go(work.Serve, func() func() {
-		header, data, err := read()
+		var header, data []byte
+		var err error
+		gate.do(func() int {
+			header, data, err = read()
+			return len(data)
+		})
 		return func() {
 			i := slices.Index(receiver.queuedReads, queuedAt)
 			receiver.queuedReads = slices.Delete(receiver.queuedReads, i, i+1)

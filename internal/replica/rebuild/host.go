@@ -171,6 +171,8 @@ type Config struct {
 
 	// Repairs, if set, is told of each file that is repaired from a peer.
 	Repairs *repair.Recorder
+	// ReadGate keeps a donor's reads from filling its disk's queue. The simulator leaves it nil.
+	ReadGate *ReadGate
 	// Scheduler runs concurrent writes. A server leaves it nil.
 	Scheduler work.Scheduler
 }

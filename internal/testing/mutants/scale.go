@@ -7,6 +7,8 @@ func init() {
 		mutant{name: "small-blob-is-not-verified", tests: []string{"./internal/storage/blob", "-run=SmallBlob"}, patches: []patch{{"storage/blob/batch.go", `if found != ref {`, `if found.Size != ref.Size {`}}},
 		mutant{name: "donor-overlooks-its-slow-disk", tests: []string{"./internal/replica/rebuild", "-run=SlowDiskNoQueue"}, patches: []patch{{"replica/rebuild/donor.go", `slowRead = 20`, `slowRead = 100`}}},
 		mutant{name: "replay-reads-the-log-again", tests: []string{"./internal/testing/sim", "-run=ReplayOfManyThinnings"}, patches: []patch{{"replica/executor/executor.go", `x.replay.after(x.offered)`, `nil`}}},
+		mutant{name: "donor-overlooks-its-disks-queue", tests: []string{"./internal/replica/rebuild", "-run=FillsItsDisk"}, patches: []patch{{"replica/rebuild/rate/depth_limit.go", `> diskQueueTarget:`, `> time.Hour:`}}},
+		mutant{name: "stall-excuses-a-later-copy", tests: []string{"./internal/replica/rebuild/rate", "-run=StallBeforeACopy"}, patches: []patch{{"replica/rebuild/rate/latency_guard.go", `median = min(median, g.baseline+2*g.allowance())`, ``}}},
 		mutant{name: "alarm-is-never-tested", tests: []string{"./internal/replica/rebuild/rate", "-run=AnotherReason"}, patches: []patch{{"replica/rebuild/rate/pause.go", `now+pauseTime+trip`, `now`}}},
 		mutant{name: "pause-excuses-any-latency", tests: []string{"./internal/replica/rebuild/rate", "-run=DoNotExcuse"}, patches: []patch{{"replica/rebuild/rate/latency_guard.go", `3*(median-g.baseline) > 2*(g.slowLatency-g.baseline)`, `true`}}},
 		mutant{name: "receiver-overlooks-its-stalls", tests: []string{"./internal/replica/rebuild/rate", "-run=OwnStalls"}, patches: []patch{{"replica/rebuild/rate/scheduler.go", `f.noteStalls(s.stalls)`, `f.noteStalls(stallMeter{tickedAt: now})`}}},

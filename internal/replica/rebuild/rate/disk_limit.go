@@ -24,6 +24,7 @@ type DiskLimit struct {
 	limit    float64       // bytes a second; zero for no limit
 	lastRate float64       // bytes a second served in the last period, or the limit if it was set then
 	setAt    time.Duration // when the disk was last found saturated
+	starved  bool          // see [DiskLimit.Starved]
 
 	periodAt     time.Duration // when this period began
 	servedBefore int64         // the total of bytes served at periodAt
@@ -33,6 +34,9 @@ type DiskLimit struct {
 
 // Limit returns the most that the donor should serve in a second, or zero for no limit.
 func (d *DiskLimit) Limit() float64 { return d.limit }
+
+// Starved reports whether reads kept waiting in the last period, and yet less than the least limit was served.
+func (d *DiskLimit) Starved() bool { return d.starved }
 
 // Observe takes the sample of one tick: whether reads for receivers were waiting for the disk,
 // and the total of bytes ever served. The limit is never cut to less than minLimit.
@@ -46,6 +50,7 @@ func (d *DiskLimit) Observe(now time.Duration, waiting bool, served int64, minLi
 	}
 	seconds := (now - d.periodAt).Seconds()
 	rate := float64(served-d.servedBefore) / seconds
+	d.starved = d.waitingTicks >= saturatedTicks && rate < minLimit
 	switch {
 	case d.waitingTicks < saturatedTicks:
 		d.lastRate = rate

@@ -41,3 +41,23 @@ func TestAStallIsNotTakenForASlowDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestADonorIsStarvedOnlyIfReadsWaitAndTooLittleIsServed(t *testing.T) {
+	const minLimit = 100_000
+	var d DiskLimit
+	var now time.Duration
+	var served int64
+	for _, period := range []struct {
+		rate             int64
+		waiting, starved bool
+	}{{minLimit / 2, false, false}, {minLimit / 2, true, true}, {2 * minLimit, true, false}, {0, true, true}} {
+		for range diskTicks {
+			now += tick
+			served += period.rate / int64(time.Second/tick)
+			d.Observe(now, period.waiting, served, minLimit)
+		}
+		if d.Starved() != period.starved {
+			t.Errorf("after %+v, starved is %v", period, d.Starved())
+		}
+	}
+}

@@ -13,7 +13,7 @@
 //
 // A [Throughput] meter notices when the followers are too slow, and the primary must help.
 //
-// Two more types watch for costs that network delay doesn't show. Every replica has a
-// [LatencyGuard], which reports that a copy has slowed its commits, and a [DiskLimit], which
-// stops receivers from taking all of its disk's reads.
+// Three more types watch for costs that network delay doesn't show. Every replica has a
+// [LatencyGuard], which reports that a copy has slowed its commits, a [DepthLimit], which keeps its disk's
+// queue short, and a [DiskLimit], which stops receivers from taking all of its disk's reads.
 package rate
