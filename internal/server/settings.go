@@ -52,7 +52,7 @@ func replicaConfig(c *config.Cluster, slot vsr.Slot) replica.Config {
 		ScrubPeriod: c.Storage.ScrubPeriod.Duration, ScrubBytesPerSecond: int64(c.Storage.ScrubRate),
 		Rebuild: rebuild.Config{
 			MaxRate: int64(c.Rebuild.MaxRate), MinRate: int64(c.Rebuild.MinRate), Unthrottled: c.Rebuild.Unthrottled,
-			ReadGate: new(rebuild.ReadGate),
+			ReadGate: &rebuild.ReadGate{Now: time.Now},
 		},
 	}
 }

@@ -12,9 +12,10 @@ import (
 // wait at the gate in order, so the log's writes and the replica's own reads find a short queue. The kernel's priorities cannot
 // do that, because the queue of a virtual disk is in its host (journal/a-donor-keeps-the-disks-queue-short.md).
 //
-// A ReadGate blocks goroutines and reads the real clock, so the simulator has none: the nil ReadGate limits nothing.
-// The zero value is ready to use.
+// A ReadGate blocks goroutines, so the simulator has none: the nil ReadGate limits nothing.
 type ReadGate struct {
+	Now func() time.Time // is called from several goroutines
+
 	mu      sync.Mutex
 	limit   rate.DepthLimit
 	running int             // reads that have passed the gate, and not ended
@@ -34,9 +35,9 @@ func (g *ReadGate) do(read func() (bytes int)) {
 	g.mu.Unlock()
 	<-turn
 
-	began := time.Now()
+	began := g.Now()
 	bytes := read()
-	latency := time.Since(began)
+	latency := g.Now().Sub(began)
 
 	g.mu.Lock()
 	defer g.mu.Unlock()

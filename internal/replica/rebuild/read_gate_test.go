@@ -31,7 +31,7 @@ func (d *modelDisk) call(transfer, delay time.Duration) (queued time.Duration) {
 // on the same disk. It returns the chunks read in a second, and the p99 of the log's waits.
 func serveBesideALog(chunkTime, delay time.Duration) (chunksPerSecond int64, p99 time.Duration) {
 	const seconds = 2
-	gate, end := new(ReadGate), time.Now().Add(seconds*time.Second)
+	gate, end := &ReadGate{Now: time.Now}, time.Now().Add(seconds*time.Second)
 	var disk modelDisk
 	var chunks atomic.Int64
 	var workers sync.WaitGroup
