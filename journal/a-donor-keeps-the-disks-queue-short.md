@@ -24,13 +24,25 @@ The depth follows TCP Vegas: it grows while one more read adds under 0.5 ms to e
 - The first form took the shortest read of ten seconds as its base. With all processors busy every read was slower than that, and a copy took 52 s in place of 28. The base is now measured whenever the depth is one.
 - A donor that serves less than twice what a copy needs to end, while reads wait, drops the limit.
 
-RESULTS
+Each row is one unchecked run of `rebuild-capped-disks` with 3 GB and two million accounts, in memory, on 18 cores that were 70% busy. The last row ran ten minutes after the others, and has the guard's change below.
+
+| | Steady p50 / p99, ms | In the rebuild | The disk's stage in the slowest 1% | Votes after, s |
+|---|---|---|---|---|
+| No limit | 2.7 / 7.4 | 6.1 / 22.8 | 11.0 | 7.6 |
+| All bulk transfers | 2.4 / 6.5 | 3.5 / 10.3 | 10.1 | 11.2 |
+| **A donor's reads** | 2.5 / 7.2 | 4.5 / 10.9 | 2.4 | 9.6 |
+
+**The cost** is a copy that takes a quarter longer where the disks bind. The scenario's aim, a tenth and a millisecond above the steady p99, is still missed by 2 ms.
 
 ## One stall excused a whole copy
 
 In a scaled `rebuild-2tb`, p50 rose from 3 ms to between 5 and 11, although the latency guard should allow about 1.5 ms. We printed the guard's state.
 A stall of 50 ms, two seconds before the wipe, had raised its baseline from 2.8 to 4.3 ms and its deviation from 0.3 to 2.1. The deviation is not updated during a copy, so the limit stayed above 9 ms to the end, and would have for hours.
-A sample is now clamped to twice the allowance above the baseline.
+A sample is now clamped to twice the allowance above the baseline. In the model of a disk of 900 MB/s, a long copy now runs at 434 MB/s with a p99 of 10 ms.
+
+In one trace on real processes and a shared disk, the deviation stayed at 0.5 ms and the guard tripped every two or three seconds. The rate's peaks fell from 1,800 to about 1,000 MB/s in fifteen seconds.
+**That swing binds now:** the guard needs a second to trip, and the rate has by then overshot by half. Taking the rate at the alarm's end for the last maximum was worse in the model, at 503 MB/s and 21 ms.
+To repeat that, drop `!f.backingOff` from `Scheduler.Tick`.
 
 The stall itself came at each segment's end, and is probably the lab's: five replicas at once copied the segment to the shared pool, or freed it in one discard. The lab now spreads that over two seconds, and paces both.
 
