@@ -5,10 +5,10 @@ import "time"
 // These were tuned with the lab scenarios "overload" and "thin-links".
 const (
 	admissionMinBytes = 64 << 10
-	admissionMaxBytes = 48 << 20
+	admissionMaxBytes = 128 << 20 // two target delays at 3.7 million transfers a second
 	// The burst allowance absorbs a burst of writes, or a change of primary, in a cluster that was
-	// keeping up. It is what arrives in burstDelays target delays, within these bounds. Once spent,
-	// it comes back over burstRefill.
+	// keeping up. It is what arrives in burstDelays target delays, within these bounds, but never less
+	// than what arrives in one. Once spent, it comes back over burstRefill.
 	minBurstBytes = 3 << 20
 	maxBurstBytes = 16 << 20
 	burstDelays   = 6
@@ -20,6 +20,8 @@ const (
 	unqueuedBytes = 128 << 10
 	// minWindowBytes is the send window of an idle cluster. It is 0.06 s of work on links of 2 MB/s.
 	minWindowBytes = 128 << 10
+	// maxSendWindowBytes fits in the primary's queue.
+	maxSendWindowBytes = 48 << 20
 	// periodsPerTargetDelay is how many times in one target delay the throughput is measured.
 	periodsPerTargetDelay = 6
 	// deadlineUse is the part of a caller's remaining time that a write may be expected to take.
@@ -96,7 +98,7 @@ func (a *Admission) Limit() int {
 
 // Window returns how many bytes of writes may be on their way from the gateways to a quorum. The rest
 // of the burst allowance waits at the gateways. The window grows with the throughput, as in TCP's slow start.
-func (a *Admission) Window() int { return int(a.steadyBytes()) + minWindowBytes }
+func (a *Admission) Window() int { return min(int(a.steadyBytes())+minWindowBytes, maxSendWindowBytes) }
 
 // steadyBytes returns the limit without the burst allowance.
 func (a *Admission) steadyBytes() float64 { return a.doneBytes * (1 + a.inTargetDelays(a.baseline())) }
@@ -250,7 +252,7 @@ func (a *Admission) endPeriod(length time.Duration, finishedBytes int64) {
 		// work, but keep enough for the bursts of a light load.
 		a.burstLeftBytes = min(a.burstLeftBytes, max(2*max(done/delays, a.doneBytes), 2*unqueuedBytes))
 	}
-	switch full := min(max(burstDelays*a.doneBytes, minBurstBytes), maxBurstBytes); {
+	switch full := min(max(burstDelays*a.doneBytes, minBurstBytes), max(maxBurstBytes, a.doneBytes)); {
 	case a.period.minWait > a.targetDelay/2:
 		// The queue is long. Charge completed work to the allowance, so that the queue drains.
 		a.burstLeftBytes = max(a.burstLeftBytes-done, 0)

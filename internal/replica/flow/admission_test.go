@@ -61,6 +61,21 @@ func TestAdmissionRefusesNothingBelowCapacity(t *testing.T) {
 	}
 }
 
+// Limits in bytes would leave a faster cluster less time. The rates are 30 to 200 MB/s.
+func TestAdmissionRidesOutAPauseAtAnyThroughput(t *testing.T) {
+	const pause = 500 * ms
+	for _, bytesPerTick := range []int{300_000, 1_400_000, 2_000_000} {
+		a, log := NewAdmission(tuning), Log{}
+		for now := tick; now < 10*time.Second; now += tick {
+			log.Bytes += int64(bytesPerTick)
+			a.Answered(now, Batch{Bytes: bytesPerTick, SentAt: now - tick}, log)
+		}
+		if arrivals := bytesPerTick * int(pause/tick); a.Limit() < arrivals || a.Window() > maxSendWindowBytes {
+			t.Errorf("%d bytes arrive in the pause, the limit is %d, and the window %d", arrivals, a.Limit(), a.Window())
+		}
+	}
+}
+
 func TestAdmissionResetsToItsMinimum(t *testing.T) {
 	a := NewAdmission(tuning)
 	a.Reset()
