@@ -58,6 +58,31 @@ func TestClientsCannotUseUpTheFiles(t *testing.T) {
 	}
 }
 
+func TestProcessorsFollowALastingLoad(t *testing.T) {
+	var demand processorDemand
+	for i, step := range []struct {
+		samples            int
+		copying, executing bool
+		want               int
+	}{
+		{busySamples - 1, false, true, maxProcessors},
+		{1, false, false, maxProcessors},
+		{busySamples - 1, false, true, maxProcessors},
+		{1, false, true, maxBusyProcessors},
+		{1, true, true, maxCopyProcessors},
+		{calmSamples - 1, false, false, maxBusyProcessors},
+		{calmSamples, false, true, maxBusyProcessors},
+		{calmSamples - 1, false, false, maxBusyProcessors},
+		{calmSamples, false, false, maxProcessors},
+	} {
+		for range step.samples {
+			if got := demand.limit(step.copying, step.executing); got != step.want {
+				t.Fatalf("step %d allows %d processors, want %d", i, got, step.want)
+			}
+		}
+	}
+}
+
 var kept, garbage any
 
 // The heap is the whole process's, so this test runs beside no other.

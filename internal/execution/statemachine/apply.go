@@ -93,10 +93,12 @@ func (m *Machine) executeGroup() (count int, err error) {
 		s.history.Corruption().Report(errors.New("the settings or counters in memory fail their check word"))
 		return 0, storage.ErrDamaged
 	}
+	m.combiner.accept()
 	count = m.executor.execute()
 	s.history.StageWrites(s.chunkBytes())
 	m.publish()
 	s.history.Submit()
+	m.combiner.run()
 	return count, nil
 }
 

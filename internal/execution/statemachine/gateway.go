@@ -78,7 +78,7 @@ func (m *Machine) PossibleDuplicates(request *ledger.Request, notesPay bool) (po
 const NotesVersion vsr.Version = 7
 
 // resolvesOfOldEndings returns the places of the resolves whose holds may have endings that are only on disk.
-func (m *Machine) resolvesOfOldEndings(index *idindex.Index, snap *snapshot, request *ledger.Request) (old []int) {
+func (m *Machine) resolvesOfOldEndings(index *idindex.Index, snap *snapshot, request *ledger.Request) []int {
 	type resolve struct {
 		place int32
 		party ledger.Party // of the hold
@@ -100,14 +100,23 @@ func (m *Machine) resolvesOfOldEndings(index *idindex.Index, snap *snapshot, req
 	if len(passed) == 0 {
 		return nil
 	}
-	m.executing.RLock()
-	defer m.executing.RUnlock()
-	for _, i := range passed {
-		if m.state.unloaded == nil && !m.state.accounts.IsOpenHold(holdOf(i)) {
-			old = append(old, int(resolves[i].place))
-		}
+	holds := make([]ledger.ScopedID, len(passed))
+	for n, i := range passed {
+		holds[n], passed[n] = holdOf(i), int(resolves[i].place)
 	}
-	return old
+	return m.placesNotOpen(holds, passed)
+}
+
+// placesNotOpen keeps the places of those holds that are not open.
+func (m *Machine) placesNotOpen(holds []ledger.ScopedID, places []int) (kept []int) {
+	m.readState(func() {
+		for i, hold := range holds {
+			if m.state.unloaded == nil && !m.state.accounts.IsOpenHold(hold) {
+				kept = append(kept, places[i])
+			}
+		}
+	})
+	return kept
 }
 
 // ConfirmAccounts says that another replica has opened the same first count accounts. Shorten uses

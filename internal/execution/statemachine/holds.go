@@ -119,16 +119,21 @@ func (m *Machine) Holds(ids []ledger.ScopedID) (holds, endings []*ledger.Record,
 
 // snapshotWithHolds returns the latest snapshot, and the record of each id that is an open hold at the same moment.
 func (m *Machine) snapshotWithHolds(ids []ledger.ScopedID) (*snapshot, []*ledger.Record, error) {
-	m.executing.RLock()
-	defer m.executing.RUnlock()
-	if m.state.unloaded != nil {
+	var snap *snapshot
+	open := make([]*ledger.Record, len(ids))
+	m.readState(func() {
+		if m.state.unloaded != nil {
+			return
+		}
+		for i, id := range ids {
+			open[i] = m.state.accounts.OpenHold(id)
+		}
+		snap = m.snapshot.Load()
+	})
+	if snap == nil {
 		return nil, nil, storage.ErrDamaged
 	}
-	open := make([]*ledger.Record, len(ids))
-	for i, id := range ids {
-		open[i] = m.state.accounts.OpenHold(id)
-	}
-	return m.snapshot.Load(), open, nil
+	return snap, open, nil
 }
 
 // mayNeedOpenHolds reports whether some id may be that of an open hold whose record has expired, given what a search has found, if any has run.

@@ -51,9 +51,10 @@ type Machine struct {
 	options Options
 	store   *storage.Store
 
-	// executing is held while the state changes, which takes no I/O. A reader of balances holds it
-	// for reading. Every other reader uses the snapshot instead.
+	// executing is held while the state changes, which takes no I/O. A reader of balances or open holds
+	// goes through [Machine.readState]. Every other reader uses the snapshot instead.
 	executing sync.RWMutex
+	combiner  readCombiner
 	state     replicatedState
 	snapshot  atomic.Pointer[snapshot]
 

@@ -19,17 +19,25 @@ func (m *Machine) Accounts(ids []ledger.ID) ([]*ledger.Account, ledger.Position,
 
 // AccountsAndCount is [Machine.Accounts], and also returns how many accounts were open at that position.
 func (m *Machine) AccountsAndCount(ids []ledger.ID) (accounts []*ledger.Account, at ledger.Position, opened int, err error) {
-	accounts = make([]*ledger.Account, len(ids))
+	found := make([]*ledger.Account, len(ids))
 	values, located, directory := make([]ledger.Account, len(ids)), make([]ledger.Located, len(ids)), m.snapshot.Load().accounts
 	for i, id := range ids {
 		located[i] = directory.Locate(id)
 	}
-	m.executing.RLock()
-	defer m.executing.RUnlock()
-	if m.state.unloaded != nil {
+	var snap *snapshot
+	m.readState(func() { snap = m.readLocated(located, values, found) })
+	if snap == nil {
 		return nil, 0, 0, storage.ErrDamaged
 	}
-	for i := range ids {
+	return found, snap.history.Last(), snap.accounts.Len(), nil
+}
+
+// readLocated points each account that exists to its value. It returns the snapshot that those agree with, or nil if memory is corrupt.
+func (m *Machine) readLocated(located []ledger.Located, values []ledger.Account, accounts []*ledger.Account) *snapshot {
+	if m.state.unloaded != nil {
+		return nil
+	}
+	for i := range located {
 		if account, found := m.state.accounts.Read(&located[i]); found {
 			values[i] = account
 			accounts[i] = &values[i]
@@ -41,9 +49,9 @@ func (m *Machine) AccountsAndCount(ids []ledger.ID) (accounts []*ledger.Account,
 		snap.history.Corruption().Report(errors.New("the accounts in memory have changed without an operation"))
 	}
 	if snap.corruption() != nil {
-		return nil, 0, 0, storage.ErrDamaged
+		return nil
 	}
-	return accounts, m.Last(), snap.accounts.Len(), nil
+	return snap
 }
 
 // Last returns the last position that was assigned.
