@@ -61,3 +61,8 @@ The host stole a fifth of the cores in the last run. The disk's stage was the la
 
 The depth limit does not replace the `DiskLimit`. A volume that refills its tokens in slices stalls every call once they run out, whatever the depth, so the rate must stay below the cap too. That is an argument: the lab's cap has no such slices.
 The latency guard and the index's pacer stay for [the earlier reasons](one-background-scheduler.md#what-the-scheduler-does-not-replace).
+
+## Not run
+
+`sale` and `wide` have not run with these changes, nor on a capped disk. At 120,000 transfers a second the primary wrote 250 to 370 bytes for each id. Even 140 bytes would take five replicas at `sale`'s rate
+past 370 MB/s. That fits the guess that [their failures on a throttled disk](pause-to-test-an-alarm.md#on-a-disk) need no rebuild, and does not prove it.
