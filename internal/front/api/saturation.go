@@ -31,10 +31,9 @@ const (
 	lastResortLag = 250 * time.Millisecond
 	// It falls no further than leastShare of the busiest tenant's calls, since a refusal still costs over half as much as an answer.
 	leastShare = 0.5
-	// Beyond hopelessLag, callers would soon repeat their calls before any answer came. So each period sheds some connections,
-	// and at twice that lag one in shedOneIn.
+	// Beyond hopelessLag, callers would soon repeat their calls before any answer came. So each period sheds one connection in shedOneIn.
 	hopelessLag = 500 * time.Millisecond
-	shedOneIn   = 16
+	shedOneIn   = 64
 )
 
 // frontSaturated is the one overload that another server can take at once, so gRPC gets it as UNAVAILABLE.
@@ -149,7 +148,7 @@ func (s *saturation) follow(lag time.Duration) {
 	s.demand += (float64(busiest) - s.demand) / 4
 	limiting := s.late >= latePeriods
 	nowhereElse := s.repeats.mostCameBack(lag) || s.onlyFront
-	lastResort := limiting && (nowhereElse || s.lastResort.Load()) && (lag > lagTarget || s.calm < calmPeriods)
+	lastResort := limiting && (nowhereElse || s.lastResort.Load()) && (lag > lagTarget || s.calm < calmPeriods || s.handshakeGap > 0)
 	s.lastResort.Store(lastResort)
 	switch {
 	case lastResort:
@@ -183,8 +182,7 @@ func (s *saturation) followShedding(lag time.Duration) {
 	}
 	needed, toShed, busyLag := s.lasted == shedPeriods, math.MaxInt, lagTarget/2
 	if s.lastResort.Load() {
-		excess := min(float64(lag-hopelessLag)/float64(hopelessLag), 1)
-		needed, toShed, busyLag = excess > 0, 1+int(excess*float64(s.connections)/shedOneIn), (lastResortLag+hopelessLag)/2
+		needed, toShed, busyLag = lag > hopelessLag, 1+s.connections/shedOneIn, lastResortLag/2
 	}
 	if !needed || s.draining {
 		toShed = 0
