@@ -60,4 +60,8 @@ The accounts of a condition or a sweep have no short form, so execution looks th
 ## What it costs a ledger that does not use it
 
 An open hold takes the same memory, and a transfer the same bytes. A record in memory has three more fields, which take 32 bytes.
-By the budgets, a look-up therefore allocates 462 bytes in the client in place of 430, and 146 at a replica in place of 140. One pointer to the three fields would win most of that back.
+By the budgets, a look-up therefore allocated 462 bytes in the client in place of 430, and 146 at a replica in place of 140.
+We guessed that one pointer to the three fields would win that back. It would win nothing, since both objects would stay in their size classes, of 352 and 320 bytes.
+
+A replica's look-up now keeps only the expanded record, and allocates 141 bytes. **The client still allocates 462.** Its `Record` would have to lose 32 bytes, and so hide four or more public fields behind
+a pointer that every reader must test. Or the client could decode from its receive buffer, to save about 70 bytes, but records and pages alias that payload. Neither was built.

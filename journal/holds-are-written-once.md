@@ -45,4 +45,6 @@ So the serial lane gained only about 5% beyond the drift, and not the tenth that
 
 In `capacity-payments` on 18 cores, checkpoints fell from 13.0% of the replicas' processor time at 630,000 operations a second to 3.6% at 680,000. That is one profile of each, and other changes lie between them.
 
-The budgets for holds rose in 8765e41d, by 0.024 objects and 15 to 23 bytes for each operation. That commit covers both these lists and the first commit of adjustments, and we did not measure the two apart.
+The budgets for holds rose in 8765e41d, by 0.024 objects and 15 to 23 bytes for each operation. A profile of allocations gives all of that to these lists, and none to adjustments:
+each group of 64 holds was allocated once, and copied twice as its holds ended. Since 412997cd a sparse group is shrunk only once another is sparse too, and the memory of an ended group is reused
+unless a snapshot shares it. A follower is back from 0.644 objects to 0.619, against 0.620 before the rise, and the primary from 0.849 to 0.829, against 0.825.

@@ -23,7 +23,7 @@ Under `retain-ids`, the dates of ids from fast clocks are noted for each party, 
 
 ## Owners
 
-An account's row has no spare bits. Owners are a sparse column, with 4 bytes for each account in a page of 4,096 that has any, and 8 bytes for each assignment in a list that checkpoints append to. A ledger without parties has neither.
+An account's row has no spare bits, unless it has no standing: see [Cost](#cost). Owners are a sparse column, with 4 bytes for each account in a page of 4,096 that has any, and 8 bytes for each assignment in a list that checkpoints append to. A ledger without parties has neither.
 
 ## Rights
 
@@ -56,8 +56,23 @@ The goal was at most 5% more than a writer's transfer. All these ran on a busy m
 | `BenchmarkParty`: ten million accounts, batches of 100, from the gateway's shortening to the receipts | 1.05 skewed, 1.05 uniform |
 | The same, in `Apply` alone | 1.14, 1.13 |
 
-So the goal holds for a cluster, and not for the serial lane alone, where the owner's word is one more cache miss of about 35 ns. Huge pages for the owners took that lane from 1.20 and 1.24, and computing keys by words took the third row from 1.08 to 1.18.
-A larger row would remove the miss, but every ledger would pay for that. Or the lane that makes plans could check the owners ahead. That was not built, because a plan would no longer depend on its entry alone.
+So the goal held for a cluster, and not for the serial lane alone, where the owner's word was one more cache miss of about 35 ns. Huge pages for the owners took that lane from 1.20 and 1.24, and computing keys by words took the third row from 1.08 to 1.18.
+
+We had thought that only a larger row could remove the miss. But a row has 32 bits for the slot of its standing, and most accounts have no standing. So such a row now has a copy of its owner there.
+A writer's transfer tests for a standing with one shift, as before. An account with an open hold or an amendment still reads the column, which is prefetched with its standing. That case was not measured.
+
+`BenchmarkParty` now reports the median ratio of adjacent turns, in alternating order, which a busy machine hardly moves. These are three alternating runs.
+
+| Party over writer | The column | The copy in the row (aba8b309) |
+|---|---|---|
+| In `Apply`, batches of 100, skewed | 1.15, 1.16, 1.18 | 1.00, 1.01, 0.99 |
+| The same, uniform | 1.22, 1.26, 1.22 | 1.02, 1.00, 1.02 |
+| The same, one transfer to an entry | 1.05, 1.02, 1.03 | 1.01, 1.03, 1.03 |
+| From the gateway to the receipts, batches of 100, skewed | 1.08, 1.07, 1.07 | 1.01, 1.02, 0.99 |
+| The same, uniform | 1.10, 1.12, 1.12 | 1.03, 1.02, 1.01 |
+| The same, one transfer to an entry | 1.08, 1.09, 1.10 | 1.06, 1.07, 1.07 |
+
+The last row is over the goal, by a fraction of a microsecond for each entry, outside the serial lane. We did not trace that.
 
 | Through the Go client, with a million accounts | A writer | A party with all accounts | A party with one |
 |---|---|---|---|
