@@ -46,7 +46,18 @@ Such a front refuses as `RESOURCE_EXHAUSTED`, which gRPC does not repeat, and be
 
 **Wrong guess: that an early refusal is cheap.** At a lag of 150 ms, several calls share each read and write, and an answer costs about 10 µs in all. A refusal still costs about 0.6 of that, in TLS, HTTP/2 and the kernel.
 The first version let the share fall to zero, and shed nothing. Once its lag had passed the clients' timeout of 1 s, they repeated every call, and the front answered nothing, even after the surge.
-So the share stops at a half. Beyond a lag of 500 ms the front sheds up to a sixteenth of its connections in each period, and paces their return. Those clients wait without a refusal, and cost the front nothing.
+So the share stops at a half. Beyond a lag of 500 ms the front sheds one connection in 64 in each period, and paces their return. Those clients wait without a refusal, and cost the front nothing.
+
+`fronts-lone` gives one front a quarter of its time, and 1,000 thin connections at 8,000 transfers a second. These are three alternating runs, unchecked, on a quiet machine of 32 cores.
+
+| Build | Answers a second, of 25,000 | Writes that timed out | Answers a second, of 50,000 | p99 from 5 s after that surge, s |
+|---|---|---|---|---|
+| e3f153ca | 7,298, 8,194, 7,912 | 88,278, 86,593, 78,644 | 6,637, 5,656, 15,450 | 6.0, 5.2, 6.1 |
+| Shed up to a sixteenth in a period, by the lag ([patch](fronts-shed-by-the-lag.patch), against 145da595) | 15,122, 14,084, 13,161 | 0 | 8,423, 7,966, 6,416 | 4.8, 5.9, 4.9 |
+| **Shed one in 64, take them back only below a lag of 125 ms, and stay a last resort until then** | 15,509, 13,793, 15,007 | 0 | 13,321, 13,690, 13,601 | 4.0, 3.3, 2.9 |
+
+At 25,000, p99 fell from 10 s to under 0.5. The last row's three changes were not measured apart. With the row before it, a front whose one neighbour had been killed did as well as an only front, in one run.
+**At 50,000, a fifth to a quarter of the writes still time out, and recovery misses its 5 s.** Each connection comes back with up to ten seconds of calls. Real grpc-go was not run against a lone front.
 
 Not built: lowering `SETTINGS_MAX_CONCURRENT_STREAMS` by the lag. It would hold calls at the client without a handshake, but Go's `net/http` dials again instead, and the lab's thin client ignores it.
 
@@ -83,3 +94,6 @@ It would also slow the escape from a replica that hangs, so it was not taken.
 
 All ran checked and in memory, and none lost a write. `fronts-noisy-neighbour-faults` passed at 79ac3c80. With that patch, so did it, `fronts-retry-storm` with its faults, and `fronts-faults`.
 `fronts-noisy-neighbour` met its required targets, but **the modest certificates' p99 was 635, 635 and 664 ms, against 600.** The last two runs had the patch.
+
+Just before 1cbc984b, and with its changes, three scenarios passed one checked run each on 18 cores. `fronts-retry-storm` met all its targets, and `fronts-starved` all but that of 3 s, with 1,237 ms against 300.
+In `fronts-noisy-neighbour` the modest certificates lost nothing, but **their p99 was 786 ms.** That was the far site's, and the near site's was 467. The rise from 664 was not traced.

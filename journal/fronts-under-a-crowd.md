@@ -98,6 +98,23 @@ They alternated with runs of 40 connections. The host stole 6% of the processors
 **The gains above did not show on these processors,** where a call had cost 54 µs on another such machine. The one profile there is of no use, because the host was starving the machine.
 At that cost each front's thread is two thirds busy, and waits for a processor for another quarter of the time. That, and a generator which is 3.5 ms late at p99, make the excess.
 
+## What binds: the kernel, and the shared machine
+
+`BenchmarkBareEcho` has the connections, rate, sizes and delay of `BenchmarkColdCalls`, and only reads and writes. Each figure is one run.
+
+| µs a call | Bare echo | A front in the benchmark | A front in the lab |
+|---|---|---|---|
+| Intel | 21.8 | 34.7, 32.0 | 37.2, with three fronts on 13 cores that were 60% busy |
+| AMD EPYC | 20.8, on an idle machine | not comparable¹ | 50.2, with ten fronts on 32 hardware threads that were 72% busy |
+
+¹ 101 µs, with 32 processors and so up to 16 port threads. Run that benchmark with `GOMAXPROCS=3`.
+
+In `perf`, the kernel has 49% of the benchmark's front. That includes 18% for delivering responses over loopback, which on a real network is the client's work. Our half is flat: the prefetch has 6%, and no other function has 2%.
+Prefetching only one direction's keys, and raw `send` and `recv`, might each gain 2%, which these runs could not show. Neither was built, so **a call costs what it did.**
+
+With three fronts, each at its full 12,000 calls a second, steady p99 was 19.8 ms against 17.5 for 40 connections. With all ten it was 43.8, and each front waited for a processor a quarter of the time.
+There the generator, which only writes and reads, took 59 µs a call and was 4.9 ms late at p99. So most of the excess is probably the shared machine's. The target as written is still missed.
+
 ## What replicas keep for crowds
 
 Nothing could be deleted. Fronts use the queue of handshakes and the extra processors when a neighbour dies. A single stock client needs the redirect to leave a replica that is recovering, and the guard against a backlog on a thin link.

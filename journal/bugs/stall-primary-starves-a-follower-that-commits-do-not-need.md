@@ -27,6 +27,8 @@ So it does if its link carries over two thirds of the log, or if every link to i
 
 **Tests.** `TestAPrimaryThatStarvesOneFollowerMakesWayForOneThatServesIt` and `TestAFollowerThatNoPrimaryCanServeRefusesReadsInTime`, in the simulator. Each catches a mutant without its rule.
 The checker's seed fixes the faults and not their timing: one run of 14 episodes passed before the fix too.
+After the fix it passed 16 episodes on five cores of its own. Before that run, it had failed `served` in 9 of 12 episodes at a load average of 200 to 290 on 14 cores, where the median call took 135 to 571 ms.
+The sweeps of grey followers, of spares behind thin links and the score passed.
 `TestAReplicaThatSaysReadyAnswersReads` and `TestOnlyADiskThatKeepsFallingBehindSendsClientsAway` made a follower lag by thinning only the primary's link, which a handover now mends. They thin every link to it instead, and assert the same.
 
 **Cost.** While every link to a follower is thin, each other follower runs a trial every 3 s. It ends at its first late round.
