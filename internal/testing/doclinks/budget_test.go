@@ -2,7 +2,6 @@ package doclinks
 
 import (
 	"regexp"
-	"strings"
 	"testing"
 )
 
@@ -10,12 +9,10 @@ import (
 var word = regexp.MustCompile(`\S*[\pL\pN]\S*`)
 
 func TestTheManualStaysShort(t *testing.T) {
-	for root, budget := range map[string]int{"README.md": 1000, "docs": 31_900} {
+	for root, budget := range map[string]int{"README.md": 1000, "docs": 32_000} {
 		words := 0
 		for _, page := range files(t, root, ".md") {
-			if !strings.HasSuffix(page, "known-issues.md") { // no bug may go unlisted for lack of room
-				words += len(word.FindAllString(read(t, page), -1))
-			}
+			words += len(word.FindAllString(read(t, page), -1))
 		}
 		t.Logf("%s has %d words", root, words)
 		if words >= budget {
