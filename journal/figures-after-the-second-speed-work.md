@@ -1,6 +1,6 @@
 # After the second speed work, `day` has half the p99 of 862f73da, and `floor` and `capacity` have not moved
 
-**Status: current.**
+**Status: superseded.** See [the figures of version 7](figures-of-version-7.md).
 
 These runs compare 862f73da with 464e5bc7. [The earlier comparison](figures-after-the-first-speed-work.md) was with dca0f4c3, on another machine of the same kind.
 
