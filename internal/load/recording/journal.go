@@ -76,7 +76,8 @@ type Sample struct {
 	Done         int64  `json:"done"`
 	Slot         int    `json:"slot"`
 	Incarnation  string `json:"incarnation"`
-	Voter        bool   `json:"voter,omitempty"` // it has a seat, as a member or as a standby
+	Process      string `json:"process,omitempty"` // tells a slot's processes apart, if the recorder started them
+	Voter        bool   `json:"voter,omitempty"`   // it has a seat, as a member or as a standby
 	Primary      bool   `json:"primary,omitempty"`
 	Available    bool   `json:"available,omitempty"`     // what status says of the cluster, by this replica's report alone
 	Spare        int    `json:"spare,omitempty"`         // how many more replicas may fail, by the same report

@@ -199,6 +199,16 @@ func sample(s *fixture, slot int, incarnation string, voter bool, times ...int64
 	}
 }
 
+// voteBesideATwin replaces the process "old" while two others are down. A process then votes with a new incarnation.
+func voteBesideATwin(s *fixture, voter string) {
+	from, to := stall(s)
+	s.during(from, to, recording.Down, recording.Up, 0, 1)
+	s.during(from+callGap, from+2*callGap, recording.Wiped, recording.Up, 2)
+	s.samples = append(s.samples,
+		recording.Sample{Sent: from, Done: from + 1, Slot: 2, Incarnation: "first", Process: "old", Voter: true},
+		recording.Sample{Sent: to - callGap, Done: to - callGap + 1, Slot: 2, Incarnation: "second", Process: voter, Voter: true})
+}
+
 // announceMembers has every replica report a membership, from just before one call to just after another.
 func announceMembers(s *fixture, from, to int64, members, outgoing recording.Slots) {
 	for slot := range s.meta.Replicas {
@@ -229,6 +239,7 @@ func TestAcceptsSoundHistories(t *testing.T) {
 			s.during(at(100), at(300), recording.Twinned, recording.Restored, 2)
 			sample(s, 2, "second", false, at(150), at(250))
 		},
+		"a twin takes a new incarnation": func(s *fixture) { voteBesideATwin(s, "old") },
 		"a stall without a quorum": func(s *fixture) {
 			from, to := stall(s)
 			s.during(from, to, recording.Down, recording.Up, 0, 1, 2)
@@ -507,6 +518,7 @@ var mutations = map[string]struct {
 		s.during(at(100), at(300), recording.Impaired, recording.Restored, 2)
 		sample(s, 2, "second", false, at(150), at(250))
 	}},
+	"P3: a blank replica votes beside its twin": {[]rule{recoveryNeedsQuorum}, func(s *fixture) { voteBesideATwin(s, "blank") }},
 	"P3: a blank replica votes on the word of two": {[]rule{recoveryNeedsQuorum}, func(s *fixture) {
 		from, to := stall(s)
 		s.during(from, to, recording.Down, recording.Up, 0, 1)

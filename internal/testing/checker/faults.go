@@ -115,12 +115,13 @@ func (c *checker) checkWipes(w *worker) {
 		if wipe.Kind != recording.Wiped {
 			continue
 		}
-		var earlier []string // incarnations from before the wipe, which may live on as twins
+		var earlier []string // processes from before the wipe, which may live on as twins, and take new incarnations
 		i := slices.IndexFunc(c.journal.Samples, func(s recording.Sample) bool {
-			if s.Slot == wipe.Slot && s.Sent <= wipe.Time && !slices.Contains(earlier, s.Incarnation) {
-				earlier = append(earlier, s.Incarnation)
+			process := cmp.Or(s.Process, s.Incarnation)
+			if s.Slot == wipe.Slot && s.Sent <= wipe.Time && !slices.Contains(earlier, process) {
+				earlier = append(earlier, process)
 			}
-			return s.Slot == wipe.Slot && s.Voter && !slices.Contains(earlier, s.Incarnation)
+			return s.Slot == wipe.Slot && s.Voter && !slices.Contains(earlier, process)
 		})
 		if i < 0 {
 			continue

@@ -107,7 +107,7 @@ func (c *cluster) watch(l *instance, address string) {
 		if s := operator.Status(asking)[0].Status; s != nil {
 			c.journal.Sample(recording.Sample{
 				Sent: sent, Done: recording.Now(), Slot: s.Slot, Incarnation: s.Incarnation, Voter: s.Role.Seated(),
-				Members: recording.SlotsOf(s.Members), Outgoing: recording.SlotsOf(s.Outgoing),
+				Process: l.started.Format(time.RFC3339Nano), Members: recording.SlotsOf(s.Members), Outgoing: recording.SlotsOf(s.Outgoing),
 				Available: status.Assess(status.Report{Replica: s}).Available, FailedWrites: s.Counters.Refused + s.Counters.Unknown,
 				Primary: s.Role == status.Primary, View: s.View, Applied: c.comparableEntry(l, s), Hash: s.StateHash,
 				Spare: status.Assess(status.Report{Replica: s}).Spare,
