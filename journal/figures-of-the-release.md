@@ -1,6 +1,6 @@
 # The release's figures, run by run
 
-**Status: current.**
+**Status: superseded.** See [the figures of version 7](figures-of-version-7.md), which lack `crowd` and `failover`.
 
 [The page on performance](../docs/performance.md) summarises these runs. 21020fdc ("old") and the new build ran alternately, old first, three times, on a virtual machine of 32 cores and one disk that ran nothing else.
 Each used its own lab, client, generator and checker, with the same scenario files. Cells list the runs in order, and times are in milliseconds unless a row says otherwise.

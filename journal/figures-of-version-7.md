@@ -1,4 +1,4 @@
-# The figures of version 7, run by run
+# Version 7 carries 1.9 times as much as 862f73da, and misses its targets for latency
 
 **Status: current.**
 
@@ -60,6 +60,97 @@ Each turn ran both files unchanged, after the preloads were made. The primary be
 | The same after the kill | 2.7, 0.2, 0.2 | 0.1, 0, 0.2 | | |
 
 In the third pair, the release's rebuild was the slower one for clients: 38.9 ms against 23.3. The cause was not traced. The generator was over 1 ms late in every run, and latency includes that lateness.
+
+## Capacity, in memory
+
+This section and the next two ran on a second machine of the same kind, **unchecked**. The searches were shortened.
+`capacity` and `capacity-random` began at a million a second and approached for 18 s. Their peaks took 30 and 15 s. `capacity-payments` began at 300,000, approached for 50 s and peaked for 15. It had time for only two pairs.
+
+```sh
+--set load.rate=1000000 --set 'step=[{after="2s",phase="approach",do="seek-peak",for="18s"},{phase="peak",do="seek-peak",for="30s"}]'
+```
+
+| | 862f73da | ccb4d973 | Ratio | Needed |
+|---|---|---|---|---|
+| **`capacity`,** thousand receipts a second | 1,030\*, 1,353, 1,350 | 2,499, 2,561, 2,799 | 1.90 | 1.8: met |
+| The primary's µs an operation | 3.68\*, 3.89, 3.28 | 1.78, 1.73, 1.66 | 0.47 | |
+| p99 at the peak, all sites | 492\*, 230, 375 | 218, 254, 410 | | |
+| Refused writes in the approach, thousands | 0\*, 33, 678 | 121, 813, 7 | | |
+| The same at the peak | 0\*, 0, 0 | 0, 0, 0 | | |
+| Failed reads in both, thousands | 0\*, 98, 169 | 129, 178, 100 | | |
+| Seconds by which the lists trailed | 18.0\*, 15.7, 15.6 | 11.8, 12.3, 11.7 | 0.75 | 3: **missed** |
+| The largest replica's memory, GB | 2.59, 2.68, 2.65 | 2.84, 2.75, 2.82 | 1.06 | |
+| The machine was busy at the peak, % | 59\*, 72, 76 | 77, 80, 81 | | |
+| Generator's lateness at p99 then | 8.3, 4.8, 4.9 | 6.9, 5.2, 5.4 | | |
+| Cores that the host took then, % | 16.2, 1.0, 0.2 | 0.6, 0.1, 0 | | |
+| **`capacity-random`,** thousand receipts a second | 1,253, 1,281, 1,266 | 2,284, 2,287, 2,389 | 1.81 | 1.6: met |
+| p99 at the peak, all sites | 498, 463, 201 | 228, 1,655, 1,606 | | |
+| Refused writes in the approach, thousands | 0, 0, 45 | 1,401, 1,659, 1,430 | | |
+| The same at the peak | 0, 0, 0 | 0, 518, 895 | | |
+| Failed reads in both, thousands | 0, 32, 40 | 195, 344, 344 | | |
+| The largest replica's memory, GB | 2.74, 2.64, 2.75 | 3.10, 3.14, 3.27 | 1.15 | |
+| Generator's lateness at p99, at the peak | 5.2, 5.2, 5.2 | 6.1, 10.0, 9.2 | | |
+| Cores that the host took then, % | 0.4, 0.1, 0.1 | 0.1, 0.1, 0 | | |
+| **`capacity-payments`,** thousand receipts a second | 290, 365 | 900, 855 | 3.1, 2.3 | 2: met in both pairs |
+| p99 at the peak, all sites | 68, 358 | 233, 354 | | |
+| Refused writes in the approach, thousands | 229, 220 | 0, 0 | | |
+| Failed reads then, thousands | 24, 27 | 0, 0 | | |
+| Unknown outcomes at the peak | 0, 0 | **113,090,** 0 | | |
+| The largest replica's memory, GB | 3.04, 3.08 | 4.01, 3.95 | 1.30 | |
+| Generator's lateness at p99, at the peak | 4.1, 4.7 | 56, 79 | | |
+| Cores that the host took then, % | 0.3, 0 | 0.1, 0 | | |
+
+A search overshoots on purpose, so it causes refusals. With random ids the release's searches caused far more of them, and its second and third figures come from peaks that refused writes.
+In the release's first `capacity-payments`, the lab reported that the search had missed the peak. **The unknown outcomes of that run were not traced.** The generator was very late in both runs.
+
+## Single runs of the release
+
+The files were unchanged. The host took at most 0.3% of the cores.
+
+| | Figure | ccb4d973 | Needed |
+|---|---|---|---|
+| `overload`, in memory | Commits a second, of a capacity of 1.24 million | 1.17 million, or 94% | 85%: met |
+| | p99 of a refusal | 291 | 100: **missed** |
+| | The largest replica's memory, GiB | 2.9 | 4: met |
+| | Refused writes, and unknown outcomes | 63.5 million, and 70,059 | under 5% unknown: met |
+| | Seconds until p99 is normal | 1.2 | 2: met |
+| | Generator's lateness at p99 | 6.4 | |
+| `sale`, on the disk | Refused writes, and unknown outcomes | 0, and 0 | 0: met |
+| | Failed reads, all during the rebuild | 866,510 | 0: **missed** |
+| | p99 of all sites, steady and in the rebuild | 43, and 139 | 30: **missed** |
+| | Read p99 in the rebuild | 1,851 | |
+| | The copy, MB/s | 146, for 34 s | 400: **missed** |
+| | The failover's gap | 57 | 200: met |
+| | Generator's lateness at p99, steady and in the rebuild | 8.5, and 7.4 | |
+| `fire`, on the disk | Failed calls | 0 | 0: met |
+| | The worst second's p99, all sites | 118 | 100: **missed** |
+| | p99 in the new primary's site, before and in the rebuilds | 24.6, and 45.6 | 22: **missed** |
+| | Seconds to vote; the link allows 24.3 | 24.2 and 17.6 | within 10%: met |
+| | The gap | 59 | |
+| | Generator's lateness at p99, in the rebuilds | 2.2 | |
+
+`overload` finds its own capacity, with its own load. That figure is half of what `capacity` finds, so 94% does not mean 94% of 2.56 million.
+During `sale` the cores were 80% busy, and the one disk moved 700 to 1,150 MB/s. [In memory, an earlier commit failed no call](figures-after-the-second-speed-work.md#single-runs-in-memory). So the disk is the likely cause, but that is unproven.
+
+## The peers, in one disturbed run
+
+`bin/peers/compare -systems ledgerlog,dragonboat-packed -steady 8s` ran once. **The cores waited 231 s for the host, while they worked for 478 s.** The wait may have fallen on either system, so the run does not rank their peaks. The disk stored 1,803 MB/s.
+
+| | ccb4d973 | `dragonboat-packed` | Needed |
+|---|---|---|---|
+| Peak, thousands a second | 1,115 | 1,117 | twice the peer: **missed** |
+| The best rate with p99 under 50 ms | 967 | 779 | |
+| Bytes written and nanoseconds for a transfer | 124, 1,468 | 228, 1,204 | |
+| p50, p99 and p99.9 at 120,000 a second | 2.0, 4.0, 5.6 | 9.5, 22.1, 26.4 | |
+| Gaps when two leaders are killed | 33, 20 | 1,329, 1,341 | |
+
+## Not measured at the release
+
+- `long` and `rebuild-20g` were stopped by time limits of 240 and 600 s, and left no report. They used about two cores and wrote about 50 MB/s, so they seem to have spent that time making their preloads. `long` had just begun to write faster.
+- A third machine did not finish its builds in time. So these were not run: `rebuild-2tb` at any scale, every target of `fronts`, `failover`, and cf594d3.
+- Nor were `wide`, `crowd`, `capacity` on a disk or checked, an idle replica's cores, memory for an account or a hold, etcd and NATS.
+
+[Earlier measurements](earlier-measurements.md) have etcd and NATS beside older commits.
 
 ## The data of the plot
 
