@@ -144,10 +144,16 @@ During `sale` the cores were 80% busy, and the one disk moved 700 to 1,150 MB/s.
 | p50, p99 and p99.9 at 120,000 a second | 2.0, 4.0, 5.6 | 9.5, 22.1, 26.4 | |
 | Gaps when two leaders are killed | 33, 20 | 1,329, 1,341 | |
 
+## cf594d3, in one disturbed run
+
+On a fourth machine, cf594d3's own lab ran its `rebuild.toml` with 2 GB of history, unchecked. That is `floor` without TLS for clients.
+Its steady p50 was 12.9 ms, and its p99 was 35.3 before the wipe and 60.4 during the rebuild. It voted after 21.7 s, where the link allowed 19.9. The busiest replica took 1.7 cores, and one outcome was unknown.
+**The cores waited 619 s for the host, while they worked for 973 s,** and the generator was 5 to 7 ms late. These figures would flatter the release, so the manual's table leaves them out.
+
 ## Not measured at the release
 
 - `long` and `rebuild-20g` were stopped by time limits of 240 and 600 s, and left no report. They used about two cores and wrote about 50 MB/s, so they seem to have spent that time making their preloads. `long` had just begun to write faster.
-- A third machine did not finish its builds in time. So these were not run: `rebuild-2tb` at any scale, every target of `fronts`, `failover`, and cf594d3.
+- A third machine did not finish its builds in time. So these were not run: `rebuild-2tb` at any scale, every target of `fronts`, and `failover`.
 - Nor were `wide`, `crowd`, `capacity` on a disk or checked, an idle replica's cores, memory for an account or a hold, etcd and NATS.
 
 [Earlier measurements](earlier-measurements.md) have etcd and NATS beside older commits.
