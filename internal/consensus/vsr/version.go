@@ -18,6 +18,9 @@ type Version uint32
 // FirstVersion is the cluster version of the first release.
 const FirstVersion Version = 1
 
+// Version8 is the first cluster version after the frozen ones. journal/formats-of-version-8.md lists what it changes.
+const Version8 Version = 8
+
 // vacanciesNameDisks is the cluster version from which a vacant seat names its last disk.
 const vacanciesNameDisks Version = 2
 

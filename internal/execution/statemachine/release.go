@@ -58,7 +58,8 @@ func ThisRelease() *Release {
 	seventh.RepeatsReferences = true
 	seventh.MarksLastingCuts = true
 	seventh.finish = (*replicatedState).finish
-	return &Release{Rules: append(versions, seventh)}
+	eighth := seventh
+	return &Release{Rules: append(versions, seventh, eighth)}
 }
 
 // WithoutMinGrace returns the release with no lower limit on the grace. It is for the simulator,

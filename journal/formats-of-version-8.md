@@ -1,0 +1,24 @@
+# Version 8 changes each format in one place, behind one named rule
+
+**Status: current.**
+
+## The problem
+
+Commit a5bef346 was released with cluster version 7, so that version's outcomes, state hash, protocol and stored bytes are frozen.
+Several fixes need to change those, and were made side by side. One version for each fix would have meant as many upgrades, and as many paths to keep.
+
+## What was agreed before the fixes
+
+- All of them share version 8. A cluster behaves as a5bef346 does until the upgrade is finalised, and a5bef346 can read whatever this build has stored until then.
+- A change of execution is one named field of `statemachine.Rules`, which the ledger gets through `ledger.Context`. A change of the protocol or of a message compares the roster's version with `vsr.Version8`.
+- A stored record says by itself which form it has. A reader never needs to know the version at the record's position.
+- The encoding of operations in the log does not change. So a retry that crosses the upgrade compares equal, and clients of a5bef346 keep working.
+- A fix that changes only what is read, such as what a party sees, has no gate. It mends ledgers that are already stored.
+- A message gains only fields whose zero value means "as before". What a client must understand is sent only if its `understands` is at least 8.
+- An archive has no finalising. An object that a5bef346 cannot read is written only from version 8 on.
+- Derived files, such as posting lists, carry their own format number, and are made again if it differs.
+
+## The changes
+
+| Format | Change in version 8 | Gate |
+|---|---|---|
