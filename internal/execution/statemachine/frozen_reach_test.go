@@ -16,7 +16,7 @@ import (
 // Each rule that a frozen version changed is undone at that version, and the transcript must differ.
 func TestFrozenLogsDependOnEveryRule(t *testing.T) {
 	t.Parallel()
-	for version := vsr.FirstVersion + 1; version <= lastFrozenVersion; version++ {
+	for version := vsr.FirstVersion + 1; version <= lastLegacyVersion; version++ {
 		for _, field := range reflect.VisibleFields(reflect.TypeFor[legacy.Rules]()) {
 			release := statemachine.ThisRelease()
 			rule := reflect.ValueOf(&release.At(version).Rules).Elem().FieldByIndex(field.Index)
@@ -47,7 +47,7 @@ func TestFrozenLogsReachEveryOutcome(t *testing.T) {
 	t.Parallel()
 	reached := map[ledger.Outcome]bool{}
 	for _, spec := range frozenLogs() {
-		if spec.First != lastFrozenVersion {
+		if spec.First < lastLegacyVersion {
 			continue
 		}
 		steps, err := replayFrozen(statemachine.ThisRelease(), spec)
@@ -60,7 +60,7 @@ func TestFrozenLogsReachEveryOutcome(t *testing.T) {
 			}
 		}
 	}
-	for outcome := ledger.Applied; outcome <= ledger.TooManyCuts; outcome++ {
+	for outcome := ledger.Applied; outcome <= ledger.NotOwner; outcome++ {
 		if !reached[outcome] {
 			t.Errorf("no operation had the outcome %v", outcome)
 		}

@@ -14,21 +14,31 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/testing/randomlog"
 )
 
-// frozenFile has what commit 862f73da makes of the frozen logs. Only that commit's code may write it,
+// frozenFile has what commit a5bef346 makes of the frozen logs. Only that commit's code may write it,
 // so this file must compile there too. After a change to the logs, run scripts/record-frozen-versions.
-const frozenFile = "testdata/862f73da.txt"
+const frozenFile = "testdata/a5bef346.txt"
 
 var recordFrozen = flag.String("record-frozen", "", "write the transcript of the frozen logs to this file")
 
-const lastFrozenVersion = 6
+const (
+	lastFrozenVersion = 7
+	lastLegacyVersion = 6 // the last that package legacy executes
+)
 
 // frozenLogs begin at every version, and most of them pass through every later version.
 func frozenLogs() (specs []randomlog.Spec) {
 	for seed := range uint64(6) {
-		specs = append(specs, randomlog.Spec{Seed: seed, First: lastFrozenVersion, Last: lastFrozenVersion, PerVersion: 400})
-		for first := vsr.FirstVersion; first < lastFrozenVersion; first++ {
-			specs = append(specs, randomlog.Spec{Seed: seed, First: first, Last: lastFrozenVersion, PerVersion: 30 * int(first)})
+		specs = append(specs, randomlog.Spec{Seed: seed, First: lastLegacyVersion, Last: lastLegacyVersion, PerVersion: 400})
+		for first := vsr.FirstVersion; first < lastLegacyVersion; first++ {
+			specs = append(specs, randomlog.Spec{Seed: seed, First: first, Last: lastLegacyVersion, PerVersion: 30 * int(first)})
 		}
+	}
+	for seed := uint64(6); seed < 18; seed++ {
+		spec := randomlog.Spec{Seed: seed, First: lastFrozenVersion, Last: lastFrozenVersion, PerVersion: 400, Additions: true}
+		if seed%4 == 3 {
+			spec.First, spec.PerVersion = 4, 120
+		}
+		specs = append(specs, spec)
 	}
 	return specs
 }
@@ -88,7 +98,7 @@ func TestFrozenVersionsReplayBitForBit(t *testing.T) {
 				t.Fatal(err)
 			}
 			if got, want := transcript(spec, steps), recordedTranscript(t, spec); !slices.Equal(got, want) {
-				t.Errorf("this build computes\n%s\nbut 862f73da computed\n%s\nIf the digests of the log differ, the entries have changed, and not their execution.",
+				t.Errorf("this build computes\n%s\nbut a5bef346 computed\n%s\nIf the digests of the log differ, the entries have changed, and not their execution.",
 					strings.Join(got, "\n"), strings.Join(want, "\n"))
 			}
 		})
@@ -99,7 +109,7 @@ func recordTranscripts(t *testing.T) {
 	if newest := statemachine.ThisRelease().Versions().Newest; newest != lastFrozenVersion {
 		t.Fatalf("a build of cluster version %d may not record the transcript: run scripts/record-frozen-versions", newest)
 	}
-	lines := []string{"# Written by scripts/record-frozen-versions, with the code of commit 862f73da."}
+	lines := []string{"# Written by scripts/record-frozen-versions, with the code of commit a5bef346."}
 	for _, spec := range frozenLogs() {
 		steps, err := replayFrozen(statemachine.ThisRelease(), spec)
 		if err != nil {

@@ -1,8 +1,8 @@
 // Package randomlog draws logs from a seed, and transcribes what a state machine makes of them.
 //
 // Drawing a log executes nothing, so one log can be given to two executors, or to two builds. The logs have every
-// kind of entry and operation that their cluster version allows, up to version 6. This package must compile at
-// commit 862f73da too, and any change to what it draws outdates internal/execution/statemachine/testdata/862f73da.txt.
+// kind of entry and operation that their cluster version allows, up to version 7. This package must compile at
+// commit a5bef346 too, and any change to what it draws outdates internal/execution/statemachine/testdata/a5bef346.txt.
 package randomlog
 
 import (
@@ -26,6 +26,7 @@ type Spec struct {
 	Seed        uint64
 	First, Last vsr.Version // the log is founded at First, and upgraded step by step to Last
 	PerVersion  int         // about how many entries each version has
+	Additions   bool        // from version 7 on, draw what that version added too
 }
 
 // A generator holds what later entries depend on. It never learns an outcome.
@@ -38,7 +39,8 @@ type generator struct {
 	now     int64      // the next entry's time, in Unix nanoseconds
 	age     time.Duration
 
-	settings statemachine.Settings
+	additions bool // see [Spec]
+	settings  statemachine.Settings
 	clients
 }
 
@@ -50,6 +52,7 @@ func Draw(spec Spec) []*vsr.Entry {
 		view:   1,
 		now:    time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano(),
 	}
+	g.additions = spec.Additions
 	g.found()
 	g.openFirstAccounts(spec.Seed%3 == 0)
 	for {
@@ -120,6 +123,8 @@ func (g *generator) drawEntry() {
 		g.reportArchive()
 	case n < 30:
 		g.drawBurst()
+	case n < 65 && g.hasAdditions():
+		g.drawAdditions()
 	default:
 		g.drawRequests()
 	}
@@ -157,6 +162,9 @@ func (g *generator) changeSettings() {
 	next := g.settings.Successor(statemachine.ChangeID(g.rng.Uint64()))
 	for range 3 {
 		g.edit(&next)
+	}
+	if g.hasAdditions() && g.oneIn(3) {
+		g.editFronts(&next)
 	}
 	if g.oneIn(8) {
 		next = next.Successor(1)
