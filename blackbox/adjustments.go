@@ -96,7 +96,7 @@ func bookGuarded(g *pb.Guarded) books.Op {
 func bookDetails(op *books.Op, r *pb.Record) books.Details {
 	d := books.Details{HoldLegs: bookLegs(r.HoldLegs), HoldReference: r.GetHoldReference()}
 	if m := r.Remainder; m != nil {
-		d.Remainder = &books.Remainder{Legs: bookLegs(m.Legs), Expires: m.Expires.AsTime().UnixNano(), Captured: m.Captured}
+		d.Remainder = &books.Remainder{Legs: bookLegs(m.Legs), Expires: m.Expires.AsTime().UnixNano(), Captured: m.Captured, Partial: m.Partial}
 	}
 	if moved := r.Moved.GetLegs(); op.Sweep != nil && len(moved) > len(op.Legs) {
 		d.Swept = moved[len(op.Legs)].Amount
@@ -114,9 +114,12 @@ func movedBy(m *pb.Operation, remainder *pb.Remainder, swept int64) *pb.Legs {
 			moved.Legs = append(moved.Legs, &pb.Leg{Debit: g.Sweep.GetDebit(), Credit: g.Sweep.GetCredit(), Amount: swept})
 		}
 	case a != nil:
-		for _, c := range a.Changes {
-			if legs := remainder.GetLegs(); c.Capture > 0 && int(c.Leg) < len(legs) {
-				moved.Legs = append(moved.Legs, &pb.Leg{Debit: legs[c.Leg].Debit, Credit: legs[c.Leg].Credit, Amount: c.Capture})
+		for i, c := range a.Changes {
+			if !remainder.GetPartial() {
+				i = int(c.Leg)
+			}
+			if legs := remainder.GetLegs(); c.Capture > 0 && i < len(legs) {
+				moved.Legs = append(moved.Legs, &pb.Leg{Debit: legs[i].Debit, Credit: legs[i].Credit, Amount: c.Capture})
 			}
 		}
 	case g == nil:
@@ -210,7 +213,8 @@ func (u *unpacker) additions() (details *pb.Record, swept int64) {
 	reference, swept := u.text(), u.signed()
 	details.HoldReference = given(reference != "", reference)
 	if u.take(1)[0] == 1 {
-		details.Remainder = &pb.Remainder{Expires: timestamppb.New(time.Unix(0, int64(u.unsigned()))), Captured: u.take(1)[0] == 1, Legs: u.legs()}
+		expires, flags := timestamppb.New(time.Unix(0, int64(u.unsigned()))), u.take(1)[0]
+		details.Remainder = &pb.Remainder{Expires: expires, Captured: flags&1 != 0, Partial: flags&2 != 0, Legs: u.legs()}
 	}
 	return details, swept
 }

@@ -18,7 +18,7 @@ import (
 // This file converts the kinds of operation that cluster version 5 added: between the schema, the record, the batch stream and the model.
 
 // understood is the cluster version whose kinds the checker knows.
-const understood = 7
+const understood = 8
 
 // textOf returns a message as JSON that is the same for equal messages.
 func textOf(m proto.Message) string {

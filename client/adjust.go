@@ -58,11 +58,14 @@ type Remainder struct {
 	Legs     []Leg     // all the hold's legs, in their order, with what each still reserves; that may be zero
 	Expires  time.Time // the hold's deadline
 	Captured bool      // some adjustment has moved money
+	// Partial says that the hold stays open, and that Legs has only the leg of each of the record's changes, in their order.
+	// From cluster version 8, that is so in the record of an [Adjust] if the hold has more than 8 legs. [Client.GetHold] gives all the legs.
+	Partial bool
 }
 
 // Ended reports whether nothing remains.
 func (m *Remainder) Ended() bool {
-	return !slices.ContainsFunc(m.Legs, func(leg Leg) bool { return leg.Amount > 0 })
+	return !m.Partial && !slices.ContainsFunc(m.Legs, func(leg Leg) bool { return leg.Amount > 0 })
 }
 
 // Remaining returns what is left of an open hold, adjusted or not, given the record that a read of open holds has returned.
@@ -109,14 +112,17 @@ func publicRemainder(m *ledger.Remainder) *Remainder {
 	if m == nil {
 		return nil
 	}
-	return &Remainder{publicLegs(m.Legs), time.Unix(0, m.Expires).UTC(), m.Captured}
+	return &Remainder{publicLegs(m.Legs), time.Unix(0, m.Expires).UTC(), m.Captured, m.Partial}
 }
 
 // captured returns the legs along which an applied [Adjust] has moved money.
 func (r *Record) captured() (legs []Leg) {
-	for _, c := range r.Op.Adjustment.Changes {
-		if c.Capture > 0 && r.Remainder != nil && c.Leg < len(r.Remainder.Legs) {
-			leg := r.Remainder.Legs[c.Leg]
+	for place, c := range r.Op.Adjustment.Changes {
+		if r.Remainder != nil && !r.Remainder.Partial {
+			place = c.Leg
+		}
+		if c.Capture > 0 && r.Remainder != nil && place < len(r.Remainder.Legs) {
+			leg := r.Remainder.Legs[place]
 			legs = append(legs, Leg{leg.Debit, leg.Credit, c.Capture})
 		}
 	}

@@ -90,7 +90,7 @@ func entryOf(r *client.Record) entry {
 		HoldParty: op.HoldParty, Party: r.Party,
 	}
 	if m := r.Remainder; m != nil {
-		e.Remainder = &remainder{legsOf(m.Legs), m.Expires, m.Captured}
+		e.Remainder = &remainder{legsOf(m.Legs), m.Expires, m.Captured, m.Partial}
 	}
 	if op.Guard != nil {
 		e.setGuard(op.Guard)

@@ -100,10 +100,13 @@ type remainder struct {
 	Legs     []leg     `json:"legs"`
 	Expires  time.Time `json:"expires"`
 	Captured bool      `json:"captured,omitempty"`
+	Partial  bool      `json:"partial,omitempty"`
 }
 
 func (m *remainder) String() string {
-	if !slices.ContainsFunc(m.Legs, func(l leg) bool { return l.Amount > 0 }) {
+	if m.Partial {
+		return fmt.Sprintf("remaining%s and other legs until %s", describeLegs(m.Legs), notation.Time(m.Expires))
+	} else if !slices.ContainsFunc(m.Legs, func(l leg) bool { return l.Amount > 0 }) {
 		return "nothing remains"
 	}
 	return fmt.Sprintf("remaining%s until %s", describeLegs(m.Legs), notation.Time(m.Expires))

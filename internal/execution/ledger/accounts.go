@@ -65,7 +65,9 @@ type Accounts struct {
 	holdBytes  int64     // of all the holds' rows
 	extraLegs  int64     // see [Accounts.ExtraHoldLegs]
 	holdsHash  uint64    // the sum of the holds' hashes
-	partyHolds map[Party]holdUsage
+
+	partyHolds      map[Party]holdUsage
+	partiesMaxBytes int64 // the sum of their maxBytes
 
 	assignments vector[assignment] // all that have been applied, in order
 	ownersHash  uint64             // the sum of the hashes of each account's last assignment

@@ -1,7 +1,10 @@
 package ledger
 
+import "slices"
+
 // An applied [Adjust] ends its hold, moves what it captures, and opens a successor with the same id, unless
 // nothing remains. So the table of holds needs no way to change a row. Among equal deadlines, the successor has the Adjust's position.
+// The row is copied whole, but as a rule only the accounts of the changed legs are read or written.
 //
 // A hold reserves each account's net debit. Only if no account is on both sides is that the sum of the account's
 // legs, so that the legs can be captured apart. Each account is then either a payer or a payee.
@@ -10,8 +13,10 @@ package ledger
 type adjustment struct {
 	legs      []adjustedLeg
 	changes   []Change
-	payers    []bool // for each of the nets
+	changed   []adjustedLeg // the leg of each change
+	payers    []bool        // for each of the nets
 	successor Decision
+	netting
 }
 
 // An adjustedLeg is a leg of a hold, and what an [Adjust] does to it. Its amounts are in minor units.
@@ -42,28 +47,23 @@ func (a *Accounts) decideAdjust(d *Decision, op *Op, c *Context) Outcome {
 	w := d.adjustment
 	t := op.adjustIn(w.changes[:0])
 	w.changes = t.Changes
-	hold := holdOf(op.terms, op.Party)
-	if !a.endHold(d, hold, c) {
-		return a.endingOf(hold.scoped(), c)
-	}
-	state := w.load(&d.hold)
-	if outcome := a.rightToChange(hold, w.successor.legs, t.sidesNeeded(), c); outcome != Applied {
+	if outcome := a.findHoldToChange(d, holdOf(op.terms, op.Party), &t, c); outcome != Applied {
 		return outcome
 	}
-	if c.Time >= d.hold.expires {
-		return HoldExpired // its Expiry is waiting for its turn
-	}
-	if !w.findPayers() {
+	state, first := d.hold.state, !d.hold.adjusted()
+	w.load(d.legs)
+	if first && !w.findPayers() {
 		return HoldNotAdjustable
 	}
 	if outcome := w.applyChanges(); outcome != Applied {
 		return outcome
 	}
-	if outcome, o := a.checkGrowth(w, t.Expires > state.expires, c); outcome != Applied {
+	if outcome, o := a.checkGrowth(w, first, t.Expires > state.expires, c); outcome != Applied {
 		d.DeclinedAccount = a.directory.ID(o)
 		return outcome
 	}
 	state.expires = max(state.expires, t.Expires)
+	state.keepsSpentLegs = state.keepsSpentLegs || first && c.Holds.KeepsSpentLegs
 	remains := false
 	for i := range w.legs {
 		leg := &w.legs[i]
@@ -73,32 +73,35 @@ func (a *Accounts) decideAdjust(d *Decision, op *Op, c *Context) Outcome {
 		remains, state.captured = remains || leg.after > 0, state.captured || leg.moved > 0
 	}
 	w.postCaptures(d)
-	d.details = append(appendAdjustedLegs(state.append(d.details), w.legs), d.reference...)
+	d.details = append(w.appendDetails(d.details, state, remains && c.Holds.ListsChangedLegs), d.reference...)
 	d.Ending = state.ending(remains)
 	if remains {
-		d.successor = w.succeed(&d.hold, c.Position, state)
+		w.succeed(d, c.Position, state)
+	} else {
+		a.endHold(d)
 	}
 	return Applied
 }
 
-// load sets the legs, and the successor's, to all those of a hold, unchanged.
-func (w *adjustment) load(h *openHold) holdState {
-	scratch := &w.successor.netting
-	scratch.legs = decodeShortLegs(scratch.legs[:0], h.row[h.legsAt:], MaxLegs)
-	state := holdState{expires: h.expires}
-	if h.adjusted() {
-		state, _ = cutRemainders(h.remainders(), scratch.legs)
+// load sets the legs to all those of a hold, unchanged.
+func (w *adjustment) load(legs []shortLeg) {
+	w.legs = slices.Grow(w.legs[:0], len(legs))[:len(legs)]
+	for i, leg := range legs {
+		w.legs[i] = adjustedLeg{Parties: leg.Parties, before: leg.amount, after: leg.amount}
 	}
-	w.legs = w.legs[:0]
-	for _, leg := range scratch.legs {
-		w.legs = append(w.legs, adjustedLeg{Parties: leg.Parties, before: leg.amount, after: leg.amount})
+}
+
+// appendDetails encodes the state and the legs for the record.
+func (w *adjustment) appendDetails(b []byte, state holdState, mayBePartial bool) []byte {
+	if state.partial = mayBePartial && len(w.legs) > MaxLegsRepeated; state.partial {
+		return appendAdjustedLegs(state.append(b), w.changed)
 	}
-	return state
+	return appendAdjustedLegs(state.append(b), w.legs)
 }
 
 // findPayers reports whether the hold has legs, and no account that both pays and is paid. Such an account's legs would cancel in part.
 func (w *adjustment) findPayers() bool {
-	n, sides := &w.successor.netting, 0
+	n, sides := &w.netting, 0
 	n.sumAdjusted(w.legs, func(*adjustedLeg) int64 { return 1 })
 	w.payers = w.payers[:0]
 	for i := range n.nets {
@@ -109,6 +112,7 @@ func (w *adjustment) findPayers() bool {
 }
 
 func (w *adjustment) applyChanges() Outcome {
+	w.changed = w.changed[:0]
 	for _, c := range w.changes {
 		if c.Leg >= len(w.legs) {
 			return ExceedsHold
@@ -122,13 +126,15 @@ func (w *adjustment) applyChanges() Outcome {
 			return ExceedsHold
 		}
 		leg.after, leg.moved = reserved-c.Capture, c.Capture
+		w.changed = append(w.changed, *leg)
 	}
 	return Applied
 }
 
 // checkGrowth checks what grows as a new hold is checked, and returns the first account that fails. With a later deadline that is all
 // that remains. Nothing else is checked, so a capture or a release within the remainders cannot fail.
-func (a *Accounts) checkGrowth(w *adjustment, extends bool, c *Context) (Outcome, Ordinal) {
+// The first adjustment of a hold also checks the totals, which only an increase can raise.
+func (a *Accounts) checkGrowth(w *adjustment, first, extends bool, c *Context) (Outcome, Ordinal) {
 	grows := false
 	for i := range w.legs {
 		leg := &w.legs[i]
@@ -139,11 +145,14 @@ func (a *Accounts) checkGrowth(w *adjustment, extends bool, c *Context) (Outcome
 			}
 		}
 	}
-	if o := w.overflowingTotal(); o != 0 {
+	if !first && !grows {
+		return Applied, 0
+	} else if o := w.overflowingTotal(); o != 0 {
 		return Overflow, o
 	} else if !grows {
 		return Applied, 0
 	}
+	w.findPayers()
 	if c.Writer.party != 0 { // as in [Accounts.checkNetsFor]
 		if outcome, o := a.checkIncreases(w, extends, false); outcome != Applied {
 			return outcome, o
@@ -154,7 +163,7 @@ func (a *Accounts) checkGrowth(w *adjustment, extends bool, c *Context) (Outcome
 
 // overflowingTotal returns the first account whose legs would add up to more than a line of a statement can show, or zero.
 func (w *adjustment) overflowingTotal() Ordinal {
-	n := &w.successor.netting
+	n := &w.netting
 	n.sumAdjusted(w.legs, (*adjustedLeg).reserved)
 	for i := range n.nets {
 		if !n.nets[i].change.fitsInt64() {
@@ -167,7 +176,7 @@ func (w *adjustment) overflowingTotal() Ordinal {
 // checkIncreases applies the limits to each account's net increase. With extends, each payer that still has a remainder needs the funds too.
 // Without payees, it checks only the payers, and as a party's.
 func (a *Accounts) checkIncreases(w *adjustment, extends, payees bool) (outcome Outcome, declined Ordinal) {
-	n, outcome := &w.successor.netting, Applied
+	n, outcome := &w.netting, Applied
 	var remains [2 * MaxLegs]bool
 	if extends {
 		n.sumAdjusted(w.legs, func(l *adjustedLeg) int64 { return l.after })
@@ -177,6 +186,9 @@ func (a *Accounts) checkIncreases(w *adjustment, extends, payees bool) (outcome 
 	}
 	n.sumAdjusted(w.legs, func(l *adjustedLeg) int64 { return l.reserved() - l.before })
 	for i, net := range n.nets {
+		if net.change == (int128{}) && !remains[i] {
+			continue
+		}
 		r := a.checkedRow(net.account)
 		s, after := a.standingAt(net.account, r), wide(r.balance).plus(net.change)
 		if !w.payers[i] {
@@ -199,9 +211,16 @@ func (a *Accounts) checkIncreases(w *adjustment, extends, payees bool) (outcome 
 	return outcome, declined
 }
 
+// postCaptures posts to the accounts in the order in which the hold first names them, as the running state hash expects.
 func (w *adjustment) postCaptures(d *Decision) {
-	n := &w.successor.netting
-	n.sumAdjusted(w.legs, func(l *adjustedLeg) int64 { return l.moved })
+	n := &w.netting
+	n.sumAdjusted(w.changed, func(l *adjustedLeg) int64 { return l.moved })
+	n.nets = slices.DeleteFunc(n.nets, func(n net) bool { return n.change.low == 0 })
+	if len(n.nets) > 2 {
+		n.sumAdjusted(w.legs, func(l *adjustedLeg) int64 { return l.moved })
+	} else if len(n.nets) == 2 && w.firstNaming(n.nets[1].account) < w.firstNaming(n.nets[0].account) {
+		n.nets[0], n.nets[1] = n.nets[1], n.nets[0]
+	}
 	for i := range n.nets {
 		if change := int64(n.nets[i].change.low); change != 0 {
 			d.post(n.nets[i].account, change)
@@ -209,15 +228,29 @@ func (w *adjustment) postCaptures(d *Decision) {
 	}
 }
 
-// succeed returns the decision that opens what remains of a hold.
-func (w *adjustment) succeed(h *openHold, at Position, state holdState) *Decision {
+// firstNaming returns how many accounts, with repeats, the legs name before they name a given one.
+func (w *adjustment) firstNaming(o Ordinal) int {
+	i := slices.IndexFunc(w.legs, func(l adjustedLeg) bool { return l.Debit == o || l.Credit == o })
+	return 2*i + int(flagIf(w.legs[i].Debit != o, 1))
+}
+
+// succeed has a decision open what remains of its hold. Unless the binding legs change, the two decisions' nets are those of the changed legs alone.
+func (w *adjustment) succeed(d *Decision, at Position, state holdState) {
 	next := &w.successor
-	next.legs = next.legs[:0]
-	for i := range w.legs {
-		next.legs = append(next.legs, shortLeg{w.legs[i].Parties, w.legs[i].after})
+	next.legs = append(next.legs[:0], d.legs...)
+	for _, c := range w.changes {
+		next.legs[c.Leg].amount = w.legs[c.Leg].after
 	}
-	next.hold, next.holdsAdded = h.withRemainders(next.row[:0], at, state, next.legs), 1
-	next.row, next.legs = next.hold.row, withoutSpentLegs(next.legs)
-	next.sumLegs()
-	return next
+	next.hold, next.holdsAdded = d.hold.withRemainders(next.row[:0], at, state, next.legs), 1
+	next.row, next.legs, d.legs = next.hold.row, state.binding(next.legs), d.hold.binding(d.legs)
+	d.successor = next
+	if !state.keepsSpentLegs && slices.ContainsFunc(w.changed, func(l adjustedLeg) bool { return l.before == 0 || l.after == 0 }) {
+		d.sumLegs()
+		next.sumLegs()
+		return
+	}
+	w.sumAdjusted(w.changed, func(l *adjustedLeg) int64 { return l.before })
+	d.nets = append(d.nets[:0], w.nets...)
+	w.sumAdjusted(w.changed, func(l *adjustedLeg) int64 { return l.after })
+	next.nets = append(next.nets[:0], w.nets...)
 }

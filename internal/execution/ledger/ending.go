@@ -190,15 +190,10 @@ func (r *Record) Ending() Outcome {
 // decideResolve checks no account. The hold has reserved the funds and the room, and no account that it names can close.
 func (a *Accounts) decideResolve(d *Decision, op *Op, c *Context) Outcome {
 	hold := holdOf(op.terms, op.Party)
-	if !a.endHold(d, hold, c) {
-		return a.endingOf(hold.scoped(), c)
-	}
-	if outcome := a.rightToChange(hold, d.legs, payeeSide, c); outcome != Applied {
+	if outcome := a.findHoldToChange(d, hold, nil, c); outcome != Applied {
 		return outcome
 	}
-	if c.Time >= d.hold.expires {
-		return HoldExpired // its Expiry is waiting for its turn
-	}
+	a.endHold(d)
 	if op.IsPost() {
 		d.postNets()
 	}
@@ -207,33 +202,54 @@ func (a *Accounts) decideResolve(d *Decision, op *Op, c *Context) Outcome {
 }
 
 func (a *Accounts) decideExpiry(d *Decision, op *Op, c *Context) Outcome {
-	if !a.endHold(d, nameOf(&op.ID, op.Party), c) || c.Time < d.hold.expires {
+	if !a.loadHold(d, nameOf(&op.ID, op.Party), c) || c.Time < d.hold.expires {
 		return UnknownHold
+	}
+	a.endHold(d)
+	return Applied
+}
+
+// findHoldToChange loads the hold of an [Adjust] with some terms, or with none that of a [Resolve].
+// It returns Applied if the hold is open, and the context's writer may so change it now.
+func (a *Accounts) findHoldToChange(d *Decision, name holdName, t *AdjustTerms, c *Context) Outcome {
+	if !a.loadHold(d, name, c) {
+		return a.endingOf(name.scoped(), c)
+	}
+	if outcome := a.rightToChange(d, t, c); outcome != Applied {
+		return outcome
+	}
+	if c.Time >= d.hold.expires {
+		return HoldExpired // its Expiry is waiting for its turn
 	}
 	return Applied
 }
 
-// endHold adds the end of a hold to a decision's effects. It reports false if the hold is not open.
-func (a *Accounts) endHold(d *Decision, name holdName, c *Context) (open bool) {
+// loadHold sets a decision's hold, which the decision ends or replaces, and sets its legs to all of the hold's. It reports false if the hold is not open.
+func (a *Accounts) loadHold(d *Decision, name holdName, c *Context) (open bool) {
 	d.legs = d.legs[:0]
-	open = a.findHold(&d.hold, name, &d.row, &d.legs)
+	open = a.findWholeHold(&d.hold, name, &d.row, &d.legs)
 	if open {
-		d.holdsAdded, d.holdLegs = -1, d.hold.row[d.hold.legsAt:d.hold.legsEnd]
-		if d.hold.adjusted() {
-			d.remainingLegs = appendShortLegs(d.remainingLegs[:0], d.legs)
-			d.holdLegs = d.remainingLegs
-		}
-		d.reference = nil
+		d.holdsAdded, d.reference = -1, nil
 		if c.RepeatsReferences {
 			d.reference = d.hold.reference()
 		}
-		d.sumLegs()
-		a.warmLongTransaction(d.legs)
 	}
 	return open
 }
 
-// reference returns the reference of a hold that [Accounts.findHold] has found, after its length. It returns nothing if the reference is empty.
+// endHold has a decision free all that the hold which it has loaded reserves.
+func (a *Accounts) endHold(d *Decision) {
+	d.holdLegs = d.hold.row[d.hold.legsAt:d.hold.legsEnd]
+	if d.hold.adjusted() {
+		d.unspent = withoutSpentLegs(append(d.unspent[:0], d.legs...))
+		d.remainingLegs = appendShortLegs(d.remainingLegs[:0], d.unspent)
+		d.holdLegs, d.legs = d.remainingLegs, d.hold.binding(d.legs)
+	}
+	d.sumLegs()
+	a.warmLongTransaction(d.legs)
+}
+
+// reference returns the reference of a hold that [Accounts.findWholeHold] has found, after its length. It returns nothing if the reference is empty.
 func (h *openHold) reference() []byte {
 	_, rest, _ := uvarint(h.row[h.legsEnd:])
 	if len(rest) == 0 || rest[0] == 0 {

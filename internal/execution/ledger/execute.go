@@ -23,6 +23,7 @@ type Context struct {
 	BoundsNets            bool // a transaction may change no account by more than 64 bits can show
 	RepeatsReferences     bool // the record that ends a hold has the hold's reference
 	MarksLastingCuts      bool // see [Accounts.CutLasts]
+	Holds                 HoldRules
 	// Endings has [Record.Ending] for each hold that is not open, and whose ending history retains.
 	// It need have only the hold that a Resolve or an Adjust names.
 	Endings map[ScopedID]Outcome
@@ -52,6 +53,7 @@ type Decision struct {
 
 	// These are working memory.
 	row, remainingLegs []byte
+	unspent            []shortLeg
 	adjustment         *adjustment
 	netting
 }
@@ -105,9 +107,6 @@ func (a *Accounts) Apply(d *Decision) {
 	}
 	if d.holdsAdded != 0 {
 		a.changeHolds(d)
-		if d.successor != nil {
-			a.changeHolds(d.successor)
-		}
 	}
 	if d.amended.account != 0 {
 		a.amend(d.amended)
@@ -171,6 +170,9 @@ func (r *StoredRecord) context() Context {
 	c.Position, c.Time, c.Writer = r.Position, r.Time, r.writer
 	c.RepeatsReferences = r.Op.Kind == Adjust || r.HoldReference != ""
 	c.MarksLastingCuts = r.Op.Kind == Cut && r.Lasts()
+	if r.Op.Kind.NamesHold() {
+		c.Holds = r.holdRules()
+	}
 	switch r.Outcome {
 	case TooManyAccounts, TooManyHolds, TooManyCuts:
 		c.MaxAccounts, c.MaxHolds, c.MayCut = 0, 0, false
@@ -183,6 +185,16 @@ func (r *StoredRecord) context() Context {
 	default:
 	}
 	return c
+}
+
+// holdRules returns the rules that a record shows. Where it shows none, they are those under which its outcome is the likelier.
+func (r *StoredRecord) holdRules() HoldRules {
+	rules := HoldRules{KeepsSpentLegs: r.Outcome == NotOwner, IgnoresEarlierDeadlines: r.Outcome != NotOwner}
+	if r.Op.Kind == Adjust && r.Outcome == Applied {
+		s, _ := cutHoldState(r.details)
+		rules.KeepsSpentLegs, rules.ListsChangedLegs = s.keepsSpentLegs, s.partial
+	}
+	return rules
 }
 
 // Reexecute executes an expanded record's operation again under all the rules. It returns an error

@@ -8,9 +8,21 @@ import (
 
 // This file has the rules of an open hold. holdtable.go stores the holds, and what they reserve is in each account's [standing].
 
-// meanHoldBytes bounds the memory of open holds that have many legs or long memos: their records
-// may take this much for each hold that the limit allows. A hold with one leg and no memo takes about 60 bytes.
-const meanHoldBytes = 256
+// HoldRules are the rules of holds that begin with cluster version 8.
+type HoldRules struct {
+	// KeepsSpentLegs says that a leg without a remainder is still a leg of its hold: a party's rights depend on the leg, and
+	// its accounts cannot close. The latter is fixed at a hold's first adjustment, since such an account may have closed before the upgrade.
+	KeepsSpentLegs bool
+	// IgnoresEarlierDeadlines says that a deadline which extends nothing takes no further right.
+	IgnoresEarlierDeadlines bool
+	// ListsChangedLegs says that a record has a [Remainder.Partial], if its hold stays open and has more than [MaxLegsRepeated] legs.
+	ListsChangedLegs bool
+	// LimitsBytesOfParties says that [meanHoldBytes] applies to the holds of parties alone.
+	LimitsBytesOfParties bool
+}
+
+// AllHoldRules returns the rules of cluster version 8.
+func AllHoldRules() HoldRules { return HoldRules{true, true, true, true} }
 
 // An openHold is a hold that has not ended. It has the hold's whole record, which so outlives
 // retention. Its row never changes, and is also what checkpoints and cuts store:
@@ -24,8 +36,10 @@ type openHold struct {
 	row    []byte
 	legsAt uint16 // the offset of the legs in the row
 
-	// Only [Accounts.findHold] sets these.
+	// Only [Accounts.findWholeHold] sets these.
 	legsEnd uint16
+	madeAt  uint16 // the offset of the row as it was made, if the hold has been adjusted
+	state   holdState
 	link    *slot // see [holdTable.link]
 }
 
@@ -76,7 +90,7 @@ func (a *Accounts) decideHold(d *Decision, op *Op, logged []byte, c *Context) Ou
 			return Overflow
 		}
 	}
-	if int64(a.OpenHolds()) >= c.MaxHolds || a.holdBytes/meanHoldBytes >= max(c.MaxHolds, DefaultMaxHolds) || a.hasItsShareOfHolds(c) {
+	if int64(a.OpenHolds()) >= c.MaxHolds || a.hasItsShareOfHolds(c) || a.hasItsShareOfBytes(c) {
 		return TooManyHolds
 	}
 	if !op.shortLegs {
@@ -91,23 +105,38 @@ func (a *Accounts) decideHold(d *Decision, op *Op, logged []byte, c *Context) Ou
 	return Applied
 }
 
-// changeHolds opens or ends a decision's hold, and reserves or frees its nets.
+// changeHolds opens or ends a decision's hold, and reserves or frees its nets. A successor reserves
+// first, so that an account which both name is never without a hold.
 func (a *Accounts) changeHolds(d *Decision) {
+	a.changeRow(d)
+	if d.successor != nil {
+		a.changeRow(d.successor)
+		a.reserve(d.successor.nets, 1)
+	}
+	a.reserve(d.nets, d.holdsAdded)
+}
+
+// changeRow adds a decision's hold to the table, or removes it.
+func (a *Accounts) changeRow(d *Decision) {
 	sign := d.holdsAdded
 	if sign > 0 {
-		a.holds.insert(&d.hold, signatureOfNets(d.nets))
+		a.holds.insert(&d.hold, signatureOfLegs(d.legs))
 	} else {
 		freed := a.freedCells()
 		*freed = a.holds.remove(d.hold.link, *freed, len(a.snapshots) > 0)
 	}
 	a.holdBytes += sign * int64(len(d.hold.row))
-	if party := d.hold.id.Party; party != 0 {
-		a.countPartyHold(party, sign, sign*int64(len(d.hold.row)))
+	if d.hold.id.Party != 0 {
+		a.countPartyHold(&d.hold, sign)
 	}
 	a.extraLegs += sign * int64(max(len(d.legs)-1, 0))
 	a.holdsHash += uint64(sign) * d.hold.hash()
-	for i := range d.nets {
-		n := &d.nets[i]
+}
+
+// reserve counts one more hold with some nets for each of their accounts, or with the sign -1 one less.
+func (a *Accounts) reserve(nets []net, sign int64) {
+	for i := range nets {
+		n := &nets[i]
 		r := a.checkedRow(n.account)
 		s, existed := a.editStanding(n.account, r)
 		controls := s.controls.hash(n.account)
@@ -125,8 +154,24 @@ func (a *Accounts) changeHolds(d *Decision) {
 	}
 }
 
-// findHold sets h to an open hold, whose row it copies into a buffer. It appends the legs that remain of the hold to an empty list.
+// findHold is findWholeHold, and leaves only the binding legs.
 func (a *Accounts) findHold(h *openHold, name holdName, buffer *[]byte, legs *[]shortLeg) (open bool) {
+	if open = a.findWholeHold(h, name, buffer, legs); open {
+		*legs = h.binding(*legs)
+	}
+	return open
+}
+
+// binding is [holdState.binding] for any hold that [Accounts.findWholeHold] has found.
+func (h *openHold) binding(legs []shortLeg) []shortLeg {
+	if !h.adjusted() {
+		return legs
+	}
+	return h.state.binding(legs)
+}
+
+// findWholeHold sets h to an open hold, whose row it copies into a buffer. It appends all the hold's legs, with their remainders, to an empty list.
+func (a *Accounts) findWholeHold(h *openHold, name holdName, buffer *[]byte, legs *[]shortLeg) (open bool) {
 	h.link = a.holds.link(name)
 	if h.link == nil {
 		return false
@@ -144,8 +189,9 @@ func (a *Accounts) findHold(h *openHold, name holdName, buffer *[]byte, legs *[]
 	*legs, rest, _ = cutShortLegs(*legs, h.row[h.legsAt:], MaxLegs)
 	expires, _, _ := uvarint(rest)
 	h.holdKey, h.legsEnd = holdKey{int64(expires), Position(position)}, uint16(len(h.row)-len(rest))
+	h.state = holdState{expires: h.expires}
 	if h.adjusted() {
-		*legs = h.readRemainders(*legs)
+		h.readRemainders(*legs)
 	}
 	return true
 }

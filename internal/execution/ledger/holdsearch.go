@@ -17,9 +17,9 @@ func signatureOf(o Ordinal) accountSignature {
 	return 1<<(hash>>59) | 1<<(hash>>54&31) | 1<<(hash>>49&31) | 1<<(hash>>44&31)
 }
 
-func signatureOfNets(nets []net) (s accountSignature) {
-	for i := range nets {
-		s |= signatureOf(nets[i].account)
+func signatureOfLegs(legs []shortLeg) (s accountSignature) {
+	for i := 0; i < len(legs) && ^s != 0; i++ {
+		s |= signatureOf(legs[i].Debit) | signatureOf(legs[i].Credit)
 	}
 	return s
 }
@@ -30,7 +30,7 @@ type MadeHold struct {
 	Position Position
 }
 
-// HoldsNaming returns how many open holds have a remaining leg that names an account.
+// HoldsNaming returns how many open holds have a binding leg that names an account.
 func (a *Accounts) HoldsNaming(o Ordinal) int {
 	if !a.directory.has(o) {
 		return 0
@@ -127,7 +127,7 @@ type holdScan struct {
 	netting
 }
 
-// read decodes the hold that begins in a cell, and reports whether a remaining leg names an account.
+// read decodes the hold that begins in a cell, and reports whether a binding leg names an account.
 func (w *holdScan) read(s *Snapshot, first slot, o Ordinal) (_ MadeHold, names bool) {
 	w.row = s.holds.appendRow(w.row[:0], first)
 	h, ok := decodeHold(w.row, &w.record)

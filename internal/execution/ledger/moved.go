@@ -20,9 +20,8 @@ func (r *Record) Moved() (legs []Leg) {
 			return r.HoldLegs
 		}
 	case Adjust:
-		for _, c := range op.Adjust().Changes {
-			if c.Capture > 0 && r.Remainder != nil && c.Leg < len(r.Remainder.Legs) {
-				leg := r.Remainder.Legs[c.Leg]
+		for place, c := range op.Adjust().Changes {
+			if leg, listed := r.Remainder.LegOf(place, c); listed && c.Capture > 0 {
 				legs = append(legs, Leg{leg.Debit, leg.Credit, c.Capture})
 			}
 		}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math/bits"
@@ -140,25 +141,37 @@ const (
 	payeeSide                  // only it may capture or free what is held, since the payer has given its word
 )
 
-// sidesNeeded returns the sides of a hold that a party must own for an adjustment.
-func (t *AdjustTerms) sidesNeeded() (needed side) {
-	if t.Expires != 0 || slices.ContainsFunc(t.Changes, func(c Change) bool { return c.Reserve > 0 }) {
-		needed = payerSide
+// sidesNeeded returns the sides of a hold that a party must own for an adjustment. A deadline up to the one given changes nothing.
+func (t *AdjustTerms) sidesNeeded(deadline int64) (needed side) {
+	if t.Finish || slices.ContainsFunc(t.Changes, func(c Change) bool { return c.Reserve < 0 || c.Capture > 0 }) {
+		needed = payeeSide
 	}
-	if needed == 0 || t.Finish || slices.ContainsFunc(t.Changes, func(c Change) bool { return c.Reserve < 0 || c.Capture > 0 }) {
-		needed |= payeeSide
+	onlyDeadline := needed == 0 && t.Expires != 0
+	if t.Expires > deadline || onlyDeadline || slices.ContainsFunc(t.Changes, func(c Change) bool { return c.Reserve > 0 }) {
+		needed |= payerSide
 	}
-	return needed
+	return cmp.Or(needed, payeeSide)
 }
 
-// rightToChange returns Applied if the context's writer may change an open hold. A party must own the needed sides of every leg, and so
-// may see all that its record will show. A hold that is not the party's, and touches none of its accounts, does not exist for that party.
-func (a *Accounts) rightToChange(hold holdName, legs []shortLeg, needed side, c *Context) Outcome {
+// rightToChange returns Applied if the context's writer may change the hold that a decision has loaded. The terms are nil for a [Resolve].
+// A party must own the needed sides of every leg, spent or not, and so may see all that its record will show.
+// A hold that is not the party's, and touches none of its accounts, does not exist for that party.
+func (a *Accounts) rightToChange(d *Decision, t *AdjustTerms, c *Context) Outcome {
 	party := c.Writer.party
 	if party == 0 {
 		return Applied
 	}
-	involved, allowed := hold.party == party, true
+	legs, needed := d.legs, payeeSide
+	switch {
+	case t != nil && c.Holds.IgnoresEarlierDeadlines:
+		needed = t.sidesNeeded(d.hold.expires)
+	case t != nil:
+		needed = t.sidesNeeded(0)
+	case !c.Holds.KeepsSpentLegs && d.hold.adjusted():
+		d.unspent = withoutSpentLegs(append(d.unspent[:0], legs...))
+		legs = d.unspent
+	}
+	involved, allowed := d.hold.id.Party == party, true
 	for _, leg := range legs {
 		owned := side(flagIf(a.ownerOf(leg.Debit) == party, byte(payerSide)) | flagIf(a.ownerOf(leg.Credit) == party, byte(payeeSide)))
 		involved, allowed = involved || owned != 0, allowed && owned&needed == needed
@@ -182,26 +195,44 @@ func (a *Accounts) endingOf(hold ScopedID, c *Context) Outcome {
 	return ending
 }
 
-// A holdUsage counts some open holds, and the bytes of their rows.
-type holdUsage struct{ count, bytes int64 }
+// A holdUsage counts some open holds.
+type holdUsage struct {
+	count    int64
+	bytes    int64 // of their rows
+	maxBytes int64 // to which adjustments can grow those rows
+}
 
 // hasItsShareOfHolds is a dynamic threshold, as in the shared buffer of a switch: a party may have as much room for holds as is
 // still free. So one party can take at most half, and leaves room for the others.
 func (a *Accounts) hasItsShareOfHolds(c *Context) bool {
-	if c.Writer.party == 0 {
-		return false
-	}
-	own := a.partyHolds[c.Writer.party]
-	return int64(a.OpenHolds())+own.count >= c.MaxHolds || (a.holdBytes+own.bytes)/meanHoldBytes >= max(c.MaxHolds, DefaultMaxHolds)
+	return c.Writer.party != 0 && int64(a.OpenHolds())+a.partyHolds[c.Writer.party].count >= c.MaxHolds
 }
 
-// countPartyHold takes in a change of a party's open holds.
-func (a *Accounts) countPartyHold(party Party, count, bytes int64) {
+// meanHoldBytes bounds the memory that parties can take with many legs or long memos: their holds may
+// take this much for each hold that the limit allows. A hold with one leg and no memo counts about 100 bytes.
+const meanHoldBytes = 256
+
+// hasItsShareOfBytes is the same threshold for the room of [meanHoldBytes]. A hold counts at its largest, since a capture must not fail.
+func (a *Accounts) hasItsShareOfBytes(c *Context) bool {
+	var own holdUsage
+	if c.Writer.party != 0 {
+		own = a.partyHolds[c.Writer.party]
+	}
+	limit := max(c.MaxHolds, DefaultMaxHolds)
+	if !c.Holds.LimitsBytesOfParties {
+		return (a.holdBytes+own.bytes)/meanHoldBytes >= limit
+	}
+	return c.Writer.party != 0 && (a.partiesMaxBytes+own.maxBytes)/meanHoldBytes >= limit
+}
+
+// countPartyHold counts a party's hold that opens, or with the sign -1 one that ends.
+func (a *Accounts) countPartyHold(h *openHold, sign int64) {
 	if a.partyHolds == nil {
 		a.partyHolds = map[Party]holdUsage{}
 	}
-	own := a.partyHolds[party]
-	a.partyHolds[party] = holdUsage{own.count + count, own.bytes + bytes}
+	own, maxBytes := a.partyHolds[h.id.Party], sign*h.maxRowBytes()
+	a.partyHolds[h.id.Party] = holdUsage{own.count + sign, own.bytes + sign*int64(len(h.row)), own.maxBytes + maxBytes}
+	a.partiesMaxBytes += maxBytes
 }
 
 // readParty reads a party's number, which may be zero. It returns no rest if it fails.

@@ -80,7 +80,7 @@ func (s Sight) redactTransaction(r *Record) (visible bool) {
 		}
 	}
 	if r.Remainder != nil {
-		r.Remainder = &Remainder{s.ownLegs(r.Remainder.Legs), r.Remainder.Expires, r.Remainder.Captured}
+		r.Remainder = &Remainder{Legs: s.ownLegs(r.Remainder.Legs), Expires: r.Remainder.Expires, Captured: r.Remainder.Captured}
 	}
 	terms := AppendLegs(nil, t.Legs)
 	r.Op.Kind, r.Op.legsBytes, r.Op.shortLegs, r.Swept = Transaction, uint16(len(terms)), false, 0

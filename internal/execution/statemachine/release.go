@@ -31,6 +31,8 @@ type Rules struct {
 	RepeatsReferences bool
 	// MarksLastingCuts says that only an admin's cut evicts an admin's cut.
 	MarksLastingCuts bool
+	// Holds has the rules of holds that differ between versions 7 and 8.
+	Holds ledger.HoldRules
 
 	// executor executes the version's entries, which begin with the upgrade to it.
 	executor *executorKind
@@ -59,6 +61,7 @@ func ThisRelease() *Release {
 	seventh.MarksLastingCuts = true
 	seventh.finish = (*replicatedState).finish
 	eighth := seventh
+	eighth.Holds = ledger.AllHoldRules()
 	return &Release{Rules: append(versions, seventh, eighth)}
 }
 

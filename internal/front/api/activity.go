@@ -30,7 +30,7 @@ func (s ledgerService) Activity(ctx context.Context, r *connect.Request[pb.Activ
 	if f != nil {
 		return nil, rpcError(f)
 	}
-	page, err := s.showStatement(ctx, query, newestUnderstood)
+	page, err := s.showStatement(ctx, query, atLeastAdjustments(r.Msg.GetUnderstands()))
 	response := &pb.ActivityResponse{
 		NextPage: page.GetNextPage(), Currency: page.GetCurrency(), From: page.GetFrom(), Through: page.GetThrough(),
 		Balance: page.GetClosingBalance(), Held: page.GetClosingHeld(), LogId: page.GetLogId(),

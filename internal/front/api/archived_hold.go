@@ -55,7 +55,7 @@ func (s *Server) searchHold(ctx context.Context, t *tenant, id ledger.ScopedID) 
 func (r remote) searchHold(ctx context.Context, t *tenant, id ledger.ScopedID) (found foundHold, err error) {
 	timeout := cmp.Or(timeoutOf(ctx), archiveLookupTime)
 	request := &pb.StreamRequest{
-		Verb: pb.Verb_VERB_ARCHIVE_HOLD, Understands: streamcodec.PartiesVersion, Payload: id.ID[:], Party: new(uint32(id.Party)),
+		Verb: pb.Verb_VERB_ARCHIVE_HOLD, Understands: streamcodec.NewestVersion, Payload: id.ID[:], Party: new(uint32(id.Party)),
 		TimeoutMicros: uint64(max(timeout/time.Microsecond, 1)),
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)

@@ -53,7 +53,7 @@ func showRemainder(m *ledger.Remainder) *pb.Remainder {
 	if m == nil {
 		return nil
 	}
-	return &pb.Remainder{Legs: showEach(m.Legs, showLeg), Expires: timestamp(m.Expires), Captured: m.Captured}
+	return &pb.Remainder{Legs: showEach(m.Legs, showLeg), Expires: timestamp(m.Expires), Captured: m.Captured, Partial: m.Partial}
 }
 
 // showMoved leaves out the kinds whose operation or hold_legs already say what has moved.

@@ -79,7 +79,7 @@ func (s *session) readList(r reply) *pb.Failure {
 }
 
 func (p *listPage) pack() ([]byte, error) {
-	list := streamcodec.Packer{Understands: newestUnderstood}
+	list := streamcodec.Packer{Understands: streamcodec.AdjustVersion}
 	err := list.Message(&pb.ListPage{Position: uint64(p.position), NextPage: p.next})
 	for _, account := range p.accounts {
 		list.Account(account)

@@ -203,7 +203,7 @@ func (r remote) readStatement(ctx context.Context, memory *reservation, seen *pb
 		}
 		summary := proto.CloneOf(page.StatementResponse)
 		page.finish = func() error { // the page must still give the bytes that the replica sent
-			again, err := packStatement(summary, page.lines, streamcodec.DoubtVersion)
+			again, err := packStatement(summary, page.lines, streamcodec.NewestVersion)
 			if err == nil && uint32(ledger.Checksum(request.GetChecksum()).Extend(again)) != response.GetChecksum() {
 				return errCorruptResult
 			}
@@ -231,7 +231,7 @@ func (r remote) readPastBalance(ctx context.Context, memory *reservation, seen *
 
 // searchArchive has a replica look the expired ids up again, with the archive. It adds no record from after the first look-up.
 func (r remote) searchArchive(ctx context.Context, t *tenant, answer *replica.Answer) ([]*ledger.Record, error) {
-	request := &pb.StreamRequest{Verb: pb.Verb_VERB_ARCHIVE_LOOKUPS, Understands: streamcodec.DoubtVersion}
+	request := &pb.StreamRequest{Verb: pb.Verb_VERB_ARCHIVE_LOOKUPS, Understands: streamcodec.NewestVersion}
 	records, at := slices.Clone(answer.Operations), answer.OperationsAt
 	var sought []int
 	for i, record := range records {

@@ -142,7 +142,7 @@ func (s *session) handle(request *pb.StreamRequest, refusal *pb.Failure) {
 		case pb.Verb_VERB_STATEMENT:
 			r.failure = s.readStatement(r, unpackStatementQuery)
 		case pb.Verb_VERB_ACTIVITY:
-			r.understands = newestUnderstood
+			r.understands = atLeastAdjustments(r.understands)
 			r.failure = s.readStatement(r, unpackActivityQuery)
 		case pb.Verb_VERB_LIST_ACCOUNTS, pb.Verb_VERB_LIST_HOLDS:
 			r.failure = s.readList(r)

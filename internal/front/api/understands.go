@@ -16,6 +16,8 @@ import (
 // versionOf returns the least value of "understands" that covers a record.
 func versionOf(r *ledger.Record) uint32 {
 	switch kind := r.Op.Kind; {
+	case isPartialAdjustment(r):
+		return streamcodec.PartialVersion
 	case r.Op.NamesParty():
 		return streamcodec.PartiesVersion
 	case kind.NeedsVersion7() || r.Remainder != nil:
@@ -26,9 +28,14 @@ func versionOf(r *ledger.Record) uint32 {
 	return 0
 }
 
+func isPartialAdjustment(r *ledger.Record) bool {
+	return r.Op.Kind == ledger.Adjust && r.Remainder != nil && r.Remainder.Partial
+}
+
 var knownAtVersion = map[uint32]string{
 	streamcodec.PaymentsVersion: "transactions, holds, amendments and cuts",
 	streamcodec.AdjustVersion:   "adjustments, the remainders of holds and guarded transactions",
+	streamcodec.PartialVersion:  "partial remainders",
 }
 
 // checkUnderstood returns a failure if a reader does not understand one of the records, which may be nil.
@@ -36,7 +43,9 @@ func checkUnderstood(understands uint32, records ...*ledger.Record) *pb.Failure 
 	for _, r := range records {
 		if r != nil && understands < versionOf(r) {
 			what := fmt.Sprintf("of the kind %q", r.Op.Kind)
-			if r.Op.NamesParty() {
+			if isPartialAdjustment(r) {
+				what = "an adjustment that lists only some of its hold's legs"
+			} else if r.Op.NamesParty() {
 				what = "one that involves a party"
 			} else if r.Op.IsHold() && r.Remainder != nil {
 				what = "a hold that has been adjusted"
@@ -79,5 +88,7 @@ func checkHoldAnswerUnderstood(understands uint32, answer *replica.Answer) *pb.F
 	return nil
 }
 
-// newestUnderstood is what the caller of Activity, ListAccounts or ListHolds understands. Those calls came with cluster version 7.
-const newestUnderstood = streamcodec.AdjustVersion
+// atLeastAdjustments returns what the caller of Activity understands. That call came with cluster version 7.
+func atLeastAdjustments(understands uint32) uint32 {
+	return max(understands, streamcodec.AdjustVersion)
+}

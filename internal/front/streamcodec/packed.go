@@ -36,6 +36,12 @@ const AdjustVersion = 7
 // PartiesVersion is the value of "understands" from which a client can read assignments, and the records and accounts of parties.
 const PartiesVersion = 7
 
+// PartialVersion is the value of "understands" from which a client can read a partial remainder.
+const PartialVersion = 8
+
+// NewestVersion is the value of "understands" that covers everything.
+const NewestVersion = PartialVersion
+
 // A Packer writes one packed list of receipts, records or accounts. Positions and times are
 // delta-encoded: each is written as its difference from the one before.
 type Packer struct {
@@ -105,7 +111,9 @@ func (p *Packer) additions(r *ledger.Record) {
 	b := append(append(p.Bytes, additions, byte(len(r.HoldReference))), r.HoldReference...)
 	p.Bytes = wire.AppendBool(binary.AppendVarint(b, r.Swept), r.Remainder != nil)
 	if r.Remainder != nil {
-		p.Bytes = r.Remainder.Append(p.Bytes)
+		m := *r.Remainder
+		m.Partial = m.Partial && (p.Understands >= PartialVersion || r.Op.Kind == ledger.Adjust) // an earlier client must fail on such an adjustment
+		p.Bytes = m.Append(p.Bytes)
 	}
 }
 

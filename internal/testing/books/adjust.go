@@ -19,6 +19,25 @@ type Remainder struct {
 	Legs     []Leg
 	Expires  int64 // in Unix nanoseconds
 	Captured bool
+	Partial  bool // the hold stays open, and Legs has only the leg of each of the record's changes
+}
+
+// maxLegsRepeated is the most legs of a hold whose adjustments list them all from cluster version 8 on.
+const maxLegsRepeated = 8
+
+// listing returns the details of an adjustment of a hold that the hold's rules allow.
+func (h *hold) listing(r *Record, terms Terms) (before []Leg, after *Remainder) {
+	after = h.adjusted(&r.Op)
+	partial := terms.Version >= 8 || terms.Version == 0 && r.Remainder != nil && r.Remainder.Partial
+	if !partial || len(h.Legs) <= maxLegsRepeated || withAmounts(after.Legs) == nil {
+		return h.reserved(), after
+	}
+	all := after.Legs
+	after.Legs, after.Partial = nil, true
+	for _, c := range r.Changes {
+		before, after.Legs = append(before, h.remaining().Legs[c.Leg]), append(after.Legs, all[c.Leg])
+	}
+	return withAmounts(before), after
 }
 
 // Equal reports whether two remainders are the same, or are both nil.
@@ -26,7 +45,7 @@ func (m *Remainder) Equal(other *Remainder) bool {
 	if m == nil || other == nil {
 		return m == other
 	}
-	return slices.Equal(m.Legs, other.Legs) && m.Expires == other.Expires && m.Captured == other.Captured
+	return slices.Equal(m.Legs, other.Legs) && m.Expires == other.Expires && m.Captured == other.Captured && m.Partial == other.Partial
 }
 
 // A Value is what a Condition tests. It has its number in the schema.
@@ -95,9 +114,12 @@ func (h *hold) adjusted(op *Op) *Remainder {
 
 // Captures returns the legs along which an applied Adjust has moved money.
 func (r *Record) Captures() (legs []Leg) {
-	for _, c := range r.Changes {
+	for i, c := range r.Changes {
 		if r.Remainder != nil && c.Capture > 0 {
-			legs = append(legs, Leg{r.Remainder.Legs[c.Leg].Debit, r.Remainder.Legs[c.Leg].Credit, c.Capture})
+			if !r.Remainder.Partial {
+				i = c.Leg
+			}
+			legs = append(legs, Leg{r.Remainder.Legs[i].Debit, r.Remainder.Legs[i].Credit, c.Capture})
 		}
 	}
 	return legs
@@ -168,15 +190,19 @@ func (b *Books) declineIncreases(increases, extended []Leg) (must reasons) {
 }
 
 // adjust applies an Adjust whose details have been checked.
-func (b *Books) adjust(h *hold, r *Record) {
+func (b *Books) adjust(h *hold, r *Record, terms Terms) {
 	b.move(r.Captures())
-	if withAmounts(r.Remainder.Legs) == nil {
+	after := h.adjusted(&r.Op)
+	if withAmounts(after.Legs) == nil {
 		b.end(h, r)
 		return
 	}
-	b.reserve(h.reserved(), -1)
-	h.Remainder, h.changedAt = r.Remainder, r.Position
-	b.reserve(h.reserved(), 1)
+	b.reserve(h, -1)
+	if h.Remainder == nil {
+		h.adjustedIn = terms
+	}
+	h.Remainder, h.changedAt = after, r.Position
+	b.reserve(h, 1)
 	heap.Fix(&b.queue, h.place)
 }
 

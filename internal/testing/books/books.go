@@ -42,6 +42,8 @@ type account struct {
 	Account
 	incoming sum // what posting every open hold that pays the account would add
 	holds    int // the open holds that name the account
+
+	holdsInDoubt int // those that do so only by spent legs, under an unknown version
 }
 
 // An Ending says how a hold ended.
@@ -65,6 +67,9 @@ type Terms struct {
 // Cluster version 6 bounds net changes and the cuts of one entry, counts legs toward the pause between cuts, and lets a resolve hasten an expiry.
 func (t Terms) isFromVersion6() bool    { return t.Version >= 6 }
 func (t Terms) mayBeFromVersion6() bool { return t.Version == 0 || t.isFromVersion6() }
+
+// Cluster version 8 keeps a hold's spent legs, and takes no right for a deadline that extends nothing.
+func (t Terms) mayBeFromVersion8() bool { return t.Version == 0 || t.Version >= 8 }
 
 // New returns the books of an empty ledger.
 func New() *Books {
@@ -94,7 +99,7 @@ func (b *Books) Enter(r *Record, terms Terms) error {
 	}
 	switch h := b.holdOf(r); {
 	case h != nil && r.Kind == Adjust:
-		b.adjust(h, r)
+		b.adjust(h, r, terms)
 	case h != nil:
 		b.end(h, r)
 	case r.Outcome == Applied:
@@ -126,7 +131,7 @@ func (b *Books) DetailsOf(r *Record, terms Terms) (d Details) {
 			d.HoldReference = h.Reference
 		}
 		if r.Kind == Adjust && !slices.ContainsFunc(r.Changes, func(c Change) bool { return c.Leg >= len(h.Legs) }) {
-			d.Remainder = h.adjusted(&r.Op)
+			d.HoldLegs, d.Remainder = h.listing(r, terms)
 		}
 	}
 	return d
@@ -192,7 +197,7 @@ func (b *Books) apply(r *Record) {
 	case r.Expires != 0:
 		b.open[r.Key()] = &hold{Record: *r, changedAt: r.Position}
 		heap.Push(&b.queue, b.open[r.Key()])
-		b.reserve(r.Legs, 1)
+		b.reserve(b.open[r.Key()], 1)
 		b.holdsOf[r.Party]++
 	default:
 		b.move(r.WithSweep(r.Swept))
@@ -214,11 +219,20 @@ func (b *Books) move(legs []Leg) {
 }
 
 // reserve makes a hold's reservations, or with a sign of -1 releases them.
-func (b *Books) reserve(legs []Leg, sign int) {
+// A spent leg keeps its accounts from closing, unless the hold was first adjusted before cluster version 8.
+func (b *Books) reserve(h *hold, sign int) {
+	legs := h.reserved()
+	if h.adjustedIn.mayBeFromVersion8() {
+		legs = h.remaining().Legs
+	}
 	b.extraLegs += sign * max(len(legs)-1, 0)
 	b.mostExtraLegs = max(b.mostExtraLegs, b.extraLegs)
 	for _, c := range b.netChanges(legs) {
-		c.holds += sign
+		if c.net == (sum{}) && h.Remainder != nil && h.adjustedIn.Version == 0 {
+			c.holdsInDoubt += sign
+		} else {
+			c.holds += sign
+		}
 		if c.net.negative() {
 			c.Held -= int64(sign) * int64(c.net.low)
 		} else if sign > 0 {
@@ -232,7 +246,7 @@ func (b *Books) reserve(legs []Leg, sign int) {
 func (b *Books) end(h *hold, by *Record) {
 	delete(b.open, h.Key())
 	heap.Remove(&b.queue, h.place)
-	b.reserve(h.reserved(), -1)
+	b.reserve(h, -1)
 	ending := Ending{h.Position, by.Position, HoldExpired}
 	if by.Kind != Expiry {
 		ending.Outcome, b.unmarked = HoldVoided, new(*by)

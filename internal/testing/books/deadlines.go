@@ -5,8 +5,9 @@ import "cmp"
 // A hold is an open hold.
 type hold struct {
 	Record
-	place     int    // in the deadlines
-	changedAt uint64 // the position of the latest Adjust, or else of the hold
+	place      int    // in the deadlines
+	adjustedIn Terms  // of its first adjustment
+	changedAt  uint64 // the position of the latest Adjust, or else of the hold
 }
 
 func (h *hold) deadline() int64 { return h.remaining().Expires }

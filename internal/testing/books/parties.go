@@ -78,17 +78,19 @@ func (b *Books) knowsOf(op *Op, legs []Leg) bool {
 }
 
 // declineStranger returns the reason, if any, for which a party may not change an open hold.
-func (b *Books) declineStranger(h *hold, op *Op) (must reasons) {
+func (b *Books) declineStranger(h *hold, op *Op, version8 bool) (must reasons) {
 	legs, grows, shrinks := h.reserved(), op.Until != 0, op.Kind == Resolve || op.Finish
-	if op.Kind == Adjust {
+	if op.Kind == Adjust || version8 {
 		legs = h.Legs
 	}
 	if !b.knowsOf(op, legs) {
 		return reasons{{Outcome: UnknownHold}}
 	}
+	increases := false
 	for _, c := range op.Changes {
-		grows, shrinks = grows || c.Reserve > 0, shrinks || c.Reserve < 0 || c.Capture > 0
+		increases, shrinks = increases || c.Reserve > 0, shrinks || c.Reserve < 0 || c.Capture > 0
 	}
+	grows = increases || grows && (!version8 || !shrinks || op.Until > h.deadline())
 	must.add(op.Party != 0 && slices.ContainsFunc(legs, func(leg Leg) bool {
 		return grows && b.Owner(leg.Debit) != op.Party || (shrinks || !grows) && b.Owner(leg.Credit) != op.Party
 	}), NotOwner, ID{})

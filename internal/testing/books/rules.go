@@ -55,7 +55,11 @@ func (b *Books) Results(r *Record, terms Terms) []Result {
 		ending, ended := b.ended[r.HoldKey()]
 		ended = ended && b.knowsOf(&r.Op, b.endedLegs[r.HoldKey()])
 		if h := b.open[r.HoldKey()]; h != nil {
-			if refused := b.declineStranger(h, &r.Op); refused != nil {
+			refused := b.declineStranger(h, &r.Op, terms.Version >= 8)
+			if terms.Version == 0 && !slices.Contains(refused, r.Result) {
+				refused = b.declineStranger(h, &r.Op, r.Kind == Adjust || refused != nil || r.Outcome == NotOwner)
+			}
+			if refused != nil {
 				return refused
 			}
 			must.add(r.Time >= h.deadline(), HoldExpired, ID{})
@@ -70,6 +74,7 @@ func (b *Books) Results(r *Record, terms Terms) []Result {
 		must.add(b.accounts[r.Account] == nil, UnknownAccount, ID{})
 	case Amend:
 		must = b.declineAmend(&r.Op)
+		may.add(r.Close && b.accounts[r.Account] != nil && b.accounts[r.Account].holdsInDoubt > 0, AccountNotEmpty, ID{})
 	case Cut: // the documents don't say whether the previous cut's rows count, or this one's
 		rows, gap := len(b.opened)+len(b.open), int(time.Duration(r.Time-b.cutTime).Microseconds())
 		endedByAge := terms.TimeStoodStill && terms.mayBeFromVersion6()

@@ -117,15 +117,20 @@ func bookRemainder(m *ledger.Remainder) *books.Remainder {
 	if m == nil {
 		return nil
 	}
-	return &books.Remainder{Legs: bookLegs(m.Legs), Expires: m.Expires, Captured: m.Captured}
+	return &books.Remainder{Legs: bookLegs(m.Legs), Expires: m.Expires, Captured: m.Captured, Partial: m.Partial}
 }
 
 // setDetails gives a record the details that the books have computed.
 func setDetails(r *ledger.Record, d books.Details) {
 	r.HoldLegs, r.HoldReference, r.Swept = ledgerLegs(d.HoldLegs), d.HoldReference, d.Swept
-	if m := d.Remainder; m != nil {
-		r.Remainder = &ledger.Remainder{Legs: ledgerLegs(m.Legs), Expires: m.Expires, Captured: m.Captured}
+	r.Remainder = ledgerRemainder(d.Remainder)
+}
+
+func ledgerRemainder(m *books.Remainder) *ledger.Remainder {
+	if m == nil {
+		return nil
 	}
+	return &ledger.Remainder{Legs: ledgerLegs(m.Legs), Expires: m.Expires, Captured: m.Captured, Partial: m.Partial}
 }
 
 func ledgerLegs(legs []books.Leg) (converted []ledger.Leg) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"hash"
 	"slices"
@@ -120,7 +121,7 @@ func (m *model) enter(r ledger.Record, terms books.Terms) {
 	m.addVersions(&entered)
 	ends := (r.Op.Kind.NamesHold() || r.Op.Kind == ledger.Expiry) && m.books.Hold(hold).End == uint64(r.Position)
 	if entered.Expires != 0 || r.Op.Kind == ledger.Adjust {
-		m.remainders[hold] = append(m.remainders[hold], remainderVersion{r.Position, r.Remainder})
+		m.remainders[hold] = append(m.remainders[hold], remainderVersion{r.Position, cmp.Or(ledgerRemainder(m.books.Remainder(hold)), r.Remainder)})
 	}
 	switch {
 	case r.Op.Kind == ledger.OpenAccount:

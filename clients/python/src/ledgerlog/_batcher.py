@@ -10,7 +10,7 @@ from ledgerlog._replicas import ATTEMPT_SECONDS, AttemptFailed, Replicas, back_o
 from ledgerlog.errors import LedgerError, Overloaded, error_in, error_of
 from ledgerlog.v1 import ledger_pb2, stream_pb2
 
-UNDERSTANDS = 7  # the cluster version whose operations and outcomes this client knows
+UNDERSTANDS = 8  # the cluster version whose operations and outcomes this client knows
 _MAX_BATCH, _MAX_BATCH_BYTES = 4096, 256 << 10  # short ids triple in the server's encoding, which takes 1 MiB
 _MAX_QUEUED = 100_000
 

@@ -62,16 +62,18 @@ class Account(_message.Message):
     def __init__(self, id: _Optional[str] = ..., currency: _Optional[str] = ..., overdraft: _Optional[int] = ..., balance: _Optional[int] = ..., held: _Optional[int] = ..., version: _Optional[int] = ..., debits_blocked: bool = ..., credits_blocked: bool = ..., closed: bool = ..., party: _Optional[int] = ...) -> None: ...
 
 class ActivityRequest(_message.Message):
-    __slots__ = ["account", "end", "limit", "page"]
+    __slots__ = ["account", "end", "limit", "page", "understands"]
     ACCOUNT_FIELD_NUMBER: _ClassVar[int]
     END_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     PAGE_FIELD_NUMBER: _ClassVar[int]
+    UNDERSTANDS_FIELD_NUMBER: _ClassVar[int]
     account: str
     end: Point
     limit: int
     page: bytes
-    def __init__(self, account: _Optional[str] = ..., end: _Optional[_Union[Point, _Mapping]] = ..., limit: _Optional[int] = ..., page: _Optional[bytes] = ...) -> None: ...
+    understands: int
+    def __init__(self, account: _Optional[str] = ..., end: _Optional[_Union[Point, _Mapping]] = ..., limit: _Optional[int] = ..., page: _Optional[bytes] = ..., understands: _Optional[int] = ...) -> None: ...
 
 class ActivityResponse(_message.Message):
     __slots__ = ["balance", "currency", "held", "lines", "log_id", "next_page", "through"]
@@ -539,14 +541,16 @@ class Ref(_message.Message):
     def __init__(self, id: _Optional[str] = ..., party: _Optional[int] = ...) -> None: ...
 
 class Remainder(_message.Message):
-    __slots__ = ["captured", "expires", "legs"]
+    __slots__ = ["captured", "expires", "legs", "partial"]
     CAPTURED_FIELD_NUMBER: _ClassVar[int]
     EXPIRES_FIELD_NUMBER: _ClassVar[int]
     LEGS_FIELD_NUMBER: _ClassVar[int]
+    PARTIAL_FIELD_NUMBER: _ClassVar[int]
     captured: bool
     expires: _timestamp_pb2.Timestamp
     legs: _containers.RepeatedCompositeFieldContainer[Leg]
-    def __init__(self, legs: _Optional[_Iterable[_Union[Leg, _Mapping]]] = ..., expires: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., captured: bool = ...) -> None: ...
+    partial: bool
+    def __init__(self, legs: _Optional[_Iterable[_Union[Leg, _Mapping]]] = ..., expires: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., captured: bool = ..., partial: bool = ...) -> None: ...
 
 class Resolve(_message.Message):
     __slots__ = ["action", "hold", "id", "memo", "memo_data"]

@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class Batcher {
   /** The cluster version whose operations and outcomes this client knows. */
-  static final int UNDERSTANDS = 7;
+  static final int UNDERSTANDS = 8;
 
   private static final int MAX_BATCH = 4096;
   private static final int MAX_BATCH_BYTES = 256 << 10; // short ids triple in the server's encoding, which takes 1 MiB
