@@ -180,6 +180,7 @@ func newClient(options Options, watchlist *pki.Watchlist, thread RelayThread) (*
 	}
 	options.Timeout = cmp.Or(options.Timeout, 30*time.Second)
 	options.MaxPending = cmp.Or(options.MaxPending, 1<<17)
+	options.TLS = balancer.KeepSpaceOfIDs(options.TLS)
 	logID, _ := hex.DecodeString(options.LogID) // checked above
 
 	c := &Client{options: options, watchlist: watchlist, clock: timing.NewClock(), archiveLookups: semaphore.NewWeighted(maxArchiveLookups)}

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"crypto/tls"
 	"errors"
 	"net"
 	"os"
@@ -13,7 +14,6 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/front/api"
 	"github.com/ledgerlog/ledgerlog/internal/server/pki"
 	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 func TestAConnectedClientGainsTheRoleOfItsRenewal(t *testing.T) {
@@ -50,6 +50,7 @@ func TestAConnectedClientGainsTheRoleOfItsRenewal(t *testing.T) {
 }
 
 // renewable restarts a world's machines with new certificates. It returns a client that has the role, and a function that renews its certificate.
+// The role "foreign" is an admin of another authority. If the options have any TLS, the client does not reload through [client.LoadTLS].
 func (w *world) renewable(role string, options client.Options) (c *client.Client, renew func(role string)) {
 	certs, replica := apitest.Certificates(w.T, "test") // valid on the simulated clock
 	for _, m := range w.machines {
@@ -57,9 +58,16 @@ func (w *world) renewable(role string, options client.Options) (c *client.Client
 		m.credentials = replica
 		m.start()
 	}
+	w.must(pki.IssueClient(certs, "party-7", pki.PartyRole(7)))
+	w.must(pki.IssueClient(certs, "party-8", pki.PartyRole(8)))
 	renew = func(role string) {
+		source := filepath.Join(certs, role)
+		if role == "foreign" {
+			other, _ := apitest.Certificates(w.T, "test")
+			source = filepath.Join(other, "admin")
+		}
 		for _, suffix := range []string{".crt", ".key"} {
-			text, err := os.ReadFile(filepath.Join(certs, role+suffix))
+			text, err := os.ReadFile(source + suffix)
 			w.must(err)
 			w.must(os.WriteFile(filepath.Join(certs, "app"+suffix), text, 0o600))
 		}
@@ -68,6 +76,12 @@ func (w *world) renewable(role string, options client.Options) (c *client.Client
 	renew(role)
 	config, err := client.LoadTLS(certs, "app")
 	w.must(err)
+	if options.TLS != nil { // a program's own callback, which takes whatever is in the files
+		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			pair, err := tls.LoadX509KeyPair(filepath.Join(certs, "app.crt"), filepath.Join(certs, "app.key"))
+			return &pair, err
+		}
+	}
 	options.TLS, options.InOrder = config, true
 	return w.connected(options), renew
 }
@@ -167,7 +181,6 @@ func TestAReplicaThatHangsDuringARenewalIsLeft(t *testing.T) {
 
 // Only an admin may debit a blocked account. Any other writer gets a decline, and no denial.
 func TestATransferIsSentWithTheAdminRoleOfARenewal(t *testing.T) {
-	knownbug.Open(t, "client-renewal-to-admin-still-declines-a-blocked-debit")
 	inWorld(t, []float64{1}, func(w *world) {
 		c, renew := w.renewable("write", client.Options{})
 		renew("admin")
@@ -178,4 +191,31 @@ func TestATransferIsSentWithTheAdminRoleOfARenewal(t *testing.T) {
 			w.Errorf("the transfer was sent as %+v", writer)
 		}
 	})
+}
+
+func TestARenewalThatTheReplicasRefuseStopsNoPayment(t *testing.T) {
+	inWorld(t, []float64{1}, func(w *world) {
+		c, renew := w.renewable("write", client.Options{TLS: new(tls.Config)})
+		renew("foreign")
+		time.Sleep(3 * time.Second)
+		_, err := c.Transfer(w.within(time.Second), payment())
+		w.must(err)
+	})
+}
+
+func TestAClientKeepsTheSpaceOfIDsInWhichItBegan(t *testing.T) {
+	for _, roles := range [][2]string{{"write", "party-7"}, {"party-7", "write"}, {"party-7", "party-8"}} {
+		for _, ownCallback := range []*tls.Config{nil, {}} {
+			inWorld(t, []float64{1, 2}, func(w *world) {
+				c, renew := w.renewable(roles[0], client.Options{TLS: ownCallback})
+				renew(roles[1])
+				w.machines[0].kill()
+				_, err := c.Transfer(w.Context(), payment())
+				w.must(err)
+				if writer := w.machines[1].LastWrite().Writer; writer.Name != roles[0] {
+					w.Errorf("a client that began as %s has written as %+v", roles[0], writer)
+				}
+			})
+		}
+	}
 }

@@ -12,8 +12,11 @@ import (
 // A front's certificate must name the host. If another library dials a front's IP address, set ServerName to that address.
 //
 // The configuration notices new files within a second, so a renewed certificate needs no restart.
-// If the renewal has a wider role, a Client reconnects when a call needs that role. A narrower
+// If the renewal has a wider role, a Client reconnects within another second. A narrower
 // role holds only for new connections: revoke the old certificate to close the others.
+//
+// A renewal to or from a party's role is ignored, and the old certificate stays in use. Each party
+// has its own ids, so a retry would be a new payment there. See "Moving a writer" in docs/parties.md.
 func LoadTLS(dir, name string) (*tls.Config, error) {
 	credentials, err := pki.Load(dir, name)
 	if err != nil {

@@ -4,6 +4,8 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"net"
+	"sync"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/server/pki"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
@@ -12,6 +14,40 @@ import (
 // A connection keeps the role of the certificate that it presented in its handshake. The connection is
 // outdated if a new handshake would present a wider role. A denial on an outdated connection is not
 // final: the client replaces the connection, and asks again.
+//
+// One use of the admin role is never denied: a writer's debit of a blocked account gets a final decline.
+// So a link with the write role does not wait for a denial, but polls for a renewal.
+
+// renewalPollInterval is as long as [pki.Credentials] take to notice new files.
+const renewalPollInterval = time.Second
+
+// KeepSpaceOfIDs returns a configuration whose handshakes all present certificates of one space of ids, which is that of the first.
+// In place of a certificate of another space, it presents the last one that it has accepted. A nil configuration stays nil.
+func KeepSpaceOfIDs(config *tls.Config) *tls.Config {
+	if config == nil || config.GetClientCertificate == nil {
+		return config
+	}
+	var (
+		mu           sync.Mutex
+		accepted     *tls.Certificate
+		acceptedRole pki.Role
+	)
+	choose, kept := config.GetClientCertificate, config.Clone()
+	kept.GetClientCertificate = func(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		pair, err := choose(request)
+		role, ok := roleOf(pair)
+		if err != nil || !ok {
+			return pair, err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if accepted == nil || role.SharesIDsWith(acceptedRole) {
+			accepted, acceptedRole = pair, role
+		}
+		return accepted, nil
+	}
+	return kept
+}
 
 // A presentedCertificate is the client's certificate in one handshake. The zero value says that none was chosen.
 type presentedCertificate struct {
@@ -77,7 +113,41 @@ func (l *Link) CheckRole(response *pb.StreamResponse) {
 	}
 }
 
-// Outdated reports whether [Link.CheckRole] has marked the link. The [Sender] must then hold back new
+// watchForRenewal polls for the admin role in the background, until the link is dropped. The link is given up only once
+// its replica has accepted the renewal on a new connection, so a certificate that the replicas refuse stops no payment.
+func (b *Balancer) watchForRenewal(l *Link) {
+	presented := &l.conn.socket.presented
+	if presented.role != pki.RoleWrite {
+		return
+	}
+	time.AfterFunc(renewalPollInterval, func() {
+		var renewed *connection
+		if !l.Outdated() && presented.isOutdated() {
+			noWait := func(time.Duration) bool { return true }
+			renewed, _ = b.dialAndAwaitReady(b.ctx, l.replica, noWait, nil) // the next poll tries again
+		}
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		if renewed != nil {
+			b.replaceOutdated(l, renewed)
+		} else if !l.dropped {
+			b.watchForRenewal(l)
+		}
+	})
+}
+
+// replaceOutdated marks a link as outdated. Its replacement becomes the spare, unless that would put a write in doubt.
+func (b *Balancer) replaceOutdated(l *Link, replacement *connection) {
+	l.outdated.Store(true)
+	if l.dropped || b.spare.hasWrites() {
+		replacement.close()
+	} else {
+		b.replaceSpare(newLink(replacement, l.replica))
+	}
+	b.Update(b.clock.Now())
+}
+
+// Outdated reports whether the link has been marked as outdated. The [Sender] must then hold back new
 // writes, since the link is dropped only when the writes in flight have ended.
 func (l *Link) Outdated() bool { return l.outdated.Load() }
 

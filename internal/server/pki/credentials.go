@@ -100,12 +100,12 @@ func (c *Credentials) reload() error {
 }
 
 // mayBecome reports whether a running process may take on a new identity. A replica is bound to its slot,
-// a front to its name, and a client only to its cluster.
+// a front to its name, and a client to its cluster and its space of ids. In another space, a retry would be a new payment.
 func (id Identity) mayBecome(next Identity) bool {
 	if id.Role.isServer() || next.Role.isServer() {
 		return id == next
 	}
-	return id.Cluster == next.Cluster
+	return id.Cluster == next.Cluster && id.Role.SharesIDsWith(next.Role)
 }
 
 func (m *material) validAt(t time.Time) bool {

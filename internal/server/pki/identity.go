@@ -63,6 +63,9 @@ func (r Role) Party() uint16 {
 	return uint16(number)
 }
 
+// SharesIDsWith reports whether two roles write in one space of ids, so that either can retry the other's operations.
+func (r Role) SharesIDsWith(other Role) bool { return r.Party() == other.Party() }
+
 // Allows reports whether a holder of role r may do something that requires the role needed.
 func (r Role) Allows(needed Role) bool {
 	switch r {

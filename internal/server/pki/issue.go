@@ -90,8 +90,12 @@ func IssueClient(dir, name string, role Role) error {
 	if err != nil {
 		return err
 	}
-	if holderOfFile(dir, name).Role == RoleFront {
+	switch old := holderOfFile(dir, name).Role; {
+	case old == RoleFront:
 		return fmt.Errorf("%s%s is a front's certificate; choose another name", name, certSuffix)
+	case old.isClient() && !old.SharesIDsWith(role):
+		return fmt.Errorf("%s%s has the %s role, and the %s role has other ids, so a payment that is retried with the renewal would be made twice; "+
+			"choose another name, and see \"Moving a writer\" in docs/parties.md", name, certSuffix, old, role)
 	}
 	return ca.issueClient(name, role)
 }
