@@ -88,12 +88,10 @@ func (v Inventory) errBeyondEnd() error {
 }
 
 func (v Inventory) positionAt(ctx context.Context, at int64) (order.Position, error) {
-	s, _, err := v.SearchTime(ctx, at-1, sideBySide) // records of one time are of one entry, and so in one segment
+	s, _, err := v.SearchTime(ctx, at, sideBySide) // imported records of one time may fill many segments
 	if errors.Is(err, ErrNotArchived) {
-		// Only a later snapshot shows that nothing more had been written by then.
-		newest, err := v.Snapshot(ctx, v.Snapshots[len(v.Snapshots)-1])
-		if err != nil || newest.Time < at {
-			return 0, cmp.Or(err, v.errBeyondEnd())
+		if err := v.checkReaches(ctx, at); err != nil {
+			return 0, err
 		}
 		s.First, s.FirstTime = v.End()+1, at+1
 	} else if err != nil {
@@ -126,6 +124,20 @@ func (v Inventory) positionAt(ctx context.Context, at int64) (order.Position, er
 	}
 	unknown := fmt.Errorf("that time is %w: it is before position %d, and no record just before that position is there", ErrNotArchived, s.First)
 	return 0, cmp.Or(err, errors.Join(v.Losses(Range{1, last})...), unknown)
+}
+
+// checkReaches is given a time that no archived record follows. It returns nil if a snapshot or a record shows that nothing more
+// had been written by then. A record of that very time does, since the archive ends between entries, and after any import.
+func (v Inventory) checkReaches(ctx context.Context, at int64) error {
+	newest, err := v.Snapshot(ctx, v.Snapshots[len(v.Snapshots)-1])
+	if err == nil && newest.Time >= at {
+		return nil
+	}
+	_, _, searchErr := v.SearchTime(ctx, at-1, sideBySide)
+	if errors.Is(searchErr, ErrNotArchived) {
+		return cmp.Or(err, v.errBeyondEnd())
+	}
+	return searchErr
 }
 
 // hasReached reports whether the archive shows that the log had assigned a point's position by that point's time.

@@ -54,9 +54,12 @@ func (v WithIDs) Collect(c *postings.Collector, r postings.Range) error {
 // A Lookup completes the answer to a look-up from the archive, in steps like those of a [Statement].
 //
 // A kept receipt becomes its whole record. An id that has expired or is in doubt becomes its record too, or nil if the id never ran, which
-// the archive proves if it has all history since shortly before the id's date. Any other answer stays as it is.
+// the archive proves if it has all history since shortly before the id's date. That proof relies on kept receipts for the ids of fast
+// clocks, so it fails if the log has forgotten any id since the caller's "after". Any other answer stays as it is.
 type Lookup struct {
 	Records []*ledger.Record
+	// Since is the first position at which the ids can have run, if the caller knows it. Set it before the first step.
+	Since ledger.Position
 
 	at       ledger.Position           // of the answer
 	receipts []int                     // the indexes of the kept receipts that are left to complete
@@ -163,8 +166,11 @@ func (l *Lookup) beginAt(v *View, p ledger.Position) error {
 }
 
 func (l *Lookup) conclude(v *View) {
+	if v.Retained.Forgotten().AnySince(l.Since) {
+		return
+	}
 	for id, indexes := range l.sought {
-		if v.Retained.Closes(id.ID) && !l.coveredAfter.After(statemachine.ClosedAfter(id.ID)) && !v.Retained.ForgetsIDs() {
+		if v.Retained.Closes(id.ID) && !l.coveredAfter.After(statemachine.ClosedAfter(id.ID)) {
 			for _, i := range indexes {
 				l.Records[i] = nil
 			}

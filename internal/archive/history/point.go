@@ -118,11 +118,17 @@ func (v *View) searchBetween(time int64, start, high ledger.Position) (_ ledger.
 		if err != nil {
 			return 0, false, err
 		}
-		certain = certain || records[0].Time <= time // each entry has a time of its own, and lies in one segment
 		if records[0].Time < time {
-			low = middle + 1
+			low, certain = middle+1, true
 		} else {
 			high = middle
+		}
+		if high == start && records[0].Time == time {
+			first, err := v.Retained.Expand(records, 0)
+			if err != nil {
+				return 0, false, err
+			}
+			certain = certain || !first[0].MayBeImported()
 		}
 	}
 	return high, certain, nil

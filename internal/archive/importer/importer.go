@@ -49,7 +49,7 @@ type Result struct {
 }
 
 // writer is the name that imported records have.
-var writer = ledger.Writer{Name: "import"}
+var writer = ledger.Writer{Name: ledger.ImporterName}
 
 // Run fills a directory that is empty, or holds an interrupted import. The caller must hold its lock. No replica can start
 // on it until Run has returned nil, and after an error it is empty. The error for the first line at fault is a [*LineError].

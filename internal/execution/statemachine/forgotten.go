@@ -44,10 +44,13 @@ type Forgotten struct {
 	ofParties                 partyDates // for a party's ids, in place of ahead and far
 }
 
+// AnySince reports whether any id that ran at or after a position has left no trace.
+func (f Forgotten) AnySince(since ledger.Position) bool { return f.through >= max(since, 1) }
+
 // MayInclude reports whether an id that a search has not found may have run nonetheless, at or after a position.
 func (f Forgotten) MayInclude(scoped ledger.ScopedID, since ledger.Position) bool {
 	id := scoped.ID
-	if f.through < max(since, 1) {
+	if !f.AnySince(since) {
 		return false
 	}
 	isLater := Dated(id) && f.afterMillis < millisOf(id) && millisOf(id) < f.beforeMillis
@@ -58,10 +61,10 @@ func (f Forgotten) MayInclude(scoped ledger.ScopedID, since ledger.Position) boo
 }
 
 // Forgotten covers every look-up that has ended before the call.
-func (m *Machine) Forgotten() Forgotten {
-	snap := m.snapshot.Load()
-	return snap.spent.forgotten(snap.rules, snap.applied.Time)
-}
+func (m *Machine) Forgotten() Forgotten { return m.Past().Forgotten() }
+
+// Forgotten covers every look-up that has ended before the snapshot was taken.
+func (p Past) Forgotten() Forgotten { return p.snap.spent.forgotten(p.snap.rules, p.snap.applied.Time) }
 
 // forgotten takes the log's time, in Unix nanoseconds.
 func (s *spentIDs) forgotten(rules *Rules, now int64) Forgotten {

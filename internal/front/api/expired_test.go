@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -284,6 +285,23 @@ func TestOnlyACutThatWasMadeIsCalledGone(t *testing.T) {
 		d.wantReason(err, want)
 		if strings.Contains(err.Error(), "gone") != errors.Is(why, statemachine.ErrCutGone) {
 			t.Errorf("%v is told as %v", why, err)
+		}
+	}
+}
+
+func TestALookUpInTheArchiveHonoursAfter(t *testing.T) {
+	d := open(t, api.Options{Plaintext: true})
+	d.expire(d.grpc(nil))
+	d.replica.Log.Forget(1)
+	id := named("unused")
+	for _, after := range []uint64{0, 2, 5000} { // in doubt, absent, and beyond the log's end
+		lookUp := func(verb pb.Verb) string {
+			request := &pb.StreamRequest{Tag: 1, Verb: verb, Payload: id[:], After: &after, AcceptsExpired: true, Understands: 7, TimeoutMicros: 1e6}
+			response := d.ask(d.bare(), request)
+			return fmt.Sprint(response.GetFailure().GetReason(), response.GetPayload())
+		}
+		if got, want := lookUp(pb.Verb_VERB_ARCHIVE_LOOKUPS), lookUp(pb.Verb_VERB_LOOKUPS); got != want {
+			t.Errorf("after position %d, the archive's answer is %s, and a plain look-up's is %s", after, got, want)
 		}
 	}
 }

@@ -67,14 +67,20 @@ func (s *Server) read(t *tenant, seen *pb.Seen, query replica.Query, done func(r
 // afterSeen checks what a stream's caller has seen, which includes its "after" unless that is nil. It then calls
 // start with the results of [Server.checkSeenWithin], on another goroutine if the check had to wait.
 func (s *session) afterSeen(seen *pb.Seen, after *uint64, timeout time.Duration, bytes int, start func(left time.Duration, _ error)) {
-	if after != nil {
-		seen = seenThrough(seen, *after)
-	}
+	seen = seenWith(seen, after)
 	if s.server.plainlyHolds(seen) {
 		start(timeout, nil)
 		return
 	}
 	go func(seen *pb.Seen) { start(s.server.checkSeenWithin(timeout, seen, s.memory.tenant, bytes)) }(seen)
+}
+
+// seenWith adds a caller's "after" to what the caller has seen. Either may be nil.
+func seenWith(seen *pb.Seen, after *uint64) *pb.Seen {
+	if after == nil {
+		return seen
+	}
+	return seenThrough(seen, *after)
 }
 
 // seenThrough adds a position to what a caller has seen, which may be nil.

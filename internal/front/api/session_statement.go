@@ -80,7 +80,7 @@ func (s *session) lookUpInArchive(r reply, timeout time.Duration) *pb.Failure {
 	}
 	t := s.memory.tenant
 	find := func(ctx context.Context, r *reply, ids []ledger.ID) ([]*ledger.Record, error) {
-		ctx, end, err := s.server.beginPage(ctx, s.memory, r.request.GetSeen())
+		ctx, end, err := s.server.beginPage(ctx, s.memory, seenWith(r.request.GetSeen(), r.request.After))
 		if err != nil {
 			return nil, err
 		}
@@ -89,7 +89,7 @@ func (s *session) lookUpInArchive(r reply, timeout time.Duration) *pb.Failure {
 		if f != nil {
 			return nil, failureError{f}
 		}
-		answer, err := s.server.awaitRead(ctx, t, replica.Query{Operations: ids, Space: space})
+		answer, err := s.server.awaitRead(ctx, t, replica.Query{Operations: ids, Space: space}.WithSince(lookupSince(r.request.After)))
 		if err != nil {
 			return nil, err
 		}

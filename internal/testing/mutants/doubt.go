@@ -8,7 +8,7 @@ func init() {
 	const machine, trial, fast = "execution/statemachine", "NoIDRunsTwiceUnderRetainIDs", "FromAFastClockNeither"
 	add("forgotten-id-runs-again", "testing/sim", "PaymentSeeds", patch{"execution/statemachine/retries.go", `spent.forgottenThrough != 0`, `false`})
 	add("version-6-refuses-ids-in-doubt", machine, "Version6RefusesNo", patch{"execution/statemachine/release.go", `executor: frozen}`, `executor: planned}`})
-	add("old-after-proves-an-id-new", machine, "AForgottenIDDoesNotRunAgain", patch{"execution/statemachine/forgotten.go", `f.through < max(since, 1)`, `f.through == 0 || since != 0`})
+	add("old-after-proves-an-id-new", machine, "AForgottenIDDoesNotRunAgain", patch{"execution/statemachine/forgotten.go", `f.through >= max(since, 1)`, `f.through != 0 && since == 0`})
 	add("copy-in-doubt-answers-a-proven-copy", machine, trial, patch{"execution/statemachine/retries.go", `x.answer(i, since, receipt)`, `x.answer(i, 0, receipt)`})
 	add("second-proven-copy-runs-too", machine, trial, patch{"execution/statemachine/retries.go", `if receipt.Outcome == 0 {
 		x.answerFromOpenSegment`, `if receipt.Outcome == 0 && !x.refuser.doubts {
@@ -22,5 +22,7 @@ func init() {
 	add("unproven-since-proves-an-id-new", "replica", "JudgedByItsOwnAfter", patch{"replica/gateway/since.go", ` && !b.requests[i].unproven`, ``})
 	add("one-after-covers-a-batch", "front/api", "OneOperationsAfter", patch{"front/api/unary.go", `!allHaveOne && least <= most`, `!allHaveOne && false`})
 	add("archive-adds-a-later-record", "archive/history", "NoRecordFromAfterALookUps", patch{"archive/history/lookup.go", ` && r.Position <= l.at`, ``})
+	add("archive-denies-a-forgotten-id", "archive/history", "DeniesNoForgottenID", patch{"archive/history/lookup.go", `v.Retained.Forgotten().AnySince(l.Since)`, `v.Retained.ForgetsIDs()`})
+	add("archive-lookup-ignores-after", "front/api", "InTheArchiveHonoursAfter", patch{"front/api/session_statement.go", `seenWith(r.request.GetSeen(), r.request.After)`, `r.request.GetSeen()`})
 	add("earlier-client-gets-an-id-in-doubt", "front/api", "AnEarlierClientCannotMisread", patch{"front/api/expired.go", ` && understands >= streamcodec.DoubtVersion}`, `}`})
 }

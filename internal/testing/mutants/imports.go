@@ -1,0 +1,11 @@
+package main
+
+// These mutants let a retry land in another space of ids, or misread imported history.
+func init() {
+	add := func(name, pkg, test string, change patch) {
+		mutants = append(mutants, mutant{name: name, tests: []string{"./internal/" + pkg, "-run=" + test}, patches: []patch{change}})
+	}
+	add("renewal-changes-the-space-of-ids", "server/pki", "ARenewalMayChange", patch{"server/pki/credentials.go", ` && id.Role.SharesIDsWith(next.Role)`, ``})
+	add("imported-day-lies-in-one-segment", "archive/history", "AnImportedDay", patch{"archive/history/point.go", `!first[0].MayBeImported()`, `len(first) > 0`})
+	add("restore-cuts-an-imported-day", "archive/history", "AnImportedDay", patch{"archive/target.go", `v.SearchTime(ctx, at, sideBySide)`, `v.SearchTime(ctx, at-1, sideBySide)`})
+}
