@@ -264,21 +264,46 @@ func withScratch(use func(*blob.Store) error) error {
 }
 
 // verifyArchive is [archive.Inventory.Verify] that shows its progress, and checks the posting lists too.
-func verifyArchive(ctx context.Context, found archive.Inventory, start order.Position, scratch *blob.Store) (archive.Report, error) {
+// It prints each problem and cut before it shows a later position, since a check may be killed, and go on from there.
+func verifyArchive(ctx context.Context, found archive.Inventory, start order.Position, scratch *blob.Store, printed findingsPrinter) (archive.Report, error) {
 	var reached atomic.Uint64
 	reached.Store(uint64(start))
 	defer reportProgress(func() string { return fmt.Sprintf("Verified through position %d of %d.", reached.Load(), found.End()) })()
-	report, err := found.VerifyFrom(ctx, start, scratch, func(p order.Position) { reached.Store(uint64(p)) })
+	report, err := found.VerifyFrom(ctx, start, scratch, func(p order.Position, soFar *archive.Report) {
+		printed.catchUp(soFar)
+		reached.Store(uint64(p))
+	})
 	own := archive.Inheritance{From: found, Range: archive.Range{First: 1, Last: found.End()}}
 	for parts := append([]archive.Inheritance{own}, report.Inherited...); err == nil && len(parts) > 0; parts = parts[1:] {
 		var damaged []error
 		damaged, err = archived.CheckLists(ctx, parts[0].From.Archive, parts[0].Range)
 		report.Problems = append(report.Problems, damaged...)
 	}
+	printed.catchUp(&report)
 	if err != nil && reached.Load() > 0 {
 		err = fmt.Errorf("%w; to go on, run `ledgerlog archive verify` with --start %d", err, reached.Load())
 	}
 	return report, err
+}
+
+// A findingsPrinter prints each cut and problem of a growing report once.
+type findingsPrinter struct {
+	repaired       bool // the cluster has just mended what it can
+	cuts, problems int  // how many have been printed
+}
+
+func (p *findingsPrinter) catchUp(report *archive.Report) {
+	for _, cut := range report.Cuts[p.cuts:] {
+		printBesideProgress("cut         %v at position %d has the digest %x\n", client.ID(cut.ID), cut.Position, cut.Digest)
+	}
+	for _, problem := range report.Problems[p.problems:] {
+		label := "PROBLEM"
+		if p.repaired && archive.IsLost(problem) {
+			label = "STILL LOST"
+		}
+		printBesideProgress("%-11s %v\n", label, problem)
+	}
+	p.cuts, p.problems = len(report.Cuts), len(report.Problems)
 }
 
 type archiveVerifyVerb struct {
@@ -297,12 +322,12 @@ func (v *archiveVerifyVerb) Run(ctx context.Context) error {
 	if end := found.End(); v.Start > uint64(end) {
 		return fmt.Errorf("--start is beyond the archive's end, at position %d: give the position that the interrupted check has printed", end)
 	}
+	fmt.Printf("log         %v\nhistory     through position %d, in %d segments and %d snapshots\n", found.Log, found.End(), len(found.Segments), len(found.Snapshots))
 	var report archive.Report
 	err = withScratch(func(scratch *blob.Store) (err error) {
-		report, err = verifyArchive(ctx, found, order.Position(v.Start), scratch)
+		report, err = verifyArchive(ctx, found, order.Position(v.Start), scratch, findingsPrinter{})
 		return err
 	})
-	fmt.Printf("log         %v\nhistory     through position %d, in %d segments and %d snapshots\n", found.Log, found.End(), len(found.Segments), len(found.Snapshots))
 	var inherited []archive.Range
 	for _, each := range report.Inherited {
 		fmt.Printf("inherited   positions %d to %d, from log %v\n", each.First, each.Last, each.From.Log)
@@ -311,18 +336,12 @@ func (v *archiveVerifyVerb) Run(ctx context.Context) error {
 	for _, hole := range archive.Holes(archive.Range{First: 1, Last: found.End()}, found.Segments, inherited) {
 		fmt.Printf("absent      positions %d to %d\n", hole.First, hole.Last)
 	}
-	for _, cut := range report.Cuts {
-		fmt.Printf("cut         %v at position %d has the digest %x\n", client.ID(cut.ID), cut.Position, cut.Digest)
-	}
 	fmt.Printf("verified    %d records, of which %d were executed again\n", report.Records, report.Replayed)
 	if report.Skipped > 0 {
 		fmt.Printf("unchecked   the history through position %d, which --start leaves to the earlier check\n", report.Skipped)
 	}
 	if !v.endConfirmed {
 		fmt.Printf("unchecked   whether the archive once went beyond position %d: only this log's cluster knows, and it is asked if --from and --log are left out\n", found.End())
-	}
-	for _, problem := range report.Problems {
-		fmt.Printf("PROBLEM     %v\n", problem)
 	}
 	if err != nil {
 		return fmt.Errorf("the check is incomplete: %w", err)

@@ -32,11 +32,7 @@ func (v *archiveRepairVerb) Run(ctx context.Context) error {
 	var report archive.Report
 	err = errors.Join(err, source.unvouched)
 	if err == nil {
-		report, err = verifyArchive(ctx, found, 0, nil)
-	}
-	for _, problem := range report.Problems {
-		label := map[bool]string{true: "STILL LOST", false: "PROBLEM   "}[archive.IsLost(problem)]
-		fmt.Printf("%s  %v\n", label, problem)
+		report, err = verifyArchive(ctx, found, 0, nil, findingsPrinter{repaired: true})
 	}
 	if err != nil {
 		return exitError{fmt.Errorf("the backup is complete, but the rest of the archive fails its check: %w", err), exitDeclined}

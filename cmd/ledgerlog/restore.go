@@ -7,8 +7,10 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -91,15 +93,37 @@ type undoneEntry struct {
 	LogID string `json:"log_id"`
 }
 
-// export leaves a whole file or none.
+// export leaves a whole file or none, even if the process is killed: the file gets its name only once it is durable.
 func (v *restoreVerb) export(ctx context.Context, plan *restore.Plan) error {
-	file, err := os.OpenFile(v.Export, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if errors.Is(err, os.ErrExist) {
+	if _, err := os.Lstat(v.Export); err == nil {
 		return fmt.Errorf("%s exists: name a new file, or leave --export out if that is this restore's export", v.Export)
-	} else if err != nil {
+	}
+	dir, name := filepath.Split(v.Export)
+	file, err := os.CreateTemp(dir, name+".*.incomplete")
+	if err != nil {
 		return err
 	}
-	out := bufio.NewWriter(file)
+	count, err := writeUndone(ctx, plan, file)
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+		err = os.Rename(file.Name(), v.Export)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	parent, err := vfs.OS(dir)
+	if err == nil {
+		err = parent.SyncDir(".")
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(v.Export))
+	}
+	fmt.Printf("\nExported %d records to %s.\n", count, v.Export)
+	return nil
+}
+
+// writeUndone writes the records that a restore undoes, as JSON lines, and returns their number.
+func writeUndone(ctx context.Context, plan *restore.Plan, to io.Writer) (_ int64, err error) {
+	out := bufio.NewWriter(to)
 	undone := append([]restore.Undone{plan.Undone}, plan.Later...)
 	var total int64
 	for _, u := range undone {
@@ -116,11 +140,7 @@ func (v *restoreVerb) export(ctx context.Context, plan *restore.Plan) error {
 		})
 	}
 	stop()
-	if err := errors.Join(err, out.Flush(), file.Sync(), file.Close()); err != nil {
-		return errors.Join(err, os.Remove(v.Export))
-	}
-	fmt.Printf("\nExported %d records to %s.\n", count.Load(), v.Export)
-	return nil
+	return count.Load(), errors.Join(err, out.Flush())
 }
 
 func (v *restoreVerb) restore(ctx context.Context, plan *restore.Plan, slot vsr.Slot) error {

@@ -57,7 +57,7 @@ func (w *verifier) replayRange(ctx context.Context, before, through order.Positi
 	steps := slices.DeleteFunc(w.skipTo(before, w.steps()), func(s step) bool {
 		return s.segment == nil && s.through >= before || s.segment != nil && s.segment.First > through
 	})
-	if err := w.walk(ctx, steps, reached); err != nil {
+	if err := w.walk(ctx, steps, func(p order.Position, _ *Report) { reached(p) }); err != nil {
 		return err
 	}
 	return errors.Join(w.Problems...)

@@ -56,12 +56,12 @@ type verifier struct {
 // from each snapshot to the next, and compares every outcome, balance, hold and cut's digest. Damage is a problem
 // in the report, and an outage is an error. The scratch store needs room for one snapshot's accounts. Without that store, nothing is executed.
 func (v Inventory) Verify(ctx context.Context, scratch *blob.Store, reached func(order.Position)) (Report, error) {
-	return v.VerifyFrom(ctx, 0, scratch, reached)
+	return v.VerifyFrom(ctx, 0, scratch, func(p order.Position, _ *Report) { reached(p) })
 }
 
 // VerifyFrom goes on with a verification that has reached a position. It begins at the last snapshot before that position,
-// and reads none of the history before that snapshot.
-func (v Inventory) VerifyFrom(ctx context.Context, start order.Position, scratch *blob.Store, reached func(order.Position)) (Report, error) {
+// and reads none of the history before that snapshot. So reached is given the report so far, whose problems and cuts a later verification would miss.
+func (v Inventory) VerifyFrom(ctx context.Context, start order.Position, scratch *blob.Store, reached func(order.Position, *Report)) (Report, error) {
 	w := verifier{Inventory: v, scratch: scratch, read: map[string]bool{}, blobAt: map[order.Position]blob.Ref{}}
 	if err := w.note(w.judgeByNewestSnapshot(ctx)); err != nil {
 		return w.Report, err
@@ -113,7 +113,7 @@ func (w *verifier) skipTo(start order.Position, steps []step) []step {
 }
 
 // walk takes the steps in order, while the next segments download.
-func (w *verifier) walk(ctx context.Context, steps []step, reached func(order.Position)) error {
+func (w *verifier) walk(ctx context.Context, steps []step, reached func(order.Position, *Report)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ahead := make([]*prefetch, len(steps))
@@ -134,7 +134,7 @@ func (w *verifier) walk(ctx context.Context, steps []step, reached func(order.Po
 		if err := w.note(err); err != nil {
 			return err
 		}
-		reached(steps[i].through)
+		reached(steps[i].through, &w.Report)
 	}
 	return nil
 }
