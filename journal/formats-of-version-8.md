@@ -22,3 +22,4 @@ Several fixes need to change those, and were made side by side. One version for 
 
 | Format | Change in version 8 | Gate |
 |---|---|---|
+| The timeline of terms | A change's limits leave out the table of fronts. | `Rules.TermsOmitFronts` |

@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -144,9 +145,11 @@ func (a Archive) momentName(dir string, m Moment) string {
 // A descriptor is three lines of text: its format, its fields as JSON, and a SHA-256. The hash
 // also covers the object's name, so a descriptor in the wrong place counts as damaged.
 const (
-	descriptorFormat   = "ledgerlog archive 1\n"
-	checksumLineBytes  = 2*sha256.Size + 1
-	maxDescriptorBytes = 1 << 20
+	descriptorFormat  = "ledgerlog archive 1\n"
+	checksumLineBytes = 2*sha256.Size + 1
+	// maxDescriptorBytes is beyond anything that is written. The largest descriptor has about 360 MB:
+	// that of a segment which follows 4,096 changes to a full table of fronts, at cluster version 7.
+	maxDescriptorBytes = math.MaxInt32
 )
 
 func encodeDescriptor(name string, fields any) []byte {
@@ -161,13 +164,9 @@ func appendChecksum(name string, text []byte) []byte {
 	return fmt.Appendf(slices.Clip(text), "%x\n", sha256.Sum256(append([]byte(name+"\n"), text...)))
 }
 
-func readDescriptor[T any](ctx context.Context, a Archive, name string) (T, error) {
-	return readDescriptorUpTo[T](ctx, a, name, maxDescriptorBytes)
-}
-
-func readDescriptorUpTo[T any](ctx context.Context, a Archive, name string, maxBytes int64) (fields T, err error) {
+func readDescriptor[T any](ctx context.Context, a Archive, name string) (fields T, err error) {
 	defer func() { err = naming(name, err) }()
-	body, err := a.Bucket.Read(ctx, name, 0, maxBytes)
+	body, err := a.Bucket.Read(ctx, name, 0, maxDescriptorBytes)
 	if err != nil {
 		return fields, err
 	}

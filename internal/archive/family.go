@@ -29,27 +29,36 @@ func (b Branch) SharedWith(other Branch) (shared order.Position) {
 	return shared
 }
 
-// Branches returns this log, and the bucket's other logs that have a common predecessor with this one, or are its predecessors or successors.
-// It also returns the errors of the origins that are lost, whose logs may be branches too.
+// Branches returns this log, and its cluster's other logs in the bucket: its predecessors, its successors, and theirs.
+// A drill begins a cluster of its own, so no branch is reached through a log that has another cluster's name.
+// Branches also returns the errors of the origins that are lost, whose logs may be branches too.
 func (v Inventory) Branches(ctx context.Context) (self Branch, branches []Branch, lost []error, _ error) {
 	logs, err := Logs(ctx, v.Bucket)
 	if err != nil {
 		return self, nil, nil, err
 	}
-	chains := map[vsr.LogID][]Relative{}
+	chains, clusters := map[vsr.LogID][]Relative{}, map[vsr.LogID]string{}
 	for _, log := range logs {
-		if chains[log], err = predecessorsOfListed(ctx, v.Bucket, log); IsLost(err) {
+		origin, err := Archive{Bucket: v.Bucket, Log: log}.Origin(ctx)
+		if err == nil {
+			clusters[log] = origin.Cluster
+			chains[log], err = Archive{Bucket: v.Bucket}.followOrigin(ctx, origin)
+		}
+		if IsLost(err) {
 			lost = append(lost, err)
 		} else if err != nil {
 			return self, nil, nil, err
 		}
 	}
-	inLine := func(r Relative) bool { return r.Log == v.Log || find(chains[v.Log], r.Log) != nil }
 	branchOf := func(found Inventory) Branch {
 		return Branch{found, append([]Relative{{found.Log, math.MaxInt64}}, chains[found.Log]...)}
 	}
+	self = branchOf(v)
+	own := withinCluster(self.line, clusters, clusters[v.Log])
+	isOwn := func(r Relative) bool { return find(own, r.Log) != nil }
 	for _, log := range logs {
-		if related := inLine(Relative{Log: log}) || slices.ContainsFunc(chains[log], inLine); !related || log == v.Log {
+		line := withinCluster(append([]Relative{{Log: log}}, chains[log]...), clusters, clusters[v.Log])
+		if log == v.Log || !slices.ContainsFunc(line, isOwn) {
 			continue
 		}
 		found, err := Archive{Bucket: v.Bucket, Log: log}.TakeInventory(ctx)
@@ -58,7 +67,17 @@ func (v Inventory) Branches(ctx context.Context) (self Branch, branches []Branch
 		}
 		branches = append(branches, branchOf(found))
 	}
-	return branchOf(v), branches, lost, nil
+	return self, branches, lost, nil
+}
+
+// withinCluster ends a line of logs before the first that is known to be another cluster's. An empty name is unknown.
+func withinCluster(line []Relative, clusters map[vsr.LogID]string, cluster string) []Relative {
+	for i, r := range line {
+		if name := clusters[r.Log]; name != cluster && name != "" && cluster != "" {
+			return line[:i]
+		}
+	}
+	return line
 }
 
 // ForkPoint returns the last point of an earlier log that is known to be in this log's past, given the last position that the two share.

@@ -6,7 +6,6 @@ import (
 	"context"
 	"encoding/binary"
 	"maps"
-	"math"
 	"path"
 	"slices"
 	"time"
@@ -96,7 +95,7 @@ type storedStamps struct {
 // IntactStamps reads the stamps that were saved in an epoch.
 func (a Archive) IntactStamps(ctx context.Context, epoch ScrubEpoch) (IntactStamps, error) {
 	known := IntactStamps{}
-	stored, err := readDescriptorUpTo[storedStamps](ctx, a, a.Dir(stampsName), math.MaxInt32)
+	stored, err := readDescriptor[storedStamps](ctx, a, a.Dir(stampsName))
 	if err != nil && !IsLost(err) {
 		return nil, err
 	}

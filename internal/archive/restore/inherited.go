@@ -56,13 +56,13 @@ func withHeirsAhead(ctx context.Context, v archive.Inventory, err error) error {
 	if !errors.Is(err, archive.ErrBeyondEnd) {
 		return err
 	}
-	successors, unknown := v.Successors(ctx)
-	for _, s := range successors {
-		if s.Shared > v.End() {
-			err = fmt.Errorf("%w; a later log has the same history through position %d: try --log %v", err, s.Shared, s.Log)
+	self, branches, lost, unknown := v.Branches(ctx)
+	for _, b := range branches {
+		if shared := b.SharedWith(self); b.Continues(v.Log) && shared > v.End() {
+			err = fmt.Errorf("%w; a later log has the same history through position %d: try --log %v", err, shared, b.Log)
 		}
 	}
-	return errors.Join(err, unknown)
+	return errors.Join(err, errors.Join(lost...), unknown)
 }
 
 // A route is the consecutive segments that lead to a target. It grows backwards.

@@ -53,7 +53,22 @@ func readTip(ctx context.Context, b archive.Branch) (t *tip, err error) {
 		}
 		t.base, t.present, t.limits = newest.Base, salvage.PresentOf(newest.Base.Roster, settings), settings.Limits()
 	}
-	return t, t.findLastRecord(ctx)
+	return t, cmp.Or(t.findLastRecord(ctx), t.findLastVersion(ctx))
+}
+
+// findLastVersion looks for upgrades in the segments after the newest snapshot, because earlier releases
+// archived no checkpoint for an upgrade. Like findLastRecord, it passes over lost descriptors.
+func (t *tip) findLastVersion(ctx context.Context) error {
+	segments, errs := t.Describe(ctx, t.Overlapping(archive.Range{First: t.newest().End(), Last: t.End()}))
+	for i, s := range segments {
+		if errs[i] != nil && !archive.IsLost(errs[i]) {
+			return errs[i]
+		}
+		for _, terms := range s.Changes {
+			t.present.Version = max(t.present.Version, terms.Version)
+		}
+	}
+	return nil
 }
 
 func (t *tip) newestIntact(moments []archive.Moment, read func(archive.Moment) (*checkpoint.Manifest, error)) (*checkpoint.Manifest, error) {
@@ -124,12 +139,17 @@ func takeSurvey(ctx context.Context, v archive.Inventory, ranUntil int64) (*surv
 			s.present, s.limits = t.present, t.limits
 		}
 	}
+	for _, t := range append(tips, own) {
+		if t.base.Index != 0 { // the logs differ only if an earlier release has restored the importer's interval, which is the longest
+			s.present.CheckpointBytes = min(s.present.CheckpointBytes, t.present.CheckpointBytes)
+		}
+	}
 	s.present.Revoked, err = s.mergeRevocations(ctx, slices.Concat(successors, []*tip{own}, s.later), append(tips, own))
 	return s, err
 }
 
 // mergeRevocations joins the lists of some logs, which are in order of time. No log lifts another's revocation, because the
-// log may have been only a drill. Of two tokens for one name the later wins, unless any log of the family has replaced that token.
+// log may have been abandoned. Of two tokens for one name the later wins, unless any log of the family has replaced that token.
 func (s *survey) mergeRevocations(ctx context.Context, logs, family []*tip) (merged statemachine.Revocations, err error) {
 	if len(logs) == 1 { // so that the restore depends on no old snapshot
 		return s.own.present.Revoked, nil

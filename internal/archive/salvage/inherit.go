@@ -11,7 +11,7 @@ import (
 // Every new log on old history begins here, whether by a restore, a salvage or a migration. It inherits:
 //
 //	from the point where it forks   accounts, holds, cuts, history, kept receipts, and the [statemachine.Terms]
-//	from the [Present]              the cluster version, revocations, members, removals and the archive's URL
+//	from the [Present]              the cluster version, the checkpoint interval, revocations, members, removals and the archive's URL
 //	from the old log, plus that log the chain of predecessors
 //	nothing of                      the log's id, its seats, its replicas' addresses, the version of its settings, and the archive's progress
 
@@ -24,7 +24,9 @@ type Present struct {
 	SourceAnchor statemachine.Anchor
 
 	// Version is the cluster version. An earlier one would run the ids that this one refuses.
-	Version           vsr.Version
+	Version vsr.Version
+	// CheckpointBytes is fixed for the life of a cluster. Imported history has the importer's own interval instead.
+	CheckpointBytes   int64
 	Members, Standbys vsr.SlotSet
 	Directory         statemachine.Directory
 	Revoked           statemachine.Revocations
@@ -34,7 +36,7 @@ type Present struct {
 // PresentOf returns the part of a log's state that belongs to the present.
 func PresentOf(roster vsr.Roster, settings statemachine.Settings) Present {
 	return Present{
-		Version: roster.Version, Members: roster.Members, Standbys: roster.Standbys,
+		Version: roster.Version, CheckpointBytes: settings.CheckpointBytes, Members: roster.Members, Standbys: roster.Standbys,
 		Directory: settings.Directory, Revoked: settings.Revoked, ArchiveURL: settings.Archive.URL,
 	}
 }
@@ -102,6 +104,7 @@ func BeginLog(machine *statemachine.Machine, id vsr.LogID, view vsr.View, predec
 	rules := statemachine.ThisRelease().At(state.Applied.Roster.Version)
 	settings := state.Settings.Continuing(predecessor, forkedAt, rules)
 	settings.Directory, settings.Revoked, settings.Archive.URL = onlyRemovals(present), present.Revoked, present.ArchiveURL
+	settings.CheckpointBytes = present.CheckpointBytes
 	settings.Fronts = delegation.Table{} // old history may have grants that were withdrawn since, and addresses that serve the old log
 	settings.Archive.RestoredFrom(present.SourceMark, predecessor.Position, present.SourceAnchor)
 	roster := state.Applied.Roster.Vacated()

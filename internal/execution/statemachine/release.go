@@ -33,6 +33,8 @@ type Rules struct {
 	MarksLastingCuts bool
 	// Holds has the rules of holds that differ between versions 7 and 8.
 	Holds ledger.HoldRules
+	// TermsOmitFronts says that the [Timeline] does not repeat the table of fronts, which decides no outcome.
+	TermsOmitFronts bool
 
 	// executor executes the version's entries, which begin with the upgrade to it.
 	executor *executorKind
@@ -62,6 +64,7 @@ func ThisRelease() *Release {
 	seventh.finish = (*replicatedState).finish
 	eighth := seventh
 	eighth.Holds = ledger.AllHoldRules()
+	eighth.TermsOmitFronts = true
 	return &Release{Rules: append(versions, seventh, eighth)}
 }
 

@@ -33,7 +33,7 @@ type Timeline []Terms
 // BeforeTimelines is the last cluster version without [legacy.Rules.KeepsTimeline].
 const BeforeTimelines vsr.Version = 5
 
-// maxTermsAtPosition keeps the changes between two segments within one descriptor of the archive. Any further change replaces the last.
+// maxTermsAtPosition bounds the changes between two segments, which one descriptor of the archive repeats. Any further change replaces the last.
 const maxTermsAtPosition = 4096
 
 // Limits returns the settings that belong to a point in history. The others say who may connect, and where things are.
@@ -41,7 +41,7 @@ func (s Settings) Limits() Settings { return Settings{}.WithLimits(s) }
 
 // WithLimits returns s with the [Settings.Limits] of other settings.
 func (s Settings) WithLimits(other Settings) Settings {
-	other.Revoked, other.Directory, other.Archive = s.Revoked, s.Directory, s.Archive
+	other.Revoked, other.Directory, other.Archive, other.Fronts = s.Revoked, s.Directory, s.Archive, s.Fronts
 	other.Predecessor, other.earlier, other.ForkedAt = s.Predecessor, s.earlier, s.ForkedAt
 	other.hold, other.Version, other.changes = s.hold, s.Version, s.changes
 	return other
@@ -79,9 +79,12 @@ func (s *replicatedState) noteTerms(after ledger.Position, time int64) {
 	if !s.rules().KeepsTimeline {
 		return
 	}
-	history := s.history.Snapshot()
+	history, limits := s.history.Snapshot(), s.settings.Limits()
+	if !s.rules().TermsOmitFronts {
+		limits.Fronts = s.settings.Fronts
+	}
 	t := s.timeline.with(Terms{
-		Position: after, Time: time, Version: s.applied.Roster.Version, Limits: s.settings.Limits().Encode(),
+		Position: after, Time: time, Version: s.applied.Roster.Version, Limits: limits.Encode(),
 		ClosedThrough: max(s.timeline.last().ClosedThrough, history.FirstRecord()-1), // a restored log holds records whose seconds are closed
 		ClosesSparse:  s.timeline.last().ClosesSparse || s.spent.forgetsIDs(),
 	})

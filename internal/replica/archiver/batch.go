@@ -136,7 +136,7 @@ func (j *job) choose(ctx context.Context, own *checkpoint.Manifest) (Batch, []ch
 	batch, segments := firstBatch(own.SealedFrom(max(j.order.Progress.Through+1, own.Oldest)))
 	after := withSegments(j.order.Progress, segments)
 	segmentsAlone := batch.Hurried || j.order.Problem != "" && len(segments) > 0
-	if !segmentsAlone && (j.config.snapshotDue(&after, own.Base, j.sealedSettings.Version) || j.membersHaveChanged(ctx, own.Base)) {
+	if !segmentsAlone && (j.config.snapshotDue(&after, own.Base, j.sealedSettings.Version) || j.rosterHasChanged(ctx, own.Base)) {
 		batch.Manifest = j.checkpoint.Manifest
 	}
 	return batch, segments
@@ -350,18 +350,24 @@ func (j *job) publishSegments(ctx context.Context, own *checkpoint.Manifest, seg
 	return j.stamping(own).PublishSegments(ctx, &j.settings.Archive, segments, j.streams(j.order.Batch), timeline...)
 }
 
-// publishAccess writes the revocations and members, if the previous snapshot lacks a change to them.
+// publishAccess writes the revocations and the roster, if the previous snapshot lacks a change to them.
 func (j *job) publishAccess(ctx context.Context, own *checkpoint.Manifest) error {
-	if j.accessHasChanged(ctx, j.sealedSettings) || j.membersHaveChanged(ctx, own.Base) {
+	if j.accessHasChanged(ctx, j.sealedSettings) || j.rosterHasChanged(ctx, own.Base) {
 		return j.archive.PublishAccess(ctx, own)
 	}
 	return nil
 }
 
-// membersHaveChanged reports whether the previous snapshot lacks a change of members or standbys.
+// rosterHasChanged reports whether the previous snapshot lacks a change of the members, the standbys or the cluster version.
 // Only the bucket has that snapshot's roster, so on a quiet log it is the periodic audit that notices.
-func (j *job) membersHaveChanged(ctx context.Context, now vsr.Base) bool {
-	return now.RosterAt.Index > j.order.Progress.Snapshot.Entry && now.Roster.Epoch != j.previousSnapshot(ctx).Base.Roster.Epoch
+func (j *job) rosterHasChanged(ctx context.Context, now vsr.Base) bool {
+	previous := j.order.Progress.Snapshot.Entry
+	if now.RosterAt.Index <= previous {
+		return false
+	}
+	archived := j.previousSnapshot(ctx).Base.Roster
+	upgraded := previous != 0 && now.Roster.Version != archived.Version
+	return upgraded || now.Roster.Epoch != archived.Epoch
 }
 
 // accessHasChanged reports whether the previous snapshot lacks some revocations or addresses.
