@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
@@ -41,7 +40,6 @@ type needs uint8
 
 const (
 	needsReceiptSpace needs = 1 << iota // some id is not a UUIDv7
-	needsVersion7
 	needsAdmin
 	needsNoParty
 )
@@ -49,9 +47,6 @@ const (
 func (op *Op) needs() (n needs) {
 	if !op.ID.isUUIDv7() {
 		n |= needsReceiptSpace
-	}
-	if ledger.Kind(op.Kind).NeedsVersion7() || op.HoldParty != nil {
-		n |= needsVersion7
 	}
 	if op.Kind == KindAmend || op.Kind == KindAssign {
 		n |= needsAdmin
@@ -70,8 +65,6 @@ func (op *Op) mayPost() bool {
 // unmetNeed returns the need to which a refusal of the batch may be due. Of two, it takes the one that more certificates lack.
 func (b *batch) unmetNeed(reason pb.Reason) needs {
 	switch {
-	case reason == pb.Reason_REASON_NOT_FINALIZED:
-		return needsVersion7
 	case reason != pb.Reason_REASON_DENIED:
 		return 0
 	case slices.ContainsFunc(b.calls, func(c call) bool { return c.count > 0 && c.needs&needsAdmin != 0 }):

@@ -75,7 +75,8 @@ Version 7 still writes signatures and announcements. Stopping that would have ad
 ## Tests
 
 `hashes_test.go` in `internal/execution/statemachine` and `internal/replica/archiver`. Each simulated run with an archive ends by comparing the table with the bucket, and
-`TestRandomRunsThatUpgradeToATableOfHashes` upgrades from version 6 amid faults.
+`TestRandomRunsThatUpgradeToATableOfHashes` upgraded from version 6 amid faults, for as long as a build could run that version.
+`TestALogThatGoesOnFromVersion6TakesInTheHashesOfItsArchive` now has real processes fill in the hashes of an archive of 862f73da, without faults.
 
 One run used three real replicas of 862f73da, with thinned history and a test copy. They were upgraded one by one under a light load and finalised, and then one was killed and one was rebuilt.
 Old reads were right at each stage. With the copy's segments written over the log's, the rebuilt replica refused those positions and served the rest, and `restore`, `archive verify` and `archive repair` all named the copy's objects.

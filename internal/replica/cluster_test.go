@@ -22,8 +22,6 @@ const ms = time.Millisecond
 // A cluster is five real replicas in virtual time, with no faults. Unlike the simulator, it
 // gives each machine its own distance from the others, and lets a test look inside a replica.
 type cluster struct {
-	channels [256]bool // on which any frame has been sent
-
 	t        *testing.T
 	now      time.Duration
 	events   []event // in order of time, and then of scheduling
@@ -67,16 +65,12 @@ type machine struct {
 
 // newCluster founds a cluster at slot 0, with machines at the given distances, and runs it for a second.
 func newCluster(t *testing.T, distances [5]time.Duration) *cluster {
-	return newClusterOf(t, nil, distances)
-}
-
-func newClusterOf(t *testing.T, release *statemachine.Release, distances [5]time.Duration) *cluster {
 	c := &cluster{t: t, now: time.Second}
 	for slot, distance := range distances {
 		m := &machine{c: c, slot: vsr.Slot(slot), distance: distance}
 		config := Config{
 			Cluster: "test", Slot: m.slot, Sites: []string{"a", "b", "c", "d", "e"},
-			FS: memfs.New(), Rand: rand.New(rand.NewPCG(1, uint64(slot))), Release: release,
+			FS: memfs.New(), Rand: rand.New(rand.NewPCG(1, uint64(slot))),
 		}
 		var err error
 		if m.replica, err = Open(config, m); err != nil {
@@ -184,9 +178,7 @@ func (m *machine) Send(to vsr.Slot, parts ...[]byte) {
 	if missesHubs || !bridged && m.c.cutOff.Has(m.slot) != m.c.cutOff.Has(to) {
 		return
 	}
-	m.c.channels[parts[0][0]] = true
 	for _, frame := range Unbundle(bytes.Join(parts, nil)) {
-		m.c.channels[frame[0]] = true
 		m.sendMessage(m.c.machines[to], frame)
 	}
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
-	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 )
 
@@ -112,34 +111,28 @@ func TestAMemberThatIsHeardAndNeverAnswersHoldsUpAPostOnlyBriefly(t *testing.T) 
 	writes[0].expectTimeInDoubt(t)
 }
 
-// A post waits for the hop from its witness to the primary. At version 6 it takes a round trip of the primary's quorum, and one of its gateway's.
+// A post waits for the hop from its witness to the primary.
 func TestAPostWaitsOnlyForItsWitnessAndNoOtherWriteWaitsWithIt(t *testing.T) {
 	t.Parallel()
 	const near, far = ms, 20 * ms
-	newest := statemachine.ThisRelease()
-	for release, extra := range map[*statemachine.Release]time.Duration{
-		newest:                    2 * near,
-		{Rules: newest.Rules[:6]}: 4*near + 2*(near+far),
-	} {
-		c := newClusterOf(t, release, [5]time.Duration{near, near, near, near, far})
-		post := c.primary().openHold(time.Hour)
-		m := c.machines[4]
-		var alone, beside, posted time.Duration
-		m.write(func(latency time.Duration) { alone = latency })
-		c.runFor(time.Second)
-		began := c.now
-		m.after(0, func() {
-			m.replica.Submit(m.replica.Prepare(Write{Ops: post.Append(nil), Count: 1, Writer: ann}), func(_ []ledger.Receipt, err error) {
-				if err == nil {
-					posted = c.now - began
-				}
-			})
-			transfer := ledger.Op{Kind: ledger.Transfer, ID: ledger.ID{22}, Debit: ledger.ID{1}, Credit: ledger.ID{2}, Amount: 1}
-			m.replica.Submit(m.replica.Prepare(Write{Ops: transfer.Append(nil), Count: 1}), func([]ledger.Receipt, error) { beside = c.now - began })
+	c := newCluster(t, [5]time.Duration{near, near, near, near, far})
+	post := c.primary().openHold(time.Hour)
+	m := c.machines[4]
+	var alone, beside, posted time.Duration
+	m.write(func(latency time.Duration) { alone = latency })
+	c.runFor(time.Second)
+	began := c.now
+	m.after(0, func() {
+		m.replica.Submit(m.replica.Prepare(Write{Ops: post.Append(nil), Count: 1, Writer: ann}), func(_ []ledger.Receipt, err error) {
+			if err == nil {
+				posted = c.now - began
+			}
 		})
-		c.runFor(time.Second)
-		if alone == 0 || beside != alone || posted != alone+extra {
-			t.Errorf("at version %d a transfer takes %v alone and %v beside a post, which takes %v", len(release.Rules), alone, beside, posted)
-		}
+		transfer := ledger.Op{Kind: ledger.Transfer, ID: ledger.ID{22}, Debit: ledger.ID{1}, Credit: ledger.ID{2}, Amount: 1}
+		m.replica.Submit(m.replica.Prepare(Write{Ops: transfer.Append(nil), Count: 1}), func([]ledger.Receipt, error) { beside = c.now - began })
+	})
+	c.runFor(time.Second)
+	if alone == 0 || beside != alone || posted != alone+2*near {
+		t.Errorf("a transfer takes %v alone and %v beside a post, which takes %v", alone, beside, posted)
 	}
 }

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"errors"
-
 	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/replica/gateway"
 )
@@ -15,9 +13,6 @@ var (
 	ErrStale       = gateway.ErrStale
 	ErrNoSpace     = gateway.ErrNoSpace
 )
-
-// ErrNotFinalized is the refusal of an operation whose kind the cluster's version lacks.
-var ErrNotFinalized = errors.New("this kind of operation needs cluster version 7: upgrade every replica, and then run `ledgerlog upgrade finalize`")
 
 // ErrNoSpaceForUndated is the kind of [ErrNoSpace] for a write with a new id that is not a UUIDv7.
 var ErrNoSpaceForUndated = gateway.ErrNoSpaceForUndated

@@ -9,9 +9,6 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 )
 
-// bundlesFrom is the first cluster version at which every replica can read a [Bundle].
-const bundlesFrom vsr.Version = 7
-
 const (
 	// maxBundleBytes is one TLS record. No message can be read before all of its frame has arrived, so a larger one goes alone.
 	maxBundleBytes = 16 << 10
@@ -29,9 +26,8 @@ const (
 // An outbox coalesces messages. All that one step sends to a peer on the connection for entries
 // leaves as one frame, in order, at the end of that step. Journal: journal/the-cost-of-an-entry.md.
 type outbox struct {
-	env     Env
-	clock   *clock.Clock
-	bundles bool // the peers can read bundles; otherwise each message leaves at once
+	env   Env
+	clock *clock.Clock
 
 	frames    [vsr.MaxSlots]pendingFrame
 	waiting   vsr.SlotSet // the peers whose frames hold a message
@@ -92,11 +88,8 @@ func (o *outbox) add(e envelope, bulk ...[]byte) {
 	f.timed = f.timed || e.timed
 	f.prompt = f.prompt || !e.lingers
 	o.waiting |= vsr.SetOf(e.to)
-	if !e.lingers || !o.bundles || f.meanGap > steadyGap {
+	if !e.lingers || f.meanGap > steadyGap {
 		o.addressed |= vsr.SetOf(e.to)
-	}
-	if !o.bundles {
-		o.send(e.to)
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/consensus/clock"
 	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
-	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
 )
 
 // An outboxRig records the frames that an outbox sends.
@@ -20,9 +19,9 @@ type outboxRig struct {
 	sent [][]byte
 }
 
-func newOutboxRig(bundles bool) *outboxRig {
+func newOutboxRig() *outboxRig {
 	rig := &outboxRig{now: time.Second}
-	rig.outbox = outbox{env: rig, clock: clock.New(0, vsr.Membership{Members: vsr.FirstSlots(3)}, time.Second), bundles: bundles}
+	rig.outbox = outbox{env: rig, clock: clock.New(0, vsr.Membership{Members: vsr.FirstSlots(3)}, time.Second)}
 	return rig
 }
 
@@ -63,18 +62,16 @@ func TestAStepsMessagesShareAFrameUnlessThatWouldChangeThem(t *testing.T) {
 	furtherOn.Standing.Index++
 	reborn.Incarnation++
 	for name, test := range map[string]struct {
-		bundles bool
-		from    vsr.Sender
-		middle  vsr.Message
-		frames  int
+		from   vsr.Sender
+		middle vsr.Message
+		frames int
 	}{
-		"small messages":           {true, sender, first, 1},
-		"a commit in between":      {true, furtherOn, first, 2},
-		"another incarnation":      {true, reborn, first, 3},
-		"a large message":          {true, sender, large, 3},
-		"peers that know no other": {false, sender, first, 3},
+		"small messages":      {sender, first, 1},
+		"a commit in between": {furtherOn, first, 2},
+		"another incarnation": {reborn, first, 3},
+		"a large message":     {sender, large, 3},
 	} {
-		rig := newOutboxRig(test.bundles)
+		rig := newOutboxRig()
 		rig.put(sender, first)
 		rig.put(test.from, test.middle)
 		rig.put(sender, last)
@@ -88,7 +85,7 @@ func TestAStepsMessagesShareAFrameUnlessThatWouldChangeThem(t *testing.T) {
 func TestAReadsMessageLingersOnlyWhileFramesFlow(t *testing.T) {
 	request, stored := vsr.HeadRequest{Ticket: 1}, vsr.Stored{View: 1, Index: 1}
 	flowing := func(gap time.Duration) *outboxRig {
-		rig := newOutboxRig(true)
+		rig := newOutboxRig()
 		for range 20 {
 			rig.put(sender, stored)
 			rig.step(t, gap, true)
@@ -116,7 +113,7 @@ func TestAReadsMessageLingersOnlyWhileFramesFlow(t *testing.T) {
 }
 
 func TestABundleThatIsCutShortEndsInAMalformedMessage(t *testing.T) {
-	rig := newOutboxRig(true)
+	rig := newOutboxRig()
 	rig.put(sender, vsr.Stored{View: 1, Index: 1})
 	rig.put(sender, vsr.Stored{View: 1, Index: 2})
 	rig.endStep(rig.now, false)
@@ -125,21 +122,6 @@ func TestABundleThatIsCutShortEndsInAMalformedMessage(t *testing.T) {
 		frames := Unbundle(whole[:len(whole)-cut])
 		if _, _, err := DecodeFrame(sender.Slot, frames[len(frames)-1]); len(frames) != 2 || err == nil {
 			t.Errorf("without its last %d bytes, a bundle gives %d messages and %v", cut, len(frames), err)
-		}
-	}
-}
-
-// Replicas of 862f73da know neither.
-func TestBundlesAndMarksBeginWithVersion7(t *testing.T) {
-	t.Parallel()
-	rules := statemachine.ThisRelease().Rules
-	for _, version := range []int{6, 7} {
-		c := newClusterOf(t, &statemachine.Release{Rules: rules[:version]}, [5]time.Duration{ms, ms, ms, ms, ms})
-		if _, err := c.machines[1].submitAsAnn(c.primary().openHold(time.Hour)); err != nil {
-			t.Fatal(err)
-		}
-		if bundles, marks := c.channels[bundleChannel], c.channels[markChannel]; bundles != (version == 7) || marks != (version == 7) {
-			t.Errorf("at version %d, bundles are sent: %v, and marks: %v", version, bundles, marks)
 		}
 	}
 }

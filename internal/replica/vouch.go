@@ -6,7 +6,6 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/base/work"
 	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
-	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/replica/background"
 	"github.com/ledgerlog/ledgerlog/internal/replica/gateway"
 	"github.com/ledgerlog/ledgerlog/internal/replica/integrity"
@@ -33,7 +32,7 @@ func (h gatewayHost) Vouch(claims []ledger.Claim, done func(note []byte)) {
 // vouch has this replica and one peer search for the same claims. Every replica will trust the note, so one member's word would not do.
 // Both search a committed prefix of the log, and the request's entry comes later, so what they find absent stays absent.
 func (n *notary) vouch(claims []ledger.Claim, done func(note []byte)) {
-	if len(claims) == 0 || n.machineState.Applied.Roster.Version < statemachine.NotesVersion || n.vouching == maxVouching {
+	if len(claims) == 0 || n.vouching == maxVouching {
 		done(nil)
 		return
 	}

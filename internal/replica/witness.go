@@ -16,9 +16,6 @@ import (
 // The choice of witnesses affects only speed, since the primary asks for whatever it lacks. The model is spec/posts.m.
 // Journal: journal/ask-the-clocks-after-a-post-arrives.md.
 
-// marksFrom is the first cluster version at which every replica repeats marks.
-const marksFrom vsr.Version = 7
-
 // chooseWitnesses returns the members whose readings reach the primary soonest by way of this gateway, and
 // that make f+1 with those two. It returns false if too few members are sound.
 func (r *Replica) chooseWitnesses() (witnesses vsr.SlotSet, enough bool) {
@@ -50,7 +47,7 @@ func (r *Replica) chooseWitnesses() (witnesses vsr.SlotSet, enough bool) {
 // showMark must precede the forwarding of a batch with posts. Without a mark, the primary asks the members itself.
 func (r *Replica) showMark(a gateway.Attempt) {
 	witnesses, enough := r.chooseWitnesses()
-	if r.state.Version < marksFrom || !enough {
+	if !enough {
 		return
 	}
 	mark := markOf(r.config.Slot, a)

@@ -13,13 +13,13 @@ type Build struct {
 	Newest uint32 `json:"newest_version"`
 }
 
-// OldestPeerVersion is the cluster version that a peer's build must support, as release 862f73da does.
-const OldestPeerVersion = 6
+// OldestPeerVersion is the cluster version that a peer's build must support, as release a5bef346 does.
+const OldestPeerVersion = 7
 
 // TooOldNotice tells an operator what to do about replicas whose builds do not support [OldestPeerVersion].
 func TooOldNotice(slots []int) string {
-	return fmt.Sprintf("this build cannot work with the one on %s, which is older than release 862f73da: "+
-		"upgrade every replica to 862f73da and finalise that upgrade first", Name(slots))
+	return fmt.Sprintf("this build cannot work with the one on %s, which is older than release a5bef346: "+
+		"upgrade every replica to a5bef346 and finalise that upgrade first", Name(slots))
 }
 
 // Versions shows the range of cluster versions, such as "1-2".

@@ -20,8 +20,6 @@ type Shortened struct {
 	Ops      []byte
 	Checksum Checksum // does not match Ops if the request was corrupt, or Ops says something else than the request
 	HasPost  bool     // one of the operations posts a hold
-	// NeedsVersion7 says that one of the operations has a kind or a party, which the frozen cluster versions lack.
-	NeedsVersion7 bool
 }
 
 // A shortener is the memory that shortening one request needs.
@@ -58,9 +56,9 @@ func (d Directory) ShortenRequest(r Request, writer WriterRef) Shortened {
 	s.splice(&d, &r, writer)
 	short := slices.Clone(s.short)
 	shortSum := ChecksumOf(short)
-	longSum, hasPost, needsVersion7 := s.checksumOfLongForm(&d, short, writer)
+	longSum, hasPost := s.checksumOfLongForm(&d, short, writer)
 	syndrome := r.Checksum ^ longSum
-	return Shortened{short, shortSum ^ syndrome, hasPost, needsVersion7}
+	return Shortened{short, shortSum ^ syndrome, hasPost}
 }
 
 // pairsOf returns how many pairs of accounts an operation in long form names, and the operation's bytes from the first pair on.
@@ -196,7 +194,7 @@ func appendOrdinal(b []byte, o Ordinal) []byte {
 
 // checksumOfLongForm decodes a request in short form, and returns the checksum that its long form has. It stops
 // at an operation that is malformed, names an unknown ordinal, or has another writer.
-func (s *shortener) checksumOfLongForm(d *Directory, short []byte, writer WriterRef) (sum Checksum, hasPost, needsVersion7 bool) {
+func (s *shortener) checksumOfLongForm(d *Directory, short []byte, writer WriterRef) (sum Checksum, hasPost bool) {
 	const chunkBytes = 4096 // enough for the processor's CRC instruction to run at full speed
 	var decoder LogDecoder
 	var op Op
@@ -215,7 +213,7 @@ func (s *shortener) checksumOfLongForm(d *Directory, short []byte, writer Writer
 		default:
 			long, hasPost = op.Append(long), hasPost || op.IsPost()
 		}
-		short, needsVersion7 = rest, needsVersion7 || op.Kind.NeedsVersion7() || op.NamesParty()
+		short = rest
 		if len(long) >= chunkBytes {
 			sum, long = sum.Extend(long), long[:0]
 		}
@@ -224,7 +222,7 @@ func (s *shortener) checksumOfLongForm(d *Directory, short []byte, writer Writer
 	if len(short) > 0 {
 		long = append(long, 0) // which begins no operation, so that extra bytes at the end do not pass
 	}
-	return sum.Extend(long), hasPost, needsVersion7
+	return sum.Extend(long), hasPost
 }
 
 // appendLongLegs appends the long form of a list of short legs that [skipLegs] has accepted, and whose accounts this directory has.

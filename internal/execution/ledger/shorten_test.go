@@ -77,7 +77,7 @@ func TestNoFlippedBitInTheShortFormGivesTheRequestsChecksum(t *testing.T) {
 	short := d.Shorten(ops, writer)
 	for bit := range 8 * len(short) {
 		short[bit/8] ^= 1 << (bit % 8)
-		if sum, _, _ := new(shortener).checksumOfLongForm(&d, short, writer); sum == ChecksumOf(ops) {
+		if sum, _ := new(shortener).checksumOfLongForm(&d, short, writer); sum == ChecksumOf(ops) {
 			t.Errorf("bit %d goes unnoticed", bit)
 		}
 		short[bit/8] ^= 1 << (bit % 8)

@@ -14,7 +14,7 @@ import (
 
 // newLogWithNotes is [newExpiringLog] at a version that has notes, and with no history in memory.
 func newLogWithNotes(t *testing.T) *expiringLog {
-	l := &expiringLog{t: t, fs: memfs.New(), log: newDatedChain(NotesVersion), rng: rand.New(rand.NewPCG(1, 1))}
+	l := &expiringLog{t: t, fs: memfs.New(), log: newDatedChain(OldestLiveVersion), rng: rand.New(rand.NewPCG(1, 1))}
 	l.Machine = open(t, l.fs, Options{MemoryBytes: 1})
 	settings := Settings{SegmentBytes: 4 << 10, CheckpointBytes: 1 << 30, ChunkBytes: 256, RetainAge: time.Minute}
 	l.apply(l.log.next(vsr.KindFounding, settings.Encode()))

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
 )
@@ -44,7 +43,7 @@ func (m *Machine) PossibleDuplicates(request *ledger.Request, notesPay bool) (po
 	*buffer = request.AppendKeys((*buffer)[:0])
 	snap := m.snapshot.Load()
 	passed, everywhere := index.PossiblyOnDisk(*buffer, uint64(snap.history.OpenStart())), m.resolvesOfOldEndings(index, snap, request)
-	if notesPay && index.Starved() && snap.applied.Roster.Version >= NotesVersion {
+	if notesPay && index.Starved() {
 		for place := range *buffer {
 			if !Dated((*buffer)[place]) {
 				everywhere = append(everywhere, place)
@@ -74,9 +73,6 @@ func (m *Machine) PossibleDuplicates(request *ledger.Request, notesPay bool) (po
 	return possible
 }
 
-// NotesVersion is the first cluster version whose entries may have a [ledger.Note].
-const NotesVersion vsr.Version = 7
-
 // resolvesOfOldEndings returns the places of the resolves whose holds may have endings that are only on disk.
 func (m *Machine) resolvesOfOldEndings(index *idindex.Index, snap *snapshot, request *ledger.Request) []int {
 	type resolve struct {
@@ -88,7 +84,7 @@ func (m *Machine) resolvesOfOldEndings(index *idindex.Index, snap *snapshot, req
 	for place, hold := range request.Resolves {
 		resolves, keys = append(resolves, resolve{int32(place), hold.Party}), append(keys, ledger.EndingKey(hold))
 	}
-	if len(keys) == 0 || snap.applied.Roster.Version < NotesVersion {
+	if len(keys) == 0 {
 		return nil
 	}
 	holdOf := func(i int) ledger.ScopedID {

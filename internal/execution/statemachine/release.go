@@ -44,7 +44,7 @@ type Rules struct {
 
 // OldestLiveVersion is the oldest cluster version at which this build runs a cluster. It only replays the entries
 // of earlier versions. Keep it at the newest version of the last release, so that a rolling upgrade works.
-const OldestLiveVersion vsr.Version = 6
+const OldestLiveVersion vsr.Version = 7
 
 // A Release has the rules of every cluster version whose entries one build can execute.
 type Release struct {

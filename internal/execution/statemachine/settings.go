@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/base/wire"
-	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/execution/delegation"
 	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/execution/legacy"
@@ -58,7 +57,7 @@ type Settings struct {
 	ForkedAt int64
 	// Archive must be zero before cluster version 5.
 	Archive Archive
-	// Fronts says for which writers each front may speak. It must be empty before [FrontsVersion].
+	// Fronts says for which writers each front may speak. It must be empty before cluster version 7.
 	Fronts delegation.Table
 	// hold is set by execution, whatever a change proposes.
 	hold legacy.ExpiryHold
@@ -71,9 +70,6 @@ type Settings struct {
 
 // MinRetainIDs is the least [Settings.RetainIDs] that an operator may set. The simulator, whose runs last seconds, sets less.
 const MinRetainIDs = 24 * time.Hour
-
-// FrontsVersion is the first cluster version whose settings can have fronts, and whose records can name one.
-const FrontsVersion vsr.Version = 7
 
 // settingsFormat is the first byte of encoded settings.
 const settingsFormat = 3

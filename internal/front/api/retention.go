@@ -12,7 +12,6 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/base/status"
 	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
-	"github.com/ledgerlog/ledgerlog/internal/front/streamcodec"
 	"github.com/ledgerlog/ledgerlog/internal/replica/headroom"
 	"github.com/ledgerlog/ledgerlog/internal/server/config"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
@@ -55,7 +54,7 @@ func (s adminService) SetRetainIds(ctx context.Context, r *connect.Request[pb.Se
 			return nil
 		case dropsSooner:
 			drops := fmt.Sprintf("it drops every kept receipt that is older than %v, and %d are kept now; ", age, growth.Kept.Count)
-			return unconfirmed(drops+s.forgettingWarning(), s.keptWarning(growth))
+			return unconfirmed(drops+afterWarning, s.keptWarning(growth))
 		}
 		return unconfirmed(s.keptWarning(growth))
 	})
@@ -64,16 +63,7 @@ func (s adminService) SetRetainIds(ctx context.Context, r *connect.Request[pb.Se
 
 // afterWarning says what clients must do in a log that refuses ids in doubt.
 const afterWarning = "once the log has forgotten an id, every write must set `after` (`After` in Go, `--after` in commands), unless its id is a recent UUIDv7. " +
-	"Otherwise it gets \"id in doubt\", even to open an account. Upgrade the Go clients first, since earlier ones retry such a write in vain, and their `After` counts only for a write that goes alone"
-
-// forgettingWarning says what follows from dropping receipts at the cluster's version.
-func (s *Server) forgettingWarning() string {
-	if s.backend.Status().ClusterVersion >= streamcodec.DoubtVersion {
-		return afterWarning
-	}
-	return "until `ledgerlog upgrade finalize` reaches cluster version 7, a retry of such an operation pays a second time, unless it sets `after`. " +
-		"From that version on, " + afterWarning
-}
+	"Otherwise it gets \"id in doubt\", even to open an account"
 
 // unconfirmed returns the error that asks for confirmation, or nil if every warning is empty.
 func unconfirmed(warnings ...string) error {

@@ -22,17 +22,8 @@ func (s adminService) AllowFront(ctx context.Context, r *connect.Request[pb.Allo
 	if grant.Address != "" && !config.Dialable(grant.Address) {
 		return nil, invalid(fmt.Errorf("give the host and port at which clients reach the front, not %+.64q", grant.Address))
 	}
-	layout, err := s.layout(ctx)
-	if err != nil {
-		return nil, err
-	}
-	// Earlier builds can decode neither the table nor the records that it allows.
-	if version := layout.Roster.Version; version < statemachine.FrontsVersion {
-		return nil, rpcError(failf(pb.Reason_REASON_NOT_FINALIZED, "fronts need cluster version %d, and this cluster has %d: "+
-			"upgrade every replica, and run `ledgerlog upgrade finalize`", statemachine.FrontsVersion, version))
-	}
 	change := fmt.Sprintf("let %s in %q at %q speak for %q", grant.Front, grant.Site, grant.Address, grant.Writers)
-	err = s.changeSettings(ctx, r.Msg.GetSettingsVersion(), change, func(next *statemachine.Settings) (err error) {
+	err := s.changeSettings(ctx, r.Msg.GetSettingsVersion(), change, func(next *statemachine.Settings) (err error) {
 		if next.Fronts, err = next.Fronts.With(grant); err != nil {
 			return invalid(err)
 		}

@@ -161,8 +161,6 @@ type PreparedWrite struct {
 	PossibleDuplicates []statemachine.PossibleDuplicate
 	// HasPost says that one of the operations posts a hold.
 	HasPost bool
-	// NeedsVersion7 says that one of the operations is of a kind that the frozen cluster versions lack.
-	NeedsVersion7 bool
 	// PostsBy is the earliest deadline of the open holds that the write posts, in Unix nanoseconds. Zero means unknown.
 	PostsBy int64
 }

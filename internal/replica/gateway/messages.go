@@ -35,7 +35,7 @@ type Forward struct {
 	Checksum ledger.Checksum // of Body
 	// PostsBy is the earliest [PreparedWrite.PostsBy] of the batch's requests, or zero if that is not known.
 	PostsBy int64
-	// Afters are those that the batch's callers gave. An earlier build passes over them, and over AfterCheck.
+	// Afters are those that the batch's callers gave.
 	Afters ledger.Afters
 	// AfterCheck is the check word of Since and Afters. See [Forward.AfterSyndrome].
 	AfterCheck ledger.Checksum

@@ -24,8 +24,6 @@ import (
 )
 
 const (
-	// firstVersion is the first cluster version at which every member knows these messages.
-	firstVersion vsr.Version = 7
 	// maxIDs bounds a question. A search for more ids is for retries, which no peer can rule out.
 	maxIDs = 64
 	// A replica that is over maxLagEntries behind asks nobody. No client waits for it, and its prefetch is far ahead of execution.
@@ -143,7 +141,7 @@ func (s *Searcher) members() vsr.SlotSet {
 
 func (s *Searcher) ask(search *statemachine.DeferredSearch) {
 	behind := search.Entry+maxLagEntries < s.host.State().Commit.Index
-	if behind || len(search.IDs) > maxIDs || s.host.Stored().Applied.Roster.Version < firstVersion {
+	if behind || len(search.IDs) > maxIDs {
 		return
 	}
 	s.lastTicket++

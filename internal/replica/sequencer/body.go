@@ -28,14 +28,9 @@ func (s *Sequencer) propose(kind vsr.Kind, parts [][]byte, batches []forwardedBa
 	return entry
 }
 
-// logsAfters reports whether the next entry may have [ledger.Afters]. That entry has the version at the log's end, committed or not.
-func (s *Sequencer) logsAfters() bool {
-	return s.config.Release.At(s.protocol.State().Roster.Version).RefusesIDsInDoubt
-}
-
 // aftersOf returns the bytes that precede some batches in an entry.
 func (s *Sequencer) aftersOf(batches []forwardedBatch) []byte {
-	if !slices.ContainsFunc(batches, func(p forwardedBatch) bool { return len(p.Afters) > 0 }) || !s.logsAfters() {
+	if !slices.ContainsFunc(batches, func(p forwardedBatch) bool { return len(p.Afters) > 0 }) {
 		return nil
 	}
 	var all ledger.Afters

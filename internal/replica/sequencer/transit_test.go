@@ -12,7 +12,6 @@ import (
 
 func TestABatchWhoseSinceFlipsInTheQueueIsNotProposed(t *testing.T) {
 	host, limits := &idleHost{}, flow.Tuning{}.WithDefaults()
-	host.state.Roster.Version = 6
 	s := Sequencer{host: host, config: Config{Limits: limits, Release: statemachine.ThisRelease()}, window: flow.NewWindow(limits, 0), credit: new(flow.Credit)}
 	s.queue = []forwardedBatch{{Forward: gateway.Forward{Kind: vsr.KindOperations, Count: 1, TimeLeft: time.Hour, Since: 4}}}
 	s.queue[0].SealAfters()

@@ -6,7 +6,6 @@ func init() {
 		mutants = append(mutants, mutant{name: name, tests: []string{"./internal/replica", "-run=" + test}, patches: []patch{change}})
 	}
 	add("post-waits-for-no-clocks", "APrimaryThatWasSuspended", patch{"replica/sequencer/posts.go", `p.question = s.host.QuestionFor(p.origin, p.Attempt)`, ``})
-	add("post-waits-for-no-read-at-version-6", "TestAPostWaitsOnlyForItsWitness", patch{"replica/deadlines.go", `Roster.Version < primaryAsksFrom`, `Roster.Version < primaryAsksFrom-1`})
 	add("readings-outlive-a-suspension", "TestFramesThatWaitedOut", patch{"consensus/clock/clock.go", ` && p.answered.covers(q)`, ``})
 	add("old-reply-answers-a-new-question", "TestFramesThatWaitedOut", patch{"replica/clock.go", `clock.Question{Ticket: m.Ticket}`, `clock.Question{Ticket: m.Ticket + 9}`})
 	add("post-in-doubt-awaits-only-a-quorum", "TestOneFastClockAndAPause", patch{"replica/sequencer/posts.go", ` && s.host.AwaitsClocks(w.question)`, ` && false`})
@@ -14,8 +13,6 @@ func init() {
 	add("writes-wait-with-posts", "TestAPostWaitsOnlyForItsWitness", patch{"replica/gateway/forward.go", `b.HasPost == req.hasPost &&`, ``})
 	add("slow-clock-is-told-no-time", "TestAHalfCutPrimary", patch{"replica/clock.go", `x.clock.ReachedFor(to)`, `0`})
 	add("post-has-no-witness", "TestAPostWaitsOnlyForItsWitness", patch{"replica/hosts.go", `r.showMark(m.Attempt)`, ``})
-	add("marks-at-version-6", "TestBundlesAndMarksBegin", patch{"replica/witness.go", `marksFrom vsr.Version = 7`, `marksFrom vsr.Version = 6`})
-	add("bundles-at-version-6", "TestBundlesAndMarksBegin", patch{"replica/outbox.go", `bundlesFrom vsr.Version = 7`, `bundlesFrom vsr.Version = 6`})
 	mark := func(name, rule string) {
 		mutants = append(mutants, mutant{name: name, tests: []string{"./internal/consensus/clock"}, patches: []patch{{"consensus/clock/question.go", rule, ``}}})
 	}
