@@ -70,7 +70,7 @@ func TestChangesOfFrontsNeverStopTheArchive(t *testing.T) {
 	for i := range 200 {
 		writers = append(writers, fmt.Sprint(i, strings.Repeat("w", 240)))
 	}
-	for _, version := range []vsr.Version{statemachine.FrontsVersion, vsr.Version8} {
+	for _, version := range []vsr.Version{statemachine.OldestLiveVersion, vsr.Version8} {
 		f := newFixtureAt(t, version)
 		f.backUp()
 		for i := range 20 {
