@@ -25,10 +25,11 @@ import (
 type importVerb struct {
 	Dir       string   `arg:"" type:"path" help:"A new data directory, for one replica."`
 	Accounts  string   `required:"" placeholder:"FILE" help:"A CSV file with the columns id and currency, and perhaps overdraft, opened, party and balance. The history must lead to that balance."`
-	History   string   `placeholder:"FILE" help:"A CSV file, oldest first, with the columns time, debit, credit and amount, and perhaps id, currency, memo, reference and leg. Lines whose legs are 1, 2 and so on are one transaction."`
+	History   string   `placeholder:"FILE" help:"A CSV file, oldest first, with the columns time, debit, credit and amount, and perhaps id, currency, memo, reference, leg and party. Lines whose legs are 1, 2 and so on are one transaction. So is a line with a reference, and any other is a transfer. The party is the one that would send the payment again, or 0."`
 	Ignore    []string `placeholder:"COLUMN" help:"Columns of either file that are not to be read. Any other unknown column is refused."`
 	Separator string   `default:"," placeholder:"CHARACTER" help:"What is between the fields, such as ';' or tab. By default a comma."`
-	Zone      string   `placeholder:"NAME" help:"The time zone, such as UTC or Europe/Berlin, of the times that give none."`
+	Zone      string   `placeholder:"NAME" help:"The time zone, such as UTC or Europe/Berlin, of the times that give none. A date alone stays on its day, there and in UTC."`
+	SentBy    string   `enum:",owner,operator" default:"" placeholder:"WHO" help:"Who would send a payment from a party's account again, if its line names no party: the owner, or the operator with the write role. Only that sender's retry is recognised."`
 	Slot      *uint8   `placeholder:"N" help:"The replica that will start on the directory. By default the first member."`
 	Config    string   `short:"c" env:"LEDGERLOG_CONFIG" placeholder:"FILE" help:"The cluster's description. By default ./cluster.toml."`
 }
@@ -69,7 +70,7 @@ func (v *importVerb) options() (o importer.Options, err error) {
 		return o, err
 	}
 	o = importer.Options{
-		Ignore: v.Ignore, Now: time.Now(), Cluster: cluster.Name, Membership: cluster.Membership(),
+		Ignore: v.Ignore, SentBy: importer.Sender(v.SentBy), Now: time.Now(), Cluster: cluster.Name, Membership: cluster.Membership(),
 		Machine: statemachine.Options{Index: idindex.Options{MemoryBytes: int64(cluster.Storage.IndexMemory), Secret: mathrand.Uint64()}},
 	}
 	_, _ = rand.Read(o.Log[:]) // never fails

@@ -2,17 +2,14 @@ package main
 
 import (
 	"cmp"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"strings"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/archive/importer/csvfile"
 )
 
 // legFlags are the two ways to give a transaction's legs.
@@ -62,7 +59,7 @@ func loadLegs(path string) (table legTable, err error) {
 // others. Without a header, the columns are debit, credit and amount. Every later row is either empty or
 // a leg: a row that was passed over would change what the transaction pays.
 func readLegs(file io.Reader) (legTable, error) {
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(unicode.UTF8.NewDecoder())), maxLegsFileBytes))
+	text, err := io.ReadAll(io.LimitReader(csvfile.Decode(file), maxLegsFileBytes))
 	if err != nil {
 		return legTable{}, err
 	}
@@ -81,7 +78,7 @@ func readLegs(file io.Reader) (legTable, error) {
 			err = fmt.Errorf("%w; or, if the file has a header, name its columns debit, credit and amount", err)
 		}
 		if err := cmp.Or(err, columns.checkSplitNumbers(row, leg)); err != nil {
-			return legTable{}, fmt.Errorf("line %d: %w", row.line, err)
+			return legTable{}, fmt.Errorf("line %d: %w", row.Line, err)
 		}
 		legs = append(legs, leg)
 	}
@@ -96,11 +93,9 @@ const separators = ",;\t|"
 
 // A csvRow is a record of a CSV file that is not empty.
 type csvRow struct {
-	line   int      // counted from 1
-	fields []string // without the empty ones at the end
+	csvfile.Row
+	fields []string // without space around them, and without the empty ones at the end
 	width  int      // the number of fields, with those
-
-	afterBareComma []int // the indexes of the fields that follow a comma, with no space or quotation mark between
 }
 
 // findTable returns the rows that must be legs. The separator is the one that shows a header or,
@@ -112,7 +107,7 @@ func findTable(text string) (legColumns, []csvRow, error) {
 		for i, header := range rows {
 			columns, headerErr := columnsOf(header)
 			if headerErr != nil {
-				return columns, nil, fmt.Errorf("line %d: %w", header.line, headerErr)
+				return columns, nil, fmt.Errorf("line %d: %w", header.Line, headerErr)
 			}
 			if !columns.named {
 				continue
@@ -128,26 +123,17 @@ func findTable(text string) (legColumns, []csvRow, error) {
 
 // splitRows returns the rows up to the first that is malformed.
 func splitRows(text string, separator rune) (rows []csvRow, _ error) {
-	reader := csv.NewReader(strings.NewReader(text))
-	reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = separator, -1, separator != '\t'
-	lines := strings.Split(text, "\n")
+	reader := csvfile.NewReader(strings.NewReader(text), separator, separator != '\t')
 	for {
-		fields, err := reader.Read()
+		read, err := reader.Read()
 		if errors.Is(err, io.EOF) {
 			return rows, nil
 		} else if err != nil {
 			return rows, err
 		}
-		if row := newRow(fields); len(row.fields) > 0 {
-			row.line, _ = reader.FieldPos(0)
-			for i := 1; i < len(row.fields); i++ {
-				line, column := reader.FieldPos(i)
-				if strings.HasPrefix(lines[line-1][column-2:], ","+row.fields[i]) {
-					row.afterBareComma = append(row.afterBareComma, i)
-				}
-			}
-			rows = append(rows, row)
-		}
+		row := newRow(read.Fields)
+		row.Row = read
+		rows = append(rows, row)
 	}
 }
 
@@ -190,7 +176,7 @@ func columnsOf(row csvRow) (legColumns, error) {
 	if named && headings > len(at) {
 		return legColumns{}, errors.New("the header has two columns for one of debit, credit and amount: remove or rename one")
 	}
-	return legColumns{at["debit"], at["credit"], at["amount"], row.fields, len(row.fields), row.width, row.line, named}, nil
+	return legColumns{at["debit"], at["credit"], at["amount"], row.fields, len(row.fields), row.width, row.Line, named}, nil
 }
 
 func (c legColumns) parse(row csvRow) (leg client.Leg, err error) {

@@ -7,9 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/text/currency"
-
 	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/archive/importer/csvfile"
 )
 
 // A leg has no currency of its own: it pays in that of its accounts. So a currency that a file names is checked against them.
@@ -33,19 +32,14 @@ func (c legColumns) statedCurrencies(rows []csvRow, legs []client.Leg) (stated [
 		var fields []statedCurrency
 		for i, row := range rows {
 			if column < len(row.fields) && row.fields[column] != "" {
-				fields = append(fields, statedCurrency{row.line, legs[i], row.fields[column]})
+				fields = append(fields, statedCurrency{row.Line, legs[i], row.fields[column]})
 			}
 		}
-		if currencyHeading.MatchString(heading) || !slices.ContainsFunc(fields, func(s statedCurrency) bool { return !isISOCurrency(s.code) }) {
+		if currencyHeading.MatchString(heading) || !slices.ContainsFunc(fields, func(s statedCurrency) bool { return !csvfile.IsISOCurrency(s.code) }) {
 			stated = append(stated, fields...)
 		}
 	}
 	return stated
-}
-
-func isISOCurrency(code string) bool {
-	_, err := currency.ParseISO(code)
-	return err == nil
 }
 
 // checkCurrencies returns an error unless both accounts of each leg are in its stated currency.

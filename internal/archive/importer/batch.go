@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/front/streamcodec"
@@ -16,10 +17,11 @@ type batch struct {
 	sources []source // for each operation
 }
 
-// An entry is a run of a batch's operations that have one time.
+// An entry is a run of a batch's operations that have one time, and one space of ids.
 type entry struct {
-	time int64
-	end  int // in the batch's bytes
+	time  int64
+	party ledger.Party
+	end   int // in the batch's bytes
 }
 
 // A source says where an operation comes from.
@@ -52,11 +54,8 @@ func (m *merger) run(h *history, now int64) error {
 
 func (m *merger) merge(h *history, now int64) error {
 	begins := now
-	for i := range m.accounts {
-		if opened := m.accounts[i].opened; opened != 0 {
-			begins = opened
-			break
-		}
+	if i := slices.IndexFunc(m.accounts, func(a account) bool { return a.opened.at != 0 }); i >= 0 {
+		begins = m.accounts[i].opened.at
 	}
 	if err := h.readAhead(); err != nil {
 		return err
@@ -82,18 +81,19 @@ func (m *merger) merge(h *history, now int64) error {
 }
 
 // openThrough opens the accounts up to a time. Those without a time of their own open when the history begins.
+// Those with only a date open in time for any payment of that local day.
 func (m *merger) openThrough(begins, through int64) error {
-	for ; len(m.accounts) > 0 && m.accounts[0].opened <= through; m.accounts = m.accounts[1:] {
+	for ; len(m.accounts) > 0 && m.accounts[0].opened.earliest <= through; m.accounts = m.accounts[1:] {
 		a := &m.accounts[0]
-		at, from := max(a.opened, begins), source{a.line, true}
-		if err := m.add(new(a.opening()).Append(m.batch.ops), at, from); err != nil {
+		at, from := max(min(a.opened.at, through), begins), source{a.line, true}
+		if err := m.add(new(a.opening()).Append(m.batch.ops), at, 0, from); err != nil {
 			return err
 		} else if a.party == 0 {
 			continue
 		}
 		assign, err := ledger.NewAssign(m.newID(at), ledger.AssignTerms{Account: a.id, Party: a.party})
 		if err == nil {
-			err = m.add(assign.Append(m.batch.ops), at, from)
+			err = m.add(assign.Append(m.batch.ops), at, 0, from)
 		}
 		if err != nil {
 			return err
@@ -103,6 +103,10 @@ func (m *merger) openThrough(begins, through int64) error {
 }
 
 func (m *merger) pay(h *history, p *payment) error {
+	party, err := h.senderOf(p)
+	if err != nil {
+		return &LineError{h.name, p.line, err}
+	}
 	if p.id == (ledger.ID{}) {
 		p.id = m.newID(p.time)
 	}
@@ -110,7 +114,7 @@ func (m *merger) pay(h *history, p *payment) error {
 	if err != nil {
 		return &LineError{h.name, p.line, err}
 	}
-	return m.add(ops, p.time, source{line: p.line})
+	return m.add(ops, p.time, party, source{line: p.line})
 }
 
 func (m *merger) newID(at int64) ledger.ID {
@@ -119,10 +123,10 @@ func (m *merger) newID(at int64) ledger.ID {
 }
 
 // add takes the batch's bytes with one more operation.
-func (m *merger) add(ops []byte, at int64, from source) error {
+func (m *merger) add(ops []byte, at int64, party ledger.Party, from source) error {
 	b := m.batch
-	if n := len(b.entries); n == 0 || b.entries[n-1].time != at {
-		b.entries = append(b.entries, entry{time: at})
+	if n := len(b.entries); n == 0 || b.entries[n-1].time != at || b.entries[n-1].party != party {
+		b.entries = append(b.entries, entry{time: at, party: party})
 	}
 	b.ops, b.sources, b.entries[len(b.entries)-1].end = ops, append(b.sources, from), len(ops)
 	if len(b.sources) < batchOps && len(ops) < batchBytes {
@@ -163,6 +167,8 @@ func (b *batch) explain(index int, receipt ledger.Receipt) error {
 		return fmt.Errorf(unknown, named(op.Credit))
 	case outcome == ledger.InsufficientFunds:
 		return fmt.Errorf("account %s lacks the funds: give it the largest overdraft that it ever used, and amend that afterwards", named(op.Debit))
+	case outcome == ledger.NotOwner:
+		return fmt.Errorf("the payment's party does not own account %s, and so cannot have sent it: correct the column party in either file", named(op.Debit))
 	case outcome == ledger.TooManyAccounts:
 		return errors.New("there are more accounts than max_accounts in the cluster file allows")
 	}

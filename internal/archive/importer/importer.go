@@ -3,7 +3,7 @@
 // Every row is executed under the ledger's rules, in an entry that has the row's own time. The result is what
 // package salvage leaves: a log that seats nobody, on which `ledgerlog init` founds the cluster.
 //
-// Start reading at [Run]. rows.go has the columns of the files. Journal: journal/import-executes-each-row.md.
+// Start reading at [Run]. accounts.go and payments.go have the columns of the files. Journal: journal/import-executes-each-row.md.
 package importer
 
 import (
@@ -28,6 +28,7 @@ type Options struct {
 	Separator         rune           // between the fields of both
 	Ignore            []string       // the headings of columns that are not to be read
 	Zone              *time.Location // of the times that have none; nil refuses those
+	SentBy            Sender         // of the payments that state no party
 	Now               time.Time
 
 	Cluster    string
@@ -42,14 +43,20 @@ type Options struct {
 	Advanced func(Result)
 }
 
+// A Sender says who would send a payment again that has an id, and debits only accounts of one party. The zero value refuses such a payment.
+type Sender string
+
+// The senders.
+const (
+	SentByOwner    Sender = "owner"    // that party
+	SentByOperator Sender = "operator" // a certificate with the write or admin role
+)
+
 // A Result says what has been imported.
 type Result struct {
 	Accounts, Payments int64
 	Position           ledger.Position
 }
-
-// writer is the name that imported records have.
-var writer = ledger.Writer{Name: ledger.ImporterName}
 
 // Run fills a directory that is empty, or holds an interrupted import. The caller must hold its lock. No replica can start
 // on it until Run has returned nil, and after an error it is empty. The error for the first line at fault is a [*LineError].
@@ -92,7 +99,7 @@ func (r *run) fill(ctx context.Context, disk vfs.FS) error {
 
 // openFiles reads the accounts, and the header of the history. That header is read first, so that a mistake in it shows at once.
 func (r *run) openFiles() (accounts []account, payments *history, err error) {
-	payments = &history{options: &r.Options}
+	payments = &history{options: &r.Options, owners: map[ledger.ID]ledger.Party{}}
 	if r.History.Reader != nil {
 		if payments.table, err = r.openTable(r.History, paymentColumns); err != nil {
 			return nil, nil, err
@@ -109,6 +116,11 @@ func (r *run) openFiles() (accounts []account, payments *history, err error) {
 		payments.currencies = make(map[ledger.ID]ledger.Currency, len(accounts))
 		for i := range accounts {
 			payments.currencies[accounts[i].id] = accounts[i].currency
+		}
+	}
+	for i := range accounts {
+		if accounts[i].party != 0 {
+			payments.owners[accounts[i].id] = accounts[i].party
 		}
 	}
 	return accounts, payments, err
@@ -184,9 +196,13 @@ func (r *run) executeFiles(ctx context.Context, accounts []account, payments *hi
 }
 
 func (r *run) execute(b *batch) error {
-	signature, start := r.machine.Sign(writer, r.machine.Last()), 0
+	var signature ledger.WriterRef
+	start := 0
 	entries := make([]*vsr.Entry, len(b.entries))
 	for i, e := range b.entries {
+		if i == 0 || e.party != b.entries[i-1].party {
+			signature = r.machine.Sign(ledger.Writer{Name: ledger.ImporterName, Party: e.party}, r.machine.Last())
+		}
 		ops := b.ops[start:e.end]
 		short := r.machine.ShortenRequest(ledger.RequestOf(ops, ledger.ChecksumOf(ops)), signature)
 		entries[i], start = r.seal(vsr.Entry{Kind: vsr.KindOperations, Time: e.time}, short.Ops), e.end

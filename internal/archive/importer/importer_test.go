@@ -21,9 +21,10 @@ import (
 )
 
 const (
-	someAccounts = "id,currency,overdraft\nbank,EUR,unlimited\nann,EUR,\nbob,eur,5\ndollars,USD,0\n"
-	header       = "time,id,debit,credit,amount\n"
-	wages        = "2020-01-31T12:00:00Z,w1,bank,ann,100\n"
+	someAccounts  = "id,currency,overdraft\nbank,EUR,unlimited\nann,EUR,\nbob,eur,5\ndollars,USD,0\n"
+	partyAccounts = "id,currency,overdraft,party\nbank,EUR,unlimited,\nann,EUR,100,7\nbob,EUR,100,8\n"
+	header        = "time,id,debit,credit,amount\n"
+	wages         = "2020-01-31T12:00:00Z,w1,bank,ann,100\n"
 )
 
 var small = statemachine.Options{Index: idindex.Options{MemoryBytes: 1 << 20}}
@@ -47,6 +48,14 @@ func optionsFor(accounts, history string) Options {
 // imported runs an import, and describes each of its records.
 func imported(t *testing.T, disk vfs.FS, o Options) (lines []string) {
 	t.Helper()
+	for _, r := range importedRecords(t, disk, o) {
+		lines = append(lines, fmt.Sprintf("%s %v %d %q %s", time.Unix(0, r.Time).UTC().Format(time.DateTime), r.Op.Kind, len(r.Moved()), r.Op.Memo, r.Writer.Name))
+	}
+	return lines
+}
+
+func importedRecords(t *testing.T, disk vfs.FS, o Options) (all []ledger.Record) {
+	t.Helper()
 	result, err := Run(t.Context(), disk, o)
 	if err != nil {
 		t.Fatal(err)
@@ -59,16 +68,14 @@ func imported(t *testing.T, disk vfs.FS, o Options) (lines []string) {
 	if _, _, err := machine.Apply(nil, false); err != nil { // which loads the accounts
 		t.Fatal(err)
 	}
-	for ledger.Position(len(lines)) < result.Position {
-		records, err := machine.RecordsThrough(ledger.Position(len(lines)+1), result.Position, 1<<20)
+	for ledger.Position(len(all)) < result.Position {
+		records, err := machine.RecordsThrough(ledger.Position(len(all)+1), result.Position, 1<<20)
 		if err != nil {
 			t.Fatal(err)
 		}
-		for _, r := range records {
-			lines = append(lines, fmt.Sprintf("%s %v %d %q %s", time.Unix(0, r.Time).UTC().Format(time.DateTime), r.Op.Kind, len(r.Moved()), r.Op.Memo, r.Writer.Name))
-		}
+		all = append(all, records...)
 	}
-	return lines
+	return all
 }
 
 func TestFilesAsSpreadsheetsSaveThem(t *testing.T) {
@@ -80,10 +87,10 @@ func TestFilesAsSpreadsheetsSaveThem(t *testing.T) {
 	want := `2020-01-31 12:00:00 open-account 0 "" import
 2020-01-31 12:00:00 open-account 0 "" import
 2020-01-31 12:00:00 assign 0 "" import
-2020-01-31 12:00:00 transfer 1 "für \"Januar\"\nund mehr" import
-2020-06-30 23:00:00 open-account 0 "" import
-2020-06-30 23:00:00 transaction 2 "rent" import
-2020-06-30 23:00:00 transfer 1 "" import`
+2020-01-31 12:00:00 transfer 1 "für \"Januar\"\r\nund mehr" import
+2020-07-01 00:00:00 open-account 0 "" import
+2020-07-01 00:00:00 transaction 2 "rent" import
+2020-07-01 00:00:00 transaction 1 "" import`
 	if got := strings.Join(imported(t, newDisk(t), o), "\n"); got != want {
 		t.Errorf("the records are\n%s\nwant\n%s", got, want)
 	}
@@ -115,10 +122,21 @@ func TestTheFirstBadLineIsNamedAndNothingIsLeft(t *testing.T) {
 		{someAccounts, "time,from,to,amount,Ccy,status\n", `h.csv, line 1: the columns ["Ccy" "status"] are not known`},
 		{someAccounts, "time,from,to,amount,\n2020-01-31T11:00:00Z,bank,ann,1,000\n", "h.csv, line 2: a column without a heading"},
 		{someAccounts, "time,from,to,amount,memo\n2020-01-31T11:00:00Z,bank,ann,5,\"oops\n2020-01-31T11:00:00Z,bank,ann,7,5 inch\"\n", "h.csv, line 2: a quotation mark makes"},
+		{someAccounts, "time,from,to,amount,memo\n2020-01-31,bank,ann,5,\"oops\n2020-01-31,bank,ann,7.00,5 inch\"\n", "h.csv, line 2: a quotation mark makes"},
+		{"id,currency,opened\nann,EUR,\"\nbob,EUR,\"\n", header, "a.csv, line 2: a quotation mark makes"},
+		{someAccounts, "time,from,to,amount,memo\n2020-01-31,bank,ann,1,000\n", `h.csv, line 2: "1,000" may be one amount`},
+		{someAccounts, "time,from,to,amount,id,memo\n2020-01-31,bank,ann,25,50,\n", `h.csv, line 2: "25,50" may be one amount`},
+		{someAccounts, "time,from,to,amount,leg\n2020-01-31,bank,ann,1,000\n", `h.csv, line 2: "1,000" may be one amount`},
+		{someAccounts, "time,from,to,memo,amount,id\n2020-01-31,bank,ann,EUR 1,250,9000\n", `h.csv, line 2: "EUR 1,250" may be one amount`},
+		{"id,currency,overdraft,party\nann,EUR,2,500\n", header, `a.csv, line 2: "2,500" may be one amount`},
+		{someAccounts, header + "2020-01-31,00000000000000000000000000000000,bank,ann,1\n", "h.csv, line 2: id: an id cannot be all zeros"},
+		{partyAccounts, header + wages + "2020-02-01,rent,ann,bob,1\n", "h.csv, line 3: party 7 owns"},
+		{partyAccounts, "time,from,to,amount,party\n2020-01-31,bob,ann,1,7\n", "h.csv, line 2: the payment's party does not own account bob"},
+		{partyAccounts, "time,from,to,amount,leg,party\n2020-01-31,ann,bob,1,1,7\n2020-01-31,ann,bob,1,2,0\n", "h.csv, line 3: this leg has another"},
 		{someAccounts, header + wages + wages, "h.csv, line 3: the id w1 has been used"},
 		{someAccounts, header + "2020-01-31T12:00:00Z,bob,bank,ann,1\n", "h.csv, line 2: the id bob has been used"},
 		{someAccounts, header + wages + "2020-01-31T11:00:00Z,w2,bank,ann,1\n", "h.csv, line 3: \"2020-01-31T11:00:00Z\" is earlier"},
-		{someAccounts, header + "2020-01-31,w2,bank,ann,1\n", "h.csv, line 2: time: \"2020-01-31\" has no time zone"},
+		{someAccounts, header + "2020-01-31 12:00,w2,bank,ann,1\n", "h.csv, line 2: time: \"2020-01-31 12:00\" has no time zone"},
 		{someAccounts, header + "1/31/2020,w2,bank,ann,1\n", "h.csv, line 2: time: \"1/31/2020\" is not a time"},
 		{someAccounts, header + ",w2,bank,ann,1\n", "h.csv, line 2: time: \"\" is not a time"},
 		{someAccounts, header + "2099-01-31T11:00:00Z,w2,bank,ann,1\n", "is in the future"},
@@ -168,11 +186,72 @@ func TestAnImportThatIsStoppedCanRunAgain(t *testing.T) {
 	}
 }
 
-func TestTheHourThatComesTwice(t *testing.T) {
-	o := optionsFor(someAccounts, header+"2020-10-25 02:30,,bank,ann,1\n2020-10-25 02:10,,bank,ann,1\n2020-10-25 02:40,,bank,ann,1\n")
+func TestValidRowsAreNotTakenForSplitNumbersOrHiddenRows(t *testing.T) {
+	const accounts = "id,currency,overdraft,balance,address\n101,EUR,500,,\"Ann\nMain Street, 4, Berlin, 10115, DE\"\n202,EUR,500,250,\n"
+	for _, history := range []string{
+		"time,id,debit,credit,amount,leg\n2020-01-31 09:00,17,101,202,250,1\n",
+		"time,debit,credit,amount,memo\n2020-01-31,101,202,250,\"12\"\n",
+		"time,debit,credit,amount,memo,reference\n2020-01-31,101,202,250,invoice 12,345\n",
+		"time,debit,credit,amount,memo\n2020-01-31,101,202,250,\"Invoice 12\nMain Street, 4, Berlin, 10115, DE\"\n",
+		"memo,time,debit,credit,amount\n\"Invoice 12\nMain Street\",2020-01-31,101,202,250\n",
+	} {
+		o := optionsFor(accounts, history)
+		o.Ignore, o.Zone = []string{"address"}, time.UTC
+		if result, err := Run(t.Context(), newDisk(t), o); err != nil || result.Payments != 1 {
+			t.Errorf("%q gives %+v and %v", history, result, err)
+		}
+	}
+}
+
+func TestAPaymentIsStoredAsTheRequestThatWouldRepeatIt(t *testing.T) {
+	const history = "time,id,from,to,amount,leg,reference,party\n2020-01-31,wages,bank,ann,9,,,\n2020-01-31,rent,ann,bob,9,,,\n2020-01-31,fee,ann,bank,9,1,,0\n" +
+		"2020-01-31,back,bob,ann,9,, R1 ,8\n2020-01-31,swap,ann,bob,9,1,,\n2020-01-31,,bob,ann,9,2,,\n"
+	for sender, rent := range map[Sender]int{SentByOwner: 7, SentByOperator: 0} {
+		o := optionsFor(partyAccounts, history)
+		o.SentBy = sender
+		var got []string
+		for _, r := range importedRecords(t, newDisk(t), o)[5:] {
+			reference := ""
+			if r.Op.Kind == ledger.Transaction {
+				reference = r.Op.Transaction().Reference
+			}
+			got = append(got, fmt.Sprintf("%v %d %q", r.Op.Kind, r.Op.Party, reference))
+		}
+		want := fmt.Sprintf(`transfer 0 "", transfer %d "", transaction 0 "", transaction 8 " R1 ", transaction 0 ""`, rent)
+		if got := strings.Join(got, ", "); got != want {
+			t.Errorf("sent by the %s, the payments are %s, want %s", sender, got, want)
+		}
+	}
+}
+
+func TestATimeIsKeptOrRefused(t *testing.T) {
+	for _, c := range []struct{ zone, text, want string }{
+		{"Europe/Berlin", "2024-02-01", "2024-02-01 00:00:00"},
+		{"Pacific/Kiritimati", "2024-02-01", "2024-02-01 00:00:00"},
+		{"America/New_York", "2024-02-01", "2024-02-01 05:00:00"},
+		{"America/Santiago", "2024-09-08", "2024-09-08 04:00:00"}, // which has no midnight
+		{"America/Havana", "2024-11-03", "2024-11-03 04:00:00"},   // which has two
+		{"America/New_York", "2024-03-10 01:59", "2024-03-10 06:59:00"},
+		{"America/New_York", "2024-03-10 02:30", "never came"},
+		{"America/New_York", "2024-03-10 03:00", "2024-03-10 07:00:00"},
+		{"Europe/Berlin", "2024-10-27 02:10", "add +02:00 to each such time of the first pass, and +01:00"},
+		{"Europe/Berlin", "2024-10-27 02:10+01:00", "2024-10-27 01:10:00"},
+		{"Europe/Berlin", "2024-10-27 03:00", "2024-10-27 02:00:00"},
+		{"Australia/Lord_Howe", "2024-04-07 01:45", "came twice"}, // within half an hour
+	} {
+		o := optionsFor("", "")
+		o.Zone, _ = time.LoadLocation(c.zone)
+		given, err := o.parseTime(c.text)
+		if got := fmt.Sprint(time.Unix(0, given.at).UTC(), err); !strings.Contains(got, c.want) {
+			t.Errorf("%s in %s gives %s, want %s", c.text, c.zone, got, c.want)
+		}
+	}
+}
+
+func TestAnAccountWithOnlyADateIsOpenForAllOfThatLocalDay(t *testing.T) {
+	o := optionsFor("id,currency,overdraft,opened\nann,EUR,5,2020-02-01\nbob,EUR,0,2020-02-01 00:10\n", header+"2020-02-01 00:30,,ann,bob,1\n")
 	o.Zone, _ = time.LoadLocation("Europe/Berlin")
-	got := imported(t, newDisk(t), o)[4:]
-	if got[0][11:16]+got[1][10:16]+got[2][10:16] != "00:30 01:10 01:40" {
+	if got := imported(t, newDisk(t), o); got[0][11:16]+got[1][10:16]+got[2][10:16] != "23:10 23:10 23:30" {
 		t.Errorf("the records are %q", got)
 	}
 }

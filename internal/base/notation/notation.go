@@ -29,16 +29,6 @@ func ParseTime(text string) (t time.Time, ok bool) {
 	return time.Time{}, false
 }
 
-// ParseLocalTime reads a time that gives no zone, or a date, which stands for the start of its day.
-func ParseLocalTime(text string, zone *time.Location) (t time.Time, ok bool) {
-	for _, layout := range [...]string{time.DateTime, "2006-01-02T15:04:05", time.DateOnly, "2006-01-02 15:04", "2006-01-02T15:04"} {
-		if t, err := time.ParseInLocation(layout, strings.TrimSpace(text), zone); err == nil {
-			return t, true
-		}
-	}
-	return time.Time{}, false
-}
-
 // ParsePosition reads a position in decimal digits, with or without the # that a receipt puts before it.
 func ParsePosition(text string) (position uint64, ok bool) {
 	position, err := strconv.ParseUint(strings.TrimPrefix(strings.TrimSpace(text), "#"), 10, 64)

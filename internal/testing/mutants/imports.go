@@ -6,6 +6,8 @@ func init() {
 		mutants = append(mutants, mutant{name: name, tests: []string{"./internal/" + pkg, "-run=" + test}, patches: []patch{change}})
 	}
 	add("renewal-changes-the-space-of-ids", "server/pki", "ARenewalMayChange", patch{"server/pki/credentials.go", ` && id.Role.SharesIDsWith(next.Role)`, ``})
+	add("imported-payment-is-no-partys", "archive/importer", "StoredAsTheRequest", patch{"archive/importer/importer.go", `Party: e.party}`, `Party: 0}`})
+	add("import-splits-a-thousand", "archive/importer", "TheFirstBadLine", patch{"archive/importer/csvfile/numbers.go", `if isSum(number) &&`, `if false && isSum(number) &&`})
 	add("imported-day-lies-in-one-segment", "archive/history", "AnImportedDay", patch{"archive/history/point.go", `!first[0].MayBeImported()`, `len(first) > 0`})
 	add("restore-cuts-an-imported-day", "archive/history", "AnImportedDay", patch{"archive/target.go", `v.SearchTime(ctx, at, sideBySide)`, `v.SearchTime(ctx, at-1, sideBySide)`})
 }
