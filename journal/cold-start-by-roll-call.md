@@ -1,6 +1,6 @@
 # A cold start is a roll call that asks every listed slot twice
 
-**Status: current.** It is still the default. [A later entry](watermarks-and-the-short-call.md) adds a way to go on without every slot.
+**Status: current.** [A later entry](watermarks-and-the-short-call.md) adds a way to go on without every slot, and [four vouched disks take it by default](four-disks-restart-by-themselves.md).
 
 After a power cut no replica has a vote, and some disks may be blank or old. The cluster restarts by a *roll call*: one replica
 hears every slot that its log lists, and then asks each again. [A later entry](roll-call-commits-on-joint-quorums.md) says when a

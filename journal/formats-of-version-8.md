@@ -23,3 +23,4 @@ Several fixes need to change those, and were made side by side. One version for 
 | Format | Change in version 8 | Gate |
 |---|---|---|
 | The timeline of terms | A change's limits leave out the table of fronts. | `Rules.TermsOmitFronts` |
+| The roll call | [All members but one go on by default](four-disks-restart-by-themselves.md), and members without seats count. No message changes. | The version of the caller's latest roster |

@@ -1,7 +1,7 @@
 # A watermark exposes old images, and a cold start may then go on with a quorum
 
 **Status: current.** Built in `beed488` and `5ebb6f2`. [The protocol](../docs/protocol.md#the-watermark-and-the-short-call) gives the rules, and
-[the guarantees](../docs/guarantees.md#old-images-and-the-watermark) give the limits.
+[the guarantees](../docs/guarantees.md#old-images-and-the-watermark) give the limits. [A later entry](four-disks-restart-by-themselves.md) changes the default.
 
 ## The problem
 

@@ -35,16 +35,14 @@ type startVerb struct {
 	// No journal entry covers it; see docs/configuration.md. journal/watermarks-and-the-short-call.md explains the
 	// watermark.
 	OneDevice bool `name:"watermark-on-data-device" help:"Trust a watermark on the same device as the data. Only for trials: an image of that device holds both."`
-	// AllowOldDisks is the operator's consent to the risk of cold_start_wait.
-	// Gain: that of [config.Protocol.ColdStartWait], which is ignored without this flag. No gain of its own was
-	// measured.
-	// Off because with that wait, snapshots and replaced machines can start a second cluster, and lose
-	// acknowledged writes.
+	// AllowOldDisks is the operator's consent to a cold start on a bare quorum.
+	// Gain: see [config.Protocol.ColdStartWait].
+	// Off because one snapshot can then start a second cluster, and lose acknowledged writes.
 	// Turn it on together with cold_start_wait, if no machine is ever restored from a snapshot, and every machine
 	// that leaves is erased. LEDGERLOG_ALLOW_OLD_DISKS also gives the consent for `member add` and `member
 	// demote`.
 	// Journal: journal/old-machines.md and journal/bugs/protocol-a-quorum-of-old-disks-forks.md.
-	AllowOldDisks bool   `env:"LEDGERLOG_ALLOW_OLD_DISKS" help:"Let protocol.cold_start_wait take effect, although snapshots and replaced machines could then start a second cluster."`
+	AllowOldDisks bool   `env:"LEDGERLOG_ALLOW_OLD_DISKS" help:"If protocol.cold_start_wait is set, let a bare quorum go on after it, although one snapshot could then start a second cluster."`
 	ListenPeer    string `placeholder:"HOST:PORT" help:"Where to listen for replicas, if not at the address by which they know this one."`
 	ListenClient  string `placeholder:"HOST:PORT" help:"Likewise for clients."`
 	// AllowPlaintext is plaintext = "anywhere" for one run. Off by default: see [config.Clients.Plaintext].

@@ -62,8 +62,6 @@ type Config struct {
 	WatermarkName string
 	// WatermarkCannotVouch is [vsr.Config.WatermarkCannotVouch].
 	WatermarkCannotVouch bool
-	// ColdStartWaitIgnored is for status: see [status.ColdStart.WaitIgnored].
-	ColdStartWaitIgnored bool
 	// AwaitWatermark, if set, runs the first read of the watermark, and returns false if it has
 	// given up waiting for that read. The watermark then counts as missing.
 	AwaitWatermark func(read func()) (ended bool)

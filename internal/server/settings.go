@@ -57,16 +57,14 @@ func replicaConfig(c *config.Cluster, slot vsr.Slot) replica.Config {
 	}
 }
 
-// coldStartWait returns protocol.cold_start_wait if the operator has accepted its risk, and otherwise zero, for no limit.
-// The risk needs no change of members, so there is no later moment at which to ask.
-func (o *Options) coldStartWait() time.Duration {
-	wait := o.Config.Protocol.ColdStartWait.Limit
-	if wait > 0 && !o.AllowOldDisks {
-		o.Logger.Warn("ignoring protocol.cold_start_wait, because with it snapshots and replaced machines could start a second cluster, and lose writes; " +
-			"make sure that none of them ever runs again, and start with --allow-old-disks")
-		return 0
+// coldStart returns the protocol's wait for silent members, and whether a bare quorum may go on after it. That needs both
+// a wait in the cluster file and the operator's consent, since the consent alone may be meant for changes of members.
+func (o *Options) coldStart() (wait time.Duration, bareQuorum bool) {
+	set := o.Config.Protocol.ColdStartWait
+	if set.Forever {
+		return vsr.Forever, false
 	}
-	return wait
+	return set.Limit, set.Limit > 0 && o.AllowOldDisks
 }
 
 // maxFollowerLag maps the one key for which zero means "none" and not the default.

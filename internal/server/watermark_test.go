@@ -4,10 +4,10 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/server/config"
 )
 
@@ -41,15 +41,24 @@ func TestAWatermarkMustNotGoBackWithTheData(t *testing.T) {
 	}
 }
 
-func TestTheColdStartWaitTakesEffectOnlyOnceItsRiskIsAccepted(t *testing.T) {
-	var logged strings.Builder
-	o := Options{Config: new(config.Cluster), Logger: slog.New(slog.NewTextHandler(&logged, nil))}
-	o.Config.Protocol.ColdStartWait.Limit = time.Minute
-	if wait := o.coldStartWait(); wait != 0 || !strings.Contains(logged.String(), "--allow-old-disks") {
-		t.Errorf("without consent the wait is %v, and the log says %q", wait, &logged)
-	}
-	o.AllowOldDisks = true
-	if wait := o.coldStartWait(); wait != time.Minute {
-		t.Errorf("with consent the wait is %v", wait)
+func TestABareQuorumGoesOnOnlyWithBothAWaitAndConsent(t *testing.T) {
+	for _, c := range []struct {
+		set           config.Wait
+		consent, bare bool
+		wait          time.Duration
+	}{
+		{wait: 5 * time.Minute},
+		{consent: true, wait: 5 * time.Minute},
+		{set: config.Wait{Limit: time.Minute}, wait: time.Minute},
+		{set: config.Wait{Limit: time.Minute}, consent: true, wait: time.Minute, bare: true},
+		{set: config.Wait{Forever: true}, consent: true, wait: vsr.Forever},
+	} {
+		o := Options{Config: new(config.Cluster), AllowOldDisks: c.consent}
+		o.Config.Protocol.ColdStartWait = c.set
+		var got vsr.Tuning
+		got.ColdStart, got.BareQuorum = o.coldStart()
+		if got = got.WithDefaults(); got.ColdStart != c.wait || got.BareQuorum != c.bare {
+			t.Errorf("%+v: the wait is %v, and a bare quorum goes on: %v", c, got.ColdStart, got.BareQuorum)
+		}
 	}
 }

@@ -1,13 +1,15 @@
-# After three members were down at once, the sound ones wait for a dead one
+# After three members were down at once, four sound ones waited for a dead fifth
 
-**Status: open.** It stays [by decision](../cold-start-by-roll-call.md).
+**Status: fixed** from cluster version 8 on, for disks that are vouched for.
 
-**How it shows.** The power fails, and one of five machines never returns. With the default settings, the other four take no writes.
+**Found by** a review of the roll call.
 
-**Cause.** Two of the four could be old snapshots, and the other two could have been behind. Only the silent member would then hold the latest writes.
+**How it showed.** The power failed, and one of five machines never returned. With the default settings, the other four took no writes until an operator started a blank fifth, or ran `ledgerlog resume`.
 
-**What was tried.** A call on any quorum loses a write in the specification (`any-quorum`). [Watermarks and `cold_start_wait`](../watermarks-and-the-short-call.md) end the wait, at [a risk](protocol-short-call-trusts-a-snapshot.md).
+**Cause.** Two of the four could be old snapshots, and the other two could have been behind. The default allowed for that even where watermarks vouched for all four, although the operator's blank fifth takes the same risk.
 
-**Test.** `TestFourSoundMembersRestartWithoutTheFifth` is expected to fail.
+**Fix.** After five minutes, all members but one go on by themselves if their disks are vouched for, and are more than a quorum. [The journal](../four-disks-restart-by-themselves.md) has the options and the model's runs.
 
-**Cost.** An operator must start a blank machine in that slot, or run `ledgerlog resume`.
+**Test.** `TestFourSoundMembersRestartWithoutTheFifth`, `TestTheStrictChoiceWaitsForTheFifth` and the script `all-but-one`. The first had no watermarks while it was marked as failing. It now has them, and waits out the real default.
+
+**Cost.** Two unseen snapshots among the four can lose writes that only they and the silent member held. `cold_start_wait = "forever"` rules that out. Three members, and disks without a watermark on another device, wait as before.

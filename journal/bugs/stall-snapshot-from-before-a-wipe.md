@@ -12,6 +12,8 @@ where the same bounds hold with the wait (`waits-for-a-replaced-disk`). The succ
 
 A watermark that outlives the snapshot does tell the two apart, and the cluster then restarts by itself (`TestAWatermarkExposesASnapshotFromBeforeAWipe`).
 
+From cluster version 8, four vouched disks also [go on without that member](../four-disks-restart-by-themselves.md) after five minutes. The wait remains for other disks, and with three members.
+
 **Test.** `TestOneSnapshotFromBeforeAWipeDoesNotBlockAColdStart` is expected to fail. The checkers used to end this wait and pass. The outside checker now fails with `replaced-awaited`, and `ledgerlab sim` lists each such seed as a breach of P5.
 Both then empty the disk, to check the other promises in the rest of the run.
 

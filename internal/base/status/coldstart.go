@@ -32,8 +32,10 @@ type ColdStart struct {
 	// WaitLeft is how much longer a roll call will wait for the silent replicas. It is nil unless
 	// that wait is running.
 	WaitLeft *time.Duration `json:"wait_left_ns,omitempty"`
-	// WaitIgnored says that the cluster file sets cold_start_wait, but that nobody has accepted its risk.
+	// WaitIgnored says that the cluster file sets cold_start_wait, but that only a bare quorum could go on after it, and nobody has accepted that risk.
 	WaitIgnored bool `json:"wait_ignored,omitempty"`
+	// ResumeWithout lists the silent replicas, if this replica would now make a plan to resume without them.
+	ResumeWithout []int `json:"resume_without,omitempty"`
 
 	// HeardOfLog says that this replica is blank, but that a peer or a watermark shows that there has been a log.
 	HeardOfLog bool `json:"heard_of_log,omitempty"`
@@ -123,12 +125,10 @@ func (o *Overview) adviseOnStall(witness *Replica) {
 
 // adviseOnColdStart says what a stalled cluster can do without its silent replicas, and names the
 // disks that would not help.
-func (o *Overview) adviseOnColdStart(witness *Replica) {
+func (o *Overview) adviseOnColdStart() {
 	slots := map[Trust][]int{}
 	for _, m := range o.Members {
-		if !m.Standby || m.Trust == GoneBack || m.Trust == Copied { // a standby's disk never counts toward a restart
-			slots[m.Trust] = append(slots[m.Trust], m.Slot)
-		}
+		slots[m.Trust] = append(slots[m.Trust], m.Slot)
 	}
 	if wentBack := slots[GoneBack]; len(wentBack) > 0 {
 		o.advise("The data of %s is older than its watermark: check that the right disk is mounted. It counts as blank until it has caught up.", Name(wentBack))
@@ -137,16 +137,32 @@ func (o *Overview) adviseOnColdStart(witness *Replica) {
 		o.advise("The data of %s is a copy, which counts as blank until it has caught up. If too few originals run, start those, "+
 			"or take them to the new disks with `ledgerlog move`. Copies alone run only as a new log: see `ledgerlog salvage`.", Name(copied))
 	}
-	switch left := witness.ColdStart.WaitLeft; {
-	case len(o.Awaiting) == 0:
-	case left != nil:
+	if len(o.Awaiting) > 0 {
+		o.adviseOnGoingWithout()
+	}
+}
+
+// adviseOnGoingWithout passes on what the replica with the best log would do. Only that replica can tell what will work.
+func (o *Overview) adviseOnGoingWithout() {
+	var left *time.Duration
+	var without []int
+	for _, report := range o.Replicas {
+		if r := report.Replica; r != nil && o.includes(r) {
+			left = cmp.Or(left, r.ColdStart.WaitLeft)
+			if len(r.ColdStart.ResumeWithout) > 0 {
+				left, without = cmp.Or(r.ColdStart.WaitLeft, left), r.ColdStart.ResumeWithout
+			}
+		}
+	}
+	if left != nil {
 		o.advise("The cluster will resume without %s in %v.", Name(o.Awaiting), max(left.Round(time.Second), time.Second))
-	case len(slots[Vouched])+len(slots[Unvouched]) >= o.Quorum:
+	}
+	if len(without) > 0 {
 		var list []string
-		for _, slot := range o.Awaiting {
+		for _, slot := range without {
 			list = append(list, strconv.Itoa(slot))
 		}
-		o.advise("To go on without %s, see the plan that `ledgerlog resume --without %s` prints.", Name(o.Awaiting), strings.Join(list, ","))
+		o.advise("To go on without %s, see the plan that `ledgerlog resume --without %s` prints.", Name(without), strings.Join(list, ","))
 	}
 }
 

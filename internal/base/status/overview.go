@@ -158,7 +158,7 @@ func Assess(reports ...Report) Overview {
 			o.advise("Replica %d copies more slowly than the log grows: raise the rebuild's maximum rate, repair its link, or lower the load.", m.Slot)
 		}
 	}
-	o.adviseOnColdStart(witness)
+	o.adviseOnColdStart()
 	o.adviseOnIgnoredWait()
 	o.adviseOnLag(witness)
 	o.adviseOnArchive(witness)

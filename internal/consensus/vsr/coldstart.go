@@ -7,7 +7,8 @@ import "time"
 // An ordinary call hears every listed slot, because any f answers may come from old images. A
 // short call instead needs a quorum of disks that it trusts, in every roster that the log lists.
 // A committed entry has f+1 witnesses in one of those rosters, so one trusted disk is a witness.
-// That disk holds the entry, unless it has forgotten without knowing.
+// That disk holds the entry, unless it has forgotten without knowing. By default the call needs
+// more than a quorum, so that it hears two witnesses, and one such disk does no harm.
 //
 // There are two ways to such a call: waiting for Tuning.ColdStart, in this file, and an operator's
 // command, in resume.go. A third kind, in incumbents.go, trusts no disk, and so risks nothing.
@@ -16,6 +17,7 @@ type shortCall struct {
 	trusts  DiskState // the lowest state in which a disk counts toward the quorums
 	ordered bool      // an operator has ordered the call, and so vouches that no silent slots run the cluster
 
+	allButOne    bool // the trusted disks must also be all members but one, and more than a quorum
 	ofIncumbents bool // the quorums are of incumbents, and not of trusted disks
 }
 
@@ -24,21 +26,30 @@ func (r *Replica) enoughForShortCall(short *shortCall, reports *peerReports) boo
 	if short == nil || !short.ordered && !r.fewAreSilent(reports) {
 		return false
 	}
-	quorums := r.trustedQuorums(reports, short.trusts)
+	quorums := r.trustedQuorums(reports, *short)
 	if short.ofIncumbents {
 		quorums = r.incumbentQuorums(reports)
 	}
 	return short.awaited&^r.answering(reports) == 0 && quorums
 }
 
-// trustedQuorums reports whether every roster that the log lists has a quorum of seated members
-// whose disks are in a given state or a better one. A replaced disk never counts.
-func (r *Replica) trustedQuorums(reports *peerReports, trusts DiskState) bool {
-	trusted := reports.where(func(report peerReport) bool { return r.diskStateOf(report) >= trusts })
+// trustedQuorums reports whether every roster that the log lists has enough members whose disks a call trusts.
+// A replaced disk never counts. Nor, before cluster version 8, does a member without a seat.
+func (r *Replica) trustedQuorums(reports *peerReports, call shortCall) bool {
+	trusted := reports.where(func(report peerReport) bool { return r.diskStateOf(report) >= call.trusts })
 	return r.log.everyListedRoster(func(roster *Roster) bool {
 		// A watermark vouches only for what its own disk acknowledged: see DiskID.
-		sameDisk := func(slot Slot) bool { return trusts < Vouched || reports[slot].Disk == roster.Disks[slot] }
-		return majority((trusted & roster.Seated()).Where(sameDisk), roster.Members)
+		sameDisk := func(slot Slot) bool { return call.trusts < Vouched || reports[slot].Disk == roster.Disks[slot] }
+		counted := (trusted & roster.Members).Where(sameDisk)
+		if r.log.roster().Version < Version8 {
+			counted &= roster.Seated()
+		}
+		members := roster.Members.Len()
+		needed := members/2 + 1
+		if call.allButOne {
+			needed = max(needed+1, members-1)
+		}
+		return counted.Len() >= needed
 	})
 }
 
@@ -59,8 +70,8 @@ func (e *Entry) Absent() (absent SlotSet) {
 }
 
 // An attendance is the failure detector for a cold start. It remembers who has been answering
-// this replica's polls, and times how long each slot has been silent while a quorum of vouched
-// disks was waiting. Without that wait, "silent" would include "a little slower to boot".
+// this replica's polls, and times how long each slot has been silent while enough vouched
+// disks were waiting. Without that wait, "silent" would include "a little slower to boot".
 type attendance struct {
 	reports     peerReports             // the latest from each peer, whatever the poll
 	recentUntil [MaxSlots]time.Duration // until when that report counts as recent
@@ -89,7 +100,7 @@ func (r *Replica) recordAttendance(report peerReport) {
 	for slot := range recent.where(r.dispensable).All {
 		recent[slot] = peerReport{} // a call could not count that disk toward its quorum
 	}
-	if recent.anyInTouch() || !r.trustedQuorums(&recent, Vouched) {
+	if recent.anyInTouch() || !r.trustedQuorums(&recent, r.unorderedCall()) {
 		a.quorumUntil = 0
 		return
 	}
@@ -131,7 +142,18 @@ func (reports *peerReports) anyInTouch() bool {
 
 // waitingOut reports whether the wait for silent slots is running.
 func (r *Replica) waitingOut() bool {
-	return r.tuning.ColdStart > 0 && r.now < r.attendance.quorumUntil
+	return r.waitEnds() && r.now < r.attendance.quorumUntil
+}
+
+// waitEnds reports whether a call may ever go without a member by itself. All but one of three members are a bare quorum.
+func (r *Replica) waitEnds() bool {
+	byDefault := r.log.roster().Version >= Version8 && r.Membership().Faults() > 1
+	return r.tuning.ColdStart != Forever && (r.tuning.BareQuorum || byDefault)
+}
+
+// unorderedCall returns the kind of call in which the wait ends.
+func (r *Replica) unorderedCall() shortCall {
+	return shortCall{trusts: Vouched, allButOne: !r.tuning.BareQuorum}
 }
 
 // waitLeft returns how much longer a slot must stay silent before a call may go without it.
@@ -150,8 +172,9 @@ func (r *Replica) shortCallAfterWait() *shortCall {
 	if !r.waitingOut() {
 		return nil
 	}
-	awaited := FirstSlots(MaxSlots).Where(func(slot Slot) bool { return r.log.listed(slot) && r.waitLeft(slot) > 0 })
-	return &shortCall{awaited: awaited, trusts: Vouched}
+	call := r.unorderedCall()
+	call.awaited = FirstSlots(MaxSlots).Where(func(slot Slot) bool { return r.log.listed(slot) && r.waitLeft(slot) > 0 })
+	return &call
 }
 
 // A ColdStart is what a replica knows about restarting without a quorum of voters.
@@ -162,6 +185,12 @@ type ColdStart struct {
 	TimeLeft time.Duration
 	// TooManySilent has every silent slot, if they are so many that only an operator may go on without them.
 	TooManySilent SlotSet
+	// WaitNeverEnds says that no wait can end in a call without a member, whatever the disks are.
+	WaitNeverEnds bool
+	// WaitBlocked says that the wait would end in a roll call, if fewer slots were silent.
+	WaitBlocked bool
+	// ResumeWithout has the silent slots, if [Replica.Resume] would now make a plan to go without them.
+	ResumeWithout SlotSet
 	// Replaced has the slots that a roll call awaits although they answer, because their disks were replaced.
 	Replaced SlotSet
 	// AheadOfDisks has the slots whose watermarks or standings record a commit that no answering disk holds. No call goes on beside them.
@@ -185,6 +214,7 @@ type Answer struct {
 func (r *Replica) ColdStart() ColdStart {
 	recent := r.recentReports()
 	c := ColdStart{Answers: r.answers(&recent), Lagging: r.lagging(), LastShortCall: r.log.lastShortCall}
+	c.WaitNeverEnds = r.log.founded() && !r.waitEnds()
 	if best, found := recent.bestHistory(); found {
 		c.AheadOfDisks = recent.where(func(report peerReport) bool {
 			standing := Point{Index: Index(report.from.Standing.Index), View: View(report.from.Standing.View)}
@@ -193,13 +223,16 @@ func (r *Replica) ColdStart() ColdStart {
 		})
 	}
 	if !r.fewAreSilent(&recent) {
-		c.TooManySilent = r.silentKnown(&recent)
-	} else if r.waitingOut() {
+		c.TooManySilent, c.WaitBlocked = r.silentKnown(&recent), r.waitingOut()
+	} else if r.waitingOut() && c.AheadOfDisks == 0 {
 		for slot := range r.silentListed(&recent).All {
 			c.Waiting, c.TimeLeft = true, max(c.TimeLeft, r.waitLeft(slot))
 		}
 	}
 	c.Replaced = (r.silentListed(&recent) | c.TooManySilent) & recent.where(r.succeeded)
+	if without := (r.silentListed(&recent) | c.TooManySilent) &^ c.Replaced; !r.inTouch() && r.resumeError(without, r.resumeReports()) == nil {
+		c.ResumeWithout = without
+	}
 	return c
 }
 

@@ -34,7 +34,7 @@ func afterAnUpgrade() *Replica {
 		disk.Base.Roster.seat(slot, 1, 0)
 	}
 	r := New(Config{Versions: newBuild, Founding: Membership{Members: FirstSlots(3)}, Rand: rand.New(rand.NewPCG(1, 1))}, disk, 0)
-	r.tuning.ColdStart = time.Minute
+	r.tuning.ColdStart, r.tuning.BareQuorum = time.Minute, true
 	r.hardState.Vouched, r.watermark.disk = true, 0
 	return r
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/consensus/lineage"
 )
 
-// Tuning holds the protocol's timeouts and bounds. They affect how soon things
-// happen, never whether they are safe. A zero field takes its default.
+// Tuning holds the protocol's timeouts and bounds. But for the last two, they affect only how soon
+// things happen, and never whether they are safe. A zero field takes its default.
 type Tuning struct {
 	Heartbeat time.Duration // interval between heartbeats, and between resends (default 50 ms)
 	Election  time.Duration // how long a primary may be silent before it is replaced (default 400 ms)
@@ -23,11 +23,16 @@ type Tuning struct {
 	FlightBytes  int64 // flow control: bytes sent to one follower and not yet on its disk (default 4 MiB)
 	MessageBytes int64 // approximate limit on the bytes of entries in one message (default 512 KiB)
 
-	// ColdStart is how long a roll call waits for a silent slot before it goes on with a quorum of
-	// vouched disks. Zero means for ever. Unlike the other fields, it gives up some safety: see [shortCall].
-	// Off by default: see Protocol.ColdStartWait in internal/server/config.
+	// ColdStart is how long a roll call waits for a silent member, before it goes on with the vouched disks of all
+	// the others. It may be [Forever]. The default of 5 minutes lets a slow server test its memory and boot.
 	ColdStart time.Duration
+	// BareQuorum lets that call go on with any quorum of vouched disks.
+	// Off by default: see Protocol.ColdStartWait in internal/server/config.
+	BareQuorum bool
 }
+
+// Forever is the Tuning.ColdStart that never ends.
+const Forever time.Duration = -1
 
 // WithDefaults fills in the fields that are zero.
 func (t Tuning) WithDefaults() Tuning {
@@ -39,7 +44,8 @@ func (t Tuning) WithDefaults() Tuning {
 		Vacate:       cmp.Or(t.Vacate, time.Minute),
 		Taken:        cmp.Or(t.Taken, max(5*time.Second, 12*election)),
 		Watermark:    cmp.Or(t.Watermark, time.Second),
-		ColdStart:    t.ColdStart,
+		ColdStart:    cmp.Or(t.ColdStart, 5*time.Minute),
+		BareQuorum:   t.BareQuorum,
 		WindowBytes:  cmp.Or(t.WindowBytes, 64<<20),
 		FlightBytes:  cmp.Or(t.FlightBytes, 4<<20),
 		MessageBytes: cmp.Or(t.MessageBytes, 512<<10),

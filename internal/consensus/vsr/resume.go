@@ -38,17 +38,11 @@ func (e *WrongCallerError) Error() string {
 // Resume plans a roll call without some silent slots. With an empty token it changes nothing.
 // With the token of a plan that still holds, it begins that call.
 func (r *Replica) Resume(without SlotSet, token string) (ResumePlan, error) {
-	reports := r.recentReports()
-	// Polls also go to machines that are only in the cluster file. A roll call does not, so it must not await them.
-	for slot := range (^r.Membership().Slots()).All {
-		if !reports[slot].History && reports[slot].Commit.Index == 0 && slot != r.slot {
-			reports[slot] = peerReport{}
-		}
-	}
-	if err := r.resumeError(without, &reports); err != nil {
+	reports := r.resumeReports()
+	if err := r.resumeError(without, reports); err != nil {
 		return ResumePlan{}, err
 	}
-	plan := ResumePlan{Caller: r.slot, Answers: r.answers(&reports), Token: r.resumeToken(&reports)}
+	plan := ResumePlan{Caller: r.slot, Answers: r.answers(reports), Token: r.resumeToken(reports)}
 	if token == "" {
 		return plan, nil
 	}
@@ -57,8 +51,20 @@ func (r *Replica) Resume(without SlotSet, token string) (ResumePlan, error) {
 	}
 	r.probe("operator resumes the cluster")
 	r.callRoll(reports.highestView(), false)
-	r.call.short = &shortCall{awaited: r.answering(&reports) & r.Membership().Slots(), trusts: Unvouched, ordered: true}
+	r.call.short = &shortCall{awaited: r.answering(reports) & r.Membership().Slots(), trusts: Unvouched, ordered: true}
 	return plan, nil
+}
+
+// resumeReports returns the recent reports on which a plan rests. Polls also go to machines
+// that are only in the cluster file. A roll call does not, so it must not await them.
+func (r *Replica) resumeReports() *peerReports {
+	reports := r.recentReports()
+	for slot := range (^r.Membership().Slots()).All {
+		if !reports[slot].History && reports[slot].Commit.Index == 0 && slot != r.slot {
+			reports[slot] = peerReport{}
+		}
+	}
+	return &reports
 }
 
 // resumeError returns why this replica must not call the roll without some slots, or nil.
@@ -88,8 +94,11 @@ func (r *Replica) resumeError(without SlotSet, reports *peerReports) error {
 		return cannotResume("replica %d runs a build that does not support this log's version; upgrade it, or stop it", r.unseatable(reports).Ints()[0])
 	case unnamed != 0:
 		return cannotResume("replica %d is silent too; start it, or add it to the list", unnamed.Ints()[0])
-	case !r.log.founded() || !r.trustedQuorums(reports, Unvouched):
-		return cannotResume("too few of the replicas that had seats have answered with history, on disks that have not been replaced; bring back one that has its data")
+	case !r.log.founded() || !r.historyQuorums(reports):
+		return cannotResume("too few members have answered with history, on disks that have not been replaced; bring back one that has its data")
+	case !r.trustedQuorums(reports, shortCall{trusts: Unvouched}):
+		return cannotResume("a member that answers had lost its seat, and does not count before cluster version 8; " +
+			"start the silent members, on empty directories if their disks are gone")
 	case r.seesBetterLog(reports):
 		return cannotResume("a replica, or its watermark, knows of a commit that the others lack, so at least one of those is an old image")
 	case r.call != nil || r.election.retired:

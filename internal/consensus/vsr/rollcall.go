@@ -110,7 +110,8 @@ func (r *Replica) reachesQuorums(reports *peerReports, lagging SlotSet) bool {
 	withHistory := reports.where(r.hasOwnHistory)
 	direct, blank := withHistory&^excluded, r.answering(reports)&^withHistory
 	return excluded == 0 || r.log.everyListedRoster(func(roster *Roster) bool {
-		return majority(direct, roster.Members) && majority((direct|blank)&roster.Seated(), roster.Members)
+		everyAnswerer := withHistory&roster.Members&excluded == 0 && roster.Members&roster.Seated()&^r.answering(reports) != 0
+		return majority(direct, roster.Members) && (majority((direct|blank)&roster.Seated(), roster.Members) || everyAnswerer)
 	})
 }
 
@@ -363,6 +364,10 @@ func (r *Replica) closeRollCall() {
 //
 // But a blank answerer may only be standing in for a sound disk, which a later call would trust. So
 // a majority of each roster's members must also really hold the entry.
+//
+// A short call may have too few of a roster's seats, if members without seats made up its number. The
+// entry then needs every member that it seats. A later call that lacks the entry has a quorum of disks
+// with history, and each of those is an old image, or was left out of this call.
 func (r *Replica) openingHasQuorums(opening *Entry, holds func(Slot) bool) bool {
 	blank := ^opening.Roster.Seated() &^ opening.Absent()
 	witnesses := func(roster *Roster) SlotSet {
@@ -373,7 +378,8 @@ func (r *Replica) openingHasQuorums(opening *Entry, holds func(Slot) bool) bool 
 	}
 	holders := opening.Roster.Seated().Where(holds)
 	return r.log.everyListedRoster(func(roster *Roster) bool {
-		return majority(witnesses(roster), roster.Members) && majority(holders, roster.Members)
+		everyAnswerer := opening.Roster.Seated()&roster.Members&^holders == 0 && roster.Members&roster.Seated()&opening.Absent() != 0
+		return (majority(witnesses(roster), roster.Members) || everyAnswerer) && majority(holders, roster.Members)
 	})
 }
 

@@ -45,7 +45,7 @@ func startCluster(t *testing.T, d *datadriven.TestData) *cluster {
 	slots, tuning := 3, Tuning{Vacate: 3 * time.Second}
 	d.MaybeScanArgs(t, "slots", &slots)
 	d.MaybeScanArgs(t, "window-bytes", &tuning.WindowBytes)
-	d.MaybeScanArgs(t, "cold-start-wait", &tuning.ColdStart)
+	tuning.BareQuorum = d.MaybeScanArgs(t, "cold-start-wait", &tuning.ColdStart)
 	var standbys int
 	d.MaybeScanArgs(t, "standbys", &standbys)
 	founding := Membership{Members: FirstSlots(slots), Standbys: FirstSlots(slots+standbys) &^ FirstSlots(slots)}

@@ -151,17 +151,16 @@ type Protocol struct {
 	Window    Size     `toml:"window,omitempty"`    // how much of the log is kept in memory
 	Flight    Size     `toml:"flight,omitempty"`    // how much may be sent to one follower and not yet be on its disk
 
-	// ColdStartWait is how long a restart waits for a silent replica before it goes on with a quorum
-	// of vouched disks. The default is "forever". Unlike the other keys, it does affect safety.
+	// ColdStartWait is how long a restart waits for a silent member, before it goes on with the vouched disks of all
+	// the others. Unlike the other keys, it does affect safety: two snapshots among those disks can lose writes, which
+	// "forever" rules out. If it is set to a duration, `ledgerlog start --allow-old-disks` lets a bare quorum go on.
 	//
-	// Gain: after a power cut, the cluster resumes with no operator although a machine never returns. With a wait
+	// Gain of the bare quorum: the cluster resumes with no operator although a whole site never returns. With a wait
 	// of 5 s, a small lab run had a primary 5.9 s after three of five replicas were started.
-	// Off because a watermark can be fooled, for example by a snapshot of a whole machine. Going on without the
-	// silent replicas can then lose acknowledged writes.
-	// Turn it on if machines are never restored from snapshots, and an outage costs more than that risk. Make it
-	// longer than the slowest boot. It needs `ledgerlog start --watermark` and --allow-old-disks. Read "A cold
-	// start without every machine" in docs/guarantees.md first.
-	// Journal: journal/watermarks-and-the-short-call.md.
+	// Off because one snapshot of a whole machine can then lose acknowledged writes.
+	// Turn it on if machines are never restored from snapshots, and an outage costs more than that risk. Read "A
+	// cold start without every machine" in docs/guarantees.md first.
+	// Journal: journal/four-disks-restart-by-themselves.md and journal/watermarks-and-the-short-call.md.
 	ColdStartWait Wait `toml:"cold_start_wait,omitempty"`
 
 	// MaxFollowerLag is how long the first follower beyond the quorum may need to catch up, before

@@ -91,8 +91,11 @@ func (d *Duration) UnmarshalText(text []byte) error {
 // MarshalText implements [encoding.TextMarshaler].
 func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
 
-// A Wait is a positive duration, or "forever", which is the zero Wait.
-type Wait struct{ Limit time.Duration }
+// A Wait is a positive duration, or "forever". The zero Wait is one that is not set.
+type Wait struct {
+	Limit   time.Duration
+	Forever bool
+}
 
 // UnmarshalText implements [encoding.TextUnmarshaler].
 func (w *Wait) UnmarshalText(text []byte) error {
@@ -100,13 +103,13 @@ func (w *Wait) UnmarshalText(text []byte) error {
 	if string(text) != "forever" && (err != nil || limit <= 0) {
 		return fmt.Errorf(`%q is not a wait; write one such as "5m", or "forever"`, text)
 	}
-	w.Limit = limit
+	*w = Wait{Limit: limit, Forever: string(text) == "forever"}
 	return nil
 }
 
 // MarshalText implements [encoding.TextMarshaler].
 func (w Wait) MarshalText() ([]byte, error) {
-	if w.Limit == 0 {
+	if w.Forever {
 		return []byte("forever"), nil
 	}
 	return []byte(w.Limit.String()), nil

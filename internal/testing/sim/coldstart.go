@@ -5,14 +5,15 @@ import (
 	"math/rand/v2"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/base/work"
 	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 )
 
-// drawColdStart gives two thirds of the seeds watermarks, and half of those a cold start that
-// waits for a limited time. It has a random stream of its own, like [plan.drawThresholds].
+// drawColdStart gives two thirds of the seeds watermarks. In half of those a bare quorum goes on after a
+// short wait, and in most of the rest all members but one do. It has a random stream of its own, like [plan.drawThresholds].
 func (p *plan) drawColdStart(seed uint64) {
 	r := rand.New(rand.NewPCG(seed, 0x636f6c6473746172))
 	if r.IntN(3) == 0 {
@@ -20,13 +21,16 @@ func (p *plan) drawColdStart(seed uint64) {
 	}
 	p.watermarks = true
 	p.replica.Protocol.Watermark = pick(r, election/2, election, 3*election)
+	// Some waits are so short that every partition tests the short call. Safety must not depend on the length.
+	waits := []time.Duration{tick, election, 4 * election}
 	if r.IntN(2) == 0 {
-		// Some waits are so short that every partition tests the short call. Safety must not
-		// depend on the length, as long as no watermark is fooled.
-		p.replica.Protocol.ColdStart = pick(r, tick, election, 4*election)
+		p.replica.Protocol.ColdStart, p.replica.Protocol.BareQuorum = pick(r, waits...), true
 	}
 	for range r.IntN(3) {
 		p.faults = append(p.faults, pick(r, watermarkFaults...))
+	}
+	if !p.bareQuorum() {
+		p.replica.Protocol.ColdStart = pick(r, append(waits, vsr.Forever)...)
 	}
 }
 
@@ -38,8 +42,26 @@ var watermarkFaults = []*fault{
 	{"long power cut", (*world).longPowerCut},
 }
 
-// shortWait reports whether a roll call may go without silent slots by itself.
+// shortWait reports whether a run lasts long enough for a roll call to go without silent slots by itself.
 func (p *plan) shortWait() bool { return p.replica.Protocol.ColdStart > 0 }
+
+// bareQuorum reports whether any quorum of vouched disks may make that call.
+func (p *plan) bareQuorum() bool { return p.replica.Protocol.BareQuorum }
+
+// enoughVouched reports whether the guarantees let some vouched disks of a roster go on by themselves, at a cluster version.
+func (p *plan) enoughVouched(roster *vsr.Roster, vouched slotSet, version vsr.Version) bool {
+	members := slotSet(roster.Members)
+	switch {
+	case p.replica.Protocol.ColdStart == vsr.Forever:
+		return false
+	case version < vsr.Version8:
+		return p.bareQuorum() && mostOf(roster, vouched&seatsOf(roster))
+	case p.bareQuorum():
+		return mostOf(roster, vouched)
+	}
+	left := (members &^ vouched).size()
+	return left == 0 || left == 1 && members.size() > 3
+}
 
 // watermarkDevice returns the device on which a machine keeps its watermark, or nil if the plan
 // has no watermarks.
@@ -63,46 +85,74 @@ func (w *world) restoreMachine(m *machine, image *disk) {
 // checkDiskState checks what a process has made of its watermark, before the process has sent
 // anything. It reports false if the process must start again.
 //
-// A short wait promises nothing if a watermark has been fooled while too many slots are silent,
-// and random faults silence any number. So during those faults, a machine whose watermark has been
-// fooled loses the watermark. [world.requireShortColdStart] tests a fooled watermark.
+// Random faults silence any number of slots, and a short call then survives only so many old images: see
+// [world.imagesSurvived]. So during those faults, an image beyond that number loses its watermark. Beside a
+// disk that was written off, any call is as weak as a short one, so such an image is wiped.
+// [world.requireShortColdStart] tests more images, while few slots are silent.
 func (w *world) checkDiskState(p *process) bool {
 	w.checkCopy(p)
-	forgot := w.amnesia[p.slot].forgot
-	switch p.replica.Protocol().DiskState() {
-	case vsr.GoneBack:
-		if !forgot && !p.disk.everDamaged {
-			violate(durability, "%v has forgotten nothing, and gave up its history because of its watermark", p)
-		}
-	case vsr.Vouched:
-		if !forgot {
-			break
-		}
-		w.probes["sim: watermark is fooled"]++
-		if w.plan.shortWait() && !w.silenceIsBounded {
-			w.kill(p.machine, killed)
-			p.machine.watermark = nil
-			return false
-		}
-	default:
+	a, state := &w.amnesia[p.slot], p.replica.Protocol().DiskState()
+	if state == vsr.GoneBack && !a.forgot && !p.disk.everDamaged {
+		violate(durability, "%v has forgotten nothing, and gave up its history because of its watermark", p)
 	}
+	if !a.forgot || state < vsr.Unvouched {
+		return true
+	}
+	if state == vsr.Vouched {
+		w.probes["sim: watermark is fooled"]++
+	}
+	switch {
+	case w.silenceIsBounded:
+	case w.writtenOff&w.members() != 0 && !w.survivesImage(p.slot, vsr.Unvouched):
+		w.wipe(p.machine)
+		return false
+	case state == vsr.Vouched && !w.survivesImage(p.slot, vsr.Vouched):
+		w.kill(p.machine, killed)
+		p.machine.watermark = nil
+		return false
+	}
+	a.passesFor = state
 	return true
+}
+
+// imagesSurvived returns beside how many old images a short call must lose nothing, however many slots are silent.
+func (w *world) imagesSurvived() int {
+	if w.plan.bareQuorum() {
+		return 0
+	}
+	return max(w.membership.tolerance-1, 1)
+}
+
+// survivesImage reports whether the promises allow a slot to be one more old image that passes for a given state, or a better one.
+func (w *world) survivesImage(slot vsr.Slot, state vsr.DiskState) bool {
+	others := vsr.SlotSet(w.everyone() &^ only(slot)).Where(func(other vsr.Slot) bool {
+		return w.twins[other] != nil || w.amnesia[other].forgot && w.amnesia[other].passesFor >= state
+	})
+	return !w.plan.shortWait() || others.Len() < w.imagesSurvived()
 }
 
 // mayGoWithout reports whether a roll call that some slots of a roster have not answered was
 // entitled to close.
 func (w *world) mayGoWithout(caller *process, roster *vsr.Roster) bool {
-	call := w.oracle.calls[caller.state.Incarnation]
-	trusted := call.vouched
-	switch {
-	case caller.resumedAs == caller.state.Incarnation:
-		trusted = call.answered&^call.blank | only(caller.slot)
-	case !w.plan.shortWait():
-		return false
-	case caller.state.Vouched || caller.calledVouched:
-		trusted |= only(caller.slot)
+	call, version := w.oracle.calls[caller.state.Incarnation], caller.state.Roster.Version
+	if caller.resumedAs == caller.state.Incarnation {
+		trusted := call.answered&^call.blank | only(caller.slot)
+		return mostOf(roster, trusted&seatsOf(roster)) || version >= vsr.Version8 && mostOf(roster, trusted)
 	}
-	return mostOf(roster, trusted&seatsOf(roster))
+	vouched := call.vouched
+	if caller.state.Vouched || caller.calledVouched {
+		vouched |= only(caller.slot)
+	}
+	if !w.plan.enoughVouched(roster, vouched, version) {
+		return false
+	}
+	if !w.plan.bareQuorum() {
+		w.probes["sim: all members but one restart by themselves"]++
+		if vsr.SlotSet(vouched).Where(func(slot vsr.Slot) bool { return w.amnesia[slot].forgot }) != 0 {
+			w.probes["sim: all members but one restart beside an old image"]++
+		}
+	}
+	return true
 }
 
 // heardIncumbents reports whether a roll call has heard a quorum of the very processes that a roster
@@ -202,7 +252,7 @@ func (w *world) resumer(t *task, without slotSet) {
 
 // requireShortColdStart cuts the power to a healthy cluster under load. Up to f machines are then
 // gone, have forgotten, or have been restored whole. The rest must take writes again: by
-// themselves if the plan has a short wait, and otherwise at an operator's command.
+// themselves if the plan allows a bare quorum, and otherwise at an operator's command.
 func (w *world) requireShortColdStart() {
 	w.require("every disk is vouched for", w.every(func(p *process) bool { return p.state.Vouched || !w.plan.watermarks }))
 	w.spawn(w.load)
@@ -230,7 +280,7 @@ func (w *world) requireShortColdStart() {
 	for slot := range (w.everyone() &^ gone).each {
 		w.start(w.machines[slot], 0)
 	}
-	if !w.plan.shortWait() {
+	if !w.plan.bareQuorum() {
 		w.spawn(func(t *task) { w.resumer(t, gone) })
 	}
 	for slot := range (w.everyone() &^ gone).each {
@@ -243,5 +293,44 @@ func (w *world) requireShortColdStart() {
 			w.wipe(w.machines[slot])
 			w.machines[slot].watermark = nil
 		}
+	}
+}
+
+// requireRestartByItself cuts the power to a healthy cluster under load, after some members may have lost their seats.
+// As many members as the plan's wait allows never return. The rest must take writes with no operator.
+// Unless a bare quorum goes on, one of them may be restored whole, to before the last writes.
+func (w *world) requireRestartByItself() {
+	vouched := func(p *process) bool { return p.state.Vouched }
+	w.require("every disk is vouched for", w.every(vouched))
+	w.spawn(w.load)
+	w.runFor(w.plan.replica.Protocol.Watermark + 2*election) // a write mends a watermark that was deleted or corrupted
+	w.stopTasks()
+	roster := w.oracle.committed.Roster
+	if roster.Version < vsr.Version8 || w.forgetful() != 0 || !w.plan.bareQuorum() && w.members().size() == 3 {
+		return
+	}
+	if unseated := w.some(w.rand.IntN(1+w.members().size()/2), w.members()); unseated != 0 && w.standbys() == 0 {
+		w.requireVacancyDespiteElections(unseated)
+	}
+	gone, restored := w.some(1, w.members()), slotSet(0)
+	if w.plan.bareQuorum() {
+		gone = w.some(1+w.rand.IntN(w.members().size()/2), w.members())
+	} else if w.chance(0.5) {
+		restored = w.some(1, w.members()&^gone)
+	}
+	var image *disk
+	for slot := range restored.each {
+		image = w.image(w.machines[slot])
+	}
+	w.spawn(w.load)
+	w.runFor(w.upTo(3 * election))
+	w.stopTasks()
+	w.cutPower()
+	for slot := range restored.each {
+		w.restoreMachine(w.machines[slot], image)
+	}
+	w.startAll(w.everyone() &^ gone)
+	for slot := range (w.members() &^ gone).each {
+		w.require("the vouched disks restart by themselves", w.retryUntilAnswered(slot, w.writing(w.newAccount())))
 	}
 }

@@ -10,8 +10,12 @@ import (
 
 // applyColdStartOptions applies a script's options that concern the cold start.
 func (p *plan) applyColdStartOptions(words []string) {
-	if slices.Contains(words, "short-wait") {
+	p.replica.Protocol.BareQuorum = slices.Contains(words, "short-wait")
+	if p.bareQuorum() || slices.Contains(words, "default-wait") {
 		p.replica.Protocol.ColdStart = 15 * election
+	}
+	if slices.Contains(words, "version-7") {
+		p.upgradeTo = vsr.Version8
 	}
 	p.watermarks = p.shortWait() || slices.Contains(words, "watermarks")
 	p.replica.Protocol.Watermark = election

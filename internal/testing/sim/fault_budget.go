@@ -47,6 +47,8 @@ func (r damagedFile) inLog() bool { return strings.HasPrefix(r.name, "wal/") }
 type amnesia struct {
 	forgot bool
 	since  int // the number of incarnations that had begun when the slot forgot
+
+	passesFor vsr.DiskState // the state with which the disk has since started, if it claimed history
 }
 
 // mayForget reports whether the budget allows a slot to forget.
@@ -70,6 +72,9 @@ func (w *world) forget(slot vsr.Slot) { w.amnesia[slot] = amnesia{forgot: true, 
 
 // clearAmnesia is called when a process becomes a voter.
 func (w *world) clearAmnesia(p *process) {
+	if p.state.Head.View >= w.writtenOffIn { // and not by a seat from before that call
+		w.writtenOff &^= only(p.slot)
+	}
 	if a := &w.amnesia[p.slot]; p.incarnation > a.since && w.twins[p.slot] == nil {
 		a.forgot = false
 	}
@@ -179,4 +184,5 @@ func (w *world) untwin(slot vsr.Slot, keepTwin bool) {
 	w.kill(w.twins[slot], killed)
 	w.twins[slot] = nil
 	w.forget(slot)
+	w.amnesia[slot].passesFor = vsr.Vouched // the machine that stays may be running
 }

@@ -289,7 +289,7 @@ func (w *world) corruptDonor(t *task, m *machine) {
 
 func (w *world) twinSlot(t *task, m *machine) {
 	// A machine whose twin has voted has forgotten, and its watermark can't show that.
-	if !w.mayForget(m.slot) || w.twins[m.slot] != nil || w.plan.shortWait() {
+	if !w.mayForget(m.slot) || w.twins[m.slot] != nil || !w.survivesImage(m.slot, vsr.Unvouched) {
 		return
 	}
 	d := &disk{fs: memfs.New()}

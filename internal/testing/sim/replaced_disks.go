@@ -79,7 +79,7 @@ func (w *world) disksThatBlock(caller *process) slotSet {
 			return replaced
 		}
 		listed |= seatsOf(roster) & slotSet(roster.Members)
-		waitEnds = waitEnds && mostOf(roster, vouched&^replaced&seatsOf(roster))
+		waitEnds = waitEnds && w.plan.enoughVouched(roster, vouched&^replaced, caller.state.Roster.Version)
 	}
 	if waitEnds {
 		return 0

@@ -182,6 +182,11 @@ func (w *world) runLaterPhases() {
 		w.heal()
 		w.requireRecovery()
 	}
+	if w.plan.shortWait() && w.chance(0.3) {
+		w.requireRestartByItself()
+		w.heal()
+		w.requireRecovery()
+	}
 	if w.chance(0.04) {
 		w.requireSparesBesideLaggards()
 		w.heal()

@@ -1,21 +1,38 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
+// fiveMinutes is the default wait, in a script's election timeouts.
+const fiveMinutes = int(5 * time.Minute / election)
+
 func TestFourSoundMembersRestartWithoutTheFifth(t *testing.T) {
-	knownbug.Open(t, "stall-cold-start-awaits-every-seated-member")
 	t.Parallel()
 	s := &script{t: t}
-	s.playAll(`
-		cluster 5
+	s.playAll(fmt.Sprintf(`
+		cluster 5 watermarks
 		write w at 0
+		await vouched all
 		power-cut all
 		start 0,1,2,3
-		expect votes 0,1,2,3`)
+		wait %d
+		never leader all
+		expect votes 0,1,2,3
+		read w at 3`, fiveMinutes-40))
+}
+
+func TestTheStrictChoiceWaitsForTheFifth(t *testing.T) {
+	t.Parallel()
+	s := &script{t: t}
+	s.playAll("cluster 5 watermarks\nawait vouched all\npower-cut all")
+	s.plan.replica.Protocol.ColdStart = vsr.Forever
+	s.playAll(fmt.Sprintf("start 0,1,2,3\nwait %d\nnever leader all", fiveMinutes))
 }
 
 // powerCutAfterAWipe leaves an image of replica 0 from before its wipe.

@@ -40,7 +40,9 @@ type world struct {
 	knownStall   *Violation // see Result.KnownStall
 	faultsEnded  bool       // the cluster is being healed, so no new fault may start
 
-	silenceIsBounded bool // the silent slots and the forgetful disks together number at most f
+	writtenOff       slotSet  // the slots that a roll call went without although too few seats answered, until they vote again
+	writtenOffIn     vsr.View // the view of the latest such call
+	silenceIsBounded bool     // the silent slots and the forgetful disks together number at most f
 
 	memoryFaults        memfault.Injector
 	memoryEverCorrupted bool // in any replica
