@@ -1,6 +1,6 @@
 # All members but one restart by themselves, if their disks are vouched for
 
-**Status: current,** from cluster version 8 on. [The protocol](../docs/protocol.md#the-watermark-and-the-short-call) gives the rule, and
+**Status: current.** It holds from cluster version 8 on. [The protocol](../docs/protocol.md#the-watermark-and-the-short-call) gives the rule, and
 [the guarantees](../docs/guarantees.md#a-cold-start-without-every-machine) its limit.
 
 ## The problem

@@ -1,6 +1,6 @@
 # `resume` and a bare quorum refused three sound disks if one member had lost its seat
 
-**Status: fixed** from cluster version 8 on. At version 7, status no longer advises `resume` there, and the refusal names a remedy that works.
+**Status: fixed.** The fix needs cluster version 8. At version 7, status no longer advises `resume` there, and the refusal names a remedy that works.
 
 **Found by** an independent check of the core. [An earlier check](../checks/last-check-of-version-7.md#a-wait-for-a-member-without-a-seat) had met the same wait with `cold_start_wait`.
 

@@ -1,6 +1,6 @@
 # After three members were down at once, four sound ones waited for a dead fifth
 
-**Status: fixed** from cluster version 8 on, for disks that are vouched for.
+**Status: fixed.** The fix needs cluster version 8, and disks that are vouched for.
 
 **Found by** a review of the roll call.
 
