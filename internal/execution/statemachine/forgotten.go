@@ -10,6 +10,10 @@ import (
 // history has no trace is then in doubt, unless its caller's "after" or its date proves that it is not among those.
 // A look-up of such an id answers [ledger.IDInDoubt]. With [Rules.RefusesIDsInDoubt], so does execution.
 
+// PunctualWithin is how near to the log's time a UUIDv7 must be dated to pass for new, in a log that may have forgotten an id without noting its date.
+// A retry that comes so near to its id's date cannot be told from a new write. The span lets a new write's retries outlast an outage.
+const PunctualWithin = time.Hour
+
 // An Upgrade describes the entry at which a log began to keep its ids. It never changes afterwards.
 type Upgrade struct {
 	LostThrough ledger.Position // the last position that had expired by then, and so left no trace of its id
@@ -75,6 +79,11 @@ func (s *spentIDs) forgotten(rules *Rules, now int64) Forgotten {
 	if s.forgetsIDs() {
 		f.afterMillis, f.ahead, f.far = max(f.afterMillis, s.latestThinnedMillis(rules, now)), s.ahead, s.dates.far
 		f.ofParties = s.dates.ofParties
+	}
+	if rules.DoubtsUnnotedDates && !s.dates.complete {
+		lostMillis := s.lostThroughMillis + maxIDLead.Milliseconds() // the upgrade from version 4 may have allowed for less of a lead
+		f.afterMillis = max(f.afterMillis, lostMillis, time.Unix(0, now).Add(-PunctualWithin).UnixMilli())
+		f.beforeMillis = time.Unix(0, now).Add(PunctualWithin).UnixMilli()
 	}
 	return f
 }

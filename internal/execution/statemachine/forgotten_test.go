@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // forgetting returns a log that has forgotten two transfers, of which the first has a UUIDv7. The log restarts
@@ -116,18 +117,17 @@ func TestASlowClockIsRefusedOnlyOnceTheHistoryOfItsSecondHasExpired(t *testing.T
 	}
 }
 
-// forgetFromAFastClock pays with an id that is dated ahead, forgets the id, and goes on until that date has passed.
-func forgetFromAFastClock(t *testing.T, version vsr.Version, lead time.Duration) (l *datedLog, early ledger.Op) {
+// forgetFromAFastClock pays with an id that is dated ahead, forgets the id, and upgrades.
+func forgetFromAFastClock(t *testing.T, version, upgradeTo vsr.Version, lead time.Duration) (l *datedLog, early ledger.Op) {
 	l = newDatedLog(t, version, Settings{RetainAge: time.Second, RetainIDs: MinRetainIDs})
 	early = transfer(1, 0, 1)
 	early.ID = datedID(l.rng, l.head.Time+int64(lead))
 	l.submit(early)
 	l.thinAll()
 	l.checkpointAfter(MinRetainIDs)
-	l.upgradeTo(7)
+	l.upgradeTo(upgradeTo)
 	l.disk = l.disk.Clone()
 	l.Machine = open(t, l.disk, tiny)
-	l.checkpointAfter(lead)
 	return l, early
 }
 
@@ -136,7 +136,8 @@ func TestAForgottenUUIDv7FromAFastClockNeitherLooksAbsentNorRunsAgain(t *testing
 		5: {4 * time.Second}, 6: {4 * time.Second, time.Hour, maxIDLag}, 7: {4 * time.Second, time.Hour, maxIDLag, maxIDLag + time.Hour, 30 * year},
 	} {
 		for _, lead := range leads {
-			l, early := forgetFromAFastClock(t, version, lead)
+			l, early := forgetFromAFastClock(t, version, 7, lead)
+			l.checkpointAfter(lead)
 			if !l.Forgotten().MayInclude(ledger.ScopedID{ID: early.ID}, 0) || l.Forgotten().MayInclude(ledger.ScopedID{ID: l.transfers(1)[0].ID}, 0) {
 				t.Errorf("version %d, %v ahead: the payment looks absent, or an id of another second is in doubt", version, lead)
 			}
@@ -145,13 +146,57 @@ func TestAForgottenUUIDv7FromAFastClockNeitherLooksAbsentNorRunsAgain(t *testing
 	}
 }
 
-// This is the other side of that limit: the earlier versions have stored nothing of such an id.
-func TestOnlyAfterProtectsAnIDWhoseLeadAnEarlierVersionDidNotNote(t *testing.T) {
-	for version, lead := range map[vsr.Version]time.Duration{5: 48 * time.Hour, 6: maxIDLag + time.Hour} {
-		l, early := forgetFromAFastClock(t, version, lead)
-		if l.Forgotten().MayInclude(ledger.ScopedID{ID: early.ID}, 0) || l.ForgottenThrough(0) < 3 {
-			t.Errorf("version %d: the id is in doubt, or a write with its own after would not be stale", version)
+// unnotedLeads are leads of which each version has stored nothing.
+var unnotedLeads = map[vsr.Version]time.Duration{4: 48 * time.Hour, 5: 48 * time.Hour, 6: maxIDLag + 48*time.Hour}
+
+func (l *datedLog) waitUntil(date time.Time) { l.checkpointAfter(date.Sub(time.Unix(0, l.head.Time))) }
+
+func TestAnIDWhoseLeadAnEarlierVersionDidNotNoteDoesNotRunAgain(t *testing.T) {
+	for version, lead := range unnotedLeads {
+		l, early := forgetFromAFastClock(t, version, 8, lead)
+		for _, late := range []time.Duration{-PunctualWithin - time.Second, PunctualWithin + time.Second, year} {
+			l.waitUntil(DateOf(early.ID).Add(late))
+			if !l.Forgotten().MayInclude(ledger.ScopedID{ID: early.ID}, 0) {
+				t.Errorf("version %d: %v after its date, the payment looks absent", version, late)
+			}
+			l.requireNoSecondRun(early)
+			backlog := transfer(1, 0, 1)
+			backlog.ID = datedID(l.rng, l.head.Time-int64(2*PunctualWithin))
+			if fresh, proven := l.submit(l.transfers(1)...), l.submitAfter(l.Last(), backlog); fresh.Position == 0 || proven.Position == 0 {
+				t.Errorf("version %d: a punctual id is %v, and an old one with after is %v", version, fresh.Outcome, proven.Outcome)
+			}
 		}
+	}
+}
+
+func TestAnUnnotedIDDoesNotRunAgainAtItsOwnDate(t *testing.T) {
+	knownbug.Open(t, "storage-forgotten-id-from-a-fast-clock-looks-absent")
+	for version, lead := range unnotedLeads {
+		l, early := forgetFromAFastClock(t, version, 8, lead)
+		l.waitUntil(DateOf(early.ID))
+		l.requireNoSecondRun(early)
+	}
+}
+
+// The upgrade follows the expiry at once, so it closes no later date.
+func TestAnIDThatVersion4LostMayBeFiveSecondsAhead(t *testing.T) {
+	l := newDatedLog(t, 4, Settings{RetainAge: time.Second})
+	l.thinAll()
+	l.upgradeTo(8)
+	ahead := func(lead time.Duration) bool {
+		return l.Forgotten().MayInclude(ledger.ScopedID{ID: datedID(l.rng, l.head.Time+int64(lead))}, 0)
+	}
+	if !ahead(maxIDLead-time.Second) || ahead(maxIDLead+time.Second) {
+		t.Errorf("the forgotten ids are %+v", l.Forgotten())
+	}
+}
+
+func TestALogThatHasNotedEveryDateNeedsNoPunctualIDs(t *testing.T) {
+	l, _ := forgetFromAFastClock(t, 8, 8, time.Second)
+	op := l.transfers(1)[0]
+	l.wait(2 * PunctualWithin)
+	if got := l.submit(op); l.LastUntraced() == 0 || got.Position == 0 {
+		t.Errorf("with ids forgotten through position %d, a late new id is %v", l.LastUntraced(), got.Outcome)
 	}
 }
 

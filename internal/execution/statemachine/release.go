@@ -31,6 +31,8 @@ type Rules struct {
 	RepeatsReferences bool
 	// MarksLastingCuts says that only an admin's cut evicts an admin's cut.
 	MarksLastingCuts bool
+	// DoubtsUnnotedDates says that a UUIDv7 proves itself new only if it is punctual, unless [thinnedDates] are complete.
+	DoubtsUnnotedDates bool
 	// Holds has the rules of holds that differ between versions 7 and 8.
 	Holds ledger.HoldRules
 	// TermsOmitFronts says that the [Timeline] does not repeat the table of fronts, which decides no outcome.
@@ -63,6 +65,7 @@ func ThisRelease() *Release {
 	seventh.MarksLastingCuts = true
 	seventh.finish = (*replicatedState).finish
 	eighth := seventh
+	eighth.DoubtsUnnotedDates = true
 	eighth.Holds = ledger.AllHoldRules()
 	eighth.TermsOmitFronts = true
 	return &Release{Rules: append(versions, seventh, eighth)}

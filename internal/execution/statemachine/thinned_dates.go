@@ -21,6 +21,9 @@ type thinnedDates struct {
 	far          secondsCover
 	// ofParties stands in for ahead and far, for the ids of parties. So one party's wrong clock puts no other's ids in doubt.
 	ofParties partyDates
+	// complete says that every id which the log has thinned or lost is noted. Version 7 did not record that, so
+	// only a log that had thinned no UUIDv7 by its first checkpoint with [Rules.DoubtsUnnotedDates] is known to be complete.
+	complete bool
 }
 
 // note takes in the id of a record that has a time in Unix nanoseconds. It leaves the covers unsorted, until [thinnedDates.with].
@@ -38,32 +41,48 @@ func (d *thinnedDates) note(scoped ledger.ScopedID, at int64) {
 }
 
 func (d *thinnedDates) with(more thinnedDates) thinnedDates {
-	return thinnedDates{max(d.latestMillis, more.latestMillis), d.far.with(more.far), d.ofParties.with(more.ofParties)}
+	return thinnedDates{max(d.latestMillis, more.latestMillis), d.far.with(more.far), d.ofParties.with(more.ofParties), d.complete}
 }
 
 // beginThinnedDates runs at each checkpoint. It has no need of an upgrade's entry, which a restore does not replay.
 func (s *replicatedState) beginThinnedDates() {
-	if !s.rules().RefusesIDsInDoubt || s.spent.dates.latestMillis != 0 {
+	if !s.rules().RefusesIDsInDoubt {
 		return
 	}
-	if history := s.history.Snapshot(); history.FirstRecord()-1 > s.spent.upgrade.LostThrough {
-		s.spent.dates.latestMillis = s.spent.latestThinnedMillis(s.rules(), s.applied.Time)
-	} else {
-		s.spent.dates.latestMillis = 1 // nothing has been thinned
+	dates, lost := &s.spent.dates, s.spent.upgrade.LostThrough
+	if dates.latestMillis == 0 {
+		dates.latestMillis = nothingThinned
+		if history := s.history.Snapshot(); history.FirstRecord()-1 > lost {
+			dates.latestMillis = s.spent.boundThinnedMillis(s.rules(), s.applied.Time)
+		}
+	}
+	if s.rules().DoubtsUnnotedDates && lost == 0 && dates.latestMillis == nothingThinned {
+		dates.complete = true
 	}
 }
+
+// nothingThinned is [thinnedDates.latestMillis] until some UUIDv7 may have been thinned.
+const nothingThinned = 1
 
 // latestThinnedMillis returns [thinnedDates.latestMillis], or else a bound on it, given the log's time in Unix nanoseconds.
 func (s *spentIDs) latestThinnedMillis(rules *Rules, now int64) int64 {
 	if s.dates.latestMillis != 0 {
 		return s.dates.latestMillis
 	}
+	return s.boundThinnedMillis(rules, now)
+}
+
+// boundThinnedMillis bounds the dates that thinning has not noted, if the clients' clocks were right.
+func (s *spentIDs) boundThinnedMillis(rules *Rules, now int64) int64 {
 	thinnedAt := cmp.Or(s.lastThinned.time, now-int64(rules.MinThinningAge))
 	return max(time.Unix(0, thinnedAt).Add(min(maxIDLead, rules.MinThinningAge)).UnixMilli(), 1)
 }
 
 func (d *thinnedDates) checkWord() uint64 {
 	word := uint64(d.latestMillis)
+	if d.complete {
+		word = ^word
+	}
 	for _, r := range d.far {
 		word ^= uint64(r.first) ^ uint64(r.last)<<24
 	}
@@ -85,6 +104,9 @@ func (d *thinnedDates) append(b []byte) []byte {
 			b = wire.AppendUvarints(b, uint64(party), uint64(r.first), uint64(r.last))
 		}
 	}
+	if d.complete {
+		b = append(b, 0) // no party has the number zero
+	}
 	return b
 }
 
@@ -95,7 +117,11 @@ func readThinnedDates(in *wire.Reader) (d thinnedDates) {
 		d.far = append(d.far, secondRange{int64(in.Uvarint()), int64(in.Uvarint())})
 	}
 	for in.Len() > 0 && in.Err() == nil {
-		d.ofParties.add(ledger.Party(in.Uvarint()), secondRange{int64(in.Uvarint()), int64(in.Uvarint())})
+		if party := ledger.Party(in.Uvarint()); party != 0 {
+			d.ofParties.add(party, secondRange{int64(in.Uvarint()), int64(in.Uvarint())})
+		} else {
+			d.complete = true
+		}
 	}
 	return d
 }

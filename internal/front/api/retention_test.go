@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"testing"
@@ -8,17 +9,28 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/client"
 	"github.com/ledgerlog/ledgerlog/internal/base/status"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/front/api"
+	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
 )
+
+// upgradable is the membership of a cluster at version 7, which accepts every change.
+type upgradable struct{}
+
+func (upgradable) Layout(context.Context) (replica.Layout, error) {
+	return replica.Layout{Roster: vsr.Roster{Version: 7}}, nil
+}
+
+func (upgradable) ChangeMembership(context.Context, vsr.Change) error { return nil }
 
 // openWithRandomIDs returns a replica whose writes would leave 3.1 GB of receipts a day, and whose disk has room for 100 days of those.
 func openWithRandomIDs(t *testing.T, log *apitest.Log) *client.Client {
 	backend := &apitest.Replica{Log: log, History: statemachine.Growth{Bytes: 50e9, IDs: 1e9, BytesPerSecond: 50e3, KeptShare: 1}}
 	backend.Disk.FreeBytes = 310e9
-	return open(t, api.Options{Plaintext: true, Backend: backend}).client(nil)
+	return open(t, api.Options{Plaintext: true, Backend: backend, Membership: upgradable{}}).client(nil)
 }
 
 // wantQuestion makes a change twice. It must fail unless it is confirmed, after a question that has some words.
@@ -51,6 +63,28 @@ func TestRetentionNeedsConfirmationIfKeptReceiptsWouldFillADisk(t *testing.T) {
 	wantQuestion(t, "fill a disk", func(confirm func(string) bool) error { return c.SetRetainIDs(t.Context(), 0, confirm) })
 	if err := c.SetRetainIDs(t.Context(), time.Hour, nil); !errors.Is(err, client.ErrInvalid) {
 		t.Errorf("an hour gives %v", err)
+	}
+}
+
+func TestFinalisingSaysWhatClientsMustDoIfTheLogForgetsIDs(t *testing.T) {
+	for _, forget := range []func(*apitest.Log, *client.Client) error{
+		func(log *apitest.Log, _ *client.Client) error {
+			log.Forget(1)
+			return nil
+		},
+		func(_ *apitest.Log, c *client.Client) error {
+			return c.SetRetainIDs(t.Context(), 24*time.Hour, func(string) bool { return true })
+		},
+	} {
+		log := apitest.NewLog(1)
+		c := openWithRandomIDs(t, log)
+		finalize := func(confirm func(string) bool) error {
+			return c.FinalizeUpgrade(t.Context(), client.Upgrade{ClusterVersion: 8, Confirm: confirm})
+		}
+		if err := errors.Join(finalize(nil), forget(log, c)); err != nil {
+			t.Fatal(err)
+		}
+		wantQuestion(t, "needs `after` too", finalize)
 	}
 }
 

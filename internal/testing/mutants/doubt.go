@@ -15,6 +15,7 @@ func init() {
 		x.answerFromOpenSegment`})
 	add("thinning-notes-no-date", machine, trial, patch{"execution/statemachine/thinned_dates.go", `d.latestMillis = max(d.latestMillis, millisOf(id))`, ``})
 	add("fast-clocks-id-runs-again", machine, fast, patch{"execution/statemachine/forgotten.go", ` || f.ahead.covers(id)`, ``})
+	add("unnoted-id-runs-again", machine, "DidNotNote", patch{"execution/statemachine/thinned_dates.go", ` && lost == 0 && dates.latestMillis == nothingThinned {`, ` {`})
 	add("far-future-id-runs-again", machine, fast, patch{"execution/statemachine/forgotten.go", ` || f.far.covers(secondOf(id))`, ``})
 	add("neighbours-after-proves-an-id-new", "replica", "JudgedByItsOwnAfter", patch{"replica/gateway/since.go", `run.Since = b.requests[i].since`, `run.Since = b.since`})
 	add("precheck-proves-an-id-new", "replica/gateway", "PrechecksBoundIsNoAfter", patch{"replica/gateway/since.go", `b.requests[i].whole == nil`, `true`})
