@@ -3,6 +3,7 @@ package statemachine
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -214,5 +215,31 @@ func TestAnInstallRefusesToReplaceCommittedHistory(t *testing.T) {
 				t.Errorf("a look-up of the last lost write gave %v, %v", found, err)
 			}
 		})
+	}
+}
+
+func TestAnInstallLoadsNoAccountsBesideTheOldOnes(t *testing.T) {
+	entries := payments(&chain{}, small, 60)
+	options := tiny
+	options.Thresholds.PartRows = 1
+	donor := open(t, memfs.New(), options)
+	applyAll(t, donor, entries...)
+
+	var own *Machine
+	loads := 0
+	options.Probe = func(name string) {
+		if strings.HasPrefix(name, "store: accounts loaded") {
+			loads++
+			if held := own.state.accounts.Directory().Len(); held > 0 {
+				t.Errorf("%s, while the machine held %d others", name, held)
+			}
+		}
+	}
+	own = open(t, memfs.New(), options)
+	applyAll(t, own, entries[:20]...)
+	check(t, copyCheckpoint(t, donor, own))
+	check(t, own.Install(donor.State().Checkpoint))
+	if loads == 0 || own.state.accounts.Directory().Len() != 2 {
+		t.Errorf("after %d loads the machine has %d accounts", loads, own.state.accounts.Directory().Len())
 	}
 }

@@ -126,12 +126,16 @@ func (m *Machine) RollBack() error {
 	if err != nil {
 		return err
 	}
-	err = m.ensureAccounts()
-	m.prefetch.dropBefore(^vsr.Index(0))
-	if errors.Is(err, storage.ErrDamaged) {
-		return nil
+	defer m.prefetch.dropBefore(^vsr.Index(0))
+	return m.loadUnlessDamaged()
+}
+
+// loadUnlessDamaged is ensureAccounts, but leaves corrupt accounts for Apply to report.
+func (m *Machine) loadUnlessDamaged() error {
+	if err := m.ensureAccounts(); !errors.Is(err, storage.ErrDamaged) {
+		return err
 	}
-	return err
+	return nil
 }
 
 // BeginInstall makes a peer's checkpoint the target of an install, and lists the blobs to copy.
@@ -154,20 +158,30 @@ func (m *Machine) BeginInstall(c storage.Checkpoint) (storage.Plan, error) {
 // Install replaces the state with a checkpoint whose blobs are all on disk, durably and atomically.
 // If execution has already reached the checkpoint, Install only ends the install. After
 // [storage.ErrDamaged] nothing has changed, except that the blob at fault is no longer held.
+//
+// A machine that has a state drops its accounts before it loads the new ones. If those are corrupt, it is as after [Machine.RollBack].
 func (m *Machine) Install(c storage.Checkpoint) error {
 	if c.Base.Index <= m.state.applied.Index {
 		m.store.AbortInstall()
 		return nil
 	}
+	restore := m.stateAt
+	if m.store.MayLoadAhead() {
+		restore = m.load
+	}
 	var restored replicatedState
 	load := func(copied *storage.OpenCheckpoint) (err error) {
-		if restored, err = m.load(copied); err != nil {
+		if restored, err = restore(copied); err != nil {
 			return err
 		}
 		return m.checkContinuedBy(&snapshot{history: restored.history.Snapshot()})
 	}
-	return m.store.Install(c, load, func() {
+	err := m.store.Install(c, load, func() {
 		m.replaceState(restored)
 		m.prefetch.dropBefore(^vsr.Index(0)) // every search so far was of the old history
 	})
+	if err != nil {
+		return err
+	}
+	return m.loadUnlessDamaged()
 }

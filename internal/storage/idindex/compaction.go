@@ -96,6 +96,18 @@ func (x *Index) compact() (more bool, err error) {
 	return len(bg.compactions) < before, err
 }
 
+// compactIfOverfull is compact while there are too many runs, like RocksDB's stop trigger for level 0. Flushes then wait, so
+// memtables pile up until [Index.Full] stalls Add. If no compaction can run, flushes go on.
+func (x *Index) compactIfOverfull() (more bool, err error) {
+	x.mu.RLock()
+	overfull := x.runs.count > maxRuns
+	x.mu.RUnlock()
+	if !overfull {
+		return false, nil
+	}
+	return x.compact()
+}
+
 // publishBacklog updates what Backlog returns, and ends the mode settling once nothing is urgent.
 func (x *Index) publishBacklog(need need, idle bool) {
 	if need.mode == serving && x.backlog.Load() == nil {

@@ -590,3 +590,22 @@ func BenchmarkAddSegment(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(ids)), "ns/id")
 }
+
+// Segments end faster than Work flushes them, so a flush is always due.
+func TestRunsStayBoundedWhileFlushesNeverEnd(t *testing.T) {
+	x := open(t, memfs.New(), Options{MemoryBytes: 16 << 20})
+	ids := randomIDs(newRand(), 3*maxRuns*10)
+	for at := 0; at < len(ids); {
+		if len(x.memtables) < 4 {
+			x.Add(uint64(1+at), ids[at:at+10])
+			x.Seal()
+			at += 10
+			continue
+		}
+		check(t, x.Work())
+		if x.runs.count > maxRuns+partitions*maxCompactions {
+			t.Fatalf("after %d segments the index has %d runs", at/10, x.runs.count)
+		}
+	}
+	check(t, findAll(t, x, 1, ids))
+}

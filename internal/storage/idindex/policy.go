@@ -34,6 +34,9 @@ const (
 	// maxUnpartitionedRuns bounds the open files, since time-ordered ids check few runs however
 	// many there are.
 	maxUnpartitionedRuns = 640
+	// maxRuns is the number of runs in all above which flushes wait for compaction. Every list may be at its own
+	// limit, with the inputs of two compactions to spare.
+	maxRuns = maxUnpartitionedRuns + 2*maxCompactionInputs + partitions*(maxPartitionChecks+1)
 	// minRandomChecks is the least that a run with random ids counts for, because every lookup
 	// would check the run if clients changed to random ids, or if a restart lost its shared filter.
 	minRandomChecks = 1.0 / 8
@@ -162,7 +165,7 @@ func (p *planner) assess() {
 		p.mode == settling && weightOf(young)+partitionWeight > urgentChecksSettling
 	// Each run takes some blocks however few its ids. A compaction frees those, but only while it still has the space to run.
 	wastesSpace := int64(len(young)*blocksPerRun*p.disk.blockBytes)/diskBytesPerID > p.diskIDs
-	tooManyRuns := tooManyChecks || tooManyFiles || wastesSpace
+	tooManyRuns := tooManyChecks || tooManyFiles || wastesSpace || p.runs.count > maxRuns
 	n.urgent = p.mode == ingesting || tooManyRuns || overdue
 	n.crowded = tooManyFiles || weightOf(young) > 2*maxUnpartitionedChecksIngesting || partitionWeight > 1.2*maxPartitionChecksIngesting
 	p.need = n
