@@ -48,7 +48,7 @@ func (v *moveVerb) Run(ctx context.Context) error {
 	} else if err != nil {
 		return fmt.Errorf("move %s to %s: %w", v.Dir, v.To, err)
 	}
-	if err := v.carryWatermark(from.label); err != nil {
+	if err := v.carryWatermark(from.label, to); err != nil {
 		return fmt.Errorf("copy the watermark: %w; run the same command again", err)
 	}
 	if err := m.Commit(); err != nil {
@@ -66,7 +66,7 @@ func (v *moveVerb) Run(ctx context.Context) error {
 
 // carryWatermark puts the default watermark beside the new directory, so that a move hides no old image.
 // A watermark that is there already is kept, unless it is behind.
-func (v *moveVerb) carryWatermark(label datadir.Label) error {
+func (v *moveVerb) carryWatermark(label datadir.Label, to vfs.FS) error {
 	owner := watermark.Owner{Cluster: label.Cluster, Slot: label.Slot}
 	old, next := server.DefaultWatermark(v.Dir, label.Cluster, label.Slot), server.DefaultWatermark(v.To, label.Cluster, label.Slot)
 	oldParent, oldErr := vfs.ReadOnly(filepath.Dir(old))
@@ -74,9 +74,14 @@ func (v *moveVerb) carryWatermark(label datadir.Label) error {
 	if err := errors.Join(oldErr, nextErr); err != nil {
 		return err
 	}
-	_, mark, err := watermark.Open(oldParent, filepath.Base(old), owner)
+	oldFile, mark, err := watermark.Open(oldParent, filepath.Base(old), owner)
 	if mark == nil || err != nil {
 		return err
+	}
+	if oldFile.Overwritten() { // which the new watermark would not show
+		if err := wal.Retire(to); err != nil {
+			return err
+		}
 	}
 	file, found, err := watermark.Open(nextParent, filepath.Base(next), owner)
 	if err != nil || found != nil && found.Log == mark.Log && found.Stored.Beats(mark.Stored) {

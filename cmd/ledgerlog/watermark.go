@@ -26,8 +26,9 @@ func (f watermarkFlag) shortfall(ctx context.Context, dataDir string, label data
 	if err != nil {
 		return "", err
 	}
-	mark, err := readUntilInterrupted(ctx, parent, func(parent vfs.FS) (*vsr.Watermark, error) {
-		_, mark, err := watermark.Open(parent, filepath.Base(path), watermark.Owner{Cluster: label.Cluster, Slot: label.Slot})
+	var file *watermark.File
+	mark, err := readUntilInterrupted(ctx, parent, func(parent vfs.FS) (mark *vsr.Watermark, err error) {
+		file, mark, err = watermark.Open(parent, filepath.Base(path), watermark.Owner{Cluster: label.Cluster, Slot: label.Slot})
 		return mark, err
 	})
 	switch {
@@ -39,6 +40,8 @@ func (f watermarkFlag) shortfall(ctx context.Context, dataDir string, label data
 		fmt.Printf("note        no watermark can be read at %s, so an old image would pass: name the replica's with --watermark\n", path)
 	case log.Superseded(mark):
 		return fmt.Sprintf("the directory lacks log %v, which %s records", mark.Log, path), nil
+	case file.Overwritten():
+		return fmt.Sprintf("a backup has been written over %s, so the log may lack any commit since that backup", path), nil
 	case log.LacksCommitsOf(*mark):
 		return fmt.Sprintf("the log ends at entry %d, and lacks the committed entry %d that %s records", log.Head().Index, mark.Stored.Index, path), nil
 	}

@@ -60,7 +60,7 @@ func (c *controlFile) exposeCopy() error {
 	}
 	present, err := bindingOf(c.disk, controlName, c.state.newestFile)
 	if err == nil && c.binding.isCopy(present) {
-		c.state.hardState = asCopy(c.state.hardState)
+		c.state.hardState = AsCopy(c.state.hardState)
 	}
 	return err
 }
@@ -88,8 +88,8 @@ func CheckUnlinked(disk vfs.FS, state vsr.HardState) error {
 	return err
 }
 
-// asCopy returns the hard state of a copy of a disk.
-func asCopy(state vsr.HardState) vsr.HardState {
+// AsCopy returns the hard state of a copy of a disk.
+func AsCopy(state vsr.HardState) vsr.HardState {
 	hadHistory := state.HadHistory()
 	state = WithoutHistory(state)
 	state.Copied, state.OriginalSeated = true, hadHistory
@@ -183,7 +183,7 @@ func Rebind(disk vfs.FS) error { return rewriteControl(disk, (*controlFile).rebi
 // Retire makes a stopped replica's directory count as a copy, for every release, and also if a backup is written over it.
 func Retire(disk vfs.FS) error {
 	return rewriteControl(disk, func(c *controlFile) error {
-		c.state.hardState = asCopy(c.state.hardState)
+		c.state.hardState = AsCopy(c.state.hardState)
 		return c.renew()
 	})
 }

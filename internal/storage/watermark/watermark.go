@@ -3,8 +3,8 @@
 //
 // The file is double-buffered, like the control file of package wal. It has four blocks. Odd
 // versions go to blocks 1 and 3, and even versions to blocks 0 and 2. So a torn write leaves the
-// previous version, and one corrupt block leaves the other copy of the latest. A write is in place,
-// and changes none of the file system's metadata.
+// previous version, and one corrupt block leaves the other copy of the latest. A write is in place.
+// An empty file beside it exposes a backup that is written over it: see counter.go.
 //
 // A watermark only adds safety, so a file that cannot be read is not an error. It counts as missing.
 package watermark
@@ -29,7 +29,7 @@ const (
 
 	// A block begins with a checksum of the rest of its first recordBytes, and then a format number.
 	// In this format those are followed by the version, the owner and the watermark.
-	// The generation comes last, where earlier releases wrote zeros.
+	// The generation and the two births come last, where earlier releases wrote zeros.
 	recordBytes = 512
 	format      = 1
 )
@@ -45,6 +45,7 @@ type record struct {
 	version uint64 // each store adds one
 	owner   Owner
 	mark    vsr.Watermark
+	births  births
 }
 
 // A File is a watermark's file. It allows one caller at a time. It keeps no handle open, so that
@@ -54,12 +55,15 @@ type File struct {
 	name    string
 	owner   Owner
 	version uint64 // the latest version that is known to be durable; 0 if there is none
+
+	counter     counter
+	overwritten bool
 }
 
 // Open reads a watermark, which is nil if the file is missing or damaged. It writes nothing. It
 // fails only if the file belongs to another replica.
 func Open(disk vfs.FS, name string, owner Owner) (*File, *vsr.Watermark, error) {
-	latest := readLatest(disk, name)
+	latest, newest := readLatest(disk, name)
 	f := &File{fs: disk, name: name, owner: owner, version: latest.version}
 	if latest.version == 0 {
 		return f, nil, nil
@@ -68,6 +72,7 @@ func Open(disk vfs.FS, name string, owner Owner) (*File, *vsr.Watermark, error) 
 		return nil, nil, fmt.Errorf("the watermark %s belongs to slot %d of cluster %q; "+
 			"give each replica a watermark of its own, or delete this one if its replica is gone", name, latest.owner.Slot, latest.owner.Cluster)
 	}
+	f.findCounter(latest.births, newest)
 	return f, &latest.mark, nil
 }
 
@@ -78,22 +83,29 @@ func Unread(disk vfs.FS, name string, owner Owner) *File {
 
 // readLatest returns the intact record with the highest version. It returns the zero record if
 // any block is unreadable, since that block may hold a higher version than the others.
-func readLatest(disk vfs.FS, name string) (latest record) {
+// It also returns the newest version that the file may have held, which is the next if both other blocks are corrupt.
+func readLatest(disk vfs.FS, name string) (latest record, newest uint64) {
 	file, err := disk.Open(name, vfs.Direct|vfs.Recovering)
 	if err != nil {
-		return record{}
+		return record{}, 0
 	}
 	defer file.Close()
 	data := vfs.Aligned(blocks * vfs.BlockSize)
 	if _, err := file.ReadAt(data, 0); err != nil && !errors.Is(err, io.EOF) {
-		return record{}
+		return record{}, 0
 	}
+	var intact [2]bool // by the parity of the version
 	for i := range blocks {
-		if r, ok := decode(data[i*vfs.BlockSize:]); ok && r.version > latest.version {
+		r, ok := decode(data[i*vfs.BlockSize:])
+		intact[i%2] = intact[i%2] || ok
+		if r.version > latest.version {
 			latest = r
 		}
 	}
-	return latest
+	if !intact[0] || !intact[1] {
+		return latest, latest.version + 1
+	}
+	return latest, latest.version
 }
 
 // Store makes a watermark durable. After a failure it may be called again.
@@ -103,7 +115,10 @@ func (f *File) Store(mark vsr.Watermark) error {
 		return err
 	}
 	defer file.Close()
-	next := record{version: f.version + 1, owner: f.owner, mark: mark}
+	if f.version == 0 || f.counter == (counter{}) {
+		f.counter = f.replaceCounters()
+	}
+	next := record{version: f.version + 1, owner: f.owner, mark: mark, births: f.counter.births}
 	block := vfs.Aligned(vfs.BlockSize)
 	next.encode(block)
 	for i := int64(next.version % 2); i < blocks; i += 2 {
@@ -115,6 +130,7 @@ func (f *File) Store(mark vsr.Watermark) error {
 		return err
 	}
 	f.version = next.version
+	f.advanceCounter()
 	return nil
 }
 
@@ -146,7 +162,9 @@ func (r record) encode(block []byte) {
 	}
 	b = append(b, r.mark.Stored.Hash[:]...)
 	b = append(b, r.mark.Log[:]...)
-	binary.LittleEndian.PutUint64(block[len(b):], uint64(r.mark.Generation))
+	for i, field := range [...]uint64{uint64(r.mark.Generation), uint64(r.births.file), uint64(r.births.counter)} {
+		binary.LittleEndian.PutUint64(block[len(b)+8*i:], field)
+	}
 	binary.LittleEndian.PutUint64(block, xxh3.Hash(block[8:recordBytes]))
 }
 
@@ -163,5 +181,6 @@ func decode(block []byte) (r record, ok bool) {
 	in.Fill(r.mark.Stored.Hash[:])
 	in.Fill(r.mark.Log[:])
 	r.mark.Generation = lineage.Generation(in.Uint64())
+	r.births = births{file: int64(in.Uint64()), counter: int64(in.Uint64())}
 	return r, in.Err() == nil
 }
