@@ -48,6 +48,7 @@ type Archive struct {
 
 	blobPrefix string                // of the base names of blobs; see [Archive.StateAt]
 	reader     *statemachine.Archive // see [Archive.ReadBy]
+	serves     bool                  // the archive is read for a client, even if it is a predecessor's
 
 	hashes        *checkpoint.Index // see [Archive.JudgedBy]
 	judgedThrough order.Position    // the last position at which hashes are this log's

@@ -24,7 +24,7 @@ func (a Archive) JudgedBy(hashes *checkpoint.Index) Archive {
 
 // Earlier returns a predecessor's archive, judged as this one is through the last position that the two logs share.
 func (a Archive) Earlier(log Relative) Archive {
-	return Archive{Bucket: a.Bucket, Log: log.Log, hashes: a.hashes, judgedThrough: log.Shared}
+	return Archive{Bucket: a.Bucket, Log: log.Log, hashes: a.hashes, judgedThrough: log.Shared, serves: a.serves}
 }
 
 // IndexOf returns the index of one of the archive's snapshots. The context is for the index's later reads.
@@ -56,8 +56,21 @@ func (a Archive) checkListed(s Segment) error {
 	if verdict == checkpoint.Foreign || err == nil && verdict == checkpoint.Unlisted && a.reader != nil && s.displacesOwn(a.reader) {
 		return naming(a.SegmentName(s.Range), ErrForked)
 	}
+	if err == nil && a.awaitsHash(s.Range) {
+		return naming(a.SegmentName(s.Range), ErrNoHashYet)
+	}
 	return err
 }
+
+// awaitsHash reports whether an old read must wait for a backfill. No backfill takes in history that the reader has skipped.
+func (a Archive) awaitsHash(r Range) bool {
+	skipped := a.reader != nil && a.reader.Memory.SkippedWithin(r.First, r.Last) != 0
+	return a.serves && !skipped && a.hashes != nil && a.hashes.AwaitsBackfill(r.Last)
+}
+
+// ErrNoHashYet refuses an old read of history from before cluster version 7. The backfill follows the chain of hashes, and so
+// exposes a copy's segment that signatures alone would let pass.
+var ErrNoHashYet = errors.New("the log has yet to take in that segment's hash: try again, and if this lasts, see `ledgerlog status`")
 
 // OwnRanges is [Archive.Ranges] without the names that show a segment to be another branch's. It returns none only if there is no other.
 func (a Archive) OwnRanges(ctx context.Context, from order.Position, limit int) (own []Range, _ error) {

@@ -17,7 +17,7 @@ import (
 
 // ReadBy returns the archive for a branch's old reads. [Archive.Segment] then refuses another branch's descriptor of verified history, where no hash decides.
 func (a Archive) ReadBy(log *statemachine.Archive) Archive {
-	a.reader = log
+	a.reader, a.serves = log, true
 	return a
 }
 

@@ -84,7 +84,6 @@ func (f *fixture) overwriteSegments(other *fixture) {
 	f.mixIn(other.bucket)
 }
 
-// This is also the limit on earlier releases' archives, from both sides.
 func TestFinalisingTakesInTheHashesOfExpiredHistory(t *testing.T) {
 	for _, version := range []vsr.Version{beforeTimelines, beforeHashes} {
 		live, other, ids := withThinnedHistory(t, version)
@@ -96,14 +95,13 @@ func TestFinalisingTakesInTheHashesOfExpiredHistory(t *testing.T) {
 		live.backUp()
 		live.expectIDs(1, ids)
 		own := live.mirror()
+		live.upgrade()
 		live.overwriteSegments(other)
-		if id, err := live.idAt(3, oldreads.NewCache()); err != nil || id == ids[2] {
-			t.Errorf("version %d has told the copy's segment from the log's: %v", version, err)
+		if id, err := live.idAt(3, oldreads.NewCache()); !errors.Is(err, archive.ErrNoHashYet) {
+			t.Errorf("after version %d and before the backfill, position 3 has %v, with %v", version, id, err)
 		}
 		live.mixIn(own)
 
-		live.upgrade()
-		live.expectIDs(1, ids)
 		live.must(live.finalise())
 		live.expectIDs(1, ids)
 		if !live.machine.Past().Hashes().IsComplete() {
@@ -441,7 +439,7 @@ func TestNoCopysSegmentIsServedForHistoryThatWasPrunedBeforeTheUpgrade(t *testin
 		live.must(live.finalise())
 		live.snapshotNow()
 		live.overwriteSegments(other)
-		if id, err := live.idAt(3, oldreads.NewCache()); !errors.Is(err, archive.ErrInGap) {
+		if id, err := live.idAt(3, oldreads.NewCache()); !errors.Is(err, archive.ErrInGap) && !errors.Is(err, archive.ErrNoHashYet) {
 			t.Errorf("restored %v: position 3 has %v, with %v, and the log's was %v", restored, id, err, ids[2])
 		}
 		if !restored {
@@ -453,6 +451,7 @@ func TestNoCopysSegmentIsServedForHistoryThatWasPrunedBeforeTheUpgrade(t *testin
 		// An operator undoes the pruning, from the bucket's versions.
 		live.mixIn(own)
 		live.lose(vsr.LogID{7}.String() + "/gaps/")
+		live.must(live.finalise())
 		live.expectIDs(1, ids)
 	}
 }

@@ -52,6 +52,11 @@ func (x *Index) IsComplete() bool {
 	return x.manifest.FirstHashed() == 1 && !x.manifest.Hashes.HasBlanks
 }
 
+// AwaitsBackfill reports whether a position is before all that the table of hashes has taken in so far.
+func (x *Index) AwaitsBackfill(p order.Position) bool {
+	return x.HasTable() && p < x.manifest.FirstHashed()
+}
+
 // At returns the segment that holds a position. Its fingerprint is blank if the checkpoint does not know that segment.
 func (x *Index) At(p order.Position) (Sealed, error) {
 	m, t := x.manifest, &x.manifest.Hashes
