@@ -72,6 +72,21 @@ func resumePlanOf(m *pb.ResumeResponse) ResumePlan {
 func (c *Client) Predecessor() (logID string, sharedThrough uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	id, position := c.balancer.Predecessor()
-	return hex.EncodeToString(id), position
+	if forks := c.balancer.Forks(); len(forks) > 0 {
+		return hex.EncodeToString(forks[0].GetLogId()), forks[0].GetSharedThrough()
+	}
+	return "", 0
+}
+
+// EarliestFork is like [Client.Predecessor], for whichever of the cluster's earlier logs shares the least with the log in use.
+// A later position that was stored without its log's id may not be a position of this log.
+func (c *Client) EarliestFork() (logID string, sharedThrough uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, fork := range c.balancer.Forks() {
+		if logID == "" || fork.GetSharedThrough() < sharedThrough {
+			logID, sharedThrough = hex.EncodeToString(fork.GetLogId()), fork.GetSharedThrough()
+		}
+	}
+	return logID, sharedThrough
 }

@@ -37,6 +37,27 @@ func TestATailEndsWhenItsLogIsSalvaged(t *testing.T) {
 	})
 }
 
+// The restore was done again with a better target, so the client's log is not the new log's predecessor.
+func TestAClientOfAReplacedLogLearnsHowFarToRewind(t *testing.T) {
+	inWorld(t, alone, func(w *world) {
+		c := w.connected(client.Options{})
+		m := w.machines[0]
+		m.kill()
+		m.Replica = &apitest.Replica{
+			Log: apitest.NewLog(2), Predecessor: &status.Predecessor{LogID: "07", Position: 10}, Forks: []status.Predecessor{{LogID: c.LogID(), Position: 4}},
+		}
+		m.start()
+
+		err := c.Tail(w.within(time.Minute), 1, func([]client.Record) error { return nil })
+		if salvaged, ok := errors.AsType[*client.SalvagedError](err); !ok || salvaged.Position != 4 {
+			w.Errorf("got %v", err)
+		}
+		if log, shared := w.connected(client.Options{}).EarliestFork(); log != c.LogID() || shared != 4 {
+			w.Errorf("a new client's earliest fork is %s, at position %d", log, shared)
+		}
+	})
+}
+
 // The founding of a salvaged log waits for a copy, and so outlasts any one attempt.
 func TestInitRecognisesItsFoundingOfASalvagedLog(t *testing.T) {
 	inWorld(t, alone, func(w *world) {

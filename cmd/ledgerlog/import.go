@@ -57,7 +57,7 @@ func (v *importVerb) Run(ctx context.Context) error {
 	}
 	fmt.Printf("Imported %d accounts and %d payments in %v. The new log is %v, and ends at position %d.\n",
 		result.Accounts, result.Payments, time.Since(began).Round(time.Millisecond), o.Log, result.Position)
-	printFoundingStep(o.Slot, o.Log)
+	handOverToInit(v.Config, o.Slot, o.Log)
 	if o.Settings.RetainBytes != 0 || o.Settings.RetainAge != 0 {
 		fmt.Println("The log keeps all history, so that none expires before it is archived. Apply the cluster file's limits afterwards, with `ledgerlog set retention`.")
 	}

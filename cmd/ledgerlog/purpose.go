@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/server/config"
@@ -65,6 +66,15 @@ func drillName(cluster string) string { return fmt.Sprintf("%.57s-drill", cluste
 func printDrillSteps(name string, slot vsr.Slot, log vsr.LogID) {
 	fmt.Printf("This is a drill: cluster %q has no archive, and takes no certificate of the real cluster.\n", name)
 	fmt.Printf("Write a cluster file with cluster = %q, the same slots, and other addresses and certs, and run `ledgerlog certs` on it.\n", name)
+	printFoundingStep(slot, log)
+}
+
+// handOverToInit ends a command that has begun a log on history. It spends any permit that `certs` has left where a cluster file says,
+// because that cluster is not to get an empty ledger. The file need not exist, and its certificates may be on another machine.
+func handOverToInit(configPath string, slot vsr.Slot, log vsr.LogID) {
+	if cluster, err := findCluster(configPath); err == nil {
+		_, _ = spendPermit(cluster.Certs, time.Now())
+	}
 	printFoundingStep(slot, log)
 }
 

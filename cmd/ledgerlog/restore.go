@@ -170,6 +170,6 @@ func (v *restoreVerb) restore(ctx context.Context, plan *restore.Plan, slot vsr.
 		return nil
 	}
 	fmt.Println("Stop every replica of the old log. Move their directories aside, and keep them: they may hold writes that the archive lacks.")
-	printFoundingStep(slot, options.Log)
+	handOverToInit(os.Getenv("LEDGERLOG_CONFIG"), slot, options.Log)
 	return nil
 }

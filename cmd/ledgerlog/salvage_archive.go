@@ -12,20 +12,19 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
 	"github.com/ledgerlog/ledgerlog/internal/archive/restore"
 	"github.com/ledgerlog/ledgerlog/internal/archive/salvage"
-	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
 )
 
 // checkArchive prints how the archive compares with the disk, and refuses a salvage that would lose what the archive holds.
-// It returns the revocations that the disk lacks. A bucket may be lost with the disks, so one that cannot be read stops nothing.
-func (v *salvageVerb) checkArchive(ctx context.Context, plan *salvage.Plan) (revoked statemachine.Revocations, _ error) {
+// It returns what the new log takes from the archive. A bucket may be lost with the disks, so one that cannot be read stops nothing.
+func (v *salvageVerb) checkArchive(ctx context.Context, plan *salvage.Plan) (none salvage.News, _ error) {
 	url := cmp.Or(v.Archive, plan.ArchiveURL)
 	if url == "" {
 		fmt.Println("This disk knows of no archive. If the cluster got one later, name it with --archive.")
-		return revoked, nil
+		return none, nil
 	}
 	found, surplus, err := compareWithArchive(ctx, url, plan)
 	if ctx.Err() != nil {
-		return revoked, errInterrupted
+		return none, errInterrupted
 	}
 	if err := errors.Join(append(surplus.Lost, err)...); err != nil {
 		fmt.Printf("Unchecked: the archive %s may hold more than this disk, and a restore would then lose less. It cannot be read: %v.\n", url, err)
@@ -39,13 +38,13 @@ func (v *salvageVerb) checkArchive(ctx context.Context, plan *salvage.Plan) (rev
 		newest = u.Log
 	}
 	if ahead := surplus.Writes || len(surplus.Later) > 0; ahead && !v.BehindArchive {
-		return revoked, fmt.Errorf("the archive holds more than this disk: salvage a better survivor, or see `ledgerlog restore --from '%s' --log %v --to latest`; "+
+		return none, fmt.Errorf("the archive holds more than this disk: salvage a better survivor, or see `ledgerlog restore --from '%s' --log %v --to latest`; "+
 			"to give those writes up, add --behind-archive", url, newest)
 	}
 	for _, name := range slices.Sorted(maps.Keys(surplus.Unordered.Cutoffs())) {
 		fmt.Printf("Revoked: every certificate of %s, because this disk and the archive have different revocations of that name, in no known order.\n", name)
 	}
-	return surplus.Revoked, nil
+	return surplus.News, nil
 }
 
 func compareWithArchive(ctx context.Context, url string, plan *salvage.Plan) (found archive.Inventory, surplus restore.Surplus, err error) {

@@ -150,6 +150,8 @@ func failureOf(err error) *pb.Failure {
 	switch {
 	case !errors.Is(err, client.ErrRefused):
 		reason = pb.Reason_REASON_OUTCOME_UNKNOWN
+	case isSalvaged(err):
+		return awaitsRestart(err)
 	case errors.Is(err, client.ErrWrongLog):
 		reason = pb.Reason_REASON_WRONG_LOG
 	case errors.Is(err, client.ErrOverloaded):

@@ -166,7 +166,7 @@ func (f *Front) LogID() vsr.LogID { return f.policy.Load().log }
 // election, and asks clients to wait. Later it treats the front as a replica that is recovering, and sends clients away.
 func (f *Front) Status() status.Replica {
 	p := f.policy.Load()
-	s := status.Replica{Slot: slotOf(f.name), Role: status.Recovering, Oldest: p.oldest, Predecessor: p.predecessor, Position: f.position.Load()}
+	s := status.Replica{Slot: slotOf(f.name), Role: status.Recovering, Oldest: p.oldest, Predecessor: p.predecessor, Forks: p.forks, Position: f.position.Load()}
 	switch age := f.now() - p.askedAt; {
 	case age < policyLifetime:
 		s.Role, s.Ready = status.Follower, true

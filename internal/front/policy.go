@@ -37,6 +37,7 @@ type policy struct {
 	hasArchive  bool
 	oldest      uint64
 	predecessor *status.Predecessor
+	forks       []status.Predecessor
 }
 
 // unready returns the refusal of every call while the policy is out of date, and otherwise nil.
@@ -48,10 +49,23 @@ func (f *Front) unready(now time.Duration) *pb.Failure {
 	if last := f.pollFailure.Load(); last != nil {
 		why = *last
 	}
-	if errors.Is(why, client.ErrWrongLog) {
+	if isSalvaged(why) {
+		return awaitsRestart(why)
+	} else if errors.Is(why, client.ErrWrongLog) {
 		return failure(pb.Reason_REASON_WRONG_LOG, "the cluster lacks what this front has seen of its log: tell an operator (%v)", why)
 	}
 	return failure(pb.Reason_REASON_NOT_READY, "this front cannot reach the cluster, and so cannot tell which certificates are revoked: use another (%v)", why)
+}
+
+func isSalvaged(err error) bool {
+	_, salvaged := errors.AsType[*client.SalvagedError](err)
+	return salvaged
+}
+
+// awaitsRestart is the refusal of a front whose log has been restored or salvaged. A reader would take WRONG_LOG for another
+// cluster, and stop. So the reader is made to wait for a server of the new log, which can tell it how far to rewind.
+func awaitsRestart(why error) *pb.Failure {
+	return failure(pb.Reason_REASON_NOT_READY, "this front must be restarted, because the cluster has a new log: use another (%v)", why)
 }
 
 // A poll is one read of the policy.
@@ -153,7 +167,7 @@ func (f *Front) enforce(p *poll, options client.Options) error {
 	if p.err != nil || p.overtaken(old) {
 		return p.err
 	}
-	next := &policy{askedAt: p.askedAt, version: read.Version, log: old.log, hasArchive: read.HasArchive, oldest: read.Oldest}
+	next := &policy{askedAt: p.askedAt, version: read.Version, log: old.log, hasArchive: read.HasArchive, oldest: read.Oldest, forks: read.Forks}
 	if read.Predecessor != "" {
 		next.predecessor = &status.Predecessor{LogID: read.Predecessor, Position: read.PredecessorPosition}
 	}

@@ -104,7 +104,11 @@ func (r *rig) serve(options api.Options) (address string, stop func()) {
 }
 
 func (r *rig) addReplica(slot int, log *apitest.Log) *fake {
-	f, credentials := &fake{Replica: &apitest.Replica{Log: log, Slot: slot}}, r.load(pki.ReplicaName(slot))
+	return r.serveReplica(&apitest.Replica{Log: log, Slot: slot})
+}
+
+func (r *rig) serveReplica(backend *apitest.Replica) *fake {
+	f, credentials := &fake{Replica: backend}, r.load(pki.ReplicaName(backend.Slot))
 	settings, _ := f.Settings(r.Context())
 	table, err := delegation.Table{}.With(delegation.Grant{Front: frontName, Writers: []string{"write", "bank-*"}})
 	r.must(err)

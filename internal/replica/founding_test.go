@@ -16,7 +16,7 @@ import (
 // still blank. That replica then copies the salvaged log, and founds the cluster when slot 3 returns.
 func TestAFounderThatWasBlankKeepsTheSalvagedSettings(t *testing.T) {
 	c, survivor := diskWithACheckpoint(t)
-	if _, err := salvage.Run(survivor, vsr.LogID{2}, statemachine.Options{}, statemachine.Revocations{}); err != nil {
+	if _, err := salvage.Run(survivor, vsr.LogID{2}, statemachine.Options{}, salvage.News{}); err != nil {
 		t.Fatal(err)
 	}
 	c.restart([]*memfs.FS{survivor, memfs.New(), memfs.New(), memfs.New(), memfs.New()}, 0)

@@ -115,7 +115,7 @@ func (f *oldVersion) convert(ctx context.Context, s *Source, disk vfs.FS, o Opti
 	if err != nil {
 		return Result{}, err
 	}
-	salvaged, err := salvage.Run(disk, o.Log, o.Machine, statemachine.Revocations{})
+	salvaged, err := salvage.Run(disk, o.Log, o.Machine, salvage.News{})
 	result := Result{Result: salvaged, Version: statemachine.OldestLiveVersion, Revocations: len(f.plan.Revoked.Cutoffs())}
 	return result, err
 }

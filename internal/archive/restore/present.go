@@ -139,6 +139,9 @@ func takeSurvey(ctx context.Context, v archive.Inventory, ranUntil int64) (*surv
 			s.present, s.limits = t.present, t.limits
 		}
 	}
+	for _, t := range tips {
+		s.present.Branches = append(s.present.Branches, statemachine.Predecessor{Log: t.Log, Position: t.SharedWith(self)})
+	}
 	for _, t := range append(tips, own) {
 		if t.base.Index != 0 { // the logs differ only if an earlier release has restored the importer's interval, which is the longest
 			s.present.CheckpointBytes = min(s.present.CheckpointBytes, t.present.CheckpointBytes)

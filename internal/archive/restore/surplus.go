@@ -15,8 +15,8 @@ type Surplus struct {
 	Writes bool
 	// Later lists the logs to which the cluster has moved on since the disk's last entry.
 	Later []Undone
-	// Revoked has the revocations that the disk may lack.
-	Revoked statemachine.Revocations
+	// News is what the new log should take from the archive.
+	salvage.News
 	// Unordered has the disk's revocations that may be earlier or later than the archive's. Revoked admits neither's certificates.
 	Unordered statemachine.Revocations
 	// Lost names the objects that could not be compared.
@@ -30,6 +30,7 @@ func FindSurplus(ctx context.Context, v archive.Inventory, disk *salvage.Plan) (
 		return Surplus{}, err
 	}
 	surplus := Surplus{Writes: !disk.HasEntryAt(s.own.lastRecord) || !disk.HasEntry(s.own.base.LastWrite), Lost: s.lost}
+	surplus.Version, surplus.Branches = s.present.Version, s.present.Branches
 	if surplus.Writes {
 		surplus.Revoked = s.present.Revoked
 	} else if len(s.later) > 0 {

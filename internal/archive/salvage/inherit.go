@@ -12,7 +12,7 @@ import (
 //
 //	from the point where it forks   accounts, holds, cuts, history, kept receipts, and the [statemachine.Terms]
 //	from the [Present]              the cluster version, the checkpoint interval, revocations, members, removals and the archive's URL
-//	from the old log, plus that log the chain of predecessors
+//	from the old log, plus that log the chain of predecessors, and the other branches
 //	nothing of                      the log's id, its seats, its replicas' addresses, the version of its settings, and the archive's progress
 
 // The Present is the latest that is known of the cluster around a log. Going back in
@@ -31,6 +31,8 @@ type Present struct {
 	Directory         statemachine.Directory
 	Revoked           statemachine.Revocations
 	ArchiveURL        string
+	// Branches are the cluster's other logs, each with the last position that it shares with the old log. Their readers must rewind too.
+	Branches []statemachine.Predecessor
 }
 
 // PresentOf returns the part of a log's state that belongs to the present.
@@ -102,7 +104,7 @@ func BeginLog(machine *statemachine.Machine, id vsr.LogID, view vsr.View, predec
 	}
 	state = machine.State()
 	rules := statemachine.ThisRelease().At(state.Applied.Roster.Version)
-	settings := state.Settings.Continuing(predecessor, forkedAt, rules)
+	settings := state.Settings.Continuing(predecessor, forkedAt, rules).Replacing(present.Branches, state.Applied.Roster.Version)
 	settings.Directory, settings.Revoked, settings.Archive.URL = onlyRemovals(present), present.Revoked, present.ArchiveURL
 	settings.CheckpointBytes = present.CheckpointBytes
 	settings.Fronts = delegation.Table{} // old history may have grants that were withdrawn since, and addresses that serve the old log

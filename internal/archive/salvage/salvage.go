@@ -148,23 +148,30 @@ type Result struct {
 	Predecessor statemachine.Predecessor
 }
 
+// News is the part of the [Present] that an archive may know better than a disk.
+type News struct {
+	Revoked  statemachine.Revocations // those that the disk may lack
+	Version  vsr.Version
+	Branches []statemachine.Predecessor
+}
+
 // Run executes all of a directory's log, and begins a new log with the given id on the result. The
-// caller must hold the directory's lock. The new log also gets any later revocations that the caller knows of.
+// caller must hold the directory's lock.
 //
 // From its first change until its last, no replica can start on the directory. If Run is
 // interrupted it can be run again. It never keeps an id that it finds, because no directory can prove
 // that the log with that id has taken no writes.
-func Run(disk vfs.FS, id vsr.LogID, options statemachine.Options, revoked statemachine.Revocations) (Result, error) {
-	return run(disk, id, options, revoked, "")
+func Run(disk vfs.FS, id vsr.LogID, options statemachine.Options, news News) (Result, error) {
+	return run(disk, id, options, news, "")
 }
 
 // Drill is [Run] for a rehearsal or a test copy. The directory goes to a cluster with another name, and its new log has no archive.
 func Drill(disk vfs.FS, id vsr.LogID, options statemachine.Options, cluster string) (Result, error) {
-	return run(disk, id, options, statemachine.Revocations{}, cluster)
+	return run(disk, id, options, News{}, cluster)
 }
 
 // run makes a drill unless drillCluster is empty.
-func run(disk vfs.FS, id vsr.LogID, options statemachine.Options, revoked statemachine.Revocations, drillCluster string) (Result, error) {
+func run(disk vfs.FS, id vsr.LogID, options statemachine.Options, news News, drillCluster string) (Result, error) {
 	plan, err := Inspect(disk)
 	if err != nil {
 		return Result{}, err
@@ -174,7 +181,7 @@ func run(disk vfs.FS, id vsr.LogID, options statemachine.Options, revoked statem
 		return Result{}, err
 	}
 	// The name changes before the archive is dropped, so that no interruption leaves the real cluster a log without its archive.
-	if err := errors.Join(relabel(disk, drillCluster), repairTables(disk)); err != nil {
+	if err := errors.Join(relabel(disk, drillCluster, max(news.Version, statemachine.OldestLiveVersion)), repairTables(disk)); err != nil {
 		return Result{}, err
 	}
 	options.LogMayChange = true
@@ -190,10 +197,11 @@ func run(disk vfs.FS, id vsr.LogID, options statemachine.Options, revoked statem
 			predecessor = held.Settings.Predecessor
 		}
 		present := PresentOf(held.Applied.Roster, held.Settings)
+		present.Version, present.Branches = max(present.Version, news.Version), news.Branches
 		if drillCluster != "" {
 			present.ArchiveURL = ""
 		}
-		if present.Revoked, err = present.Revoked.Then(revoked); err == nil {
+		if present.Revoked, err = present.Revoked.Then(news.Revoked); err == nil {
 			err = BeginLog(machine, id, view, predecessor, present)
 		}
 	}
@@ -229,14 +237,14 @@ func ResetLog(disk vfs.FS, base vsr.Base, view vsr.View) error {
 
 // relabel makes room for the upgrades of [RaiseVersion], since the label must never be behind the contents.
 // It also gives the directory to another cluster, unless that name is empty.
-func relabel(disk vfs.FS, cluster string) error {
+func relabel(disk vfs.FS, cluster string, version vsr.Version) error {
 	label, err := datadir.Read(disk)
 	if errors.Is(err, datadir.ErrNoLabel) && cluster == "" {
 		return nil // the replica's first start writes one
-	} else if err != nil || label.Version >= statemachine.OldestLiveVersion && cluster == "" {
+	} else if err != nil || label.Version >= version && cluster == "" {
 		return err
 	}
-	return datadir.RaiseVersion(disk, cmp.Or(cluster, label.Cluster), label.Slot, max(label.Version, statemachine.OldestLiveVersion))
+	return datadir.RaiseVersion(disk, cmp.Or(cluster, label.Cluster), label.Slot, max(label.Version, version))
 }
 
 // repairTables mends the blobs whose tables of chunk hashes are corrupt. No peer could copy such a

@@ -81,7 +81,7 @@ func TestTheWholeLogIsKept(t *testing.T) {
 	if err != nil || plan.End.Index != 1+accounts || !plan.History {
 		t.Fatalf("got %+v, %v", plan, err)
 	}
-	result, err := Run(disk, newLog, options, statemachine.Revocations{})
+	result, err := Run(disk, newLog, options, News{})
 	must(t, err)
 	checkSalvaged(t, disk, result)
 }
@@ -107,14 +107,14 @@ func TestEntriesThatMayNotHaveCommittedAreNeverCalledShared(t *testing.T) {
 	for calls := 0; ; calls++ {
 		disk := original.Clone()
 		disk.FailAfter(calls, syscall.EIO)
-		if result, err := Run(disk, newLog, options, statemachine.Revocations{}); err == nil {
+		if result, err := Run(disk, newLog, options, News{}); err == nil {
 			if result.Predecessor.Position != committed {
 				t.Fatalf("got %+v", result)
 			}
 			return
 		}
 		disk = disk.Crash(random)
-		result, err := Run(disk, newLog, options, statemachine.Revocations{})
+		result, err := Run(disk, newLog, options, News{})
 		must(t, err)
 		checkSalvaged(t, disk, result)
 	}
@@ -137,7 +137,7 @@ func TestACorruptTableIsMended(t *testing.T) {
 	if before, err := statemachine.Verify(disk); err != nil || len(before.CorruptTables) != 1 || len(before.Problems) > 0 {
 		t.Fatalf("got %+v, %v", before, err)
 	}
-	result, err := Run(disk, newLog, options, statemachine.Revocations{})
+	result, err := Run(disk, newLog, options, News{})
 	must(t, err)
 	checkSalvaged(t, disk, result)
 }
@@ -164,7 +164,7 @@ func TestAnInterruptedSalvageCanBeRunAgain(t *testing.T) {
 	for calls := 0; ; calls++ {
 		disk := original.Clone()
 		disk.FailAfter(calls, syscall.EIO)
-		if _, err := Run(disk, newLog, options, statemachine.Revocations{}); err == nil {
+		if _, err := Run(disk, newLog, options, News{}); err == nil {
 			return
 		}
 		disk = disk.Crash(random)
@@ -183,7 +183,7 @@ func TestAnInterruptedSalvageCanBeRunAgain(t *testing.T) {
 		} else if !errors.Is(err, datadir.ErrSalvaging) {
 			t.Fatal(err)
 		}
-		result, err := Run(disk, vsr.LogID{3}, options, statemachine.Revocations{})
+		result, err := Run(disk, vsr.LogID{3}, options, News{})
 		must(t, err)
 		checkSalvaged(t, disk, result)
 	}
@@ -192,7 +192,7 @@ func TestAnInterruptedSalvageCanBeRunAgain(t *testing.T) {
 // foundedAfterSalvage returns a salvaged disk on which the new log has since been founded, but has had no checkpoint.
 func foundedAfterSalvage(t *testing.T) *memfs.FS {
 	disk := survivor(t)
-	_, err := Run(disk, newLog, options, statemachine.Revocations{})
+	_, err := Run(disk, newLog, options, News{})
 	must(t, err)
 	stored, err := statemachine.Inspect(disk)
 	must(t, err)
@@ -226,7 +226,7 @@ func TestASalvagedLogThatHasLostItsFoundingGetsAnotherID(t *testing.T) {
 		if plan, err := Inspect(disk); err != nil || !plan.LacksLog {
 			t.Errorf("without wal/*%s, the plan is %+v, %v", suffix, plan, err)
 		}
-		result, err := Run(disk, vsr.LogID{3}, options, statemachine.Revocations{})
+		result, err := Run(disk, vsr.LogID{3}, options, News{})
 		must(t, err)
 		if want := (Result{vsr.LogID{3}, accounts, statemachine.Predecessor{Log: newLog, Position: accounts}}); result != want {
 			t.Errorf("without wal/*%s, the result is %+v", suffix, result)
@@ -239,10 +239,10 @@ func TestAnInterruptedSecondSalvageNeverKeepsTheIDOfTheFirst(t *testing.T) {
 	for calls := 0; ; calls++ {
 		disk := original.Clone()
 		disk.FailAfter(calls, syscall.EIO)
-		if _, err := Run(disk, vsr.LogID{3}, options, statemachine.Revocations{}); err == nil {
+		if _, err := Run(disk, vsr.LogID{3}, options, News{}); err == nil {
 			return
 		}
-		result, err := Run(disk.Crash(random), vsr.LogID{4}, options, statemachine.Revocations{})
+		result, err := Run(disk.Crash(random), vsr.LogID{4}, options, News{})
 		must(t, err)
 		shared := map[vsr.LogID]ledger.Position{oldLog: committed, newLog: accounts}
 		if old := result.Predecessor; result.Log != (vsr.LogID{4}) || result.Position != accounts || old.Position != shared[old.Log] {
@@ -255,7 +255,7 @@ func TestAnInterruptedSecondSalvageNeverKeepsTheIDOfTheFirst(t *testing.T) {
 func TestAFinishedSalvageThatIsRepeatedGetsAnotherIDAndKeepsItsPredecessor(t *testing.T) {
 	disk := survivor(t)
 	for _, id := range []vsr.LogID{newLog, {3}} {
-		result, err := Run(disk, id, options, statemachine.Revocations{})
+		result, err := Run(disk, id, options, News{})
 		must(t, err)
 		checkSalvaged(t, disk, result)
 		if result.Log != id {
@@ -280,7 +280,7 @@ func TestASalvagedLogRunsNoExpiredIDAgain(t *testing.T) {
 	log, _, err := wal.Open(disk, vsr.Base{}, wal.Options{FileBytes: 8 << 10})
 	must(t, err)
 	must(t, errors.Join(log.Write(vsr.Write{HardState: vsr.HardState{View: 17, EverSeated: true}, Entries: entries}), log.Close()))
-	_, err = Run(disk, newLog, options, statemachine.Revocations{})
+	_, err = Run(disk, newLog, options, News{})
 	must(t, err)
 
 	machine, err := statemachine.Open(disk, options)
@@ -313,7 +313,7 @@ func TestASalvagedLogKeepsHoldsWritersAndCuts(t *testing.T) {
 	log, _, err := wal.Open(disk, vsr.Base{}, wal.Options{FileBytes: 8 << 10})
 	must(t, err)
 	must(t, errors.Join(log.Write(vsr.Write{HardState: vsr.HardState{View: 17, EverSeated: true}, Entries: []*vsr.Entry{first, second}}), log.Close()))
-	_, err = Run(disk, newLog, options, statemachine.Revocations{})
+	_, err = Run(disk, newLog, options, News{})
 	must(t, err)
 
 	machine, err := statemachine.Open(disk, options)

@@ -26,7 +26,7 @@ func TestASwapThatMayNotHaveCommittedIsKeptAndBothItsSidesCount(t *testing.T) {
 	if old := plan.Membership(); old.HasQuorum(vsr.SetOf(0, 3)) || old.HasQuorum(vsr.SetOf(0, 2)) || !old.HasQuorum(vsr.SetOf(0, 1)) {
 		t.Errorf("the old log needs %+v", old)
 	}
-	result, err := Run(disk, newLog, options, statemachine.Revocations{})
+	result, err := Run(disk, newLog, options, News{})
 	must(t, err)
 	checkSalvaged(t, disk, result)
 	if plan, err = Inspect(disk); err != nil || !plan.Membership().HasQuorum(vsr.SetOf(0, 3)) || plan.End.Roster.Standbys != swapped.Standbys {

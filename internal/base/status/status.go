@@ -122,6 +122,10 @@ type Replica struct {
 	Progress    Progress     `json:"progress"`
 	ColdStart   ColdStart    `json:"cold_start"`
 	Predecessor *Predecessor `json:"predecessor,omitempty"` // nil unless the log was salvaged
+	// Forks are the cluster's other earlier logs: the predecessor's own, and those that a later restore has replaced.
+	Forks []Predecessor `json:"forks,omitempty"`
+	// UnfoundedBeside names the directories, beside a blank replica's own, that hold a ledger of this cluster which awaits `init`.
+	UnfoundedBeside []string `json:"unfounded_beside,omitempty"`
 
 	Credit   Credit   `json:"credit"`
 	LogTime  LogTime  `json:"log_time"`

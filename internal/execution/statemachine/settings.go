@@ -52,6 +52,8 @@ type Settings struct {
 	Predecessor Predecessor
 	// earlier encodes the rest of [Settings.Predecessors].
 	earlier string
+	// replaced encodes the rest of [Settings.Forks]. It is empty before [vsr.Version8].
+	replaced string
 	// ForkedAt is the time, in Unix nanoseconds, of the predecessor's state on which this log began.
 	// It is zero before [legacy.Rules.KeepsPredecessors], and if that state had records that the predecessor may lack.
 	ForkedAt int64
@@ -133,7 +135,8 @@ func (s Settings) Encode() []byte {
 		b = binary.AppendUvarint(b, uint64(id))
 	}
 	// The remaining fields were added later. Each is left out if it and all that follow it are zero.
-	hasFronts := s.Fronts != delegation.Table{}
+	hasReplaced := s.replaced != ""
+	hasFronts := hasReplaced || s.Fronts != delegation.Table{}
 	hasMemory := hasFronts || s.Archive.Memory != ArchiveMemory{}
 	hasForkedAt := hasMemory || s.ForkedAt != 0
 	hasEarlier := hasForkedAt || s.earlier != ""
@@ -167,6 +170,9 @@ func (s Settings) Encode() []byte {
 	}
 	if hasFronts {
 		b = wire.AppendBytes(b, []byte(s.Fronts.Encoded()))
+	}
+	if hasReplaced {
+		b = wire.AppendBytes(b, []byte(s.replaced))
 	}
 	return b
 }
@@ -213,6 +219,9 @@ func DecodeSettings(b []byte) (Settings, error) {
 		fronts, err := delegation.Decode(string(r.Bytes()))
 		r.Require(err == nil)
 		s.Fronts = fronts
+	}
+	if r.Len() > 0 {
+		s.replaced = string(r.Bytes())
 	}
 	if err := r.Finish(); err != nil {
 		return Settings{}, fmt.Errorf("settings: %w", err)

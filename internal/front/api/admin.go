@@ -21,6 +21,9 @@ type adminService struct{ *Server }
 func (s adminService) GetStatus(context.Context, *connect.Request[pb.GetStatusRequest]) (*connect.Response[pb.GetStatusResponse], error) {
 	report := s.backend.Status()
 	report.Ready = report.Ready && s.draining.Err() == nil
+	if report.LogID == "" {
+		report.UnfoundedBeside = s.options.UnfoundedBeside
+	}
 	exact, exactErr := exactjson.Marshal(report)
 	text, err := json.Marshal(report)
 	var fields map[string]any // the way through a map takes under half the time that protojson does

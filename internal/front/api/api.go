@@ -117,6 +117,8 @@ type Options struct {
 	// Membership, if set, serves the calls that read and change the membership.
 	Membership MembershipBackend
 	Logger     *slog.Logger
+	// UnfoundedBeside is reported for as long as the replica knows no log. See the status's field of that name.
+	UnfoundedBeside []string
 	// Credentials are the replica's own. The server accepts client certificates of the same
 	// cluster.
 	Credentials *pki.Credentials

@@ -58,6 +58,10 @@ func (s *session) shownHealth(health *pb.Health) *pb.Health {
 		health = proto.CloneOf(health)
 		health.Readiness = pb.Readiness_READINESS_UNAVAILABLE
 	}
+	if len(health.GetForks()) > 0 && !s.readsForks.Load() {
+		health = proto.CloneOf(health)
+		health.Forks = nil
+	}
 	if health.GetReadiness() != pb.Readiness_READINESS_READY {
 		return health
 	}

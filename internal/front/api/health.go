@@ -77,6 +77,10 @@ func (s *Server) refreshHealth() *pb.Health {
 		health.PredecessorLogId, _ = hex.DecodeString(predecessor.LogID) // the replica wrote it
 		health.PredecessorPosition = predecessor.Position
 	}
+	for _, fork := range report.Forks {
+		id, _ := hex.DecodeString(fork.LogID) // likewise
+		health.Forks = append(health.Forks, &pb.Fork{LogId: id, SharedThrough: fork.Position})
+	}
 	s.health.Store(health)
 	for session := range s.sessions {
 		session.announce()

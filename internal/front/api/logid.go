@@ -6,6 +6,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/ledgerlog/ledgerlog/internal/base/status"
 	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
@@ -53,6 +54,14 @@ func (s *Server) checkLogHeader(procedure, named string) error {
 // replica's log.
 func (s *Server) checkLog(named string) (string, error) { return s.compareLog(named, true) }
 
+// earlierLogs returns the logs whose readers can be told how far to rewind.
+func earlierLogs(report *status.Replica) []status.Predecessor {
+	if report.Predecessor == nil {
+		return nil
+	}
+	return append([]status.Predecessor{*report.Predecessor}, report.Forks...)
+}
+
 // compareLog is checkLog. A caller that may rewind is told WRONG_LOG only by a replica that knows what the two logs share.
 func (s *Server) compareLog(named string, mayRewind bool) (string, error) {
 	own := s.state.LogID()
@@ -63,7 +72,10 @@ func (s *Server) compareLog(named string, mayRewind bool) (string, error) {
 		return own.String(), nil
 	}
 	report := s.state.Status()
-	if old := report.Predecessor; old != nil && old.LogID == named {
+	for _, old := range earlierLogs(&report) {
+		if old.LogID != named {
+			continue
+		}
 		f := failf(pb.Reason_REASON_WRONG_LOG, "log %s was salvaged as log %v: the two are the same only through position %d", named, own, old.Position)
 		f.SharedThrough, f.LogId = new(old.Position), own.String()
 		return "", rpcError(f)

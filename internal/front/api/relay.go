@@ -408,6 +408,7 @@ func (b *relayedBatch) readPolicy(c *relayedCall) *pb.Failure {
 	policy := streamcodec.Policy{Version: settings.Version, HasArchive: s.backend.HasArchive(), Oldest: report.Oldest}
 	if old := report.Predecessor; old != nil {
 		policy.Predecessor, policy.PredecessorPosition = old.LogID, old.Position
+		policy.Forks = report.Forks
 	}
 	if known != settings.Version {
 		policy.Delegations = settings.Fronts.Encoded()

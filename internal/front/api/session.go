@@ -54,6 +54,7 @@ type session struct {
 	leaving atomic.Bool // the client has been asked to use another server
 
 	readsFronts atomic.Bool     // a ping has said that the client can
+	readsForks  atomic.Bool     // likewise
 	toldFronts  *frontDirectory // see [session.frontsToTell]
 
 	pages   pageOptions
@@ -124,6 +125,9 @@ func (s *session) handle(request *pb.StreamRequest, refusal *pb.Failure) {
 		case pb.Verb_VERB_PING:
 			if request.GetUnderstands() >= streamcodec.FrontsVersion {
 				s.readsFronts.Store(true)
+			}
+			if request.GetUnderstands() >= streamcodec.ForksVersion {
+				s.readsForks.Store(true)
 			}
 		case pb.Verb_VERB_SUBMIT:
 			r.failure = s.submit(request, timeout)

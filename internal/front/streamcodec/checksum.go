@@ -104,6 +104,10 @@ func (f fieldList) health(h *pb.Health) {
 		f.bytes([]byte(fronts.GetSite()))
 		f.numbers(bit(fronts.GetFromFront()))
 	}
+	for _, fork := range h.GetForks() { // likewise
+		f.bytes(fork.GetLogId())
+		f.numbers(fork.GetSharedThrough())
+	}
 }
 
 func (f fieldList) numbers(numbers ...uint64) {

@@ -39,6 +39,9 @@ const PartiesVersion = 7
 // PartialVersion is the value of "understands" from which a client can read a partial remainder.
 const PartialVersion = 8
 
+// ForksVersion is the value of "understands" from which a client can read a list of earlier logs.
+const ForksVersion = 8
+
 // NewestVersion is the value of "understands" that covers everything.
 const NewestVersion = PartialVersion
 

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/base/status"
 	"github.com/ledgerlog/ledgerlog/internal/base/wire"
 )
 
@@ -17,6 +18,7 @@ type Policy struct {
 	// If the log was salvaged: the id of the log before it, as text, and the last position that the two share.
 	Predecessor         string
 	PredecessorPosition uint64
+	Forks               []status.Predecessor // see [status.Replica.Forks]
 
 	// The rest is left out if the front has this version already.
 	Revoked     RevocationList
@@ -46,17 +48,27 @@ func (p *Policy) Append(b []byte) []byte {
 	for _, r := range p.Revoked {
 		b = binary.AppendVarint(wire.AppendBytes(wire.AppendBytes(b, []byte(r.Name)), []byte(r.Exemptions)), r.Cutoff.Unix())
 	}
-	return wire.AppendBytes(wire.AppendBytes(b, []byte(p.Predecessor)), []byte(p.Delegations))
+	b = wire.AppendBytes(wire.AppendBytes(b, []byte(p.Predecessor)), []byte(p.Delegations))
+	b = binary.AppendUvarint(b, uint64(len(p.Forks)))
+	for _, fork := range p.Forks {
+		b = binary.AppendUvarint(wire.AppendBytes(b, []byte(fork.LogID)), fork.Position)
+	}
+	return b
 }
 
 // DecodePolicy reads what [Policy.Append] wrote. It ignores any fields that a later release has added at the end.
 func DecodePolicy(b []byte) (*Policy, error) {
-	const leastRevocationBytes = 3
+	const leastRevocationBytes, leastForkBytes = 3, 2
 	in := wire.NewReader(b)
 	p := &Policy{HasArchive: in.Bool(), Version: in.Uvarint(), Oldest: in.Uvarint(), PredecessorPosition: in.Uvarint()}
 	for range in.Count(leastRevocationBytes) {
 		p.Revoked = append(p.Revoked, Revocation{Name: string(in.Bytes()), Exemptions: string(in.Bytes()), Cutoff: time.Unix(in.Varint(), 0).UTC()})
 	}
 	p.Predecessor, p.Delegations = string(in.Bytes()), string(in.Bytes())
+	if in.Len() > 0 {
+		for range in.Count(leastForkBytes) {
+			p.Forks = append(p.Forks, status.Predecessor{LogID: string(in.Bytes()), Position: in.Uvarint()})
+		}
+	}
 	return p, in.Err()
 }

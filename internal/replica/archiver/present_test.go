@@ -3,13 +3,16 @@ package archiver
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
 	"github.com/ledgerlog/ledgerlog/internal/archive/restore"
+	"github.com/ledgerlog/ledgerlog/internal/archive/salvage"
 	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/execution/delegation"
+	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
 )
 
@@ -113,5 +116,52 @@ func TestADrillInTheRealBucketIsNoLaterLog(t *testing.T) {
 		if own := f.machine.State(); len(plan.Later) > 0 || plan.Members != own.Applied.Roster.Members || plan.Revoked != own.Settings.Revoked {
 			t.Errorf("cluster %s is restored with %d later logs, the members %v and the revocations %v", plan.Cluster, len(plan.Later), plan.Members.Ints(), plan.Revoked)
 		}
+	}
+}
+
+func TestANewLogKnowsWhatItSharesWithEveryLogBeforeIt(t *testing.T) {
+	fork := func(f *fixture, shared ledger.Position) statemachine.Predecessor {
+		return statemachine.Predecessor{Log: f.id(), Position: shared}
+	}
+	restoreTo := func(f *fixture, log byte, p ledger.Position) *fixture {
+		restored, _ := f.restoredAs(log, archive.Target{Position: p}, f.clock())
+		restored.pay(1)
+		restored.backUp()
+		return restored
+	}
+	first := newFixture(t, 0)
+	first.pay(5)
+	first.backUp()
+	tooEarly := restoreTo(first, 8, 12)
+	better := restoreTo(first, 9, 42)
+	last := restoreTo(better, 10, 7)
+	for f, want := range map[*fixture][]statemachine.Predecessor{
+		better: {fork(first, 42), fork(tooEarly, 12)},
+		last:   {fork(better, 7), fork(first, 7), fork(tooEarly, 7)},
+	} {
+		if got := f.machine.State().Settings.Forks(); !slices.Equal(got, want) {
+			t.Errorf("log %v has the forks %v, want %v", f.id(), got, want)
+		}
+	}
+}
+
+func TestASalvageTakesTheVersionAndTheLaterLogsFromTheArchive(t *testing.T) {
+	f := newFixtureAt(t, vsr.Version8-1)
+	f.pay(2)
+	disk := f.disk.Clone()
+	f.upgrade()
+	f.backUp()
+	later, _ := f.restoredAs(8, archive.Target{Position: 12}, f.clock())
+	later.backUp()
+
+	plan, err := salvage.Inspect(disk)
+	f.must(err)
+	surplus, err := restore.FindSurplus(t.Context(), f.inventory(), &plan)
+	f.must(err)
+	_, err = salvage.Run(disk, vsr.LogID{9}, smallStore, surplus.News)
+	f.must(err)
+	state := f.endsAt(disk, 22).machine.State()
+	if forks := state.Settings.Forks(); state.Applied.Roster.Version != vsr.Version8 || !slices.Contains(forks, statemachine.Predecessor{Log: later.id(), Position: 12}) {
+		t.Errorf("the new log has version %d, and the forks %v", state.Applied.Roster.Version, forks)
 	}
 }

@@ -71,7 +71,7 @@ func TestASalvageComparesARevocationThatIsOnlyInTheLog(t *testing.T) {
 	f.must(err)
 	surplus, err := restore.FindSurplus(t.Context(), f.inventory(), &plan)
 	f.must(err)
-	_, err = salvage.Run(disk, vsr.LogID{8}, smallStore, surplus.Revoked)
+	_, err = salvage.Run(disk, vsr.LogID{8}, smallStore, surplus.News)
 	f.must(err)
 	stored, err := statemachine.Inspect(disk)
 	f.must(err)

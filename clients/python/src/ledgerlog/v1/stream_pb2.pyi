@@ -87,6 +87,14 @@ class Failure(_message.Message):
     try_another: bool
     def __init__(self, reason: _Optional[_Union[Reason, str]] = ..., message: _Optional[str] = ..., oldest: _Optional[int] = ..., slot: _Optional[int] = ..., try_another: bool = ..., partly_done: bool = ..., id_expired: bool = ..., time_in_doubt: bool = ..., id_in_doubt: bool = ..., shared_through: _Optional[int] = ..., log_id: _Optional[str] = ...) -> None: ...
 
+class Fork(_message.Message):
+    __slots__ = ["log_id", "shared_through"]
+    LOG_ID_FIELD_NUMBER: _ClassVar[int]
+    SHARED_THROUGH_FIELD_NUMBER: _ClassVar[int]
+    log_id: bytes
+    shared_through: int
+    def __init__(self, log_id: _Optional[bytes] = ..., shared_through: _Optional[int] = ...) -> None: ...
+
 class FrontAddress(_message.Message):
     __slots__ = ["address", "site"]
     ADDRESS_FIELD_NUMBER: _ClassVar[int]
@@ -106,9 +114,10 @@ class Fronts(_message.Message):
     def __init__(self, announced: _Optional[_Iterable[_Union[FrontAddress, _Mapping]]] = ..., site: _Optional[str] = ..., from_front: bool = ...) -> None: ...
 
 class Health(_message.Message):
-    __slots__ = ["addresses", "degraded", "fronts", "keeps_all_history", "keeps_ids", "log_id", "predecessor_log_id", "predecessor_position", "readiness", "removed_slots", "revoked_replicas", "slot"]
+    __slots__ = ["addresses", "degraded", "forks", "fronts", "keeps_all_history", "keeps_ids", "log_id", "predecessor_log_id", "predecessor_position", "readiness", "removed_slots", "revoked_replicas", "slot"]
     ADDRESSES_FIELD_NUMBER: _ClassVar[int]
     DEGRADED_FIELD_NUMBER: _ClassVar[int]
+    FORKS_FIELD_NUMBER: _ClassVar[int]
     FRONTS_FIELD_NUMBER: _ClassVar[int]
     KEEPS_ALL_HISTORY_FIELD_NUMBER: _ClassVar[int]
     KEEPS_IDS_FIELD_NUMBER: _ClassVar[int]
@@ -121,6 +130,7 @@ class Health(_message.Message):
     SLOT_FIELD_NUMBER: _ClassVar[int]
     addresses: _containers.RepeatedScalarFieldContainer[str]
     degraded: bool
+    forks: _containers.RepeatedCompositeFieldContainer[Fork]
     fronts: Fronts
     keeps_all_history: bool
     keeps_ids: bool
@@ -131,7 +141,7 @@ class Health(_message.Message):
     removed_slots: _containers.RepeatedScalarFieldContainer[int]
     revoked_replicas: bytes
     slot: int
-    def __init__(self, readiness: _Optional[_Union[Readiness, str]] = ..., log_id: _Optional[bytes] = ..., slot: _Optional[int] = ..., degraded: bool = ..., addresses: _Optional[_Iterable[str]] = ..., removed_slots: _Optional[_Iterable[int]] = ..., predecessor_log_id: _Optional[bytes] = ..., predecessor_position: _Optional[int] = ..., keeps_all_history: bool = ..., keeps_ids: bool = ..., revoked_replicas: _Optional[bytes] = ..., fronts: _Optional[_Union[Fronts, _Mapping]] = ...) -> None: ...
+    def __init__(self, readiness: _Optional[_Union[Readiness, str]] = ..., log_id: _Optional[bytes] = ..., slot: _Optional[int] = ..., degraded: bool = ..., addresses: _Optional[_Iterable[str]] = ..., removed_slots: _Optional[_Iterable[int]] = ..., predecessor_log_id: _Optional[bytes] = ..., predecessor_position: _Optional[int] = ..., keeps_all_history: bool = ..., keeps_ids: bool = ..., revoked_replicas: _Optional[bytes] = ..., fronts: _Optional[_Union[Fronts, _Mapping]] = ..., forks: _Optional[_Iterable[_Union[Fork, _Mapping]]] = ...) -> None: ...
 
 class ListPage(_message.Message):
     __slots__ = ["next_page", "position"]
