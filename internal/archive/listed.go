@@ -24,7 +24,7 @@ func (a Archive) JudgedBy(hashes *checkpoint.Index) Archive {
 
 // Earlier returns a predecessor's archive, judged as this one is through the last position that the two logs share.
 func (a Archive) Earlier(log Relative) Archive {
-	return Archive{Bucket: a.Bucket, Log: log.Log, hashes: a.hashes, judgedThrough: log.Shared, serves: a.serves}
+	return Archive{Bucket: a.Bucket, Log: log.Log, serves: a.serves, hashes: a.hashes, judgedThrough: log.Shared}
 }
 
 // IndexOf returns the index of one of the archive's snapshots. The context is for the index's later reads.

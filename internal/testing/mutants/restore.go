@@ -22,6 +22,14 @@ func init() {
 			patch{"replica/archiver/batch.go", `now.Revoked != archived.Revoked ||`, ``}),
 		restore("restore-overlooks-later-logs", "ASecondRestore",
 			patch{"archive/family.go", `if log == v.Log || `, `if true || `}),
+		restore("new-log-forgets-replaced-logs", "ANewLogKnowsWhatItShares",
+			patch{"execution/statemachine/predecessors.go", `if version < vsr.Version8 {`, `if true {`}),
+		restore("replaced-log-shares-too-much", "ANewLogKnowsWhatItShares",
+			patch{"execution/statemachine/predecessors.go", `min(p.Position, s.Predecessor.Position)`, `p.Position`}),
+		restore("old-segment-is-served-before-its-hash", "FinalisingTakesInTheHashes",
+			patch{"archive/listed.go", `return a.serves && `, `return false && `}),
+		mutant{name: "overwritten-watermark-passes", tests: []string{"./internal/storage/watermark"}, patches: []patch{{"storage/watermark/counter.go", `version > newest;`, `false;`}}},
+		mutant{name: "recreated-counter-passes", tests: []string{"./internal/storage/watermark"}, patches: []patch{{"storage/watermark/counter.go", `recreated || version > 0`, `false`}}},
 		restore("drill-passes-for-a-later-log", "ADrillInTheRealBucket",
 			patch{"archive/family.go", `return line[:i]`, `_ = i`}),
 		restore("upgrade-waits-for-a-snapshot", "ARestoreKeepsAnUpgrade",
@@ -33,6 +41,6 @@ func init() {
 		restore("drill-revives-an-old-token", "NeitherRevives",
 			patch{"archive/restore/present.go", `list = list.Minus(had)`, `_ = had`}),
 		restore("new-log-forgets-earlier-logs", "NeverArchived|ANewLogIsRestoredToAPointBeforeItsFirstSnapshot",
-			patch{"execution/statemachine/predecessors.go", `= string(b), forkedAt`, `= string(b[:0]), forkedAt`}),
+			patch{"execution/statemachine/predecessors.go", `= encodePredecessors(s.Predecessors()), forkedAt`, `= "", forkedAt`}),
 	)
 }
