@@ -64,6 +64,7 @@ type Accounts struct {
 	holdHint   *HoldHint // the latest
 	holdBytes  int64     // of all the holds' rows
 	extraLegs  int64     // see [Accounts.ExtraHoldLegs]
+	widestHold int       // see [Accounts.WidestHold]
 	holdsHash  uint64    // the sum of the holds' hashes
 
 	partyHolds      map[Party]holdUsage

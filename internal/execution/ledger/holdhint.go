@@ -16,15 +16,36 @@ func (a *Accounts) HoldHint() *HoldHint {
 }
 
 // WasJustOpen reports true only for a hold that is open, or that has ended a moment ago. It may miss an open hold.
-// Its reads race with execution, but stay within the pages that the hint knows.
+func (h *HoldHint) WasJustOpen(id ScopedID) bool {
+	var first holdCell
+	return h.copyCell(id, &first)
+}
+
+// legs returns how many legs a hold was made with, if it was just open. A row has that number within its first cell.
+func (h *HoldHint) legs(id ScopedID) (count int, open bool) {
+	var first holdCell
+	if !h.copyCell(id, &first) {
+		return 0, false
+	}
+	rest := first.data[min(first.idAt(), len(first.data)):]
+	if first.data[0] == 0 {
+		_, rest = cutChange(first.data[:])
+		_, rest = cutHoldState(rest)
+	}
+	legs, _, ok := uvarint(rest)
+	return int(min(legs, MaxLegs)), ok
+}
+
+// copyCell copies a hold's first cell. Its reads race with execution, but stay within the pages that the hint knows.
 //
 //go:norace
 //go:noinline
-func (h *HoldHint) WasJustOpen(id ScopedID) bool {
+func (h *HoldHint) copyCell(id ScopedID, first *holdCell) (found bool) {
 	s := *h.index.bucket(id.name())
 	for step := 0; step < maxHintSteps && h.index.cells.has(s); step++ {
 		c := h.index.cells.at(s)
 		if found := c.id; found == id {
+			*first = *c
 			return true
 		}
 		s = c.chained

@@ -121,6 +121,7 @@ func (a *Accounts) changeRow(d *Decision) {
 	sign := d.holdsAdded
 	if sign > 0 {
 		a.holds.insert(&d.hold, signatureOfLegs(d.legs))
+		a.widestHold = max(a.widestHold, d.hold.legCount())
 	} else {
 		freed := a.freedCells()
 		*freed = a.holds.remove(d.hold.link, *freed, len(a.snapshots) > 0)

@@ -27,7 +27,11 @@ const (
 // See [HoldRules.ListsChangedLegs], and journal/what-an-operation-costs.md for the number.
 const MaxLegsRepeated = 8
 
-const maxAdjustDetailsBytes = 9 + 1 + 2 + MaxLegs*(2*binary.MaxVarintLen32+2*9) + 1 + MaxReferenceBytes
+const (
+	maxAdjustedLegBytes    = 2*binary.MaxVarintLen32 + 2*9
+	maxAdjustDetailsBytes  = 9 + 1 + 2 + MaxLegs*maxAdjustedLegBytes + 1 + MaxReferenceBytes
+	maxRemaindersHeadBytes = 1 + 9 + 9 + 1 + 2 // of a row, before its first remainder
+)
 
 // A Remainder is what adjustments have left of a hold.
 type Remainder struct {
@@ -95,8 +99,8 @@ func (h *openHold) legCount() int {
 
 // maxRowBytes bounds the hold's row, whatever adjustments follow. No adjustment changes the bound.
 func (h *openHold) maxRowBytes() int64 {
-	const remaindersHead, madeHead = 1 + 9 + 9 + 1 + 2, 9 + maxFramingBytes - MaxWriterTagBytes + 9 + opHeaderBytes
-	return int64(remaindersHead + 9*h.legCount() + madeHead + len(h.row) - int(h.legsAt))
+	const madeHead = 9 + maxFramingBytes - MaxWriterTagBytes + 9 + opHeaderBytes
+	return int64(maxRemaindersHeadBytes + 9*h.legCount() + madeHead + len(h.row) - int(h.legsAt))
 }
 
 // cutChange returns the position of the latest [Adjust] in a row that has been adjusted, and what follows.

@@ -132,6 +132,9 @@ func (x *planExecutor) run(i int, receipt *ledger.Receipt) {
 	if decline := s.rules().Decline; decline != nil && d.Outcome == ledger.Applied && op.Kind != ledger.Transfer {
 		d.Outcome = decline(op)
 	}
+	if work := d.WorkBytes(); work > 0 {
+		x.machine.costs.workBytes.Add(int64(work))
+	}
 	s.accounts.Apply(d)
 	receipt.Outcome, receipt.DeclinedAccount = d.Outcome, d.DeclinedAccount
 	if op.Kind == ledger.Cut && d.Outcome == ledger.Applied {

@@ -20,6 +20,8 @@ type Footprint struct {
 	SegmentBytes int64
 	// CompactionBytes is what compactions of the id index may need for a while.
 	CompactionBytes int64
+	// SurchargePerByte bounds the [ledger.Surcharge.DiskBytes] for each byte of the entries to come, by the holds so far.
+	SurchargePerByte int64
 
 	// KeptBytes is what kept receipts take now, with their part of the id index. FutureKeptBytes is about what
 	// the records that are held will add to that. Both are zero unless retention has a limit.
@@ -43,6 +45,8 @@ func (m *Machine) Footprint() Footprint {
 		UnwrittenBytes:  unwritten + snap.history.ThinningBytes(),
 		CheckpointBytes: stateBytes + int64(snap.history.HeldCount())*manifestItemBytes,
 		SegmentBytes:    min(snap.settings.SegmentBytes, snap.history.Bytes()),
+
+		SurchargePerByte: int64(ledger.MaxDiskPerByte(int(m.costs.widestHold.Load()))),
 	}
 	if index := m.store.Index(); index != nil {
 		ids := index.Footprint()

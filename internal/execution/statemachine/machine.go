@@ -57,6 +57,7 @@ type Machine struct {
 	combiner  readCombiner
 	state     replicatedState
 	snapshot  atomic.Pointer[snapshot]
+	costs     costs
 
 	executor     executor // of the group that was prepared last; nil before the first
 	executorKind *executorKind

@@ -86,6 +86,7 @@ func (m *Machine) publish() {
 	if s.unloaded != nil {
 		snap.openHolds = openHoldsIn(s.unloaded)
 	}
+	m.costs.noteHold(s.accounts.WidestHold())
 	m.store.Publish(&snap.history)
 	m.snapshot.Store(snap)
 }

@@ -7,7 +7,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
-	"github.com/ledgerlog/ledgerlog/internal/front/streamcodec"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
@@ -24,13 +23,7 @@ func (s ledgerService) Transfer(ctx context.Context, r *connect.Request[pb.Trans
 }
 
 func (s ledgerService) Submit(ctx context.Context, r *connect.Request[pb.SubmitRequest]) (*connect.Response[pb.SubmitResponse], error) {
-	count, legs := len(r.Msg.GetOperations()), 0
-	for _, operation := range r.Msg.GetOperations() {
-		legs += len(operation.GetTransaction().GetLegs())
-	}
-	// A batch that is too large is refused at once, so it holds no memory for long.
-	fits := count <= streamcodec.MaxOps && legs*2*len(ledger.ID{}) <= streamcodec.MaxPayloadBytes
-	if fits && !callerOf(ctx).memory.Take(count*operationCost+legs*legCost) {
+	if !callerOf(ctx).memory.Take(memoryOf(r.Msg.GetOperations())) {
 		return nil, errEvicted
 	}
 	return awaitMethod(ctx, s.Server, unaryCall.submit, r)

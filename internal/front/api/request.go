@@ -1,16 +1,15 @@
 package api
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
 	"net"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
+	"github.com/ledgerlog/ledgerlog/internal/front/streamcodec"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
@@ -20,12 +19,29 @@ const (
 	callCost = 16 << 10
 	// operationCost is the memory of one operation as a decoded message, with its receipt.
 	operationCost = 512
-	// legCost is the same for one leg of a transaction.
-	legCost = 192
+	// legCost is the same for one leg or condition, and changeCost for one change of an adjustment.
+	legCost, changeCost = 192, 96
 	// smallBodyBytes is the size up to which a request is accepted however much memory its tenant
 	// holds.
 	smallBodyBytes = 4 << 10
+	// maxChunkBytes is how much of a request's body is allocated at once.
+	maxChunkBytes = 64 << 10
 )
+
+// memoryOf returns the memory that a batch takes from its decoding until its answer, in bytes.
+// A batch that is too large is refused at once, so it holds no memory for long, and counts as none.
+func memoryOf(batch []*pb.Operation) int {
+	var legs, conditions, changes int
+	for _, op := range batch {
+		legs += len(op.GetTransaction().GetLegs()) + len(op.GetGuarded().GetTransaction().GetLegs())
+		conditions, changes = conditions+len(op.GetGuarded().GetConditions()), changes+len(op.GetAdjust().GetChanges())
+	}
+	const idBytes, minChangeBytes = len(ledger.ID{}), 3
+	if len(batch) > streamcodec.MaxOps || (2*legs+conditions)*idBytes+changes*minChangeBytes > streamcodec.MaxPayloadBytes {
+		return 0
+	}
+	return len(batch)*operationCost + (legs+conditions)*legCost + changes*changeCost
+}
 
 // errEvicted ends a handler whose connection the quota has closed. A handler may put it in a
 // response, but no client can receive that response.
@@ -74,34 +90,43 @@ func (s *Server) awaitBody(w http.ResponseWriter, r *http.Request, memory *reser
 	}
 	control := http.NewResponseController(w)
 	control.SetReadDeadline(time.Now().Add(s.bodyTimeout))
-	var body []byte
+	var body net.Buffers         // in chunks, so that growing copies nothing, and reading frees what has been read
 	var received ledger.Checksum // the first part of a body may wait for seconds
-	for {
-		if had := cap(body); len(body) == had {
-			if had > smallBodyBytes && memory.tenantOverHalf() {
+	for size, room := 0, []byte(nil); ; {
+		if len(room) == 0 {
+			if size > smallBodyBytes && memory.tenantOverHalf() {
 				return failf(pb.Reason_REASON_OVERLOADED, "too many large requests are under way: try again shortly")
 			}
-			// The charge is doubled, because decoding will copy the body.
-			body = slices.Grow(body, max(had, 512))
-			if !memory.Take(2 * (cap(body) - had)) {
+			// The charge is doubled, because decoding will copy the body into a buffer that grows by doubling.
+			room = make([]byte, min(max(size, 512), maxChunkBytes))
+			body = append(body, room)
+			if !memory.Take(2 * len(room)) {
 				return failf(pb.Reason_REASON_OVERLOADED, "%v", errEvicted)
 			}
 		}
-		n, err := r.Body.Read(body[len(body):cap(body)])
-		received = received.Extend(body[len(body) : len(body)+n])
-		body = body[:len(body)+n]
+		n, err := r.Body.Read(room)
+		received, size, room = received.Extend(room[:n]), size+n, room[n:]
 		switch {
-		case len(body) > maxBodyBytes: // the client is told the limit without the envelope
+		case size > maxBodyBytes: // the client is told the limit without the envelope
 			_, _ = io.Copy(io.Discard, r.Body) // unread input would cause a reset, and the client would lose the answer
 			return failf(pb.Reason_REASON_INVALID, "the request is over %d bytes: send smaller batches", maxMessageBytes)
-		case err == io.EOF && received.Syndrome(body) != 0:
-			return corruptRequest()
 		case err == io.EOF:
+			last := &body[len(body)-1]
+			if *last = (*last)[:len(*last)-len(room)]; checksumOfChunks(body) != received {
+				return corruptRequest()
+			}
 			control.SetReadDeadline(time.Time{})
-			r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+			r.Body, r.ContentLength = io.NopCloser(&body), int64(size)
 			return nil
 		case err != nil: // the fault may be the network's, so the client must try again
 			return failf(pb.Reason_REASON_NOT_READY, "the request did not arrive whole within %v: send it again (%.256v)", s.bodyTimeout, err)
 		}
 	}
+}
+
+func checksumOfChunks(chunks net.Buffers) (sum ledger.Checksum) {
+	for _, chunk := range chunks {
+		sum = sum.Extend(chunk)
+	}
+	return sum
 }

@@ -57,7 +57,7 @@ func (g *Gateway) advise(refusal error) error {
 // admit is admission control. It returns the refusal for a request that is over its
 // tenant's share, or that would be answered after its deadline.
 func (g *Gateway) admit(now time.Duration, req *request) error {
-	if !g.shares.Admits(req.tenant, len(req.ops), 1) {
+	if !g.shares.Admits(req.tenant, req.weight(), 1) {
 		return errOverShare
 	}
 	timeLeft := req.deadline - now
@@ -66,7 +66,7 @@ func (g *Gateway) admit(now time.Duration, req *request) error {
 	}
 	// Callers whose deadlines are near the usual latency would fill the queue until all of them
 	// were late. They get a smaller limit, and so make a shorter queue.
-	if fraction := g.admission.FractionFor(now, timeLeft); fraction < 1 && !g.shares.Admits(req.tenant, len(req.ops), fraction) {
+	if fraction := g.admission.FractionFor(now, timeLeft); fraction < 1 && !g.shares.Admits(req.tenant, req.weight(), fraction) {
 		g.admission.StillSaturated(now)
 		return ErrDeadline
 	}
@@ -182,7 +182,7 @@ func (g *Gateway) charge(b *batch, charged bool) {
 	b.charged = charged
 	for i := range b.requests {
 		req := &b.requests[i]
-		bytes := len(req.ops)
+		bytes := req.weight()
 		if !charged {
 			bytes = -bytes
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica/flow"
 )
 
@@ -114,5 +115,25 @@ func TestABatchAtTheEndOfADrainingQueueIsNotOverdue(t *testing.T) {
 		if limits := f.Limits(f.now); limits.UnansweredBytes == 0 {
 			t.Fatalf("with %d ticks' work ahead of the batch, the limits are %+v", left, limits)
 		}
+	}
+}
+
+func TestAWritesSurchargeCountsAgainstItsTenantsShare(t *testing.T) {
+	f := newFixture(t)
+	heavy := prepare(1)
+	heavy.Tenant, heavy.Surcharge = 1, ledger.Surcharge{WorkBytes: 32 << 20, DiskBytes: 7}
+	f.submit(heavy)
+	m := f.forward()
+	if m.Surcharge != heavy.Surcharge {
+		t.Errorf("the primary is told of the surcharge %+v", m.Surcharge)
+	}
+	f.tick(time.Millisecond)
+	f.expect(f.submit(heavy), errOverShare)
+	if other := f.submit(prepare(1)); other.calls > 0 {
+		t.Errorf("another tenant's write ended with %v", other.err)
+	}
+	f.OnResult(f.now, &f.state, Result{Attempt: m.Attempt, Receipts: receiptsAt(1)})
+	if got, want := f.UnansweredBytes(), len(prepare(1).Ops); got != want {
+		t.Errorf("%d bytes count as unanswered, want %d", got, want)
 	}
 }

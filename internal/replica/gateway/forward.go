@@ -12,7 +12,7 @@ import (
 
 // A batch is requests that arrived close together, and that are sent and answered as one.
 type batch struct {
-	flow.Batch // its size, and when its latest attempt was sent
+	flow.Batch // its weight, and when its latest attempt was sent
 
 	id        uint64
 	kind      vsr.Kind
@@ -20,6 +20,7 @@ type batch struct {
 	parts     [][]byte        // the requests' bodies
 	checksum  ledger.Checksum // of the parts together
 	count     int             // of operations
+	surcharge ledger.Surcharge
 	arrivedAt time.Duration
 	expiresAt time.Duration   // when the gateway gives up: a lifetime after the batch began, or its latest request arrived, whichever is sooner
 	queuedFor time.Duration   // the longest that any of its requests waited in a send queue
@@ -59,7 +60,7 @@ func (g *Gateway) batchFor(kind vsr.Kind, req *request) *batch {
 		if kind != vsr.KindOperations || !b.isOpen() {
 			break
 		}
-		if b.HasPost == req.hasPost && b.Bytes+len(req.ops) <= maxJoinedBytes {
+		if b.HasPost == req.hasPost && b.Bytes+req.weight() <= maxJoinedBytes {
 			return b
 		}
 		if passesPosts := b.HasPost && !req.hasPost; !passesPosts {
@@ -78,14 +79,15 @@ func (g *Gateway) enqueue(kind vsr.Kind, req request) {
 	b.requests = append(b.requests, req)
 	b.parts = append(b.parts, req.ops)
 	b.checksum = b.checksum.Extend(req.ops) ^ req.checksum.Syndrome(req.ops)
-	b.Bytes += len(req.ops)
+	b.Bytes += req.weight()
+	b.surcharge = b.surcharge.Plus(req.surcharge)
 	b.count += req.count
 	b.lowerSince(&req)
 	b.deadline = max(b.deadline, req.deadline)
 	b.expiresAt = max(b.expiresAt, min(b.arrivedAt, req.arrivedAt)+g.tuning.BatchLifetime)
 	b.queuedFor = max(b.queuedFor, req.queuedFor)
-	g.shares.Add(req.tenant, len(req.ops))
-	g.batched.Add(req.tenant, len(req.ops))
+	g.shares.Add(req.tenant, req.weight())
+	g.batched.Add(req.tenant, req.weight())
 	g.unsent = true
 }
 
@@ -125,11 +127,11 @@ func (g *Gateway) SendDue(now time.Duration, state *vsr.State, piggyback bool) {
 		g.charge(b, true)
 		b.SentAt, b.recalledAt = now, 0
 		b.queueBytes = g.shares.ClusterBytes()
-		b.LogBytes = replicatedBytes(state)
+		b.LogBytes = g.log(state).Bytes
 		m := Forward{
 			Attempt: Attempt{g.id, b.id, b.serial}, To: state.PrimaryIncarnation, View: b.view,
 			Since: b.since, TimeLeft: b.deadline - now, Kind: b.kind, Count: b.count, Basis: basis(state),
-			Checksum: b.checksumWithSince(), HasPost: b.HasPost, PostsBy: b.postsBy(),
+			Checksum: b.checksumWithSince(), HasPost: b.HasPost, PostsBy: b.postsBy(), Surcharge: b.surcharge,
 		}
 		b.addAfters(&m)
 		g.host.Forward(m, b.parts)

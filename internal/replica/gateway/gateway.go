@@ -56,6 +56,8 @@ type Host interface {
 	FirstRemembered() ledger.Position
 	// UnexecutedBytes returns the size of the entries in memory that this replica has not executed.
 	UnexecutedBytes() int64
+	// WorkBytes returns the [ledger.Surcharge.WorkBytes] of all that this process has executed.
+	WorkBytes() int64
 	// Probe notes that a rare branch was reached.
 	Probe(name string)
 }
@@ -159,6 +161,8 @@ type PreparedWrite struct {
 	ArrivedAt time.Duration
 	// PossibleDuplicates are the operations that may be retries of old operations, in order.
 	PossibleDuplicates []statemachine.PossibleDuplicate
+	// Surcharge is what the operations may cost beyond their size.
+	Surcharge ledger.Surcharge
 	// HasPost says that one of the operations posts a hold.
 	HasPost bool
 	// PostsBy is the earliest deadline of the open holds that the write posts, in Unix nanoseconds. Zero means unknown.
@@ -168,8 +172,9 @@ type PreparedWrite struct {
 // A request is a write, or the body of another kind of entry, on its way through the gateway.
 type request struct {
 	ops        []byte
-	checksum   ledger.Checksum // of ops
-	count      int             // of operations
+	checksum   ledger.Checksum  // of ops
+	count      int              // of operations
+	surcharge  ledger.Surcharge // a part of a request keeps that of the whole
 	tenant     flow.Tenant
 	arrivedAt  time.Duration
 	queuedFor  time.Duration   // in its tenant's send queue
@@ -183,11 +188,15 @@ type request struct {
 	done       func([]ledger.Receipt, error)
 }
 
+// weight returns the bytes that the request counts for in flow control.
+func (r *request) weight() int { return len(r.ops) + r.surcharge.WorkBytes }
+
 func (g *Gateway) newRequest(w PreparedWrite, done func([]ledger.Receipt, error)) request {
 	return request{
 		ops:        w.Ops,
 		checksum:   w.Checksum,
 		count:      w.Count,
+		surcharge:  w.Surcharge,
 		tenant:     w.Tenant,
 		arrivedAt:  w.ArrivedAt,
 		deadline:   w.ArrivedAt + min(cmp.Or(w.Timeout, g.tuning.BatchLifetime), g.tuning.BatchLifetime),
@@ -362,10 +371,10 @@ func (g *Gateway) overdueAfter(now time.Duration, b *batch) time.Duration {
 	return max(g.tuning.BatchOverdue, 2*g.admission.TimeToCommit(max(b.queueBytes, g.shares.ClusterBytes())))
 }
 
-// log describes this replica's log to admission control.
+// log describes this replica's log to admission control, which counts work as it does in a request's weight.
 func (g *Gateway) log(state *vsr.State) flow.Log {
 	notReady := max(state.UncommittedBytes, state.UnwrittenBytes) // these wait for an earlier stage
-	return flow.Log{Bytes: replicatedBytes(state), UnexecutedBytes: max(g.host.UnexecutedBytes()-notReady, 0)}
+	return flow.Log{Bytes: replicatedBytes(state) + g.host.WorkBytes(), UnexecutedBytes: max(g.host.UnexecutedBytes()-notReady, 0)}
 }
 
 // replicatedBytes returns the length of the log that is known to have reached followers' disks.

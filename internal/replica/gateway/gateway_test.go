@@ -35,6 +35,7 @@ func (h fakeHost) Now() time.Duration     { return h.f.now }
 func (h fakeHost) Applied() vsr.Index     { return 0 }
 func (h fakeHost) DropsReceipts() bool    { return h.f.forgets }
 func (h fakeHost) UnexecutedBytes() int64 { return 0 }
+func (h fakeHost) WorkBytes() int64       { return 0 }
 func (h fakeHost) Report(Usage)           {}
 func (h fakeHost) Probe(string)           {}
 

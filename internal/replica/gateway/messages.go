@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/base/wire"
@@ -39,6 +40,8 @@ type Forward struct {
 	Afters ledger.Afters
 	// AfterCheck is the check word of Since and Afters. See [Forward.AfterSyndrome].
 	AfterCheck ledger.Checksum
+	// Surcharge is what Body may cost beyond its size.
+	Surcharge ledger.Surcharge
 }
 
 // A Verdict is what became of an attempt. All but Committed and Proposed mean that the attempt was never proposed.
@@ -101,6 +104,8 @@ func (m *Forward) Walk(c *wire.Codec) {
 		})
 	})
 	wire.Number(c, 14, &m.AfterCheck)
+	wire.Bounded(c, 15, &m.Surcharge.WorkBytes, math.MaxInt32)
+	wire.Bounded(c, 16, &m.Surcharge.DiskBytes, math.MaxInt32)
 	c.End()
 	if !c.Decoding() {
 		return

@@ -130,7 +130,7 @@ func (q *checkedRequest) isLarge() bool { return q.lookups > lookupsPerJob }
 
 // newBytes estimates the bytes of the operations that need no look-up. Only those count against the
 // tenant's share of writes meanwhile, so old retries take no room from new transfers.
-func (q *checkedRequest) newBytes() int { return len(q.ops) * (q.count - q.lookups) / q.count }
+func (q *checkedRequest) newBytes() int { return q.weight() * (q.count - q.lookups) / q.count }
 
 // limit returns how many look-ups may be queued: those that the disk gets through in maxWait.
 // A storm of old retries then delays only other old retries, and not for long.

@@ -41,7 +41,7 @@ func (g *Gateway) enqueueWrite(req request) {
 		g.sendQueues = append(g.sendQueues, q)
 	}
 	q.requests = append(q.requests, req)
-	g.shares.Add(req.tenant, len(req.ops))
+	g.shares.Add(req.tenant, req.weight())
 }
 
 // queueWait returns how long the oldest write in a tenant's send queue has waited since the last pause.
@@ -73,7 +73,7 @@ func (g *Gateway) releaseQueued(now time.Duration) {
 				break
 			}
 			q.requests[0], q.requests = request{}, q.requests[1:]
-			g.shares.Add(req.tenant, -len(req.ops))
+			g.shares.Add(req.tenant, -req.weight())
 			req.queuedFor = now - req.arrivedAt
 			if req.deadline > answeredAt {
 				g.enqueue(vsr.KindOperations, req)
@@ -96,7 +96,7 @@ func (g *Gateway) refuseQueued(now time.Duration, refusal error, matches func(*r
 			if !matches(&req) {
 				return false
 			}
-			g.shares.Add(req.tenant, -len(req.ops))
+			g.shares.Add(req.tenant, -req.weight())
 			refused = append(refused, req)
 			return true
 		})

@@ -42,7 +42,7 @@ const DefaultMarginBytes = 8 << 20
 const floorInodes, headroomInodes = 32, 512
 
 // EntryCost returns an upper bound on the disk space for storing and executing a number of entries
-// with the given total size.
+// with the given total size, apart from their [ledger.Surcharge].
 func EntryCost(entries, bytes int64) int64 {
 	// An operation's bytes go once into the log, up to three times into a segment, and at most once
 	// each into the index and a checkpoint. Each write of the log is padded to a block.
@@ -179,12 +179,17 @@ func (g *Gauge) UpdateFull(pendingBytes int64) {
 	g.full = awaitsBallast || g.below(g.full, g.space.UsableBytes()-pendingBytes, floor) || !g.space.HasInodes(floorInodes)
 }
 
+// MaxEntryCost is [EntryCost] for entries whose surcharge is not known.
+func (g *Gauge) MaxEntryCost(entries, bytes int64) int64 {
+	return EntryCost(entries, bytes) + bytes*g.needs.SurchargePerByte
+}
+
 // EntryLimit returns how many more entries, and how many bytes of them, would surely not make the disk full.
 // pendingBytes is as for [Gauge.UpdateFull]. The limit leaves out what compactions may write meanwhile.
 func (g *Gauge) EntryLimit(pendingBytes int64) (entries, bytes int64) {
 	room := min(g.space.UsableBytes()-g.needs.floorBytes(), g.space.FreeBytes) - g.needs.MarginBytes/2 - pendingBytes
 	room -= max(min(g.needs.CompactionBytes, g.needs.CompactionLimit(g.space, pendingBytes)), 0)
-	return room / 2 / EntryCost(1, 0), room / 2 / EntryCost(0, 1)
+	return room / 2 / EntryCost(1, 0), room / 2 / g.MaxEntryCost(0, 1)
 }
 
 // below reports whether bytes is below a line, which is raised if it was below last time.
@@ -235,7 +240,7 @@ func (g *Gauge) Disk() status.Disk {
 // A Voter is one voter's disk, as the primary knows it.
 type Voter struct {
 	status.Disk
-	// PendingBytes is the [EntryCost] of the entries that the voter's last measurement does not
+	// PendingBytes is the [EntryCost] and the surcharge of the entries that the voter's last measurement does not
 	// show.
 	PendingBytes int64
 }
@@ -257,14 +262,17 @@ const (
 // Judge returns the decision, given the voters that the primary can reach. It admits writes if a
 // quorum has room. It also admits them if fewer than a quorum can be reached and all of those have
 // room, because space is not then the reason that writes cannot commit.
-func Judge(voters []Voter, quorum int, marginBytes int64) Decision {
+//
+// The margin covers the next entry, but not its surcharge, which must fit too.
+func Judge(voters []Voter, quorum int, marginBytes, surchargeBytes int64) Decision {
 	withRoom, withCredit := 0, 0
 	for _, v := range voters {
-		if v.Short() {
+		credit := v.RoomBytes() + marginBytes - surchargeBytes
+		if v.Short() || credit <= 0 {
 			continue
 		}
 		withRoom++
-		if v.PendingBytes < v.RoomBytes()+marginBytes {
+		if v.PendingBytes < credit {
 			withCredit++
 		}
 	}

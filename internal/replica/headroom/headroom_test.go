@@ -128,7 +128,7 @@ func TestJudge(t *testing.T) {
 		for _, kind := range disks {
 			voters = append(voters, kinds[kind])
 		}
-		if got := Judge(voters, 3, 8); got != want {
+		if got := Judge(voters, 3, 8, 0); got != want {
 			t.Errorf("%q: verdict %d, not %d", disks, got, want)
 		}
 	}

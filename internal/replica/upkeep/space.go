@@ -47,6 +47,8 @@ type Space struct {
 	nextExpiryAt      time.Duration // when a checkpoint may next be asked for, to let history expire
 	ballastFailed     bool          // the ballast could not be set, and that has been logged
 
+	surcharges headroom.Surcharges
+
 	voters []headroom.Voter // scratch space for judge
 }
 
@@ -192,7 +194,7 @@ func (s *Space) updateReport() {
 	if s.host.State().InTouch && !s.host.State().Leading && s.peers.Reachable(s.host.Now(), s.host.State().Primary) {
 		s.report.Refusing, s.report.RefusingUndated = primary.Space.Refusing, primary.Space.RefusingUndated
 	} else {
-		s.report.Refusing = s.Judge() == headroom.Refuse
+		s.report.Refusing = s.Judge(0) == headroom.Refuse
 		s.report.RefusingUndated = headroom.Crowded(s.voters, s.host.State().Membership.Quorum())
 	}
 	if s.report.RefusingUndated != was.RefusingUndated && s.host.State().InTouch {
@@ -207,7 +209,7 @@ func (s *Space) updateReport() {
 // frees space at each checkpoint, so a long log fits if it is taken a part at a time.
 func (s *Space) limitPull() {
 	through := s.report.Through
-	entries, bytes := s.gauge.EntryLimit(max(s.costAfter(through), headroom.EntryCost(s.log.After(through))))
+	entries, bytes := s.gauge.EntryLimit(max(s.gauge.MaxEntryCost(s.protocol.After(through)), s.gauge.MaxEntryCost(s.log.After(through))))
 	if through >= s.host.State().Commit.Index { // waiting would free nothing, so the pull goes on until the disk is full
 		entries, bytes = max(entries, 1), max(bytes, 1)
 	}
@@ -238,16 +240,21 @@ func (s *Space) hasRoomForSmallFile() bool {
 	return s.report.FreeBytes-s.report.BallastBytes >= 4*vfs.BlockSize
 }
 
-// costAfter returns an upper bound on the disk space needed by the log's entries after an index.
-func (s *Space) costAfter(index vsr.Index) int64 {
-	entries, bytes := s.protocol.After(index)
-	return headroom.EntryCost(entries, bytes)
+// Charge notes the [ledger.Surcharge.DiskBytes] of an entry that this replica has proposed.
+func (s *Space) Charge(index vsr.Index, surchargeBytes int) {
+	s.surcharges.Add(uint64(index), int64(surchargeBytes))
 }
 
-// Judge says whether the voters that this replica hears have room for more writes.
-func (s *Space) Judge() headroom.Decision {
+// costAfter returns an upper bound on the disk space needed by the log's entries after an index. Only their proposer knows their surcharges.
+func (s *Space) costAfter(index vsr.Index) int64 {
+	entries, bytes := s.protocol.After(index)
+	return headroom.EntryCost(entries, bytes) + s.surcharges.After(uint64(index))
+}
+
+// Judge says whether the voters that this replica hears have room for more writes, given the next entry's [ledger.Surcharge.DiskBytes].
+func (s *Space) Judge(surchargeBytes int) headroom.Decision {
 	s.listVoters()
-	return headroom.Judge(s.voters, s.host.State().Membership.Quorum(), s.meter.marginBytes)
+	return headroom.Judge(s.voters, s.host.State().Membership.Quorum(), s.meter.marginBytes, int64(surchargeBytes))
 }
 
 // HasReserve says whether those voters can take an empty write, even if they have no room for others.
@@ -258,7 +265,9 @@ func (s *Space) HasReserve() bool {
 
 func (s *Space) listVoters() {
 	s.voters = s.voters[:0]
+	measured := s.report.Through // by all the voters
 	add := func(report *health.SpaceReport) {
+		measured = min(measured, report.Through)
 		s.voters = append(s.voters, headroom.Voter{Disk: report.Disk, PendingBytes: s.costAfter(report.Through)})
 	}
 	if s.host.State().Voter && s.host.State().Membership.Members.Has(s.host.State().Slot) {
@@ -269,6 +278,7 @@ func (s *Space) listVoters() {
 			add(&p.Space)
 		}
 	}
+	s.surcharges.Forget(uint64(measured))
 }
 
 // expireWithoutWrites keeps retention going while writes are refused, and works off a backlog of expired history.
