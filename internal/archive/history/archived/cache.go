@@ -134,7 +134,7 @@ func readRange(ctx context.Context, b bucket.Bucket, name string, offset, length
 		return nil, err
 	}
 	defer body.Close()
-	data := bytes.NewBuffer(make([]byte, 0, length+bytes.MinRead))
+	data := bytes.NewBuffer(make([]byte, 0, min(length, partBytes)+bytes.MinRead)) // the length may be only a bound
 	_, err = data.ReadFrom(body)
 	return data.Bytes(), err
 }
