@@ -52,41 +52,59 @@ func (s ledgerService) BatchLookup(ctx context.Context, r *connect.Request[pb.Ba
 		return nil, err
 	}
 	response := &pb.BatchLookupResponse{Position: uint64(answer.OperationsAt)}
-	for _, record := range records {
-		response.Results = append(response.Results, &pb.LookupResult{Record: showRecord(record)})
+	if err := setList(response, records, appendLookupResult); err != nil {
+		return nil, rpcError(readFailure(err))
 	}
 	return respond(response, checkAnswer(answer))
 }
 
-// awaitEncoder charges a call for the messages that will show its records.
+// appendLookupResult appends a LookupResult. Only one record at a time exists as messages, which take several times the memory of their encoding.
+func appendLookupResult(b []byte, record **ledger.Record) (_ []byte, err error) {
+	if *record == nil {
+		return b, nil
+	}
+	b, start := beginField(b, 1)
+	if b, err = appendRecord(b, *record); err != nil {
+		return nil, err
+	}
+	return endField(b, start), nil
+}
+
+// For each byte of a look-up's records, about so many bytes encode the response as protobuf, and then as JSON. The largest
+// look-up has 39 MB of records, and so is charged 235 MB of the quota's 268 MB.
+const encodedGrowth, jsonGrowth = 2, 3
+
+// awaitEncoder charges a call for its records and for its response.
 //
 // The legs of transactions can make those a hundred times as many as a request may have ids. Eviction cannot
 // stop an encoding, and so frees neither its memory nor its processor. A tenant's wide responses therefore take
-// turns. A call that waits holds only its records, and ends at once if it is evicted.
+// turns. Each is charged in full before it waits, and is refused if it would take its own tenant over the quota.
 func (c *caller) awaitEncoder(ctx context.Context, records []*ledger.Record) error {
-	messages, cost := 0, 0
+	messages, held := 0, bytesOfRecords(records)
 	for _, record := range records {
 		if record != nil {
-			page := []ledger.Record{*record}
-			messages += messagesIn(page)
-			cost += costOfPage(page)
+			messages += messagesIn([]ledger.Record{*record})
 		}
 	}
-	if messages > streamcodec.MaxIDs {
-		held, turn := bytesOfRecords(records), c.memory.tenant.encoder.of(messages, 1)
-		if !c.memory.Take(held) {
+	working := (1 + encodedGrowth) * held
+	if messages <= streamcodec.MaxIDs {
+		if !c.memory.Take(working) {
 			return errEvicted
 		}
-		if err := turn.Acquire(ctx, 1); err != nil {
-			return rpcError(readFailure(err))
-		}
-		c.encoded = func() {
-			c.memory.Give(held + cost)
-			turn.Release(1)
-		}
+		return nil
 	}
-	if !c.memory.Take(cost) {
-		return errEvicted
+	if !c.memory.takeIfTenantFits(working + jsonGrowth*held) {
+		return rpcError(failf(pb.Reason_REASON_OVERLOADED, "this certificate's large look-ups hold too much memory: try again shortly, or ask for fewer ids"))
+	}
+	turn := c.memory.tenant.encoder.of(messages, 1)
+	if err := turn.Acquire(ctx, 1); err != nil {
+		return rpcError(readFailure(err))
+	}
+	c.response.prepaid = jsonGrowth * held
+	c.encoded = func() {
+		c.memory.Give(working + c.response.prepaid)
+		c.response.prepaid = 0
+		turn.Release(1)
 	}
 	return nil
 }

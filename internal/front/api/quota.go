@@ -61,6 +61,7 @@ type tenant struct {
 	reservations      map[*reservation]struct{} // guarded by the quota's lock
 
 	undecoded decodeQueue
+	admitting sync.Mutex // held by [reservation.takeIfTenantFits]
 
 	calls callCount // see [saturation]
 
@@ -174,6 +175,16 @@ func (r *reservation) tenantOverHalf() bool {
 	r.quota.usageMu.Lock()
 	defer r.quota.usageMu.Unlock()
 	return int64(r.quota.bytes.Held(r.tenant.id)) > r.quota.limit/2
+}
+
+// takeIfTenantFits is [reservation.Take], but charges nothing and reports false if the tenant alone would then exceed the quota.
+func (r *reservation) takeIfTenantFits(bytes int) bool {
+	r.tenant.admitting.Lock()
+	defer r.tenant.admitting.Unlock()
+	r.quota.usageMu.Lock()
+	fits := int64(r.quota.bytes.Held(r.tenant.id)+bytes) <= r.quota.limit
+	r.quota.usageMu.Unlock()
+	return fits && r.Take(bytes)
 }
 
 // evict closes connections if the quota is over its limit. It goes on until a sixteenth of the

@@ -21,6 +21,7 @@ type bufferedResponse struct {
 	memory  *reservation
 	timeout time.Duration // for each progressBytes
 	unsent  []byte        // its capacity is charged to memory
+	prepaid int           // bytes that are charged to memory already, for writes to come
 
 	mu      sync.Mutex
 	aborted bool // the write deadline is in the past, and must stay there
@@ -29,7 +30,9 @@ type bufferedResponse struct {
 func (w *bufferedResponse) Write(p []byte) (int, error) {
 	had := cap(w.unsent)
 	w.unsent = append(w.unsent, p...)
-	adjust(w.memory, cap(w.unsent)-had)
+	grown := cap(w.unsent) - had
+	adjust(w.memory, max(grown-w.prepaid, 0))
+	w.prepaid = max(w.prepaid-grown, 0)
 	return len(p), nil
 }
 

@@ -13,6 +13,8 @@ import (
 	"io"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 )
 
 const (
@@ -26,8 +28,10 @@ const (
 	MaxPayloadBytes = 1 << 20
 	// MaxRequestBytes bounds a whole request.
 	MaxRequestBytes = MaxPayloadBytes + 256
-	// MaxResponseBytes bounds a whole response.
-	MaxResponseBytes = 16 << 20
+	// maxPackedRecordBytes bounds an operation, the legs of its hold before and after, and a kilobyte for the receipt, names and a front's framing.
+	maxPackedRecordBytes = ledger.MaxOpBytes + 2*ledger.MaxLegs*ledger.MaxLegBytes + 1<<10
+	// MaxResponseBytes bounds a whole response. The largest is a look-up, since every other read has fewer records or comes in pages.
+	MaxResponseBytes = MaxIDs * maxPackedRecordBytes
 )
 
 // The batch stream can run without gRPC. A client sends an HTTP/1.1 GET of UpgradePath that asks

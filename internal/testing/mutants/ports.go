@@ -7,7 +7,7 @@ func init() {
 			{"front/api/anonymous.go", `options.Meter = true,`, `options.Meter = false,`},
 		}},
 		{name: "responses-are-not-charged", tests: []string{"./internal/front/api", "-run=HTTPHandlersStayWithinTheQuota"}, patches: []patch{
-			{"front/api/response.go", `adjust(w.memory, cap(w.unsent)-had)`, `_ = had`},
+			{"front/api/response.go", `adjust(w.memory, max(grown-w.prepaid, 0))`, ``},
 		}},
 		{name: "streams-are-not-charged", tests: []string{"./internal/front/api", "-run=CanMakeTheServerHold"}, patches: []patch{
 			{"front/h2/conn.go", `c.heldBytes+c.output.capacity()-freeBytes`, `c.output.capacity()-freeBytes`},

@@ -1,0 +1,13 @@
+# An idle replica closed the connection in place of answering a valid `BatchLookup`
+
+**Status: fixed.** Found by an independent check of the documented limits.
+
+**How it showed.** One look-up of 1,024 captures from holds of 256 legs was charged 298 MB, and the quota of 268 MB evicted its connection.
+
+**Cause.** The whole response was built as protobuf messages, and was charged for those and then for its JSON too.
+
+**Fix.** The response is encoded one record at a time, as a page is. The largest look-up is then charged 235 MB. A wide look-up is charged in full before it waits, and gets `OVERLOADED` if its certificate's other calls leave no room for it.
+
+**Tests.** `TestTheLargestLookupFitsItsFrameAndTheQuota` and `TestWideLookupsBeyondTheQuotaAreRefusedAndCloseNoConnection` in `internal/front/api`.
+
+**Cost.** A certificate has room for only one of the largest look-ups at a time.
