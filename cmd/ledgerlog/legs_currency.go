@@ -42,7 +42,7 @@ func (c legColumns) statedCurrencies(rows []csvRow, legs []client.Leg) (stated [
 	return stated
 }
 
-// checkCurrencies returns an error unless both accounts of each leg are in its stated currency.
+// checkCurrencies returns an error unless each leg's payer, and its payee if the caller can read that, are in the stated currency.
 // An account's currency never changes, so the verdict still holds when the legs are paid.
 func checkCurrencies(ctx context.Context, c *client.Client, stated []statedCurrency) error {
 	for part := range slices.Chunk(stated, client.MaxRead/2) {
@@ -56,6 +56,7 @@ func checkCurrencies(ctx context.Context, c *client.Client, stated []statedCurre
 		}
 		for i, account := range accounts {
 			switch s := part[i/2]; {
+			case account == nil && i%2 == 1: // a party cannot read its payees, and the ledger declines one that is unknown or in another currency
 			case account == nil:
 				return fmt.Errorf("--legs: line %d pays %.16s, but there is no account %v", s.line, s.code, ids[i])
 			case !strings.EqualFold(account.Currency.String(), s.code):

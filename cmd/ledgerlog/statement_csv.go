@@ -20,19 +20,20 @@ type statementCells struct {
 	account, id, hold, refersTo       client.ID
 	currency, counterparties          string
 	reference, memo, memoHex, writer  string
-	party                             string // in whose space the id lies
+	party, holdParty                  string // in whose spaces the id and the hold lie
 }
 
 var statementColumns = []string{
 	"position", "time", "kind", "account", "currency", "change", "balance", "held_change", "held",
-	"counterparties", "id", "hold", "refers_to", "reference", "memo", "memo_hex", "writer", "party",
+	"counterparties", "id", "hold", "refers_to", "reference", "memo", "memo_hex", "writer", "party", "hold_party",
 }
 
 // write writes a row as RFC 4180 has it.
 func (c *statementCells) write(out *csv.Writer) error {
 	return out.Write([]string{
 		strconv.FormatUint(c.position, 10), c.time, c.kind, idCell(c.account), textCell(c.currency), c.change, c.balance, c.heldChange, c.held,
-		textCell(c.counterparties), idCell(c.id), idCell(c.hold), idCell(c.refersTo), textCell(c.reference), textCell(c.memo), textCell(c.memoHex), textCell(c.writer), c.party,
+		textCell(c.counterparties), idCell(c.id), idCell(c.hold), idCell(c.refersTo), textCell(c.reference), textCell(c.memo), textCell(c.memoHex), textCell(c.writer),
+		c.party, c.holdParty,
 	})
 }
 
@@ -87,6 +88,13 @@ func idCell(id client.ID) string {
 	return textCell(id.String())
 }
 
+func partyCell(party client.Party) string {
+	if party == 0 {
+		return ""
+	}
+	return strconv.Itoa(int(party))
+}
+
 func amountCell(amount int64) string { return strconv.FormatInt(amount, 10) }
 
 func (b statementBalance) cells() statementCells {
@@ -100,8 +108,11 @@ func (l *statementLine) cells() statementCells {
 		counterparties: strings.Join(l.counterparties(), " "), id: l.ID, hold: l.Hold, refersTo: l.RefersTo,
 		reference: l.Reference + l.HoldReference, memo: l.Memo, memoHex: hex.EncodeToString(l.MemoBytes), writer: l.Writer,
 	}
-	if l.Party != 0 {
-		c.party = strconv.Itoa(int(l.Party))
+	c.party = partyCell(l.Party)
+	if l.HoldParty != nil {
+		c.holdParty = partyCell(*l.HoldParty)
+	} else if l.Hold != (client.ID{}) {
+		c.holdParty = c.party // a hold whose party is not named lies in the operation's own space
 	}
 	if l.Expires != nil && l.kind != client.KindAdjust {
 		c.kind = "hold"
