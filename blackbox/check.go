@@ -67,11 +67,12 @@ type checker struct {
 	writes    map[string]*sending
 	log       []Entry
 	byID      map[string]Entry
-	lines     map[books.ID][]Line // the whole statement of each account
+	lines     map[books.ID][]Line   // the whole statement of each account
+	newLines  map[books.ID][]uint64 // the positions of those lines that a replica of an earlier build leaves out
 }
 
 func check(r *Record) verdict {
-	k := checker{Record: r, writes: map[string]*sending{}, byID: map[string]Entry{}, lines: map[books.ID][]Line{}, highest: []uint64{0}}
+	k := checker{Record: r, writes: map[string]*sending{}, byID: map[string]Entry{}, lines: map[books.ID][]Line{}, newLines: map[books.ID][]uint64{}, highest: []uint64{0}}
 	k.violations, k.tested = map[string][]string{}, map[string]int{}
 	k.tested["steps of the time of day"] = len(r.Steps)
 	k.findLongestLog()

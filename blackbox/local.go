@@ -267,7 +267,7 @@ func (c *cluster) found() {
 	must(err)
 	admins, err := dial(addresses, c.certs(), adminName)
 	must(err)
-	record := &Record{Began: time.Now(), Retention: c.retainAge}
+	record := &Record{Began: time.Now(), Retention: c.retainAge, Upgraded: *earlierPath != ""}
 	c.load = &load{Record: record}
 	c.start(c.all()...)
 	run(c.binary(0), "init", "--config", c.config())

@@ -18,8 +18,19 @@ func (k *checker) addLines(b *books.Books, r *books.Record, e Entry) {
 		before := k.lastLine(id, e.Position)
 		if a, exists := b.Account(id); exists && r.Outcome == books.Applied && before.Position != e.Position {
 			k.lines[id] = append(k.lines[id], Line{e, Money{a.Balance - before.After.Balance, a.Held - before.After.Held}, Money{a.Balance, a.Held}})
+			unguarded := *r
+			unguarded.Conditions = nil
+			if k.Upgraded && (r.Kind == books.Assign || !slices.Contains(unguarded.Named(), id)) {
+				k.newLines[id] = append(k.newLines[id], e.Position)
+			}
 		}
 	}
+}
+
+// sameLines compares the lines of a statement. An earlier build leaves out assignments, and transactions that only test the account.
+func (k *checker) sameLines(account books.ID, got, want []Line) bool {
+	omitted := func(l Line) bool { return slices.Contains(k.newLines[account], l.Position) && !slices.Contains(got, l) }
+	return slices.Equal(got, slices.DeleteFunc(slices.Clone(want), omitted))
 }
 
 func (k *checker) linesThrough(account books.ID, position uint64) []Line {
@@ -92,10 +103,10 @@ func (k *checker) checkAnswerAboutThePast(c *Call) {
 	case activity:
 		newestFirst := slices.Clone(lines)
 		slices.Reverse(newestFirst)
-		right = right && slices.Equal(got.Lines, newestFirst)
+		right = right && k.sameLines(account, got.Lines, newestFirst)
 	default:
 		starts := got.Start == Point{} || got.From == got.Start.Position || got.Start.Time != 0 && k.endsAt(c, got.From-1, Point{Time: got.Start.Time - 1})
-		right = right && starts && got.Opening == k.lastLine(account, got.From-1).After && slices.Equal(got.Lines, lines)
+		right = right && starts && got.Opening == k.lastLine(account, got.From-1).After && k.sameLines(account, got.Lines, lines)
 		k.tested["lines of statements"] += len(lines)
 		if len(lines) > 0 && k.Retention > 0 && c.Start-k.writtenAt(lines[0].Entry) > 2*k.Retention {
 			k.tested["statements from twice retain_age ago"]++

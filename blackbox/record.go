@@ -23,6 +23,7 @@ type Record struct {
 	Restored     time.Duration // when a restore began a new log; 0 if none did
 	Shared       bool          // the log may have other clients' operations
 	Archived     bool          `json:",omitempty"` // an archive has all history
+	Upgraded     bool          `json:",omitempty"` // the replicas began with an earlier build
 	Calls        []Call
 	Logs         []Log
 	Notes        []Note

@@ -48,6 +48,31 @@ func (op *Op) assign() (ledger.Op, error) {
 	return ledger.NewAssign(ledger.ID(op.ID), ledger.AssignTerms{Account: ledger.ID(op.Assignment.Account), Party: op.Assignment.Party, Memo: op.Memo})
 }
 
+// A ReassignedError ends a party's read of the log, because an assignment has outdated the pages that the party has had.
+// Discard what those pages showed of the Accounts. For each that the party owns now, read its statement through the position
+// before Next. Then resume with Next and Ownership. If Next is zero, discard everything, and begin a new feed.
+type ReassignedError struct {
+	Accounts  []ID // at most 64; the resumed read fails again if there are more
+	Next      uint64
+	Ownership uint64
+	message   string
+}
+
+func (e *ReassignedError) Error() string { return e.message }
+
+func reassignedError(f *pb.Failure) error {
+	advice := f.GetReassigned()
+	e := &ReassignedError{Next: advice.GetNext(), Ownership: advice.GetOwnership(), message: f.GetMessage()}
+	for _, text := range advice.GetAccounts() {
+		account, err := ParseID(text)
+		if err != nil {
+			return &ReassignedError{message: f.GetMessage()}
+		}
+		e.Accounts = append(e.Accounts, account)
+	}
+	return e
+}
+
 // LookupsOf is [Client.LookupsAfter] for a party's ids, which no other party may look up. after may be nil.
 func (c *Client) LookupsOf(ctx context.Context, party Party, ids []ID, after *uint64) (records []*Record, position uint64, err error) {
 	traits := callTraits{variant: variant{space: space{party, true}}}

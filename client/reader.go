@@ -58,6 +58,8 @@ func (p pager) run(ctx context.Context, c *Client) error {
 		if err != nil {
 			return err
 		}
+		p.variant.ownership = cmp.Or(page.ownership, p.variant.ownership) // a replica of an earlier release gives none
+		page.ownership = p.variant.ownership
 		request, err := p.advance(page)
 		if err != nil {
 			return err

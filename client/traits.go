@@ -21,6 +21,8 @@ type variant struct {
 	verb    pb.Verb // to send in place of the batch's own, unless it is zero
 	account ID      // the filter of a read of the log, unless it is zero
 	space   space   // of the ids of a look-up or a read of holds
+	// ownership is as in [LogQuery].
+	ownership uint64
 	// linearizable says that a read of the log must reflect every earlier write, and so need not wait for a later one.
 	linearizable bool
 }

@@ -64,27 +64,25 @@ func (a *Answer) replaceRecord(i int, record *ledger.Record) {
 
 // redact leaves only what a query's party may see. If an item was corrupt, the answer still fails its check.
 func (a *Answer) redact(q *Query, sight ledger.Sight) {
-	redactRecords := func(records []*ledger.Record, firstDigest int) {
-		for i, r := range records {
-			var shown *ledger.Record
-			if r != nil {
-				shown = new(*r)
-			}
-			if shown != nil && !(q.KeepsExpired && shown.Expired()) && !sight.Redact(shown) {
-				shown = nil
-			}
-			a.digests[firstDigest+i] ^= shown.Digest() ^ r.Digest()
-			records[i] = shown
-		}
-	}
-	if q.Space != q.Viewer {
-		redactRecords(a.Operations, 0)
-	}
 	for i, account := range a.Accounts {
 		if account != nil && account.Party != q.Viewer {
 			a.digests[len(a.Operations)+i] ^= account.Digest()
 			a.Accounts[i] = nil
 		}
 	}
-	redactRecords(a.Endings, len(a.Operations)+len(a.Accounts))
+	for i, record := range a.Operations {
+		if q.KeepsExpired && record != nil && record.Expired() || !q.Holds && q.Space == q.Viewer {
+			continue
+		}
+		var end *ledger.Record
+		if q.Holds {
+			end = a.Endings[i]
+		}
+		shown, shownEnd := sight.RedactHold(record, end)
+		a.replaceRecord(i, shown)
+		if q.Holds {
+			a.digests[len(a.Operations)+len(a.Accounts)+i] ^= end.Digest() ^ shownEnd.Digest()
+			a.Endings[i] = shownEnd
+		}
+	}
 }

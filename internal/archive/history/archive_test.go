@@ -160,7 +160,7 @@ func TestOldReadsAgreeWithAPlainScan(t *testing.T) {
 				f.grow(3)
 				f.list(20)
 				f.listArchive(pick(f.fixture, 0, 20, 500), pick(f.fixture, 0, 0.1))
-				switch parts := f.objects("/lists/"); {
+				switch parts := f.objects("/lists.1/"); {
 				case f.IntN(8) == 0:
 					f.builder, f.reader.Cache = &archived.Builder{Geometry: f.lists.Geometry()}, archived.NewCache()
 				case f.IntN(4) == 0 && len(parts) > 0:
@@ -401,7 +401,7 @@ func TestACheckNamesEveryListWithADamagedOrMissingPart(t *testing.T) {
 		}
 	}
 	wantProblems(0, "no fault")
-	parts := f.objects("/lists/")
+	parts := f.objects("/lists.1/")
 	for _, name := range parts {
 		data := f.bucket.Object(name)
 		data[len(data)-9] ^= 1

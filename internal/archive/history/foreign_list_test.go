@@ -34,7 +34,7 @@ func TestOldReadsUseNoEmptyListOfAnotherHistory(t *testing.T) {
 	f := newArchivedFixture(t, 1)
 	f.grow(80)
 	empty := postings.Descriptor{Range: postings.Range{First: 1, Last: f.machine.State().Oldest - 1}, Stamp: 7}
-	name := fmt.Sprintf("%s/%s", f.reader.Archive.Dir("lists-tail-3"), empty)
+	name := fmt.Sprintf("%s/%s", f.reader.Archive.Dir("lists.1-tail-3"), empty)
 	f.must(f.bucket.Create(t.Context(), name, bytes.NewReader([]byte("\n")), 1))
 	for range 4 {
 		f.reader.Cache = archived.NewCache()

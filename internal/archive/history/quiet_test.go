@@ -94,7 +94,7 @@ func TestOldReadsOfAQuietLogAgreeWithAPlainScan(t *testing.T) {
 			for round := range 40 {
 				f.grow(9)
 				f.listArchive(pick(f.fixture, 0, 20, 500), pick(f.fixture, 0, 0.01))
-				switch parts := f.objects("/lists/"); {
+				switch parts := f.objects("/lists.1/"); {
 				case seed == 0 && round == 20:
 					f.giveUp(f.uploaded[:len(f.uploaded)/4]...)
 					f.must(archived.Prune(t.Context(), f.reader.Archive, f.first))
@@ -109,7 +109,7 @@ func TestOldReadsOfAQuietLogAgreeWithAPlainScan(t *testing.T) {
 				f.checkLookups()
 			}
 			f.listArchive(1<<30, 0)
-			if names := strings.Join(f.bucket.Names(), " "); !strings.Contains(names, "/lists-tail-2/") {
+			if names := strings.Join(f.bucket.Names(), " "); !strings.Contains(names, "/lists.1-tail-2/") {
 				t.Error("no lists of the tail were merged")
 			}
 		})

@@ -63,10 +63,11 @@ func (v *View) collect(c *postings.Collector, r postings.Range, also func(ledger
 }
 
 // Stamp implements [postings.Source]. Two histories that differ do not go on to give one id the same position in the same nanosecond.
+// The stamp includes the format, so a list in another format is never used, and is made again.
 func (v *View) Stamp(p ledger.Position) (uint64, error) {
 	records, err := v.recordsAt(p)
 	if err != nil {
 		return 0, err
 	}
-	return xxh3.HashSeed(records[0].Op.ID[:], uint64(records[0].Time)), nil
+	return xxh3.HashSeed(records[0].Op.ID[:], uint64(records[0].Time)) + ledger.EffectsFormat, nil
 }

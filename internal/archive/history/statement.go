@@ -339,7 +339,10 @@ func (s *Statement) addLines(a accountReader, found accountRecords) (added int, 
 	for i := range count {
 		record := &found.records[i].Record
 		if viewer := s.anchor.Viewer; viewer != 0 && !a.Retained.Directory().SightOf(viewer).With(s.anchor.Account.ID).Redact(record) {
-			return 0, storage.ErrDamaged // each line touches the account
+			if found.changes[i] != (postings.Sums{}) {
+				return 0, storage.ErrDamaged // a party sees every change of its account
+			}
+			continue // an assignment to another party, or another's test of the account
 		}
 		if err := s.addLine(record, found.changes[i]); err != nil {
 			return 0, err

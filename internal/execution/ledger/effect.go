@@ -9,6 +9,9 @@ type Effect struct {
 	Opened        int64 // 1 if the record opens the account, and otherwise 0
 }
 
+// EffectsFormat numbers the rule for which effects a record has, and so the format of posting lists. In format 0, assignments and conditions had none.
+const EffectsFormat = 1
+
 // An EffectFinder is the working memory that finds the effects of records.
 type EffectFinder struct {
 	netting
@@ -19,7 +22,7 @@ type EffectFinder struct {
 	Legs int
 }
 
-// Effects returns one effect for each account that an applied record names, even if nothing changes. A declined record has none.
+// Effects returns one effect for each account that an applied record [Record.Names], even if nothing changes. A declined record has none.
 // The record must not be expanded, and the result is valid until the next call. An ordinal is zero if the directory lacks the account.
 func (f *EffectFinder) Effects(r *StoredRecord, d *Directory) []Effect {
 	f.effects = f.effects[:0]
@@ -29,8 +32,8 @@ func (f *EffectFinder) Effects(r *StoredRecord, d *Directory) []Effect {
 	switch op := &r.Op; op.Kind {
 	case OpenAccount:
 		f.effects = append(f.effects, Effect{Account: f.findOpened(&op.ID, d), Opened: 1})
-	case Amend:
-		f.effects = append(f.effects, Effect{Account: d.Find(op.Amend().Account)})
+	case Amend, Assign:
+		f.effects = append(f.effects, Effect{Account: d.Find(op.subject())})
 	case Transfer:
 		p := r.Parties
 		if !p.Known() {
@@ -52,6 +55,11 @@ func (f *EffectFinder) Effects(r *StoredRecord, d *Directory) []Effect {
 		} else {
 			f.addNets(1, 0)
 		}
+		for _, c := range op.conditions() {
+			if o := d.Find(c.Account); !slices.ContainsFunc(f.effects, func(e Effect) bool { return e.Account == o }) {
+				f.effects = append(f.effects, Effect{Account: o})
+			}
+		}
 	case Resolve, Expiry:
 		f.legs = decodeShortLegs(f.legs[:0], r.details, MaxLegs)
 		if op.Ending() == HoldPosted {
@@ -61,7 +69,7 @@ func (f *EffectFinder) Effects(r *StoredRecord, d *Directory) []Effect {
 		}
 	case Adjust:
 		f.addAdjusted(r)
-	case Cut, HoldEnd, Assign:
+	case Cut, HoldEnd:
 	}
 	return f.effects
 }

@@ -2,30 +2,59 @@ package ledger
 
 import "slices"
 
-// Names reports whether a record names an account, whatever its outcome.
-func (r *Record) Names(account ID) bool {
-	legs := r.HoldLegs
-	switch r.Op.Kind {
+// This file has the one rule for which accounts a record names, [Record.Names], and the filters of the log that follow from it.
+// [EffectFinder.Effects] is the same rule for applied records that are not expanded. Each faster filter must accept a superset.
+
+// subject returns the account of an operation that is about one account, or else zero.
+func (op *Op) subject() ID {
+	switch op.Kind {
 	case OpenAccount:
-		return r.Op.ID == account
-	case Transfer:
-		return r.Op.Debit == account || r.Op.Credit == account
+		return op.ID
 	case Amend:
-		return r.Op.Amend().Account == account
+		return op.Amend().Account
 	case Assign:
-		return r.Op.Assign().Account == account
+		return op.Assign().Account
+	case Transfer, Transaction, Guarded, Resolve, Adjust, Expiry, Cut, HoldEnd:
+	}
+	return ID{}
+}
+
+// touchedLegs returns the legs on which an expanded record acts, or would have if it is declined. A sweep counts even if it moves nothing.
+// A leg of a hold does not count if it was spent before the record, and stays so. Only the accounts of the result have a meaning.
+func (r *Record) touchedLegs() []Leg {
+	switch op := &r.Op; op.Kind {
+	case Transfer:
+		return []Leg{{Debit: op.Debit, Credit: op.Credit}}
 	case Transaction:
-		legs = r.Op.Transaction().Legs
+		return op.Transaction().Legs
 	case Guarded:
-		s := r.Op.sweep()
-		legs = append(r.Op.Transaction().Legs, Leg{Debit: s.Debit, Credit: s.Credit})
+		if s := op.sweep(); s.Exists() {
+			return append(op.Transaction().Legs, Leg{Debit: s.Debit, Credit: s.Credit})
+		}
+		return op.Transaction().Legs
 	case Adjust:
 		if r.Remainder != nil {
-			legs = slices.DeleteFunc(slices.Concat(legs, r.Moved(), r.Remainder.Legs), func(leg Leg) bool { return leg.Amount == 0 })
+			return slices.DeleteFunc(slices.Concat(r.HoldLegs, r.Moved(), r.Remainder.Legs), func(leg Leg) bool { return leg.Amount == 0 })
 		}
-	case Resolve, Expiry, Cut, HoldEnd:
+	case Resolve, Expiry, OpenAccount, Amend, Assign, Cut, HoldEnd:
 	}
-	return slices.ContainsFunc(legs, func(leg Leg) bool { return leg.Debit == account || leg.Credit == account })
+	return r.HoldLegs
+}
+
+// conditions returns those of a [Guarded], and nothing for any other kind.
+func (op *Op) conditions() []Condition {
+	if op.Kind != Guarded {
+		return nil
+	}
+	return op.Guard().Conditions
+}
+
+// Names reports whether an expanded record names an account, whatever its outcome: as its subject, in a leg that it touches, in a
+// condition, or as the reason for its decline.
+func (r *Record) Names(account ID) bool {
+	return account != ID{} && (r.Op.subject() == account || r.DeclinedAccount == account ||
+		slices.ContainsFunc(r.touchedLegs(), func(leg Leg) bool { return leg.Debit == account || leg.Credit == account }) ||
+		slices.ContainsFunc(r.Op.conditions(), func(c Condition) bool { return c.Account == account }))
 }
 
 // A Selection says which records a reader of the log gets. The zero value selects all.
@@ -39,11 +68,17 @@ func (s Selection) All() bool { return s == Selection{} }
 
 // Select returns the selected parts of some expanded records, in the same memory.
 func (d Directory) Select(records []Record, s Selection) []Record {
-	records = d.SightOf(s.Viewer).RedactAll(records)
+	sight := d.SightOf(s.Viewer)
 	if s.Account == (ID{}) {
-		return records
+		return sight.RedactAll(records)
 	}
-	return slices.DeleteFunc(records, func(r Record) bool { return !r.Names(s.Account) })
+	keepNaming := func(records []Record) []Record {
+		return slices.DeleteFunc(records, func(r Record) bool { return !r.Names(s.Account) })
+	}
+	if sight.Owns(s.Account) { // as in the account's statement
+		return sight.RedactAll(keepNaming(records))
+	}
+	return keepNaming(sight.RedactAll(records)) // so that the filter reveals no hidden leg
 }
 
 // Prefilter removes from some records most of those that are not selected. It compares ordinals, and so
@@ -54,45 +89,33 @@ func (d Directory) Prefilter(records []StoredRecord, s Selection) []StoredRecord
 	if ordinal == 0 && s.Viewer == 0 {
 		return records
 	}
+	var finder EffectFinder
+	isFiltered := func(o Ordinal) bool { return o == ordinal }
+	isOwned := func(o Ordinal) bool { return d.owner(o) == s.Viewer }
 	for i := range records {
-		if (ordinal == 0 || records[i].mayName(&s.Account, ordinal)) && sight.mayShow(&records[i]) {
-			kept = append(kept, records[i])
+		r := &records[i]
+		if ordinal != 0 && !finder.mayName(r, &d, isFiltered) {
+			continue
+		}
+		if sight.seesWhole(&r.Op) || r.Outcome == Applied && finder.mayName(r, &d, isOwned) {
+			kept = append(kept, *r)
 		}
 	}
 	return kept
 }
 
-func (r *StoredRecord) mayName(account *ID, ordinal Ordinal) bool {
+// mayName is true for every record that [Record.Names] an account that is wanted, and for few others.
+func (f *EffectFinder) mayName(r *StoredRecord, d *Directory, wanted func(Ordinal) bool) bool {
 	switch {
-	case r.Op.shortLegs && r.Op.Kind == Guarded:
-		s := r.Op.sweep()
-		return s.Debit == *account || s.Credit == *account || shortLegsName(r.Op.terms, ordinal)
-	case r.Op.shortLegs:
-		return shortLegsName(r.Op.terms, ordinal)
-	case r.Op.Kind == Adjust && r.Outcome == Applied:
-		legs, _, _, _ := r.adjustedLegs(make([]adjustedLeg, 0, usualChanges))
-		return slices.ContainsFunc(legs, func(l adjustedLeg) bool { return l.Debit == ordinal || l.Credit == ordinal })
-	case r.Op.Kind == Resolve || r.Op.Kind == Expiry:
-		return shortLegsName(r.details, ordinal)
 	case r.Op.Kind == Transfer && r.Parties.Known():
-		return r.Parties.Debit == ordinal || r.Parties.Credit == ordinal
+		return wanted(r.Parties.Debit) || wanted(r.Parties.Credit)
+	case r.Op.Kind == Transaction && r.Op.shortLegs: // this spares the netting
+		f.legs = decodeShortLegs(f.legs[:0], r.Op.terms, MaxLegs)
+		return slices.ContainsFunc(f.legs, func(leg shortLeg) bool { return wanted(leg.Debit) || wanted(leg.Credit) })
+	case r.Outcome != Applied:
+		return true
 	}
-	return r.Names(*account)
-}
-
-// shortLegsName searches a list that [skipLegs] has accepted, or that is missing.
-func shortLegsName(b []byte, account Ordinal) bool {
-	count, b, _ := uvarint(b)
-	for range count {
-		var debit, credit uint64
-		debit, b, _ = uvarint(b)
-		credit, b, _ = uvarint(b)
-		if Ordinal(debit) == account || Ordinal(credit) == account {
-			return true
-		}
-		_, b, _ = uvarint(b)
-	}
-	return false
+	return slices.ContainsFunc(f.Effects(r, d), func(e Effect) bool { return e.Account == 0 || wanted(e.Account) })
 }
 
 // Find returns an account's ordinal, or zero.

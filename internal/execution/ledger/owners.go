@@ -16,6 +16,8 @@ import (
 type ownerColumn struct {
 	pages atomic.Pointer[[]*ownerPage] // the list is copied on write
 	arena arena[ownerPage]
+
+	reassignments reassignments
 }
 
 const ownerPageAccounts = 4096
@@ -58,6 +60,16 @@ func (c *ownerColumn) set(o Ordinal, party Party) {
 	c.cell(o).Store(uint32(party)<<16 | uint32(party))
 }
 
+func (c *ownerColumn) reassign(o Ordinal, from, to Party) {
+	c.reassignments.mu.Lock()
+	defer c.reassignments.mu.Unlock()
+	if from != to {
+		c.reassignments.add(from, o)
+		c.reassignments.add(to, o)
+	}
+	c.set(o, to)
+}
+
 // empty reports whether no account has ever been assigned.
 func (c *ownerColumn) empty() bool { return c.pages.Load() == nil }
 
@@ -84,8 +96,9 @@ func (d *Directory) owner(o Ordinal) Party {
 }
 
 func (a *Accounts) assign(next assignment) {
-	a.ownersHash += next.hash() - assignment{next.account, a.directory.owner(next.account)}.hash()
-	a.directory.table.owners.set(next.account, next.party)
+	former := a.directory.owner(next.account)
+	a.ownersHash += next.hash() - assignment{next.account, former}.hash()
+	a.directory.table.owners.reassign(next.account, former, next.party)
 	if r := a.row(next.account); r.standing() == 0 {
 		r.setOwner(next.party)
 	}

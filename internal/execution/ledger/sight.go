@@ -6,9 +6,10 @@ import "slices"
 //
 //   - the accounts that it owns now, with their whole past;
 //   - the records in its own space of ids, whatever their outcome;
-//   - the applied records of others that touch those accounts, with only the legs that do, and without the writer's name.
+//   - the applied records of others that touch those accounts, with only the legs that do, and without the writer's name;
+//   - the ending of each hold that it sees.
 //
-// A kind of record is hidden from others until [Sight.Redact] has a case for it.
+// A kind of record is hidden from others until [Op.subject] or [Record.touchedLegs] has a case for it.
 type Sight struct {
 	directory *Directory
 	party     Party
@@ -26,7 +27,7 @@ func (s Sight) With(account ID) Sight {
 
 // Owns reports whether the party may read an account.
 func (s Sight) Owns(account ID) bool {
-	return s.party == 0 || account == s.also && account != ID{} || s.directory.owner(s.directory.find(&account)) == s.party
+	return s.party == 0 || account != ID{} && (account == s.also || s.directory.owner(s.directory.find(&account)) == s.party)
 }
 
 func (s Sight) touches(leg Leg) bool { return s.Owns(leg.Debit) || s.Owns(leg.Credit) }
@@ -36,78 +37,122 @@ func (s Sight) ownLegs(legs []Leg) []Leg {
 	return slices.DeleteFunc(slices.Clone(legs), func(leg Leg) bool { return !s.touches(leg) })
 }
 
-// Redact removes from an expanded record what the party may not see. It reports false if the party may not see the record at all.
-func (s Sight) Redact(r *Record) (visible bool) {
-	if s.party == 0 || r.Op.Party == s.party {
-		return true
-	}
-	if r.Outcome != Applied {
-		return false
-	}
-	r.Writer = Writer{Party: r.Op.Party}
-	switch op := &r.Op; op.Kind {
-	case OpenAccount:
-		return s.Owns(op.ID)
-	case Amend:
-		return s.Owns(op.Amend().Account)
-	case Assign:
-		return op.Assign().Party == s.party && s.Owns(op.Assign().Account)
-	case Transfer:
-		return s.touches(Leg{Debit: op.Debit, Credit: op.Credit})
-	case Transaction, Guarded:
-		return s.redactTransaction(r)
-	case Resolve, Adjust, Expiry:
-		if op.Kind != Expiry && op.Hold().Party == s.party {
-			return true // the party has written these legs, and must learn what becomes of its hold
-		}
-		r.HoldLegs = s.ownLegs(r.HoldLegs)
-		return op.Kind == Adjust && s.redactAdjust(r) || len(r.HoldLegs) > 0
-	case Cut, HoldEnd:
-	}
-	return false
+// seesWhole reports whether the party sees all of an operation's record, if it sees the record. That is so for its own operations. It is also
+// so for those on its own holds, since the party has written their legs, and must learn what becomes of them.
+func (s Sight) seesWhole(op *Op) bool {
+	return s.party == 0 || op.Party == s.party || op.Kind.NamesHold() && op.Hold().Party == s.party
 }
 
-// redactTransaction also turns a [Guarded] into a [Transaction], with its sweep as a leg. Conditions and a sweep's terms show balances.
-func (s Sight) redactTransaction(r *Record) (visible bool) {
-	t := r.Op.Transaction()
-	t.Legs = s.ownLegs(t.Legs)
-	if r.Op.Kind == Guarded {
-		sweep := r.Op.sweep()
-		leg := Leg{sweep.Debit, sweep.Credit, r.Swept}
-		visible = s.touches(leg)
-		if visible && leg.Amount > 0 {
-			t.Legs = append(t.Legs, leg)
-		}
+// sees is the one rule for whether the party may read an expanded record.
+func (s Sight) sees(r *Record) bool {
+	switch op := &r.Op; {
+	case s.party == 0 || op.Party == s.party:
+		return true
+	case r.Outcome != Applied, op.Kind == Assign && op.Assign().Party != s.party:
+		return false
 	}
+	return s.seesWhole(&r.Op) || s.Owns(r.Op.subject()) || slices.ContainsFunc(r.touchedLegs(), s.touches)
+}
+
+// Redact removes from an expanded record what the party may not see. It reports false if the party may not see the record at all.
+func (s Sight) Redact(r *Record) (visible bool) {
+	visible = s.sees(r)
+	if visible {
+		s.trim(r)
+	}
+	return visible
+}
+
+// RedactHold is Redact for a hold and the record that ended it, either of which may be nil. It returns copies, or nil for what is hidden.
+// A hold without an ending reads as open. So a party that sees the hold sees its ending too, even if none of its own legs remained.
+func (s Sight) RedactHold(hold, end *Record) (shownHold, shownEnd *Record) {
+	if hold != nil && s.sees(hold) {
+		shownHold = new(*hold)
+		s.trim(shownHold)
+	}
+	switch {
+	case end == nil:
+		return shownHold, nil
+	case s.sees(end):
+		shownEnd = new(*end)
+	case shownHold != nil:
+		shownEnd = new(*end)
+		shownEnd.Op.Memo = nil
+	default:
+		return nil, nil
+	}
+	s.trim(shownEnd)
+	return shownHold, shownEnd
+}
+
+// trim removes the writer's name from another's record, and the legs that do not touch the party's accounts.
+func (s Sight) trim(r *Record) {
+	if s.party == 0 || r.Op.Party == s.party {
+		return
+	}
+	r.Writer = Writer{Party: r.Op.Party}
+	if s.seesWhole(&r.Op) {
+		return
+	}
+	r.HoldLegs = s.ownLegs(r.HoldLegs)
+	switch r.Op.Kind {
+	case Transaction, Guarded:
+		s.trimTransaction(r)
+	case Adjust:
+		s.trimAdjust(r)
+	case OpenAccount, Amend, Assign, Transfer, Resolve, Expiry, Cut, HoldEnd:
+	}
+}
+
+// trimTransaction also turns a [Guarded] into a [Transaction], with its sweep as a leg. Conditions and a sweep's terms show balances.
+func (s Sight) trimTransaction(r *Record) {
+	t := r.Op.Transaction()
+	if r.Swept > 0 {
+		sweep := r.Op.sweep()
+		t.Legs = append(t.Legs, Leg{sweep.Debit, sweep.Credit, r.Swept})
+	}
+	t.Legs = s.ownLegs(t.Legs)
 	if r.Remainder != nil {
-		r.Remainder = &Remainder{Legs: s.ownLegs(r.Remainder.Legs), Expires: r.Remainder.Expires, Captured: r.Remainder.Captured}
+		r.Remainder = s.ownRemainder(r.Remainder)
 	}
 	terms := AppendLegs(nil, t.Legs)
 	r.Op.Kind, r.Op.legsBytes, r.Op.shortLegs, r.Swept = Transaction, uint16(len(terms)), false, 0
 	r.Op.terms = t.appendAfterLegs(terms)
-	return visible || len(t.Legs) > 0
 }
 
-// redactAdjust keeps the changes of the legs that the party may see, and numbers those legs as the redacted hold does.
-func (s Sight) redactAdjust(r *Record) (visible bool) {
+// ownRemainder keeps the party's legs. The result is partial if only the other legs keep the hold open, since zeros alone say that it has ended.
+func (s Sight) ownRemainder(all *Remainder) *Remainder {
+	remains := func(leg Leg) bool { return leg.Amount > 0 }
+	own := *all
+	own.Legs = s.ownLegs(all.Legs)
+	own.Partial = all.Partial || slices.ContainsFunc(all.Legs, remains) && !slices.ContainsFunc(own.Legs, remains)
+	return &own
+}
+
+// trimAdjust keeps the changes of the party's legs. If the record lists all the hold's legs, it numbers them as the redacted hold does.
+func (s Sight) trimAdjust(r *Record) {
 	t, all := r.Op.Adjust(), r.Remainder
-	r.Remainder = &Remainder{Expires: all.Expires, Captured: all.Captured}
-	changes := t.Changes
-	t.Changes = nil
+	r.Remainder = s.ownRemainder(all)
+	ownBefore := make([]int, len(all.Legs)+1) // by a leg's index
 	for i, leg := range all.Legs {
-		if !s.touches(leg) {
-			continue
-		}
-		if at := slices.IndexFunc(changes, func(c Change) bool { return c.Leg == i }); at >= 0 {
-			t.Changes = append(t.Changes, Change{len(r.Remainder.Legs), changes[at].Reserve, changes[at].Capture})
-		}
-		r.Remainder.Legs = append(r.Remainder.Legs, leg)
+		ownBefore[i+1] = ownBefore[i] + int(flagIf(s.touches(leg), 1))
 	}
-	if len(t.Changes) == 0 && len(changes) > 0 {
+	changes, changedLegs := t.Changes, []Leg(nil)
+	t.Changes = nil
+	for place, c := range changes {
+		if leg, _ := all.LegOf(place, c); s.touches(leg) {
+			if !all.Partial {
+				c.Leg = ownBefore[c.Leg]
+			}
+			t.Changes, changedLegs = append(t.Changes, c), append(changedLegs, leg)
+		}
+	}
+	if r.Remainder.Partial {
+		r.Remainder.Legs = changedLegs
+	} else if len(t.Changes) == 0 && len(changes) > 0 {
 		t.Changes = []Change{{}} // an adjustment with no change at all may be invalid
 	}
 	r.Op.terms = t.encode()
-	return len(r.Remainder.Legs) > 0
 }
 
 // RedactAll is Redact for a list, from which it removes the records that the party may not see.
@@ -136,21 +181,4 @@ func (s Sight) RedactCut(page *CutPage) {
 			a.Party = 0 // who had the account before is not the party's business
 		}
 	}
-}
-
-// mayShow is false for most of the records that Redact would hide. It compares ordinals, and so avoids expanding each record.
-func (s Sight) mayShow(r *StoredRecord) bool {
-	touches := func(p Parties) bool {
-		return s.directory.owner(p.Debit) == s.party || s.directory.owner(p.Credit) == s.party
-	}
-	switch {
-	case s.party == 0 || r.Op.Party == s.party:
-		return true
-	case r.Op.Kind == Transfer && r.Parties.Known():
-		return touches(r.Parties)
-	case r.Op.shortLegs && r.Op.Kind == Transaction:
-		legs := decodeShortLegs(make([]shortLeg, 0, warmedLegs), r.Op.terms, MaxLegs)
-		return slices.ContainsFunc(legs, func(leg shortLeg) bool { return touches(leg.Parties) })
-	}
-	return r.Outcome == Applied
 }

@@ -33,23 +33,21 @@ func (s *Server) searchHold(ctx context.Context, t *tenant, id ledger.ScopedID) 
 	if err != nil {
 		return foundHold{}, err
 	}
-	if !s.archiveMayKnowMore(answer.Operations) {
-		return foundHold{ifHold(answer.Operations[0]), answer.Endings[0], answer.OperationsAt}, nil
+	found := foundHold{ifHold(answer.Operations[0]), answer.Endings[0], answer.OperationsAt}
+	if first := answer.Operations[0]; first == nil || !first.Expired() {
+		return found, nil // the read has redacted both
 	}
-	lookup := history.NewHoldLookup(answer.Operations[0], answer.Endings[0], answer.OperationsAt)
-	if err := s.stepThroughArchive(ctx, t, lookup.Step); err != nil {
+	if s.archiveMayKnowMore(answer.Operations) {
+		lookup := history.NewHoldLookup(answer.Operations[0], answer.Endings[0], answer.OperationsAt)
+		if err := s.stepThroughArchive(ctx, t, lookup.Step); err != nil {
+			return foundHold{}, err
+		}
+		found.hold, found.end = lookup.Hold, lookup.End
+	}
+	if err := s.redact(ctx, t, func(sight ledger.Sight) { found.hold, found.end = sight.RedactHold(found.hold, found.end) }); err != nil {
 		return foundHold{}, err
 	}
-	found := foundHold{lookup.Hold, lookup.End, answer.OperationsAt}
-	err = s.redact(ctx, t, func(sight ledger.Sight) {
-		if found.end != nil && found.end != answer.Endings[0] && !sight.Redact(found.end) {
-			found.end = nil
-		}
-		if found.hold != nil && (found.end == nil || !sight.Redact(found.hold)) {
-			found.hold = nil
-		}
-	})
-	return found, err
+	return found, nil
 }
 
 func (r remote) searchHold(ctx context.Context, t *tenant, id ledger.ScopedID) (found foundHold, err error) {

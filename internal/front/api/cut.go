@@ -47,7 +47,7 @@ func (q *cutQuery) offset() (_ uint64, ok bool) {
 }
 
 // readCut returns a page of a cut. A cut never changes, so a later page needs a linearizable read only to
-// show that the cut is missing.
+// show that the cut is missing, or to learn which accounts are a party's.
 func (s *Server) readCut(ctx context.Context, memory *reservation, q *cutQuery) (*ledger.CutPage, error) {
 	page, err := s.readWholeCut(ctx, memory, q)
 	if err == nil {
@@ -66,7 +66,7 @@ func (s *Server) readWholeCut(ctx context.Context, memory *reservation, q *cutQu
 		return nil, err
 	}
 	defer end()
-	if len(q.token) > 0 {
+	if len(q.token) > 0 && memory.tenant.party == 0 {
 		if page, err := s.awaitCut(ctx, memory.tenant, q); !errors.Is(err, statemachine.ErrNoCut) {
 			return page, err
 		}

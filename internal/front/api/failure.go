@@ -97,6 +97,7 @@ var codes = map[pb.Reason]connect.Code{
 	pb.Reason_REASON_WRONG_FOUNDER:   connect.CodeFailedPrecondition,
 
 	pb.Reason_REASON_SETTINGS_CONFLICT: connect.CodeAborted,
+	pb.Reason_REASON_REASSIGNED:        connect.CodeFailedPrecondition,
 	pb.Reason_REASON_UNSAFE:            connect.CodeFailedPrecondition,
 	pb.Reason_REASON_UNCONFIRMED:       connect.CodeFailedPrecondition,
 	pb.Reason_REASON_NOT_FINALIZED:     connect.CodeFailedPrecondition,

@@ -82,10 +82,11 @@ type logRequest interface {
 	GetLogId() string
 	GetUnderstands() uint32
 	GetAccount() string
+	GetOwnership() uint64
 }
 
 func (s ledgerService) parseLogRequest(r logRequest) (q pageQuery, logID string, err error) {
-	q = pageQuery{from: ledger.Position(r.GetFrom()), format: messagePages, understands: r.GetUnderstands()}
+	q = pageQuery{from: ledger.Position(r.GetFrom()), format: messagePages, understands: r.GetUnderstands(), ownership: ledger.Ownership(r.GetOwnership())}
 	if err := parseFilter(&q.selection.Account, r.GetAccount()); err != nil {
 		return q, "", invalid(err)
 	}
@@ -118,7 +119,7 @@ func (s ledgerService) ReadLog(ctx context.Context, r *connect.Request[pb.ReadLo
 	if !memory.Take(costOfPage(page.records)) {
 		return nil, errEvicted
 	}
-	response := &pb.ReadLogResponse{LogId: logID, Next: uint64(page.next), AtEnd: page.atEnd}
+	response := &pb.ReadLogResponse{LogId: logID, Next: uint64(page.next), AtEnd: page.atEnd, Ownership: uint64(page.ownership)}
 	return respond(response, page.showIn(response))
 }
 
@@ -147,7 +148,7 @@ func (s ledgerService) Tail(ctx context.Context, r *connect.Request[pb.TailReque
 		if !memory.Take(cost) {
 			return errEvicted
 		}
-		response := &pb.TailResponse{LogId: logID, Next: uint64(page.next)}
+		response := &pb.TailResponse{LogId: logID, Next: uint64(page.next), Ownership: uint64(page.ownership)}
 		if err := page.showIn(response); err != nil {
 			return err
 		}
@@ -155,7 +156,7 @@ func (s ledgerService) Tail(ctx context.Context, r *connect.Request[pb.TailReque
 			return err
 		}
 		memory.Give(cost)
-		query.from = page.next
+		query.from, query.ownership = page.next, page.ownership
 	}
 	return rpcError(failf(pb.Reason_REASON_NOT_READY, "this replica is stopping or out of touch: resume at another"))
 }

@@ -44,6 +44,8 @@ type pageQuery struct {
 	limit       uint32 // the most records that the reader wants; 0 for a whole page
 	selection   ledger.Selection
 	understands uint32 // as in the request
+	// ownership is that of a party's previous page, or zero.
+	ownership ledger.Ownership
 	// follow says that the reader never takes a page for the end of the log, so the page need not
 	// reflect the latest writes.
 	follow  bool
@@ -70,6 +72,8 @@ type logPage struct {
 	next    ledger.Position // the first position after the range
 	atEnd   bool            // the range reaches every write that was acknowledged before the read; false for a follower
 	idle    bool            // the range is empty, because no record came within pageWait
+
+	ownership ledger.Ownership // by which a party's page was filtered; zero for other readers
 }
 
 // asSeenBy returns a copy of the query, for a reader that may be a party.
@@ -114,7 +118,7 @@ func (s *Server) untilDraining(ctx context.Context) (context.Context, func()) {
 	}
 }
 
-// readPage returns a page of the log. Unless the query only follows the log, the read is linearizable.
+// readPage returns a page of the log. Unless the query only follows the log, the read is linearizable. A party's accounts always are.
 // At the end of the log readPage waits for up to pageWait, and then returns no records and no error. Without
 // a filter, it never returns an empty page for any other reason.
 func (s *Server) readPage(ctx context.Context, memory *reservation, q *pageQuery) (logPage, error) {
@@ -123,24 +127,35 @@ func (s *Server) readPage(ctx context.Context, memory *reservation, q *pageQuery
 		return logPage{}, err
 	}
 	defer done()
-	q = q.asSeenBy(memory.tenant.party)
-	var end ledger.Position // the page must not stop short of this for lack of records
-	if !q.follow {
-		if end, err = s.endOfLog(ctx, memory.tenant); err != nil {
+	t := memory.tenant
+	var end ledger.Position
+	if !q.follow || t.party != 0 {
+		if end, err = s.endOfLog(ctx, t); err != nil {
 			return logPage{}, err
 		}
 	}
+	if q.follow {
+		end = 0
+	}
+	if t.party != 0 {
+		return s.readFeedPage(ctx, t, q.asSeenBy(t.party), end)
+	}
+	return s.scanPage(ctx, t, q, end)
+}
+
+// scanPage is the rest of readPage. The page does not stop short of the position end for lack of records.
+func (s *Server) scanPage(ctx context.Context, t *tenant, q *pageQuery, end ledger.Position) (logPage, error) {
 	for next := max(q.from, 1); ; {
 		last := min(end, next+q.span()-1)
 		if found, err := s.awaitPage(ctx, next, last, end, q.spareTime(ctx)); !found {
 			return logPage{next: next, atEnd: !q.follow, idle: true}, err
 		}
-		page, err := inTurn(ctx, s.pages, memory.tenant, q.format, func() (logPage, int, error) {
+		page, err := inTurn(ctx, s.pages, t, q.format, func() (logPage, int, error) {
 			page, err := fillPage(q, next, last, s.scan)
 			return page, q.format.worthOfRecords(page.records), err
 		})
 		if q.from != 0 && s.mayBeArchived(err) {
-			page, err = s.readArchivedPage(ctx, memory.tenant, q, next, last)
+			page, err = s.readArchivedPage(ctx, t, q, next, last)
 		}
 		switch expired, ok := errors.AsType[*storage.ExpiredError](err); {
 		case ok && q.from == 0 && expired.Oldest > next:

@@ -153,11 +153,12 @@ func unpackRecords(list *streamcodec.Unpacker, most int) (records []ledger.Recor
 func (r remote) readPage(ctx context.Context, memory *reservation, q *pageQuery) (logPage, error) {
 	request := &pb.StreamRequest{
 		Verb: pb.Verb_VERB_READ_LOG, Payload: binary.AppendUvarint(nil, uint64(q.from)), Account: packFilter(q.selection.Account),
-		Follow: q.follow, Understands: q.understands, TimeoutMicros: uint64(max(2*q.spareTime(ctx).Microseconds(), 1)),
+		Follow: q.follow, Ownership: uint64(q.ownership), Understands: q.understands, TimeoutMicros: uint64(max(2*q.spareTime(ctx).Microseconds(), 1)),
 	}
 	page, mayWait := new(logPage), q.from > r.server.state.Position()
 	err := r.fetch(ctx, memory, q.seen, PageRequest{request, q.limit, q.format == messagePages}, mayWait, func(response *pb.StreamResponse, list *streamcodec.Unpacker) int {
 		page.records, page.next, page.atEnd = unpackRecords(list, packedPageBytes), ledger.Position(response.GetNext()), response.GetAtEnd()
+		page.ownership = cmp.Or(ledger.Ownership(response.GetOwnership()), q.ownership) // a replica of an earlier release gives none
 		page.digest, page.idle = digestOfPage(page.records), response.GetNext() <= max(uint64(q.from), 1)
 		return q.format.worthOfRecords(page.records)
 	})

@@ -132,7 +132,7 @@ func (s *session) unpackPageQuery(request *pb.StreamRequest) (*pageQuery, *pb.Fa
 	}
 	query := &pageQuery{
 		from: ledger.Position(from), format: s.pages.format, limit: s.pages.limit, follow: request.GetFollow(), seen: request.GetSeen(),
-		understands: request.GetUnderstands(), timeout: timeoutOfRequest(request),
+		understands: request.GetUnderstands(), timeout: timeoutOfRequest(request), ownership: ledger.Ownership(request.GetOwnership()),
 	}
 	return query, unpackFilter(&query.selection.Account, request.GetAccount())
 }
@@ -201,7 +201,7 @@ func sendPage[Query any](s *session, r reply, parse func(*pb.StreamRequest) (Que
 
 // describePage sets the fields of a response that go with a page of the log or of a cut. For any other reply it clears them.
 func (r *reply) describePage(out *pb.StreamResponse) {
-	out.Next, out.AtEnd, out.Cut = uint64(r.next), r.atEnd, nil
+	out.Next, out.AtEnd, out.Ownership, out.Cut = uint64(r.next), r.atEnd, uint64(r.ownership), nil
 	if page := r.cut; page != nil {
 		out.Cut = &pb.CutPage{
 			Position: uint64(page.Position), Digest: bytes.Clone(page.Digest[:]), HoldCount: uint32(len(page.OpenHolds)), NextPage: nextToken(page),

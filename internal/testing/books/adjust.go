@@ -260,9 +260,6 @@ func (op *Op) WithSweep(amount int64) []Leg {
 
 // Named returns the accounts that an applied record names, and so the statements on which it is a line. An account may come twice.
 func (r *Record) Named() []ID {
-	if r.Kind == Assign {
-		return nil
-	}
 	named := []ID{r.Account}
 	if r.Kind == Opening {
 		named[0] = r.ID
@@ -273,6 +270,9 @@ func (r *Record) Named() []ID {
 	}
 	for _, leg := range legs {
 		named = append(named, leg.Debit, leg.Credit)
+	}
+	for _, c := range r.Conditions {
+		named = append(named, c.Account)
 	}
 	return named
 }

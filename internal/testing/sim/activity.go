@@ -57,7 +57,8 @@ func (w *world) listHolds(p *process, account ledger.ID) {
 			for _, h := range w.oracle.reference.books.Contents().Holds {
 				made := ledger.MadeHold{ScopedID: ledger.ScopedID{ID: h.ID, Party: ledger.Party(h.Party)}, Position: ledger.Position(h.Position)}
 				onThisPage := made.Position <= a.AccountsAt && (!search.More || made.Position >= search.Found[len(search.Found)-1].Position)
-				if onThisPage && h.Remainder == nil && slices.Contains(h.Named(), books.ID(account)) && !slices.Contains(search.Found, made) {
+				inALeg := slices.ContainsFunc(h.Legs, func(leg books.Leg) bool { return leg.Debit == books.ID(account) || leg.Credit == books.ID(account) })
+				if onThisPage && h.Remainder == nil && inALeg && !slices.Contains(search.Found, made) {
 					violate(order, "%v lists the open holds of %v as %v, without %v", p, account, search.Found, made)
 				}
 			}

@@ -7,11 +7,11 @@
 from ledgerlog.client import UNLIMITED, Client, new_id
 from ledgerlog.errors import (
     Declined, Denied, Expired, IdConflict, IdExpired, IdInDoubt, Invalid, LedgerError,
-    NoSpace, NotFinalized, NotFound, OutcomeUnknown, Overloaded, Refused, Unavailable, WrongLog,
+    NoSpace, NotFinalized, NotFound, OutcomeUnknown, Overloaded, Reassigned, Refused, Unavailable, WrongLog,
 )
 
 __all__ = [
     "UNLIMITED", "Client", "new_id",
     "Declined", "Denied", "Expired", "IdConflict", "IdExpired", "IdInDoubt", "Invalid", "LedgerError",
-    "NoSpace", "NotFinalized", "NotFound", "OutcomeUnknown", "Overloaded", "Refused", "Unavailable", "WrongLog",
+    "NoSpace", "NotFinalized", "NotFound", "OutcomeUnknown", "Overloaded", "Reassigned", "Refused", "Unavailable", "WrongLog",
 ]

@@ -104,13 +104,14 @@ class Client:
                     seconds = max(ATTEMPT_SECONDS, min(2 * seconds, left))
                 failures += 1
 
-    def tail(self, start: int = 0, log_id: str = "") -> Iterator[pb.TailResponse]:
+    def tail(self, start: int = 0, log_id: str = "", ownership: int = 0) -> Iterator[pb.TailResponse]:
         """Follows the log from a position, without gaps or repeats. Zero is the oldest that is retained.
 
         It waits out any outage. While the log is idle, responses have no records. Store `next` and `log_id`
         with what you have read, and resume with them: after a restore, WrongLog then says how far to rewind.
+        A party stores `ownership` too: after an assignment, Reassigned then says how to go on.
         """
-        request = pb.TailRequest(log_id=log_id, understands=UNDERSTANDS, heartbeats=True)
+        request = pb.TailRequest(log_id=log_id, ownership=ownership, understands=UNDERSTANDS, heartbeats=True)
         failures = 0
         while True:
             setattr(request, "from", start)  # which is a keyword in Python
@@ -118,6 +119,7 @@ class Client:
                 for encoded in self._replicas.stream("Tail", request.SerializeToString(), _TAIL_IDLE_SECONDS):
                     response = pb.TailResponse.FromString(encoded)
                     start, request.log_id, failures = response.next, response.log_id, 0
+                    request.ownership = response.ownership or request.ownership
                     yield response
             except AttemptFailed as failed:
                 if not failed.retryable:

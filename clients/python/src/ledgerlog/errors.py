@@ -79,6 +79,10 @@ class WrongLog(Refused):
     """The cluster holds another log. After a restore, `failure.shared_through` is the last position that the two share."""
 
 
+class Reassigned(Refused):
+    """An assignment has changed the accounts of the party that reads the log. `failure.reassigned` says how to go on."""
+
+
 _REFUSALS: dict[int, type[Refused]] = {
     stream_pb2.REASON_UNSPECIFIED: Unavailable,
     stream_pb2.REASON_OUTCOME_UNKNOWN: Unavailable,  # of a read
@@ -92,6 +96,7 @@ _REFUSALS: dict[int, type[Refused]] = {
     stream_pb2.REASON_NOT_FOUND: NotFound,
     stream_pb2.REASON_EXPIRED: Expired,
     stream_pb2.REASON_WRONG_LOG: WrongLog,
+    stream_pb2.REASON_REASSIGNED: Reassigned,
 }
 
 

@@ -13,20 +13,30 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/archive/bucket"
 	"github.com/ledgerlog/ledgerlog/internal/base/order"
 	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage/postings"
 )
 
-const (
-	partsDir = "lists"
-	// partBytes is the size of each part of a list but the last. No read of a list spans two parts.
-	partBytes = 1 << 20
-)
+// partBytes is the size of each part of a list but the last. No read of a list spans two parts.
+const partBytes = 1 << 20
 
-func levelDir(level int) string {
-	if level < 0 {
-		return fmt.Sprint("lists-tail-", -level)
+// Each format has directories of its own, so a builder takes no other format's lists for its own progress.
+var partsDir = partsDirOf(ledger.EffectsFormat)
+
+func partsDirOf(format int) string {
+	if format == 0 {
+		return "lists"
 	}
-	return fmt.Sprint("lists-", level)
+	return fmt.Sprint("lists.", format)
+}
+
+func levelDir(level int) string { return partsDir + levelSuffix(level) }
+
+func levelSuffix(level int) string {
+	if level < 0 {
+		return fmt.Sprint("-tail-", -level)
+	}
+	return fmt.Sprint("-", level)
 }
 
 func partName(a archive.Archive, d postings.Descriptor, part int64) string {
@@ -153,13 +163,16 @@ func isDamaged(ctx context.Context, a archive.Archive, d postings.Descriptor) (b
 	return !pruned, err
 }
 
-// Prune deletes the lists that end before a position.
+// Prune deletes the lists that end before a position, in every format.
 func Prune(ctx context.Context, a archive.Archive, before order.Position) error {
 	var dirs []string
-	for level := narrowestLevel; level < postings.Levels; level++ {
-		dirs = append(dirs, a.Dir(levelDir(level)))
+	for format := range ledger.EffectsFormat + 1 {
+		for level := narrowestLevel; level < postings.Levels; level++ {
+			dirs = append(dirs, a.Dir(partsDirOf(format)+levelSuffix(level)))
+		}
+		dirs = append(dirs, a.Dir(partsDirOf(format))) // last, so that no complete list lacks a part
 	}
-	for _, dir := range append(dirs, a.Dir(partsDir)) { // so that no complete list lacks a part
+	for _, dir := range dirs {
 		for more := true; more; {
 			names, err := a.Bucket.List(ctx, dir, "", listedNames)
 			names = names[:sort.SearchStrings(names, fmt.Sprintf("%020d", before))]

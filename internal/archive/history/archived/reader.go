@@ -1,8 +1,8 @@
 // Package archived connects package history to an archive. It reads old records and posting lists from the bucket, and writes those lists.
 //
-//	LOG/lists-LEVEL/LAST-FIRST-STAMP-PAGES   says that a list is complete; the name is the list's descriptor
-//	LOG/lists-tail-LEVEL/…                   the same below level 0; see tail.go
-//	LOG/lists/LAST-FIRST-STAMP-PART          a part of that list
+//	LOG/lists.FORMAT-LEVEL/LAST-FIRST-STAMP-PAGES   says that a list is complete; the name is the list's descriptor
+//	LOG/lists.FORMAT-tail-LEVEL/…                   the same below level 0; see tail.go
+//	LOG/lists.FORMAT/LAST-FIRST-STAMP-PART          a part of that list
 //
 // The lists are made from the records alone, so any replica may write any of them. Start with [Reader], and then read [Builder].
 package archived

@@ -466,29 +466,33 @@ class ReadCutResponse(_message.Message):
     def __init__(self, position: _Optional[int] = ..., log_id: _Optional[str] = ..., digest: _Optional[bytes] = ..., accounts: _Optional[_Iterable[_Union[Account, _Mapping]]] = ..., open_holds: _Optional[_Iterable[_Union[Record, _Mapping]]] = ..., next_page: _Optional[bytes] = ..., previous_position: _Optional[int] = ..., previous_digest: _Optional[bytes] = ...) -> None: ...
 
 class ReadLogRequest(_message.Message):
-    __slots__ = ["account", "limit", "log_id", "understands"]
+    __slots__ = ["account", "limit", "log_id", "ownership", "understands"]
     ACCOUNT_FIELD_NUMBER: _ClassVar[int]
     FROM_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     LOG_ID_FIELD_NUMBER: _ClassVar[int]
+    OWNERSHIP_FIELD_NUMBER: _ClassVar[int]
     UNDERSTANDS_FIELD_NUMBER: _ClassVar[int]
     account: str
     limit: int
     log_id: str
+    ownership: int
     understands: int
-    def __init__(self, limit: _Optional[int] = ..., log_id: _Optional[str] = ..., understands: _Optional[int] = ..., account: _Optional[str] = ..., **kwargs) -> None: ...
+    def __init__(self, limit: _Optional[int] = ..., log_id: _Optional[str] = ..., understands: _Optional[int] = ..., account: _Optional[str] = ..., ownership: _Optional[int] = ..., **kwargs) -> None: ...
 
 class ReadLogResponse(_message.Message):
-    __slots__ = ["at_end", "log_id", "next", "records"]
+    __slots__ = ["at_end", "log_id", "next", "ownership", "records"]
     AT_END_FIELD_NUMBER: _ClassVar[int]
     LOG_ID_FIELD_NUMBER: _ClassVar[int]
     NEXT_FIELD_NUMBER: _ClassVar[int]
+    OWNERSHIP_FIELD_NUMBER: _ClassVar[int]
     RECORDS_FIELD_NUMBER: _ClassVar[int]
     at_end: bool
     log_id: str
     next: int
+    ownership: int
     records: _containers.RepeatedCompositeFieldContainer[Record]
-    def __init__(self, records: _Optional[_Iterable[_Union[Record, _Mapping]]] = ..., log_id: _Optional[str] = ..., next: _Optional[int] = ..., at_end: bool = ...) -> None: ...
+    def __init__(self, records: _Optional[_Iterable[_Union[Record, _Mapping]]] = ..., log_id: _Optional[str] = ..., next: _Optional[int] = ..., at_end: bool = ..., ownership: _Optional[int] = ...) -> None: ...
 
 class Receipt(_message.Message):
     __slots__ = ["declined_account", "duplicate", "outcome", "position", "time"]
@@ -647,27 +651,31 @@ class SubmitResponse(_message.Message):
     def __init__(self, receipts: _Optional[_Iterable[_Union[Receipt, _Mapping]]] = ...) -> None: ...
 
 class TailRequest(_message.Message):
-    __slots__ = ["account", "heartbeats", "log_id", "understands"]
+    __slots__ = ["account", "heartbeats", "log_id", "ownership", "understands"]
     ACCOUNT_FIELD_NUMBER: _ClassVar[int]
     FROM_FIELD_NUMBER: _ClassVar[int]
     HEARTBEATS_FIELD_NUMBER: _ClassVar[int]
     LOG_ID_FIELD_NUMBER: _ClassVar[int]
+    OWNERSHIP_FIELD_NUMBER: _ClassVar[int]
     UNDERSTANDS_FIELD_NUMBER: _ClassVar[int]
     account: str
     heartbeats: bool
     log_id: str
+    ownership: int
     understands: int
-    def __init__(self, log_id: _Optional[str] = ..., understands: _Optional[int] = ..., account: _Optional[str] = ..., heartbeats: bool = ..., **kwargs) -> None: ...
+    def __init__(self, log_id: _Optional[str] = ..., understands: _Optional[int] = ..., account: _Optional[str] = ..., heartbeats: bool = ..., ownership: _Optional[int] = ..., **kwargs) -> None: ...
 
 class TailResponse(_message.Message):
-    __slots__ = ["log_id", "next", "records"]
+    __slots__ = ["log_id", "next", "ownership", "records"]
     LOG_ID_FIELD_NUMBER: _ClassVar[int]
     NEXT_FIELD_NUMBER: _ClassVar[int]
+    OWNERSHIP_FIELD_NUMBER: _ClassVar[int]
     RECORDS_FIELD_NUMBER: _ClassVar[int]
     log_id: str
     next: int
+    ownership: int
     records: _containers.RepeatedCompositeFieldContainer[Record]
-    def __init__(self, records: _Optional[_Iterable[_Union[Record, _Mapping]]] = ..., log_id: _Optional[str] = ..., next: _Optional[int] = ...) -> None: ...
+    def __init__(self, records: _Optional[_Iterable[_Union[Record, _Mapping]]] = ..., log_id: _Optional[str] = ..., next: _Optional[int] = ..., ownership: _Optional[int] = ...) -> None: ...
 
 class Transaction(_message.Message):
     __slots__ = ["hold", "id", "legs", "memo", "memo_data", "reference", "refers_to"]

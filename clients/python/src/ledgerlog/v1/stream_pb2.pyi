@@ -20,6 +20,7 @@ REASON_NOT_READY: Reason
 REASON_NO_SPACE: Reason
 REASON_OUTCOME_UNKNOWN: Reason
 REASON_OVERLOADED: Reason
+REASON_REASSIGNED: Reason
 REASON_SETTINGS_CONFLICT: Reason
 REASON_STALE: Reason
 REASON_UNCONFIRMED: Reason
@@ -62,7 +63,7 @@ class CutPage(_message.Message):
     def __init__(self, position: _Optional[int] = ..., digest: _Optional[bytes] = ..., hold_count: _Optional[int] = ..., next_page: _Optional[bytes] = ..., previous_position: _Optional[int] = ..., previous_digest: _Optional[bytes] = ...) -> None: ...
 
 class Failure(_message.Message):
-    __slots__ = ["id_expired", "id_in_doubt", "log_id", "message", "oldest", "partly_done", "reason", "shared_through", "slot", "time_in_doubt", "try_another"]
+    __slots__ = ["id_expired", "id_in_doubt", "log_id", "message", "oldest", "partly_done", "reason", "reassigned", "shared_through", "slot", "time_in_doubt", "try_another"]
     ID_EXPIRED_FIELD_NUMBER: _ClassVar[int]
     ID_IN_DOUBT_FIELD_NUMBER: _ClassVar[int]
     LOG_ID_FIELD_NUMBER: _ClassVar[int]
@@ -70,6 +71,7 @@ class Failure(_message.Message):
     OLDEST_FIELD_NUMBER: _ClassVar[int]
     PARTLY_DONE_FIELD_NUMBER: _ClassVar[int]
     REASON_FIELD_NUMBER: _ClassVar[int]
+    REASSIGNED_FIELD_NUMBER: _ClassVar[int]
     SHARED_THROUGH_FIELD_NUMBER: _ClassVar[int]
     SLOT_FIELD_NUMBER: _ClassVar[int]
     TIME_IN_DOUBT_FIELD_NUMBER: _ClassVar[int]
@@ -81,11 +83,12 @@ class Failure(_message.Message):
     oldest: int
     partly_done: bool
     reason: Reason
+    reassigned: Reassigned
     shared_through: int
     slot: int
     time_in_doubt: bool
     try_another: bool
-    def __init__(self, reason: _Optional[_Union[Reason, str]] = ..., message: _Optional[str] = ..., oldest: _Optional[int] = ..., slot: _Optional[int] = ..., try_another: bool = ..., partly_done: bool = ..., id_expired: bool = ..., time_in_doubt: bool = ..., id_in_doubt: bool = ..., shared_through: _Optional[int] = ..., log_id: _Optional[str] = ...) -> None: ...
+    def __init__(self, reason: _Optional[_Union[Reason, str]] = ..., message: _Optional[str] = ..., oldest: _Optional[int] = ..., slot: _Optional[int] = ..., try_another: bool = ..., partly_done: bool = ..., id_expired: bool = ..., time_in_doubt: bool = ..., id_in_doubt: bool = ..., shared_through: _Optional[int] = ..., log_id: _Optional[str] = ..., reassigned: _Optional[_Union[Reassigned, _Mapping]] = ...) -> None: ...
 
 class Fork(_message.Message):
     __slots__ = ["log_id", "shared_through"]
@@ -159,6 +162,16 @@ class PastHorizon(_message.Message):
     horizon: int
     def __init__(self, horizon: _Optional[int] = ..., age_micros: _Optional[int] = ...) -> None: ...
 
+class Reassigned(_message.Message):
+    __slots__ = ["accounts", "next", "ownership"]
+    ACCOUNTS_FIELD_NUMBER: _ClassVar[int]
+    NEXT_FIELD_NUMBER: _ClassVar[int]
+    OWNERSHIP_FIELD_NUMBER: _ClassVar[int]
+    accounts: _containers.RepeatedScalarFieldContainer[str]
+    next: int
+    ownership: int
+    def __init__(self, accounts: _Optional[_Iterable[str]] = ..., next: _Optional[int] = ..., ownership: _Optional[int] = ...) -> None: ...
+
 class Seen(_message.Message):
     __slots__ = ["position", "read_position", "read_time", "record_position", "record_time"]
     POSITION_FIELD_NUMBER: _ClassVar[int]
@@ -174,7 +187,7 @@ class Seen(_message.Message):
     def __init__(self, position: _Optional[int] = ..., record_position: _Optional[int] = ..., record_time: _Optional[int] = ..., read_position: _Optional[int] = ..., read_time: _Optional[int] = ...) -> None: ...
 
 class StreamRequest(_message.Message):
-    __slots__ = ["accepts_expired", "account", "after", "calls", "checksum", "fields_checksum", "follow", "horizon", "log_id", "party", "payload", "seen", "tag", "timeout_micros", "understands", "verb"]
+    __slots__ = ["accepts_expired", "account", "after", "calls", "checksum", "fields_checksum", "follow", "horizon", "log_id", "ownership", "party", "payload", "seen", "tag", "timeout_micros", "understands", "verb"]
     ACCEPTS_EXPIRED_FIELD_NUMBER: _ClassVar[int]
     ACCOUNT_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
@@ -184,6 +197,7 @@ class StreamRequest(_message.Message):
     FOLLOW_FIELD_NUMBER: _ClassVar[int]
     HORIZON_FIELD_NUMBER: _ClassVar[int]
     LOG_ID_FIELD_NUMBER: _ClassVar[int]
+    OWNERSHIP_FIELD_NUMBER: _ClassVar[int]
     PARTY_FIELD_NUMBER: _ClassVar[int]
     PAYLOAD_FIELD_NUMBER: _ClassVar[int]
     SEEN_FIELD_NUMBER: _ClassVar[int]
@@ -200,6 +214,7 @@ class StreamRequest(_message.Message):
     follow: bool
     horizon: int
     log_id: bytes
+    ownership: int
     party: int
     payload: bytes
     seen: Seen
@@ -207,10 +222,10 @@ class StreamRequest(_message.Message):
     timeout_micros: int
     understands: int
     verb: Verb
-    def __init__(self, tag: _Optional[int] = ..., verb: _Optional[_Union[Verb, str]] = ..., payload: _Optional[bytes] = ..., log_id: _Optional[bytes] = ..., horizon: _Optional[int] = ..., timeout_micros: _Optional[int] = ..., seen: _Optional[_Union[Seen, _Mapping]] = ..., follow: bool = ..., accepts_expired: bool = ..., after: _Optional[int] = ..., checksum: _Optional[int] = ..., understands: _Optional[int] = ..., account: _Optional[bytes] = ..., calls: _Optional[bytes] = ..., party: _Optional[int] = ..., fields_checksum: _Optional[int] = ...) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., verb: _Optional[_Union[Verb, str]] = ..., payload: _Optional[bytes] = ..., log_id: _Optional[bytes] = ..., horizon: _Optional[int] = ..., timeout_micros: _Optional[int] = ..., seen: _Optional[_Union[Seen, _Mapping]] = ..., follow: bool = ..., accepts_expired: bool = ..., after: _Optional[int] = ..., checksum: _Optional[int] = ..., understands: _Optional[int] = ..., account: _Optional[bytes] = ..., calls: _Optional[bytes] = ..., party: _Optional[int] = ..., ownership: _Optional[int] = ..., fields_checksum: _Optional[int] = ...) -> None: ...
 
 class StreamResponse(_message.Message):
-    __slots__ = ["archived", "at_end", "checksum", "cut", "failure", "fields_checksum", "health", "horizon", "log_time", "next", "past_horizons", "payload", "position", "redacted", "tag"]
+    __slots__ = ["archived", "at_end", "checksum", "cut", "failure", "fields_checksum", "health", "horizon", "log_time", "next", "ownership", "past_horizons", "payload", "position", "redacted", "tag"]
     ARCHIVED_FIELD_NUMBER: _ClassVar[int]
     AT_END_FIELD_NUMBER: _ClassVar[int]
     CHECKSUM_FIELD_NUMBER: _ClassVar[int]
@@ -221,6 +236,7 @@ class StreamResponse(_message.Message):
     HORIZON_FIELD_NUMBER: _ClassVar[int]
     LOG_TIME_FIELD_NUMBER: _ClassVar[int]
     NEXT_FIELD_NUMBER: _ClassVar[int]
+    OWNERSHIP_FIELD_NUMBER: _ClassVar[int]
     PAST_HORIZONS_FIELD_NUMBER: _ClassVar[int]
     PAYLOAD_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
@@ -236,12 +252,13 @@ class StreamResponse(_message.Message):
     horizon: int
     log_time: int
     next: int
+    ownership: int
     past_horizons: _containers.RepeatedCompositeFieldContainer[PastHorizon]
     payload: bytes
     position: int
     redacted: bool
     tag: int
-    def __init__(self, tag: _Optional[int] = ..., payload: _Optional[bytes] = ..., position: _Optional[int] = ..., failure: _Optional[_Union[Failure, _Mapping]] = ..., health: _Optional[_Union[Health, _Mapping]] = ..., horizon: _Optional[int] = ..., past_horizons: _Optional[_Iterable[_Union[PastHorizon, _Mapping]]] = ..., checksum: _Optional[int] = ..., next: _Optional[int] = ..., at_end: bool = ..., cut: _Optional[_Union[CutPage, _Mapping]] = ..., archived: bool = ..., log_time: _Optional[int] = ..., redacted: bool = ..., fields_checksum: _Optional[int] = ...) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., payload: _Optional[bytes] = ..., position: _Optional[int] = ..., failure: _Optional[_Union[Failure, _Mapping]] = ..., health: _Optional[_Union[Health, _Mapping]] = ..., horizon: _Optional[int] = ..., past_horizons: _Optional[_Iterable[_Union[PastHorizon, _Mapping]]] = ..., checksum: _Optional[int] = ..., next: _Optional[int] = ..., at_end: bool = ..., cut: _Optional[_Union[CutPage, _Mapping]] = ..., archived: bool = ..., log_time: _Optional[int] = ..., redacted: bool = ..., ownership: _Optional[int] = ..., fields_checksum: _Optional[int] = ...) -> None: ...
 
 class Verb(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = []

@@ -104,6 +104,11 @@ public abstract sealed class LedgerException extends RuntimeException {
     private WrongLog(Failure failure) { super(failure); }
   }
 
+  /** An assignment has changed the accounts of the party that reads the log. The failure's {@code reassigned} says how to go on. */
+  public static final class Reassigned extends Refused {
+    private Reassigned(Failure failure) { super(failure); }
+  }
+
   static Failure saying(String message) {
     return Failure.newBuilder().setMessage(message).build();
   }
@@ -129,6 +134,7 @@ public abstract sealed class LedgerException extends RuntimeException {
       case REASON_NOT_FOUND -> new NotFound(failure);
       case REASON_EXPIRED -> new Expired(failure);
       case REASON_WRONG_LOG -> new WrongLog(failure);
+      case REASON_REASSIGNED -> new Reassigned(failure);
       default -> new Refused(failure);
     };
   }
