@@ -45,4 +45,4 @@ Both balances were exact. So were those of a restore, after a `backup` of 43 s a
 
 ## What is left
 
-`shared_through` is given only to a reader of the previous log. A feed that has slept through two restores stops, and needs an operator.
+`shared_through` was given only to a reader of the previous log, until [that was mended](bugs/clients-second-restore-gives-no-rewind.md).

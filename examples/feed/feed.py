@@ -77,7 +77,7 @@ def feed(ledger: ledgerlog.Client, database: Any) -> None:
                         store(sql, page.records)
         except ledgerlog.WrongLog as error:
             if not error.failure.HasField("shared_through"):
-                raise  # this is another cluster, or it has been restored more than once since the last page
+                raise  # this is another cluster, or one that knows nothing of the log that was read
             shared = error.failure.shared_through
             with database:  # the log was restored, so later positions now hold other operations
                 cursor = move_cursor(sql, cursor, Cursor(error.failure.log_id, min(cursor.next, shared + 1)))

@@ -1,6 +1,6 @@
 # History from before cluster version 6 is restored with its snapshot's settings, and names only its nearest earlier log
 
-**Status: limit.** What version 5 did not store is [a stated limit](../../docs/guarantees.md#earlier-releases-archives).
+**Status: partly fixed.** What version 5 did not store is [a stated limit](../../docs/guarantees.md#earlier-releases-archives).
 
 **Found by** the tests of two fixes that need version 6.
 
@@ -24,3 +24,5 @@ The chain is now found by content. Two logs that hold a segment with the same ha
 **Test.** `TestARestoreTakesItsSnapshotsSettingsBeforeVersion6` and `TestAChangeOfSettingsInAnOutageIsRestored` show the two sides of the limit. `TestARestoreGivesTheStateAtItsPointInAnyHistory` demands the exact state from version 6 on, and before that allows only further refusals. `TestARestoreBeforeVersion6RunsNoIDThatAnUnrecordedChangeHadExpired` shows the last bound. `TestOldHistoryIsFoundPastALogThatWasNeverArchivedBeforeVersion6` shows the fix of the chain.
 
 **Cost.** None.
+
+**Still open.** `TestAChangeOfSettingsInAnOutageOfVersion5IsRestored` is expected to fail.

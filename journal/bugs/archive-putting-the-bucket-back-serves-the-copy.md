@@ -1,6 +1,6 @@
 # Putting the real bucket back served a test copy's payments to reads in progress
 
-**Status: limit.** It is fixed from cluster version 7. What earlier versions did not store is [a stated limit](../../docs/guarantees.md#earlier-releases-archives). An independent check of [the earlier fix](archive-test-copys-bucket-at-the-same-url-is-served.md) found it.
+**Status: partly fixed.** It is fixed from cluster version 7. What earlier versions did not store is [a stated limit](../../docs/guarantees.md#earlier-releases-archives). An independent check of [the earlier fix](archive-test-copys-bucket-at-the-same-url-is-served.md) found it.
 
 **How it showed.** A copy's bucket was at the archive's URL, and was rightly refused. Readers retried while the operator put the real bucket back. One or two pages of `ReadLog` had the copy's payments.
 
@@ -18,3 +18,5 @@ Such a copy was still served, and cached, where the log could not judge the sign
 `TestACopyFromManyElectionsAgoThatComesAndGoesIsNotServed` needs the table.
 
 **Cost.** None for a log that has every hash. Otherwise two more requests for each step that reaches the bucket, or two for each of its first requests if those run side by side. Concurrent steps may fetch the same object. A failed check no longer empties the cache.
+
+**Still open** only for history whose hashes [the log never had](archive-test-copys-bucket-at-the-same-url-is-served.md), which has the marked test.

@@ -1,6 +1,6 @@
 # A restore from a mixed bucket joined a test copy's snapshot to the real log's records
 
-**Status: limit.** It is fixed from cluster version 7. What earlier versions did not store is [a stated limit](../../docs/guarantees.md#earlier-releases-archives). Found by an independent check of the archive.
+**Status: partly fixed.** It is fixed from cluster version 7. What earlier versions did not store is [a stated limit](../../docs/guarantees.md#earlier-releases-archives). Found by an independent check of the archive.
 
 **How it showed.** A test copy's objects were added to the real bucket, and nothing was overwritten. A restore began at the copy's snapshot, redid a real segment, and exited 0.
 An account had 15,590 in place of 150, which no branch had ever had.
@@ -45,6 +45,6 @@ Each snapshot now has [the table of hashes](../the-log-holds-every-segments-hash
 
 **The limit.** Descriptors from before version 6 have no chain. If a copy's have overwritten the log's, and no later snapshot of the log lists those positions, nothing contradicts them.
 
-**Test.** `mixed_restore_test.go` and `hashes_test.go` in `internal/replica/archiver`. `TestARestoreTellsACopysLastSegmentsOnlyFromVersion6On` shows both sides of the limit.
+**Test.** `mixed_restore_test.go` and `hashes_test.go` in `internal/replica/archiver`. `TestARestoreTellsACopysLastSegmentsOfVersion5` is expected to fail: the mixed bucket has the bytes of a sound one, so a rule that refused it would refuse every restore between two snapshots of version 5.
 
 **Cost.** A plan reads one more descriptor, and up to two more snapshots' manifests. A mixed bucket is refused even where the restore would have used only the log's own objects. Descriptors of version 6 have one more field, which alters about one simulated run in twelve.

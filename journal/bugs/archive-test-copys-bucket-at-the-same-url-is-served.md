@@ -1,6 +1,6 @@
 # A test copy's bucket that took the archive's place, at the same URL, was served as the cluster's own
 
-**Status: limit.** It is fixed from cluster version 7. What earlier versions did not store is [a stated limit](../../docs/guarantees.md#earlier-releases-archives). An independent check of the archive found the bug.
+**Status: partly fixed.** It is fixed from cluster version 7. What earlier versions did not store is [a stated limit](../../docs/guarantees.md#earlier-releases-archives). An independent check of the archive found the bug.
 
 **How it showed.** A test copy went on in its own copy of the bucket, and the real cluster's history expired. The copy was then put at the real archive's URL. Old reads gave the test copy's payments.
 If the copy ended where retained history began, `backup` and `archive verify` passed too. A restored log took such a bucket for its predecessor's even at a new URL, if the copy had begun after the restore's snapshot.
@@ -38,3 +38,7 @@ Version 7 ends all four with [the table of hashes](../the-log-holds-every-segmen
 **Cost.** A log that has every hash pays the following only to conclude something from an absence, and in audits. Two more requests for each step of an old read that reaches the bucket, and one more for each audit. Each posting list that a read uses takes up to four more, unless they are cached, and needs the segment at its end.
 A segment from before the fork is refused, although it is right, if the copy's descriptor replaces the log's after that history has been read back or skipped.
 Adding a signature replaces an intact descriptor, which happens only where two branches have met in one bucket.
+
+**Since a5bef346.** An old read waits, with `NOT_READY`, until the log has taken in its segment's hash. That ends the time in which signatures alone judged such history. It costs those reads one backfill after a migration, or lasts while a copy's segment blocks the backfill. `TestFinalisingTakesInTheHashesOfExpiredHistory` demanded the copy's payment there, and now demands the refusal.
+
+**Still open.** Where the old archive has no chain and no signature, the backfill takes what it finds, because the log has kept nothing of that history to compare with. A gap of version 6 has no hash either, so a copy's gap and the log's own have the same bytes. Distrusting all such gaps would turn every pruning of that time into a loss. `TestACopysGapOfVersion6ExplainsNoLoss` is expected to fail.

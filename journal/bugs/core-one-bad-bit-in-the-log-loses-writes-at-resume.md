@@ -1,6 +1,6 @@
 # A replica that found its write-ahead log corrupt still claimed its history, so a cold start lost confirmed payments
 
-**Status: limit.** What remains is a disk that has lost its last second unseen, beside two members that are left out. That is [a stated limit](../../docs/guarantees.md#the-limit).
+**Status: partly fixed.** What remains is a disk that has lost its last second unseen, beside two members that are left out. That is [a stated limit](../../docs/guarantees.md#the-limit).
 
 **Who found it.** An independent check of cold starts.
 
@@ -26,3 +26,5 @@ and a second sync before each acknowledgement would double the disk's share of e
 The same holds for damage that erases every trace of the later writes. [Two other gaps](core-damage-before-the-last-write-still-passes-for-a-torn-write.md) have been closed.
 
 Nothing joins the stranded entries of several disks into one log. That would need a new step in the roll call.
+
+**Still open.** [The last attempt](../a-name-outlasts-a-restore.md#snapshots-of-machines) failed too. `TestResumeLosesNoWriteBesideADamagedLastWrite` is expected to fail.

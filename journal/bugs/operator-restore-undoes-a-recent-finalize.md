@@ -10,6 +10,6 @@
 
 **Fix.** A change of the cluster version counts as a change of the roster: it gets an access descriptor and a snapshot, also on a quiet log. For archives that earlier releases wrote, a restore also takes the highest version in the segments after the newest snapshot.
 
-**Test.** `TestARestoreKeepsAnUpgradeThatNoBackupHasFollowed`. `TestAnIDThatExpiredBetweenSnapshotsStaysExpired` now deletes the upgrade's snapshot, so that its restore still redoes across the upgrade. The script that found the bug needs a live cluster at version 6, which this release no longer runs.
+**Test.** `TestARestoreKeepsAnUpgradeThatNoBackupHasFollowed`. `TestAnIDThatExpiredBetweenSnapshotsStaysExpired` now deletes the upgrade's snapshot, so that its restore still redoes across the upgrade. The script that found the bug now goes from version 7 to 8, and its restored log has version 8.
 
 **Cost.** One snapshot for each upgrade. A plan reads the descriptors since the newest snapshot, which are at most an hour's. An upgrade in the last minute before every replica is lost is not archived yet, like the writes of that minute.

@@ -1,6 +1,6 @@
 # Over HTTP/2, the first part of a truncated batch committed
 
-**Status: fixed.**
+**Status: partly fixed.**
 
 **How it showed.** A request declared a `Submit` of two transfers in its `content-length`, and ended after the first. The replica committed that transfer, and answered 200.
 
@@ -14,3 +14,5 @@ The conformance suite had reported the missing check, and we had judged it harml
 **Cost.** None.
 
 **What remains.** If a client declares no length and ends its stream cleanly after a part of a bare protobuf message, no server can tell. gRPC and JSON bodies show their own ends.
+
+The bytes are those of a shorter batch. The only remedy is to refuse every bare protobuf call without a length, which would stop clients and proxies that rightly stream their bodies. `TestATruncatedBodyWithoutALengthCommitsNothing` is expected to fail.

@@ -1,6 +1,6 @@
 # A majority of an earlier membership, with at least one undetected image among them, can still start a second cluster
 
-**Status: limit.** [A copy of a directory now has no history](../a-copy-has-no-history.md), and cannot cause this. What remains needs a disk that has gone back unseen, and is [a stated limit](../../docs/guarantees.md#the-limit). The case with no image is fixed. So is the case in which the log shows that a machine was replaced: [that machine no longer answers for its slot](../generations.md). All but one of the other cases need an operator's consent.
+**Status: partly fixed.** [A copy of a directory now has no history](../a-copy-has-no-history.md), and cannot cause this. What remains needs a disk that has gone back unseen, and is [a stated limit](../../docs/guarantees.md#the-limit). The case with no image is fixed. So is the case in which the log shows that a machine was replaced: [that machine no longer answers for its slot](../generations.md). All but one of the other cases need an operator's consent.
 
 **How it shows.** Old machines are cut off from a healthy quorum, and restart their old log. At most two of them are members.
 `blackbox/run -every -seed 9110 -only images-before-shrink` loses receipts in that way, after it has given the consent.
@@ -40,3 +40,5 @@ The third was that old disks went on although a peer with a working primary told
 
 A second review agreed that no rule can close the last case. It added the plainest form to the marked test: three disks that are exactly those of one earlier moment, and two blank ones, which P5 obliges to restart.
 It made `status` name the replicas that ignore `cold_start_wait` (the command's script `ignored-wait`), since only their logs said so. And a quarter of the seeds run at version 1 again, as every cluster does until its upgrade is finalised.
+
+**Still open.** [The last attempt](../a-name-outlasts-a-restore.md#snapshots-of-machines) failed too. `TestSnapshotsOfMachinesStartNoSecondCluster` is expected to fail.

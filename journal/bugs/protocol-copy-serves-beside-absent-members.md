@@ -1,6 +1,6 @@
 # A copy of the cluster goes on taking payments after it meets real members that hear no primary
 
-**Status: limit.** [A copy of a directory now has no history](../a-copy-has-no-history.md), and cannot cause this. What remains needs a disk that has gone back unseen, and is [a stated limit](../../docs/guarantees.md#the-limit). A review of the tests found that the outside checker no longer asked about this case.
+**Status: partly fixed.** [A copy of a directory now has no history](../a-copy-has-no-history.md), and cannot cause this. What remains needs a disk that has gone back unseen, and is [a stated limit](../../docs/guarantees.md#the-limit). A review of the tests found that the outside checker no longer asked about this case.
 
 **How it showed.** Two members are cut off, and a copy of the cluster starts from snapshots of the other three, with the real certificates. The two then reach only the copy.
 They refuse to serve, and report two branches. But the copy goes on, and so do the three real members. Seed 8101 failed `both-serve` in this way.
@@ -18,3 +18,5 @@ No report can tell the two apart. The members know nothing of what happened afte
 **Test.** `TestImagesButNoCopiesServeBesideMembersThatHearNoPrimary` checks both sides.
 
 **Cost.** None of its own.
+
+**Still open,** as a consequence of [the second cluster that snapshots can start](protocol-a-quorum-of-old-disks-forks.md), which has the marked test.

@@ -1,6 +1,6 @@
 # A blank or outdated replica joined a test copy that had the real certificates
 
-**Status: limit.** [A copy of a directory now has no history](../a-copy-has-no-history.md), and cannot cause this. What remains needs a disk that has gone back unseen, and is [a stated limit](../../docs/guarantees.md#the-limit).
+**Status: partly fixed.** [A copy of a directory now has no history](../a-copy-has-no-history.md), and cannot cause this. What remains needs a disk that has gone back unseen, and is [a stated limit](../../docs/guarantees.md#the-limit).
 
 **Found by** [the outside checker and the model](../no-replica-changes-branch.md). A review of the defaults showed that the guard was off.
 
@@ -30,3 +30,5 @@ e27a0155 ignores the list, and sends none. So a replica of this build that was r
 
 - A member that has lost its watermark too holds exactly what a wiped member of the copy holds, and that one must rejoin by itself. That needs a second cluster that runs on images, as `TestAMemberThatHasLostItsWatermarkTooJoinsImagesButNoCopies` shows. A drill has a cluster name of its own, which the real certificates do not match.
 - A copy that was upgraded from version 4 [could halt the real cluster](../no-replica-changes-branch.md#what-no-rule-can-close). No cluster runs at that version any more.
+
+**Still open,** as a consequence of [the second cluster that snapshots can start](protocol-a-quorum-of-old-disks-forks.md), which has the marked test.

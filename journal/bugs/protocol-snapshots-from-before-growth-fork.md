@@ -1,6 +1,6 @@
 # With `cold_start_wait`, two snapshots from before a growth formed a cluster of their own
 
-**Status: limit.** [A copy of a directory now has no history](../a-copy-has-no-history.md), and cannot cause this. What remains needs a disk that has gone back unseen, and is [a stated limit](../../docs/guarantees.md#the-limit).
+**Status: partly fixed.** [A copy of a directory now has no history](../a-copy-has-no-history.md), and cannot cause this. What remains needs a disk that has gone back unseen, and is [a stated limit](../../docs/guarantees.md#the-limit).
 
 **How it showed.** A cluster grew from three members to five. Two machines were restored whole and cut off. They were a vouched majority of the old three, and went on alone.
 
@@ -15,3 +15,5 @@ For the rest, `member add` is always refused without `--allow-old-disks`, and `c
 **Cost.** `member add` needs `--allow-old-disks`, and a cold start with more than f silent machines needs `resume`.
 
 **What remains.** Snapshots from before `member add` that include the old cluster file, if an operator has accepted that risk. The run `limit-wait-and-addition` shows that no rule can tell them from a power cut: [a quorum of old disks](protocol-a-quorum-of-old-disks-forks.md).
+
+**Still open,** as a consequence of [the second cluster that snapshots can start](protocol-a-quorum-of-old-disks-forks.md), which has the marked test.

@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/checkpoint"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 const beforeHashes = checkpoint.HashesVersion - 1
@@ -456,8 +457,8 @@ func TestNoCopysSegmentIsServedForHistoryThatWasPrunedBeforeTheUpgrade(t *testin
 	}
 }
 
-// This is the limit on earlier releases' archives: a gap of version 6 has no hash. TestACopysGapExplainsNoLoss is the other side.
-func TestACopysGapOfVersion6ExplainsALossAndHidesNoSegment(t *testing.T) {
+// withCopysGapOfVersion6 returns a log whose archive has a copy's gap, which has no hash, and the ids from position 1 on.
+func withCopysGapOfVersion6(t *testing.T) (*fixture, []ledger.ID) {
 	live, other, ids := withThinnedHistory(t, beforeHashes)
 	live.must(live.finalise())
 	other.pay(20)
@@ -469,13 +470,23 @@ func TestACopysGapOfVersion6ExplainsALossAndHidesNoSegment(t *testing.T) {
 			live.overwrite(name, other.bucket.Object(name))
 		}
 	}
+	return live, ids
+}
+
+func TestACopysGapOfVersion6HidesNoSegment(t *testing.T) {
+	live, ids := withCopysGapOfVersion6(t)
 	live.expectIDs(1, ids)
+}
+
+func TestACopysGapOfVersion6ExplainsNoLoss(t *testing.T) {
+	knownbug.Open(t, "archive-test-copys-bucket-at-the-same-url-is-served")
+	live, _ := withCopysGapOfVersion6(t)
 	found := live.inventory()
 	lost, err := found.SegmentAt(t.Context(), 100)
 	live.must(err)
 	live.lose(found.SegmentName(lost.Range))
 	_, err = live.idAt(100, oldreads.NewCache())
-	if _, expired := errors.AsType[*storage.ExpiredError](err); !expired {
+	if _, expired := errors.AsType[*storage.ExpiredError](err); expired || err == nil {
 		t.Errorf("a read of the lost segment says %v", err)
 	}
 }

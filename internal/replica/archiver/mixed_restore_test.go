@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // withCopysSnapshot returns a log, and a copy whose last snapshot is at position 52. The log has archived a segment for each count of entries, and no snapshot.
@@ -67,13 +68,20 @@ func TestARestoreRefusesACopysSegmentThatOnlySignaturesContradict(t *testing.T) 
 	live.expectMixtureRefused(archive.Target{Position: 62})
 }
 
-// This is the limit on earlier releases' archives: version 5 has stored nothing that ties a segment to the one before it.
-func TestARestoreTellsACopysLastSegmentsOnlyFromVersion6On(t *testing.T) {
-	for version, want := range map[vsr.Version]error{beforeTimelines: nil, beforeTimelines + 1: restore.ErrMixed, beforeTimelines + 2: restore.ErrMixed} {
-		live := mixedAt(t, version)
-		if _, _, err := live.restore(archive.Target{Position: 62}); !errors.Is(err, want) {
-			t.Errorf("at version %d, a restore says %v, want %v", version, err, want)
-		}
+func TestARestoreTellsACopysLastSegmentsFromVersion6On(t *testing.T) {
+	checkMixtureIsRefusedAt(t, beforeTimelines+1)
+	checkMixtureIsRefusedAt(t, beforeTimelines+2)
+}
+
+// Version 5 has stored nothing that ties a segment to the one before it.
+func TestARestoreTellsACopysLastSegmentsOfVersion5(t *testing.T) {
+	knownbug.Open(t, "archive-restore-splices-a-copys-snapshot")
+	checkMixtureIsRefusedAt(t, beforeTimelines)
+}
+
+func checkMixtureIsRefusedAt(t *testing.T, version vsr.Version) {
+	if _, _, err := mixedAt(t, version).restore(archive.Target{Position: 62}); !errors.Is(err, restore.ErrMixed) {
+		t.Errorf("at version %d, a restore says %v", version, err)
 	}
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 )
 
@@ -148,6 +149,15 @@ func TestABackupOrARepairSucceedsOnlyIfARestoreWould(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestABackupNoticesDecayAtOnce(t *testing.T) {
+	knownbug.Open(t, "archive-backup-passes-over-recent-decay")
+	f := withEveryKindOfObject(t)
+	harms["decayed"].do(f, f.inventory().BlobName(f.manifest().Held()[0].Ref))
+	if verdict, restored := f.tryBackup(f.bucket, func(*statemachine.Archive) {}), f.tryRestore(f.bucket); verdict == nil && restored != nil {
+		t.Errorf("the backup succeeds, and a restore says: %v", restored)
 	}
 }
 
