@@ -12,12 +12,14 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
+	"github.com/ledgerlog/ledgerlog/internal/archive/salvage"
 	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage/datadir"
 	"github.com/ledgerlog/ledgerlog/internal/storage/idindex"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 const (
@@ -54,20 +56,27 @@ func imported(t *testing.T, disk vfs.FS, o Options) (lines []string) {
 	return lines
 }
 
+// reopen returns the machine of an import. The caller must close it.
+func reopen(t *testing.T, disk vfs.FS) *statemachine.Machine {
+	t.Helper()
+	machine, err := statemachine.Open(disk, small)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, _, err := machine.Apply(nil, false); err != nil { // which loads the accounts
+		t.Fatal(err)
+	}
+	return machine
+}
+
 func importedRecords(t *testing.T, disk vfs.FS, o Options) (all []ledger.Record) {
 	t.Helper()
 	result, err := Run(t.Context(), disk, o)
 	if err != nil {
 		t.Fatal(err)
 	}
-	machine, err := statemachine.Open(disk, small)
-	if err != nil {
-		t.Fatal(err)
-	}
+	machine := reopen(t, disk)
 	defer machine.Close()
-	if _, _, err := machine.Apply(nil, false); err != nil { // which loads the accounts
-		t.Fatal(err)
-	}
 	for ledger.Position(len(all)) < result.Position {
 		records, err := machine.RecordsThrough(ledger.Position(len(all)+1), result.Position, 1<<20)
 		if err != nil {
@@ -126,7 +135,8 @@ func TestTheFirstBadLineIsNamedAndNothingIsLeft(t *testing.T) {
 		{"id,currency,opened\nann,EUR,\"\nbob,EUR,\"\n", header, "a.csv, line 2: a quotation mark makes"},
 		{someAccounts, "time,from,to,amount,memo\n2020-01-31,bank,ann,1,000\n", `h.csv, line 2: "1,000" may be one amount`},
 		{someAccounts, "time,from,to,amount,id,memo\n2020-01-31,bank,ann,25,50,\n", `h.csv, line 2: "25,50" may be one amount`},
-		{someAccounts, "time,from,to,amount,leg\n2020-01-31,bank,ann,1,000\n", `h.csv, line 2: "1,000" may be one amount`},
+		{someAccounts, "time,from,to,amount,leg\n2020-01-31,bank,ann,1,001\n", `h.csv, line 2: "1,001" may be one amount`},
+		{someAccounts, "time,from,to,leg,amount\n2020-01-31,bank,ann,0,5\n", "h.csv, line 2: leg: give a number from 1"},
 		{someAccounts, "time,from,to,memo,amount,id\n2020-01-31,bank,ann,EUR 1,250,9000\n", `h.csv, line 2: "EUR 1,250" may be one amount`},
 		{"id,currency,overdraft,party\nann,EUR,2,500\n", header, `a.csv, line 2: "2,500" may be one amount`},
 		{someAccounts, header + "2020-01-31,00000000000000000000000000000000,bank,ann,1\n", "h.csv, line 2: id: an id cannot be all zeros"},
@@ -254,6 +264,46 @@ func TestAnAccountWithOnlyADateIsOpenForAllOfThatLocalDay(t *testing.T) {
 	if got := imported(t, newDisk(t), o); got[0][11:16]+got[1][10:16]+got[2][10:16] != "23:10 23:10 23:30" {
 		t.Errorf("the records are %q", got)
 	}
+}
+
+func TestImportedHistoryIsNoTraffic(t *testing.T) {
+	disk, o := newDisk(t), optionsFor(someAccounts, header+strings.Repeat("2020-02-01,,bank,bob,1\n", 3*batchOps))
+	o.Settings.SegmentBytes = 16 << 10
+	importedRecords(t, disk, o)
+	machine := reopen(t, disk)
+	defer machine.Close()
+	executeAfter(t, machine, time.Hour, ledger.Writer{Name: "shop"}, ledger.Op{Kind: ledger.Transfer, ID: ledger.ID{'x'}, Debit: bank, Credit: ann, Amount: 1})
+	if g := machine.Growth(); g.MeanIDsPerSecond*3600 > 1.5 || g.MeanIDsPerSecond == 0 || g.BytesPerSecond*3600 > 200 {
+		t.Errorf("after one transfer in an hour, the pace is %v ids and %v bytes an hour", g.MeanIDsPerSecond*3600, g.BytesPerSecond*3600)
+	}
+}
+
+// The last release put every id in space 0, as this import does.
+func TestAPartyCanRetryAPaymentThatWasImportedForTheOperator(t *testing.T) {
+	knownbug.Open(t, "outside-party-pays-an-imported-payment-again")
+	disk, o := newDisk(t), optionsFor(partyAccounts, header+"2020-02-01,rent,ann,bank,9\n")
+	o.SentBy = SentByOperator
+	records := importedRecords(t, disk, o)
+	machine := reopen(t, disk)
+	defer machine.Close()
+	if receipt := executeAfter(t, machine, time.Hour, ledger.Writer{Name: "bank", Party: 7}, records[len(records)-1].Op); !receipt.Duplicate {
+		t.Errorf("the retry has run at position %d", receipt.Position)
+	}
+}
+
+var bank, ann = ledger.ID{'b', 'a', 'n', 'k'}, ledger.ID{'a', 'n', 'n'}
+
+// executeAfter executes one operation, once the log has run for some more time.
+func executeAfter(t *testing.T, machine *statemachine.Machine, wait time.Duration, writer ledger.Writer, op ledger.Op) ledger.Receipt {
+	t.Helper()
+	last, ops := machine.State().Applied, op.Append(nil)
+	e := vsr.Entry{Point: vsr.Point{Index: last.Index + 1, View: last.View}, Kind: vsr.KindOperations, Parent: last.Hash, Time: last.Time + int64(wait), Age: last.Age + wait}
+	body := machine.ShortenRequest(ledger.RequestOf(ops, ledger.ChecksumOf(ops)), machine.Sign(writer, machine.Last())).Ops
+	receipts, err := salvage.ExecuteForReceipts(machine, []*vsr.Entry{e.Seal(body)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return receipts[0]
 }
 
 // Each payment has a time of its own, and so an entry of its own.

@@ -148,7 +148,7 @@ func (h *history) parseRow() (err error) {
 			return fmt.Errorf("%w; or call the column reference", err)
 		}
 	}
-	if h.ahead.firstLeg, err = parseNumber(h.word(paymentLeg), 16); err != nil {
+	if h.ahead.firstLeg, err = parseNumber(h.word(paymentLeg), 16); err != nil || h.ahead.firstLeg == 0 && h.word(paymentLeg) != "" {
 		return fmt.Errorf("leg: give a number from 1, not %q", h.word(paymentLeg))
 	}
 	leg, err := h.parseLeg()

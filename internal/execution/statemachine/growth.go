@@ -72,11 +72,12 @@ func (m *Machine) Growth() Growth {
 		RetainBytes: snap.settings.RetainBytes, RetainAge: snap.settings.RetainAge, IndexMemoryBytes: m.options.Index.MemoryBytes,
 		KeepsIDs: snap.rules.KeepsIDs,
 	}
-	bytes, since := snap.history.BytesSince(snap.applied.Age - paceWindow)
+	bytes, since := snap.history.BytesSince(max(snap.applied.Age-paceWindow, time.Millisecond)) // imported history has no age
 	if span := snap.applied.Age - since; span >= leastPaceSpan {
 		g.BytesPerSecond = float64(bytes) / span.Seconds()
 	}
-	g.MeanIDsPerSecond = float64(snap.history.Last()) / max(snap.applied.Age, leastPaceSpan).Seconds()
+	written := snap.history.Last() - snap.accounts.Imported(snap.history.Last())
+	g.MeanIDsPerSecond = float64(written) / max(snap.applied.Age, leastPaceSpan).Seconds()
 	_, oldest := snap.history.BytesSince(0)
 	g.UntilExpiry = max(g.RetainAge-(snap.applied.Age-oldest), 0)
 	g.RandomShare = m.IndexStats().RandomShare
