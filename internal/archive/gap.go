@@ -12,7 +12,7 @@ import (
 // A Gap is a range that was pruned, or expired unarchived.
 type Gap struct {
 	Range
-	// LastTime is that of the last record, in Unix nanoseconds. It is zero unless a pruning has read that record's descriptor.
+	// LastTime is a time in Unix nanoseconds that no record of the gap follows, and as a rule the last record's. It is zero if that is not known.
 	LastTime int64 `json:"last_time,omitempty"`
 	// EndsIn is the fingerprint of the last segment, which tells the gap from a copy's. It is zero before cluster version 7.
 	EndsIn checkpoint.Fingerprint `json:"ends_in,omitzero"`

@@ -214,8 +214,8 @@ func (a Archive) RecordEnd(ctx context.Context, through order.Position) error {
 }
 
 // PublishGap records that the positions between two others have expired, apart from any at the start that are archived.
-// It first writes any gap that the archive's end only implies, since that end is about to move.
-func (a Archive) PublishGap(ctx context.Context, after, before order.Position) error {
+// It first writes any gap that the archive's end only implies, since that end is about to move. lastTime is [Gap.LastTime].
+func (a Archive) PublishGap(ctx context.Context, after, before order.Position, lastTime int64) error {
 	found, err := a.TakeInventory(ctx)
 	if err != nil {
 		return err
@@ -233,7 +233,7 @@ func (a Archive) PublishGap(ctx context.Context, after, before order.Position) e
 	if after+1 >= before {
 		return err
 	}
-	return a.RecordGap(ctx, Gap{Range: Range{after + 1, before - 1}})
+	return a.RecordGap(ctx, Gap{Range: Range{after + 1, before - 1}, LastTime: lastTime})
 }
 
 const readme = "This is an archive of ledgerlog. `ledgerlog restore` reads it. Delete from it only with `ledgerlog archive prune`.\n"

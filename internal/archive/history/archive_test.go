@@ -95,7 +95,7 @@ func (f *archivedFixture) objects(part string) []string {
 // giveUp turns some adjacent segments into a recorded gap, as a pruning or `archive skip` leaves.
 func (f *archivedFixture) giveUp(segments ...checkpoint.Segment) {
 	f.lose(segments...)
-	f.must(f.reader.Archive.PublishGap(f.Context(), segments[0].First-1, f.first))
+	f.must(f.reader.Archive.PublishGap(f.Context(), segments[0].First-1, f.first, 0))
 }
 
 // lose deletes some segments from the archive.

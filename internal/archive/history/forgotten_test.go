@@ -38,7 +38,7 @@ func TestTheArchiveDeniesNoForgottenID(t *testing.T) {
 		f.apply(vsr.Entry{Kind: vsr.KindUpgrade, Roster: &roster}, nil, time.Second)
 	}
 	lost := f.machine.LastUntraced()
-	f.must(f.reader.Archive.PublishGap(t.Context(), 0, lost+1))
+	f.must(f.reader.Archive.PublishGap(t.Context(), 0, lost+1, 0))
 	pay(f.now)
 	f.now = date
 	for range 10 {

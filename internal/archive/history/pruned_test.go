@@ -6,18 +6,24 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/archive"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 func TestAStatementMayBeginInTheQuietSpellAfterPrunedHistory(t *testing.T) {
-	checkStatementAfterPruning(t, true)
+	checkStatementAfterPruning(t, true, true)
 }
 
 // An earlier release's pruning has deleted the time of its last record, so only a start at the first record is known to be whole.
 func TestAStatementMayNotBeginInTheQuietSpellAfterAnEarlierReleasesPruning(t *testing.T) {
-	checkStatementAfterPruning(t, false)
+	checkStatementAfterPruning(t, false, false)
 }
 
-func checkStatementAfterPruning(t *testing.T, gapHasTime bool) {
+func TestAWholeStatementIsServedAfterAnEarlierReleasesPruning(t *testing.T) {
+	knownbug.Open(t, "archive-statement-just-after-pruned-history-is-expired")
+	checkStatementAfterPruning(t, false, true)
+}
+
+func checkStatementAfterPruning(t *testing.T, gapHasTime, served bool) {
 	f := newArchivedFixture(t, 1)
 	f.grow(150)
 	f.list(1 << 30)
@@ -38,7 +44,7 @@ func checkStatementAfterPruning(t *testing.T, gapHasTime bool) {
 		statement := NewStatement(f.anchor(f.accounts[0]), AtTime(from), Point{}, PageLimits{10, 1 << 20})
 		err := finish(statement.Step, f.view)
 		expired, refused := errors.AsType[*storage.ExpiredError](err)
-		if known := gapHasTime || from == firstKept; known && err != nil || !known && (!refused || expired.Oldest != f.first) {
+		if known := served || from == firstKept; known && err != nil || !known && (!refused || expired.Oldest != f.first) {
 			t.Errorf("a statement from %d ns before the archive's first record gives %v", firstKept-from, err)
 		}
 	}

@@ -33,17 +33,25 @@ func (p Past) Time() int64 { return p.snap.applied.Time }
 
 // ExpiredBefore reports whether all the records that have expired are known to be earlier than a time in Unix nanoseconds.
 func (p Past) ExpiredBefore(time int64) (bool, error) {
-	last := p.Oldest() - 1
+	bound, err := p.TimeBound(p.Oldest() - 1)
+	return bound != 0 && bound < time, err
+}
+
+// TimeBound returns a time in Unix nanoseconds that is not before the record at a position, or zero if it knows of none.
+// It is that record's own time, unless a later record has been thinned.
+func (p Past) TimeBound(position ledger.Position) (int64, error) {
 	for snap := p.snap; ; snap = p.m.snapshot.Load() {
-		if last < snap.history.FirstRecord() {
-			thinned := snap.spent.lastThinned
-			return thinned.position >= last && thinned.time < time, nil
-		} else if last > snap.history.Last() {
-			return false, storage.ErrDamaged // a repair has taken the state back
+		switch thinned := snap.spent.lastThinned; {
+		case position < snap.history.FirstRecord() && thinned.position >= position:
+			return thinned.time, nil
+		case position < snap.history.FirstRecord():
+			return 0, nil
+		case position > snap.history.Last():
+			return 0, storage.ErrDamaged // a repair has taken the state back
 		}
-		lastTime, err := p.m.timeAt(snap, last)
+		time, err := p.m.timeAt(snap, position)
 		if err == nil || !p.m.expiredSince(snap, err) {
-			return lastTime < time, err
+			return time, err
 		}
 	}
 }

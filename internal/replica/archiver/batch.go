@@ -382,15 +382,16 @@ func (j *job) accessHasChanged(ctx context.Context, now statemachine.Settings) b
 // publishGap gives up the history before a position that has expired unarchived.
 func (j *job) publishGap(ctx context.Context, own *checkpoint.Manifest, before storage.Position) error {
 	reached := j.settings.Archive.VerifiedIn(j.order.Batch.Mark) // a copy of the bucket has the same mark, and may lack the end
+	lastTime, _ := j.store.Past().TimeBound(before - 1)          // an unreadable record, which may be the reason for the skip, only leaves the time unknown
 	if j.order.Progress.Snapshot.Entry != 0 {
-		return j.stamping(own).PublishGap(ctx, reached, before)
+		return j.stamping(own).PublishGap(ctx, reached, before, lastTime)
 	}
 	// A repair, a move or an audit lowers the progress, and leaves it without a snapshot. What the archive had reached until then is lost, not given up.
 	found, err := j.archive.TakeInventory(ctx)
 	if err != nil {
 		return err
 	}
-	if err := j.stamping(own).PublishGap(ctx, max(reached, found.End()), before); err != nil {
+	if err := j.stamping(own).PublishGap(ctx, max(reached, found.End()), before, lastTime); err != nil {
 		return err
 	}
 	return j.archive.RecordEnd(ctx, min(reached, before-1))
