@@ -149,9 +149,14 @@ func (m *Machine) whyNoCut(snap *snapshot, id ledger.ID) error {
 	if evicted == 0 {
 		return ErrNeverCut // every cut is still kept
 	}
-	uses, _, err := m.lookup([]ledger.ScopedID{{ID: id}}, false)
-	if err != nil || uses[0] == nil {
-		return cmp.Or(err, ErrNoCut)
+	uses, searched, err := m.lookup([]ledger.ScopedID{{ID: id}}, false)
+	switch {
+	case err != nil:
+		return err
+	case uses[0] == nil && searched.spent.closes(id) && searched.spent.remembersEveryCut():
+		return ErrNeverCut
+	case uses[0] == nil:
+		return ErrNoCut
 	}
 	receipt := uses[0].answer(&ledger.Op{Kind: ledger.Cut, ID: id})
 	if receipt.Outcome == ledger.Applied && receipt.Position <= evicted {
@@ -159,3 +164,6 @@ func (m *Machine) whyNoCut(snap *snapshot, id ledger.ID) error {
 	}
 	return ErrNeverCut
 }
+
+// remembersEveryCut reports whether every cut still has a record or a kept receipt.
+func (s *spentIDs) remembersEveryCut() bool { return s.dates.complete && !s.forgetsIDs() }

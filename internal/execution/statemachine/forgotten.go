@@ -59,7 +59,7 @@ func (f Forgotten) MayInclude(scoped ledger.ScopedID, since ledger.Position) boo
 	}
 	isLater := Dated(id) && f.afterMillis < millisOf(id) && millisOf(id) < f.beforeMillis
 	if scoped.Party != 0 {
-		return !isLater || f.ofParties[scoped.Party].covers(secondOf(id))
+		return !isLater || f.ofParties.covers(scoped.Party, secondOf(id))
 	}
 	return !isLater || f.ahead.covers(id) || f.far.covers(secondOf(id))
 }

@@ -117,6 +117,17 @@ func TestASlowClockIsRefusedOnlyOnceTheHistoryOfItsSecondHasExpired(t *testing.T
 	}
 }
 
+func TestANewIDFromASlowClockRunsAlthoughItsSecondHasExpired(t *testing.T) {
+	knownbug.Open(t, "client-slow-clock-makes-expired-ids")
+	l := newDatedLog(t, 8, Settings{RetainAge: time.Second})
+	late := l.transfers(1)[0]
+	l.submit(l.transfers(10)...)
+	l.thinAll()
+	if got := l.submitAfter(l.Last(), late); got.Position == 0 {
+		t.Errorf("the new transfer is %v", got.Outcome)
+	}
+}
+
 // forgetFromAFastClock pays with an id that is dated ahead, forgets the id, and upgrades.
 func forgetFromAFastClock(t *testing.T, version, upgradeTo vsr.Version, lead time.Duration) (l *datedLog, early ledger.Op) {
 	l = newDatedLog(t, version, Settings{RetainAge: time.Second, RetainIDs: MinRetainIDs})
@@ -215,9 +226,21 @@ func TestACoverOfSecondsIsBoundedAndLosesNone(t *testing.T) {
 }
 
 func TestAnExpiredIDIsToldFromAnExpiredCutWhileAnythingIsLeftOfIt(t *testing.T) {
-	l := newDatedLog(t, 7, Settings{RetainAge: time.Second})
+	checkExpiredCuts(t, 7, ErrNoCut, ErrNoCut)
+	checkExpiredCuts(t, 8, ErrCutGone, ErrNeverCut)
+}
+
+func TestAnIDThatVersion7ThinnedIsToldFromAnExpiredCut(t *testing.T) {
+	knownbug.Open(t, "api-expired-id-reads-as-an-expired-cut")
+	checkExpiredCuts(t, 7, ErrCutGone, ErrNeverCut)
+}
+
+// checkExpiredCuts is given the answers for a cut and for a transfer whose second has closed, once that cut has gone.
+func checkExpiredCuts(t *testing.T, version vsr.Version, closedCut, closedTransfer error) {
+	l := newDatedLog(t, version, Settings{RetainAge: time.Second})
 	closed, kept := l.transfers(10), transfer(9, 0, 1)
-	l.submit(append(closed, kept)...)
+	first := ledger.Op{Kind: ledger.Cut, ID: datedID(l.rng, l.head.Time)}
+	l.submit(slices.Concat(closed, []ledger.Op{kept, first})...)
 	makeCut := func(n uint64) {
 		l.submit(ledger.Op{Kind: ledger.Cut, ID: numbered(n)})
 		l.thinAll()
@@ -225,17 +248,43 @@ func TestAnExpiredIDIsToldFromAnExpiredCutWhileAnythingIsLeftOfIt(t *testing.T) 
 	expect := func(id ledger.ID, want error) {
 		t.Helper()
 		if _, err := l.ReadCut(id, 0, 1); !errors.Is(want, err) || !errors.Is(err, want) {
-			t.Errorf("for %v, got %v, want %v", id, err, want)
+			t.Errorf("at version %d, for %v, got %v, want %v", version, id, err, want)
 		}
 	}
-	for n := range uint64(KeptCuts) {
+	for n := range uint64(KeptCuts - 1) {
 		makeCut(100 + n)
 		expect(closed[0].ID, ErrNeverCut)
 	}
 	makeCut(200)
+	makeCut(201)
 	expect(numbered(100), ErrCutGone)
 	expect(kept.ID, ErrNeverCut)
-	expect(closed[0].ID, ErrNoCut) // this is the limit
+	expect(first.ID, closedCut)
+	expect(closed[0].ID, closedTransfer)
+}
+
+func TestAPartysHashesAndFastClockLeaveItsPresentIDsOutOfDoubt(t *testing.T) {
+	l := newDatedLog(t, 8, Settings{RetainAge: time.Second, RetainIDs: MinRetainIDs})
+	ids := []ledger.ID{datedID(l.rng, l.head.Time+int64(time.Minute))}
+	for i := range int64(2 * maxCoverRanges) { // the first gap is the narrowest
+		ids = append(ids, datedID(l.rng, l.head.Time+int64(year+year/10)+i*int64(year+year/5)))
+	}
+	var body []byte
+	for _, id := range ids {
+		op := transfer(1, 0, 1)
+		op.ID = id
+		body = op.Append(body)
+	}
+	applyAll(t, l.Machine, l.next(vsr.KindOperations, l.Past().Directory().Shorten(body, l.Sign(ledger.Writer{Name: "bank", Party: 7}, 0))))
+	l.thinAll()
+	l.checkpointAfter(MinRetainIDs)
+	l.disk = l.disk.Clone()
+	l.Machine = open(t, l.disk, tiny)
+	l.checkpointAfter(year / 2) // so that the first hash is dated within a year
+	doubts := func(id ledger.ID) bool { return l.Forgotten().MayInclude(ledger.ScopedID{ID: id, Party: 7}, 0) }
+	if !doubts(ids[0]) || !doubts(ids[1]) || doubts(datedID(l.rng, l.head.Time)) {
+		t.Errorf("the party's dates are %v", l.Forgotten().ofParties)
+	}
 }
 
 // Each id is dated two days after its record. The first is dropped, while the receipts of the others are still kept.

@@ -33,6 +33,8 @@ type Rules struct {
 	MarksLastingCuts bool
 	// DoubtsUnnotedDates says that a UUIDv7 proves itself new only if it is punctual, unless [thinnedDates] are complete.
 	DoubtsUnnotedDates bool
+	// SplitsPartyDates says that a party's thinned dates from a fast clock are kept apart from those of raw hashes. See [coverKind].
+	SplitsPartyDates bool
 	// Holds has the rules of holds that differ between versions 7 and 8.
 	Holds ledger.HoldRules
 	// TermsOmitFronts says that the [Timeline] does not repeat the table of fronts, which decides no outcome.
@@ -65,7 +67,7 @@ func ThisRelease() *Release {
 	seventh.MarksLastingCuts = true
 	seventh.finish = (*replicatedState).finish
 	eighth := seventh
-	eighth.DoubtsUnnotedDates = true
+	eighth.DoubtsUnnotedDates, eighth.SplitsPartyDates = true, true
 	eighth.Holds = ledger.AllHoldRules()
 	eighth.TermsOmitFronts = true
 	return &Release{Rules: append(versions, seventh, eighth)}

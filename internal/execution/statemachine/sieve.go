@@ -46,6 +46,7 @@ type sieveShare struct {
 	dates      thinnedDates   // likewise
 	candidates []datedReceipt // in order of position, whether their ids are dated or not
 	last       datedPosition  // the range's last record
+	keepsCuts  bool           // see [thinnedDates.complete]
 
 	// closing caches, by the low bits of a second, that the second has enough ids. Most ids are dated in a few seconds.
 	closing [8]closingSecond
@@ -100,7 +101,7 @@ func (s *sieveShare) takeBlock(first ledger.Position, records []ledger.SkimmedRe
 			key = ledger.ScopedID{ID: r.ID, Party: r.Party}.Key()
 		}
 		c.ID, c.Space = key, uint16(r.Party)
-		c.Position, c.Time, c.Outcome, c.closable = first+ledger.Position(i), r.Time, uint8(r.Outcome), !r.Kind.IDNamesAccount()
+		c.Position, c.Time, c.Outcome, c.closable = first+ledger.Position(i), r.Time, uint8(r.Outcome), !s.alwaysKeeps(r.Kind)
 	}
 	return true
 }
@@ -114,6 +115,11 @@ func (s *sieveShare) digestBodies() {
 	s.bodies, s.bodyEnds = s.bodies[:0], s.bodyEnds[:0]
 }
 
+// alwaysKeeps reports whether a kind of operation leaves a receipt even if its second closes.
+func (s *sieveShare) alwaysKeeps(kind ledger.Kind) bool {
+	return kind.IDNamesAccount() || kind == ledger.Cut && s.keepsCuts
+}
+
 // covers counts a record, and reports whether the record is sure to need no receipt. A count stops once it has closed its second.
 func (s *sieveShare) covers(r *ledger.SkimmedRecord) bool {
 	if r.Kind.EndsHold() {
@@ -124,7 +130,7 @@ func (s *sieveShare) covers(r *ledger.SkimmedRecord) bool {
 	}
 	second := secondOf(r.ID)
 	seen, cached := closingSecond{second, unixSecond(r.Time, 0)}, &s.closing[uint64(second)%uint64(len(s.closing))]
-	if *cached == seen && !r.Kind.IDNamesAccount() {
+	if *cached == seen && !s.alwaysKeeps(r.Kind) {
 		s.dates.latestMillis = max(s.dates.latestMillis, millisOf(r.ID))
 		return true
 	}
@@ -133,7 +139,7 @@ func (s *sieveShare) covers(r *ledger.SkimmedRecord) bool {
 	if ahead && r.Party == 0 {
 		s.ahead[second] = true
 	}
-	if r.Kind.IDNamesAccount() || !DatedNear(r.ID, r.Time) {
+	if s.alwaysKeeps(r.Kind) || !DatedNear(r.ID, r.Time) {
 		return false
 	}
 	s.counts[second]++
@@ -156,8 +162,8 @@ func (s *sieve) take(share *sieveShare, keep func(*kept.Receipt)) {
 		s.ahead = append(s.ahead, secondRange{second, second})
 	}
 	s.dates.latestMillis, s.dates.far = max(s.dates.latestMillis, share.dates.latestMillis), append(s.dates.far, share.dates.far...)
-	for party, ranges := range share.dates.ofParties {
-		s.dates.ofParties.add(party, ranges...)
+	for key, ranges := range share.dates.ofParties {
+		s.dates.ofParties.add(key, ranges...)
 	}
 	for i := range share.candidates {
 		if r := &share.candidates[i]; Dated(r.ID) && (r.closable || len(s.dated) > 0) {

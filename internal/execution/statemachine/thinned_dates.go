@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"maps"
+	"math/bits"
 	"slices"
 	"sort"
 	"time"
@@ -21,8 +22,8 @@ type thinnedDates struct {
 	far          secondsCover
 	// ofParties stands in for ahead and far, for the ids of parties. So one party's wrong clock puts no other's ids in doubt.
 	ofParties partyDates
-	// complete says that every id which the log has thinned or lost is noted. Version 7 did not record that, so
-	// only a log that had thinned no UUIDv7 by its first checkpoint with [Rules.DoubtsUnnotedDates] is known to be complete.
+	// complete says that all thinning has been under [Rules.DoubtsUnnotedDates], and that nothing was lost before. So every
+	// date is noted, and every cut has left a kept receipt. The field never changes during a thinning.
 	complete bool
 }
 
@@ -31,7 +32,12 @@ func (d *thinnedDates) note(scoped ledger.ScopedID, at int64) {
 	id := scoped.ID
 	switch second := secondOf(id); {
 	case Dated(id) && scoped.Party != 0 && second >= unixSecond(at, maxIDLead):
-		d.ofParties.add(scoped.Party, secondRange{second, second})
+		own := coverKey{scoped.Party, nearDates}
+		if second > unixSecond(at, maxIDLag) {
+			own.kind = farDates
+		}
+		d.ofParties.add(own, secondRange{second, second})
+		d.ofParties.add(coverKey{scoped.Party, mixedDates}, secondRange{second, second}) // the rules at the thinning's end choose
 	case !Dated(id) || datedAhead(id, at):
 	case second > unixSecond(at, maxIDLag):
 		d.far = append(d.far, secondRange{second, second})
@@ -44,19 +50,27 @@ func (d *thinnedDates) with(more thinnedDates) thinnedDates {
 	return thinnedDates{max(d.latestMillis, more.latestMillis), d.far.with(more.far), d.ofParties.with(more.ofParties), d.complete}
 }
 
+// under returns the dates of a thinning, with only the kinds of cover that some rules keep.
+func (d thinnedDates) under(rules *Rules) thinnedDates {
+	d.ofParties = maps.Clone(d.ofParties)
+	maps.DeleteFunc(d.ofParties, func(key coverKey, _ secondsCover) bool { return (key.kind == mixedDates) == rules.SplitsPartyDates })
+	return d
+}
+
 // beginThinnedDates runs at each checkpoint. It has no need of an upgrade's entry, which a restore does not replay.
 func (s *replicatedState) beginThinnedDates() {
 	if !s.rules().RefusesIDsInDoubt {
 		return
 	}
-	dates, lost := &s.spent.dates, s.spent.upgrade.LostThrough
+	history := s.history.Snapshot()
+	dates, lastExpired := &s.spent.dates, history.FirstRecord()-1
 	if dates.latestMillis == 0 {
 		dates.latestMillis = nothingThinned
-		if history := s.history.Snapshot(); history.FirstRecord()-1 > lost {
+		if lastExpired > s.spent.upgrade.LostThrough {
 			dates.latestMillis = s.spent.boundThinnedMillis(s.rules(), s.applied.Time)
 		}
 	}
-	if s.rules().DoubtsUnnotedDates && lost == 0 && dates.latestMillis == nothingThinned {
+	if s.rules().DoubtsUnnotedDates && lastExpired == 0 && s.thinning == nil {
 		dates.complete = true
 	}
 }
@@ -86,9 +100,9 @@ func (d *thinnedDates) checkWord() uint64 {
 	for _, r := range d.far {
 		word ^= uint64(r.first) ^ uint64(r.last)<<24
 	}
-	for party, cover := range d.ofParties {
+	for key, cover := range d.ofParties {
 		for _, r := range cover {
-			word ^= uint64(party)<<48 ^ uint64(r.first) ^ uint64(r.last)<<12
+			word ^= bits.RotateLeft64(key.number(), 48) ^ uint64(r.first) ^ uint64(r.last)<<12
 		}
 	}
 	return word
@@ -99,9 +113,9 @@ func (d *thinnedDates) append(b []byte) []byte {
 	for _, r := range d.far {
 		b = wire.AppendUvarints(b, uint64(r.first), uint64(r.last))
 	}
-	for _, party := range slices.Sorted(maps.Keys(d.ofParties)) {
-		for _, r := range d.ofParties[party] {
-			b = wire.AppendUvarints(b, uint64(party), uint64(r.first), uint64(r.last))
+	for _, key := range slices.SortedFunc(maps.Keys(d.ofParties), func(a, b coverKey) int { return cmp.Compare(a.number(), b.number()) }) {
+		for _, r := range d.ofParties[key] {
+			b = wire.AppendUvarints(b, key.number(), uint64(r.first), uint64(r.last))
 		}
 	}
 	if d.complete {
@@ -117,8 +131,8 @@ func readThinnedDates(in *wire.Reader) (d thinnedDates) {
 		d.far = append(d.far, secondRange{int64(in.Uvarint()), int64(in.Uvarint())})
 	}
 	for in.Len() > 0 && in.Err() == nil {
-		if party := ledger.Party(in.Uvarint()); party != 0 {
-			d.ofParties.add(party, secondRange{int64(in.Uvarint()), int64(in.Uvarint())})
+		if number := in.Uvarint(); number != 0 {
+			d.ofParties.add(coverKey{ledger.Party(number), coverKind(number >> 16)}, secondRange{int64(in.Uvarint()), int64(in.Uvarint())})
 		} else {
 			d.complete = true
 		}
@@ -128,14 +142,36 @@ func readThinnedDates(in *wire.Reader) (d thinnedDates) {
 
 // partyDates has the seconds of each party's thinned ids that were dated ahead of their records.
 // Snapshots share the map, so only a map that is still being made may change.
-type partyDates map[ledger.Party]secondsCover
+type partyDates map[coverKey]secondsCover
 
-// add leaves the party's ranges unsorted.
-func (d *partyDates) add(party ledger.Party, ranges ...secondRange) {
+// A coverKey names one of a party's covers.
+type coverKey struct {
+	party ledger.Party
+	kind  coverKind
+}
+
+func (k coverKey) number() uint64 { return uint64(k.kind)<<16 | uint64(k.party) }
+
+// A coverKind says which dates a cover has. A cover fills gaps, and the gap from a fast clock's date to that of a raw hash
+// includes the present. So those two kinds of date are kept apart.
+type coverKind uint8
+
+const (
+	mixedDates coverKind = iota // both, before [Rules.SplitsPartyDates]
+	nearDates                   // at most maxIDLag ahead
+	farDates
+)
+
+func (d partyDates) covers(party ledger.Party, second int64) bool {
+	return d[coverKey{party, mixedDates}].covers(second) || d[coverKey{party, nearDates}].covers(second) || d[coverKey{party, farDates}].covers(second)
+}
+
+// add leaves the cover's ranges unsorted.
+func (d *partyDates) add(key coverKey, ranges ...secondRange) {
 	if *d == nil {
 		*d = partyDates{}
 	}
-	(*d)[party] = append((*d)[party], ranges...)
+	(*d)[key] = append((*d)[key], ranges...)
 }
 
 func (d partyDates) with(more partyDates) partyDates {
@@ -144,8 +180,8 @@ func (d partyDates) with(more partyDates) partyDates {
 	}
 	all := partyDates{}
 	maps.Copy(all, d)
-	for party, ranges := range more {
-		all[party] = d[party].with(ranges)
+	for key, ranges := range more {
+		all[key] = d[key].with(ranges)
 	}
 	return all
 }

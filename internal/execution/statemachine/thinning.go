@@ -123,7 +123,7 @@ func (s *replicatedState) thin() {
 			s.spent.lastThinned, s.spent.sparse, s.spent.keptAhead = s.thinning.last, s.thinning.sparse, s.thinning.ahead
 		}
 		if s.rules().RefusesIDsInDoubt {
-			s.spent.dates = s.spent.dates.with(s.thinning.dates)
+			s.spent.dates = s.spent.dates.with(s.thinning.dates.under(s.rules()))
 		}
 		s.spent.closed, s.thinning = s.thinning.closed, nil
 	}
@@ -228,6 +228,7 @@ func (m *Machine) sift(snap *snapshot, span segment.Span, urgent bool, keep func
 // siftShare fills a share with the records in [from, to).
 func (m *Machine) siftShare(snap *snapshot, share *sieveShare, from, to ledger.Position) error {
 	share.reset()
+	share.keepsCuts = snap.spent.dates.complete
 	known := true
 	decode := func(b segment.Block) (rest []byte, ok bool) {
 		records, rest, ok := share.skimmer.Skim(b.Data, b.Skip, b.Count)
