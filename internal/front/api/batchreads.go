@@ -40,7 +40,7 @@ func (s ledgerService) BatchLookup(ctx context.Context, r *connect.Request[pb.Ba
 	if err != nil {
 		return nil, err
 	}
-	records, err := s.completeLookup(ctx, callerOf(ctx).memory.tenant, r.Msg.GetUnderstands(), answer)
+	records, err := s.completeLookup(ctx, callerOf(ctx).memory.tenant, r.Msg.GetUnderstands(), r.Msg.After, answer)
 	if err != nil {
 		return nil, rpcError(readFailure(err))
 	}

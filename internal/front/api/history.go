@@ -120,12 +120,12 @@ func (s *Server) archiveMayKnowMore(records []*ledger.Record) bool {
 
 // completeLookup returns the result of a look-up with what the archive adds. See [history.Lookup].
 // It fails in an outage even if it has a kept receipt, since that answer would say that no archive has the record.
-func (s *Server) completeLookup(ctx context.Context, t *tenant, understands uint32, answer *replica.Answer) ([]*ledger.Record, error) {
+func (s *Server) completeLookup(ctx context.Context, t *tenant, understands uint32, after *uint64, answer *replica.Answer) ([]*ledger.Record, error) {
 	records := answer.Operations
 	if !s.archiveMayKnowMore(records) {
 		return records, nil
 	}
-	completed, err := s.source.searchArchive(ctx, t, answer)
+	completed, err := s.source.searchArchive(ctx, t, after, answer)
 	if err != nil {
 		return nil, err
 	}
@@ -137,8 +137,9 @@ func (s *Server) completeLookup(ctx context.Context, t *tenant, understands uint
 	return completed, nil
 }
 
-func (s *Server) searchArchive(ctx context.Context, t *tenant, answer *replica.Answer) ([]*ledger.Record, error) {
+func (s *Server) searchArchive(ctx context.Context, t *tenant, after *uint64, answer *replica.Answer) ([]*ledger.Record, error) {
 	lookup := history.NewLookup(answer.Operations, answer.OperationsAt)
+	lookup.Since = lookupSince(after)
 	if err := s.stepThroughArchive(ctx, t, lookup.Step); err != nil {
 		return nil, err
 	}

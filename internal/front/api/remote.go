@@ -231,8 +231,8 @@ func (r remote) readPastBalance(ctx context.Context, memory *reservation, seen *
 }
 
 // searchArchive has a replica look the expired ids up again, with the archive. It adds no record from after the first look-up.
-func (r remote) searchArchive(ctx context.Context, t *tenant, answer *replica.Answer) ([]*ledger.Record, error) {
-	request := &pb.StreamRequest{Verb: pb.Verb_VERB_ARCHIVE_LOOKUPS, Understands: streamcodec.NewestVersion}
+func (r remote) searchArchive(ctx context.Context, t *tenant, after *uint64, answer *replica.Answer) ([]*ledger.Record, error) {
+	request := &pb.StreamRequest{Verb: pb.Verb_VERB_ARCHIVE_LOOKUPS, After: after, Understands: streamcodec.NewestVersion}
 	records, at := slices.Clone(answer.Operations), answer.OperationsAt
 	var sought []int
 	for i, record := range records {

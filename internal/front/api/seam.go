@@ -75,7 +75,7 @@ type source interface {
 	readStatement(ctx context.Context, memory *reservation, seen *pb.Seen, q *statementQuery, format pageFormat) (statementPage, error)
 	readPastBalance(ctx context.Context, memory *reservation, seen *pb.Seen, q *statementQuery) (*pb.GetBalanceResponse, error)
 	readList(ctx context.Context, memory *reservation, seen *pb.Seen, q *listQuery) (*listPage, error)
-	searchArchive(ctx context.Context, t *tenant, answer *replica.Answer) ([]*ledger.Record, error)
+	searchArchive(ctx context.Context, t *tenant, after *uint64, answer *replica.Answer) ([]*ledger.Record, error)
 	searchHold(ctx context.Context, t *tenant, id ledger.ScopedID) (foundHold, error)
 }
 

@@ -94,7 +94,7 @@ func (s *session) lookUpInArchive(r reply, timeout time.Duration) *pb.Failure {
 			return nil, err
 		}
 		r.packedAt = answer.OperationsAt
-		records, err := s.server.completeLookup(ctx, t, atLeastPayments(r.understands), &answer)
+		records, err := s.server.completeLookup(ctx, t, atLeastPayments(r.understands), r.request.After, &answer)
 		unknown := s.server.lookupFailure(records, acceptanceOf(true, r.request.GetUnderstands()), true)
 		if f := cmp.Or(unknown, checkUnderstood(atLeastPayments(r.understands), records...)); f != nil {
 			return nil, failureError{f}

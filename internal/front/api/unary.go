@@ -168,7 +168,7 @@ func (c unaryCall) lookup(r *pb.LookupRequest, done func(*pb.LookupResponse, *pb
 			go func() {
 				ctx, cancel := context.WithDeadline(c.server.closed, c.arrivedAt.Add(cmp.Or(c.timeout, archiveLookupTime)))
 				defer cancel()
-				records, err := c.server.completeLookup(ctx, c.tenant, r.GetUnderstands(), answer)
+				records, err := c.server.completeLookup(ctx, c.tenant, r.GetUnderstands(), r.After, answer)
 				c.run(func() { show(records, answer.OperationsAt, err) })
 			}()
 		default:
