@@ -121,6 +121,7 @@ func TestTheFirstBadLineIsNamedAndNothingIsLeft(t *testing.T) {
 		{"id,currency\n", header, "a.csv, line 1: no account follows"},
 		{"id;currency\nann;EUR\n", header, `a.csv, line 1: there is no column "id"`},
 		{"id,currency\rann,EUR\r", header, "a.csv, line 1: the lines end with a carriage return alone"},
+		{"id,currency\r\"ann\",EUR\r", header, "the lines end with a carriage return alone"},
 		{"id,account,currency\n", header, "a.csv, line 1: \"id\" and \"account\" are both"},
 		{someAccounts + "ann,USD,\n", header, "a.csv, line 6: the id ann has been used"},
 		{someAccounts + "eve,EURO,\n", header, "a.csv, line 6: currency"},

@@ -116,6 +116,8 @@ func (t *table) next() (found bool, _ error) {
 	}
 	t.row = row
 	switch malformed, isMalformed := errors.AsType[*csv.ParseError](err); {
+	case isMalformed && t.width == 0:
+		return false, t.fault(fmt.Errorf(`%w: check --separator, and if the lines end with a carriage return alone, save the file as "CSV UTF-8"`, malformed.Err))
 	case isMalformed:
 		return false, t.fault(fmt.Errorf("%w: put the whole field in quotation marks and double those within it, or check --separator", malformed.Err))
 	case err != nil:
