@@ -16,11 +16,13 @@ Whoever moves a ledger here has years of payments. Sent to a cluster, they would
 
 The log's age stays zero, and retention is off. Otherwise old history would expire before an archive could be set.
 
-The files are read by `encoding/csv`, behind a decoder that follows a byte order mark. Nothing is guessed. A separator and a time zone are flags, and text that is not UTF-8 is refused, where a decoder would have changed a memo.
+The files are read by `encoding/csv`, through the package `csvfile` that `--legs` shares, behind a decoder that follows a byte order mark. Nothing is guessed. A separator and a time zone are flags, and text that is not UTF-8 is refused, where a decoder would have changed a memo.
 Rows are joined into one transaction only by a column `leg`. If equal ids joined them, a line that an export has repeated would pay twice.
 
 The first version passed over unknown columns, and named them. An independent check then imported rows whose status was "failed", yen as euros, and accounts without their balances. So an unknown column is now refused
-unless `--ignore` names it, and a column of balances is compared with the result. A field that spans lines is refused if it has enough separators to hide a row.
+unless `--ignore` names it, and a column of balances is compared with the result. A field that spans lines is refused if two of those lines could be rows.
+
+A later check found that it still guessed: at [a comma in a sum](bugs/known-import-splits-a-thousand.md), [a date](bugs/outside-imported-dates-land-on-the-day-before.md), [a repeated hour](bugs/user-import-guesses-times-at-a-clock-change.md) and [a payment's sender](bugs/outside-party-pays-an-imported-payment-again.md). Those pages have the options.
 
 The reader runs ahead of execution. So it sends what precedes a malformed line before it reports that line, and an earlier decline is still the one that is named.
 

@@ -1,6 +1,6 @@
 # `ReadCut` answers `EXPIRED` for an expired id that was never a cut
 
-**Status: limit.** An id of which nothing is left is [a stated limit](../../docs/guarantees.md#what-was-deleted-cannot-be-told). Found by an independent check of the core.
+**Status: open.** It remains only in a log that thinned history before cluster version 8, or has forgotten ids. Found by an independent check of the core.
 
 **How it shows.** A transfer's record expires from history. `ReadCut` of that id then fails with `EXPIRED`, although the API promises `NOT_FOUND` for an id that made no cut. So does an unused id that is too old for the cluster to know.
 The message is true, since the id is not among the latest cuts, and no data is wrong.
@@ -16,8 +16,10 @@ The Go client then said "cut ... is gone", also of an id that was only in doubt,
 
 Only a cut that is known to have been made is called gone.
 
-**The limit.** Once a cut has gone, an id of a closed second or in doubt still gets `EXPIRED`, with a message that says that nobody can tell. `NOT_FOUND` could tell an auditor that a real cut was never made.
+From version 8, a cut always leaves a kept receipt, as an opening does. So if all of a log's thinning has followed that rule, an id of a closed second without a receipt was no cut.
 
-**Tests.** `TestAnExpiredIDIsToldFromAnExpiredCutWhileAnythingIsLeftOfIt` in `internal/execution/statemachine` shows both sides. See also `TestOnlyACutThatWasMadeIsCalledGone` in `internal/front/api`.
+**What remains.** Earlier thinning left the same state for a cut and a transfer of a closed second. There, once a cut has gone, an id of a closed second or in doubt still gets `EXPIRED`, with a message that says that nobody can tell. `NOT_FOUND` could tell an auditor that a real cut was never made.
 
-**Cost.** One more look-up for a missing cut.
+**Tests.** `TestAnExpiredIDIsToldFromAnExpiredCutWhileAnythingIsLeftOfIt` in `internal/execution/statemachine` shows both sides, and `TestAnIDThatVersion7ThinnedIsToldFromAnExpiredCut` is expected to fail. See also `TestOnlyACutThatWasMadeIsCalledGone` in `internal/front/api`.
+
+**Cost.** One more look-up for a missing cut, and 36 bytes for each expired cut.

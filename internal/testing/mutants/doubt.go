@@ -17,6 +17,7 @@ func init() {
 	add("fast-clocks-id-runs-again", machine, fast, patch{"execution/statemachine/forgotten.go", ` || f.ahead.covers(id)`, ``})
 	add("unnoted-id-runs-again", machine, "DidNotNote", patch{"execution/statemachine/thinned_dates.go", ` && lastExpired == 0 && s.thinning == nil {`, ` {`})
 	add("expired-cut-was-never-made", machine, "ToldFromAnExpiredCutWhile", patch{"execution/statemachine/sieve.go", ` || kind == ledger.Cut && s.keepsCuts`, ``})
+	add("partys-dates-share-a-cover", machine, "APartysHashes", patch{"execution/statemachine/thinned_dates.go", `own.kind = farDates`, `own.kind = nearDates`})
 	add("far-future-id-runs-again", machine, fast, patch{"execution/statemachine/forgotten.go", ` || f.far.covers(secondOf(id))`, ``})
 	add("neighbours-after-proves-an-id-new", "replica", "JudgedByItsOwnAfter", patch{"replica/gateway/since.go", `run.Since = b.requests[i].since`, `run.Since = b.since`})
 	add("precheck-proves-an-id-new", "replica/gateway", "PrechecksBoundIsNoAfter", patch{"replica/gateway/since.go", `b.requests[i].whole == nil`, `true`})
