@@ -20,6 +20,7 @@ type lookup struct {
 	client   *Client
 	ctx      context.Context
 	deadline time.Time // zero for the default
+	after    afterRange
 }
 
 func (l *lookup) deliver(a *answer, from, to int) {
@@ -60,7 +61,7 @@ func (e lookupError) Unwrap() error { return e.error }
 func (l *lookup) complete(ids []byte, records []**Record, position uint64) error {
 	party := (*records[0]).Party
 	asked := variant{verb: pb.Verb_VERB_ARCHIVE_LOOKUPS, space: space{party, party != 0}}
-	return l.client.askArchive(l.ctx, l.deadline, asked, ids, len(records), func(p *page) {
+	return l.client.askArchive(l.ctx, l.deadline, callTraits{variant: asked, after: l.after}, ids, len(records), func(p *page) {
 		for i, record := range records {
 			if found := p.found[i]; found == nil || found.Position != 0 && found.Position <= position {
 				*record = found
@@ -75,7 +76,7 @@ var errAskArchive = errors.New("the hold may be archived")
 // archivedHold reads a hold again, with the archive.
 func (c *Client) archivedHold(ctx context.Context, in space, id ID) (hold *HoldStatus, position uint64, err error) {
 	deadline, _ := ctx.Deadline()
-	err = c.askArchive(ctx, deadline, variant{verb: pb.Verb_VERB_ARCHIVE_HOLD, space: in}, id[:], 2, func(p *page) {
+	err = c.askArchive(ctx, deadline, callTraits{variant: variant{verb: pb.Verb_VERB_ARCHIVE_HOLD, space: in}}, id[:], 2, func(p *page) {
 		position = p.position
 		if found := (HoldStatus{p.found[0], p.found[1]}); found != (HoldStatus{}) {
 			hold = &found
@@ -85,7 +86,7 @@ func (c *Client) archivedHold(ctx context.Context, in space, id ID) (hold *HoldS
 }
 
 // askArchive makes a request whose answer is some number of records. A deadline of zero is the default.
-func (c *Client) askArchive(ctx context.Context, deadline time.Time, asked variant, ids []byte, records int, visit func(*page)) error {
+func (c *Client) askArchive(ctx context.Context, deadline time.Time, asked callTraits, ids []byte, records int, visit func(*page)) error {
 	if deadline.IsZero() {
 		deadline = time.Now().Add(c.options.Timeout)
 	}
@@ -95,7 +96,7 @@ func (c *Client) askArchive(ctx context.Context, deadline time.Time, asked varia
 	if err == nil {
 		defer c.archiveLookups.Release(1)
 		err = pager{
-			variant: asked, first: ids, deadline: deadline,
+			variant: asked.variant, after: asked.after, first: ids, deadline: deadline,
 			advance: func(*page) ([]byte, error) { return nil, nil },
 			visit: func(p *page) error {
 				if len(p.found) != records {

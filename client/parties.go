@@ -78,7 +78,7 @@ func (c *Client) LookupsOf(ctx context.Context, party Party, ids []ID, after *ui
 	traits := callTraits{variant: variant{space: space{party, true}}}
 	traits.after.add(after)
 	return await(ctx, c, func(deadline time.Time, done func([]*Record, uint64, error)) callRef {
-		return c.readWith(traits, pb.Verb_VERB_LOOKUPS, deadline, ids, &lookup{done, c, ctx, deadline})
+		return c.readWith(traits, pb.Verb_VERB_LOOKUPS, deadline, ids, &lookup{done, c, ctx, deadline, traits.after})
 	})
 }
 

@@ -15,7 +15,8 @@ import (
 // one page while its caller works on the page before.
 type pager struct {
 	variant variant
-	patient bool // wait out any outage; otherwise each page must come within [Options.Timeout]
+	after   afterRange // of a look-up
+	patient bool       // wait out any outage; otherwise each page must come within [Options.Timeout]
 	// deadline, unless it is zero, replaces that timeout.
 	deadline time.Time
 	first    []byte
@@ -46,7 +47,7 @@ func (p pager) run(ctx context.Context, c *Client) error {
 		}
 		reader.shareSeen(c)
 		done := pageFunc(func(p page, err error) { pages <- fetched{p, err} })
-		pending = reader.batcher.enqueue(pb.Verb_VERB_READ_LOG, deadline, callTraits{variant: p.variant}, 1, len(request), done,
+		pending = reader.batcher.enqueue(pb.Verb_VERB_READ_LOG, deadline, callTraits{variant: p.variant, after: p.after}, 1, len(request), done,
 			func(b []byte) []byte { return append(b, request...) })
 	}
 	for fetch(p.first); ; {
