@@ -28,3 +28,7 @@ Several fixes need to change those, and were made side by side. One version for 
 | Pages of the log | A party's page and request have `ownership`, outside `fields_checksum`. | None: a5bef346 ignores the field |
 | Settings | A last field lists the logs that a restore or a salvage has replaced. `Health.forks` and a front's policy repeat it. | `vsr.Version8`, when the log begins; `understands` of 8 in a ping |
 | The watermark | Two birth times follow the generation, and an empty file has the version in its name. | None: a5bef346 ignores both |
+| An adjustment's record | [It may list only the changed legs](what-an-operation-costs.md). A flag beside `captured` says so, also in the API. | `HoldRules.ListsChangedLegs`; `understands` of 8 |
+| An adjusted hold's row and records | A flag says that spent legs still count. | `HoldRules.KeepsSpentLegs` |
+| Outcomes | A party's rights to a hold, the limit on the bytes of holds, and the order of a guarded transaction's declines. | `Rules.Holds`, `Rules.OrdersGuardedDeclines` |
+| A forwarded batch | Two fields carry its surcharge. | None: a5bef346 ignores them |

@@ -1,7 +1,5 @@
 package ledger
 
-import "encoding/binary"
-
 // An operation costs time and disk in proportion to its bytes in the log, with one exception: a [Resolve] or an [Adjust] of
 // some 40 bytes reads its whole hold, and may store all its legs. So an operation's cost is its size, plus a [Surcharge].
 // Expiries need none, since an entry's own size bounds how many it runs. journal/what-an-operation-costs.md has the measurements.
@@ -20,7 +18,7 @@ func (s Surcharge) Plus(other Surcharge) Surcharge {
 }
 
 const (
-	// legWorkBytes is the work for one leg of a hold. Ending a hold takes about half as long for each leg as a transfer of 30 bytes.
+	// legWorkBytes is the work for one leg of a hold. That takes 30 to 130 ns, about as long as a leg of a new hold, which has up to 19 bytes.
 	legWorkBytes = 16
 	// legDiskBytes bounds a leg in the record of an [Adjust], and its remainder in the hold's row.
 	legDiskBytes = maxAdjustedLegBytes + 9
@@ -85,13 +83,17 @@ func (t *Tariff) Surcharge(r *Request) (s Surcharge) {
 	return s
 }
 
-// noteLegs takes a transaction in long form.
+// noteLegs takes a transaction in long form. The deadline follows the legs, and is zero unless they are held.
 func (t *Tariff) noteLegs(encoded []byte) {
-	var op Op
-	if count, _ := binary.Uvarint(encoded[opHeaderBytes:]); count > uint64(t.Widest) {
-		if _, err := DecodeOp(encoded, &op); err == nil && op.IsHold() {
-			t.Widest = int(count)
-		}
+	count, rest := pairsOf(encoded)
+	if count <= t.Widest {
+		return
+	}
+	for range count {
+		_, _, rest = cutPair(rest)
+	}
+	if len(rest) > 0 && rest[0] != 0 {
+		t.Widest = count
 	}
 }
 

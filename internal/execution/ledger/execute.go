@@ -23,6 +23,7 @@ type Context struct {
 	BoundsNets            bool // a transaction may change no account by more than 64 bits can show
 	RepeatsReferences     bool // the record that ends a hold has the hold's reference
 	MarksLastingCuts      bool // see [Accounts.CutLasts]
+	OrdersGuardedDeclines bool // a condition is tested before a hold's deadline, and a sweep overflows only after the accounts are checked
 	Holds                 HoldRules
 	// Endings has [Record.Ending] for each hold that is not open, and whose ending history retains.
 	// It need have only the hold that a Resolve or an Adjust names.
@@ -170,6 +171,7 @@ func (r *StoredRecord) context() Context {
 	c.Position, c.Time, c.Writer = r.Position, r.Time, r.writer
 	c.RepeatsReferences = r.Op.Kind == Adjust || r.HoldReference != ""
 	c.MarksLastingCuts = r.Op.Kind == Cut && r.Lasts()
+	c.OrdersGuardedDeclines = r.Outcome != HoldExpired && r.Outcome != Overflow // the earlier order gives only those in place of others
 	if r.Op.Kind.NamesHold() {
 		c.Holds = r.holdRules()
 	}

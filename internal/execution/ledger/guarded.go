@@ -236,8 +236,7 @@ func skipGuard(b []byte, legs int, hold bool) (rest []byte) {
 	return rest
 }
 
-// decideGuard tests the conditions, and adds the sweep to the decision's legs. The rules of a transaction then apply to all those legs.
-func (a *Accounts) decideGuard(d *Decision, op *Op, c *Context) Outcome {
+func (a *Accounts) testConditions(d *Decision, op *Op, c *Context) Outcome {
 	g := op.guardIn(make([]Condition, 0, MaxConditions))
 	for i := range g.Conditions {
 		if outcome := a.test(&g.Conditions[i], c); outcome != Applied {
@@ -245,24 +244,35 @@ func (a *Accounts) decideGuard(d *Decision, op *Op, c *Context) Outcome {
 			return outcome
 		}
 	}
-	if !g.Sweep.Exists() {
+	return Applied
+}
+
+// decideSweep adds any sweep to the decision's legs. The rules of a transaction then apply to all those legs.
+func (a *Accounts) decideSweep(d *Decision, op *Op, c *Context) Outcome {
+	s := op.sweep()
+	if !s.Exists() {
 		return Applied
 	}
-	leg := shortLeg{Parties: Parties{a.find(&g.Sweep.Debit), a.find(&g.Sweep.Credit)}}
+	leg, fits := shortLeg{Parties: Parties{a.find(&s.Debit), a.find(&s.Credit)}}, true
 	if !a.mayDebit(leg.Debit, c) {
-		d.DeclinedAccount = g.Sweep.Debit
+		d.DeclinedAccount = s.Debit
 		return NotOwner
 	}
 	if leg.Known() {
-		var fits bool
-		leg.amount, fits = a.amountToSweep(&g.Sweep, leg.Debit, d.legs)
-		if !fits {
-			d.DeclinedAccount = g.Sweep.Debit
-			return Overflow
-		}
+		leg.amount, fits = a.amountToSweep(&s, leg.Debit, d.legs)
 	}
 	d.legs, d.details = append(d.legs, leg), binary.AppendUvarint(d.details, uint64(leg.amount))
-	return Applied
+	if fits {
+		return Applied
+	}
+	if c.OrdersGuardedDeclines {
+		if outcome, declined := a.checkAccounts(d, op, c); outcome != Applied {
+			d.DeclinedAccount = declined
+			return outcome
+		}
+	}
+	d.DeclinedAccount = s.Debit
+	return Overflow
 }
 
 func (a *Accounts) test(c *Condition, context *Context) Outcome {

@@ -13,7 +13,13 @@ type net struct {
 }
 
 func (a *Accounts) decideTransaction(d *Decision, op *Op, resolved *Resolved, c *Context) Outcome {
-	if op.IsHold() && c.Time >= op.expires() {
+	overdue := op.IsHold() && c.Time >= op.expires()
+	if op.Kind == Guarded && (!overdue || c.OrdersGuardedDeclines) {
+		if outcome := a.testConditions(d, op, c); outcome != Applied {
+			return outcome
+		}
+	}
+	if overdue {
 		return HoldExpired
 	}
 	var logged []byte
@@ -27,7 +33,7 @@ func (a *Accounts) decideTransaction(d *Decision, op *Op, resolved *Resolved, c 
 	}
 	a.warmLongTransaction(d.legs)
 	if op.Kind == Guarded {
-		if outcome := a.decideGuard(d, op, c); outcome != Applied {
+		if outcome := a.decideSweep(d, op, c); outcome != Applied {
 			return outcome
 		}
 	}
@@ -52,6 +58,19 @@ func (a *Accounts) decideTransaction(d *Decision, op *Op, resolved *Resolved, c 
 
 // checkLegs sets a decision's nets from its legs. If the accounts don't allow them, it returns the first account that fails.
 func (a *Accounts) checkLegs(d *Decision, op *Op, c *Context) (Outcome, ID) {
+	if outcome, declined := a.checkAccounts(d, op, c); outcome != Applied {
+		return outcome, declined
+	}
+	d.sumLegs()
+	outcome, o := a.checkNetsFor(c, d.nets)
+	if outcome != Applied {
+		return outcome, a.directory.ID(o)
+	}
+	return Applied, ID{}
+}
+
+// checkAccounts makes the checks of a decision's legs that do not depend on their amounts.
+func (a *Accounts) checkAccounts(d *Decision, op *Op, c *Context) (Outcome, ID) {
 	if c.Writer.party != 0 {
 		if account, found := a.foreignDebit(d, op, c); found {
 			return NotOwner, account
@@ -65,11 +84,6 @@ func (a *Accounts) checkLegs(d *Decision, op *Op, c *Context) (Outcome, ID) {
 		if outcome, o := a.checkParties(leg.Parties, c); outcome != Applied {
 			return outcome, a.directory.ID(o)
 		}
-	}
-	d.sumLegs()
-	outcome, o := a.checkNetsFor(c, d.nets)
-	if outcome != Applied {
-		return outcome, a.directory.ID(o)
 	}
 	return Applied, ID{}
 }

@@ -234,6 +234,7 @@ func (g *group) contextOf(e *plannedEntry) ledger.Context {
 		Position: s.history.Open().Span().End(), Time: e.Time, Endings: g.endings, EndedLegs: g.endedLegs, MayCut: e.newCut && s.mayCut(e.Time, e.Age),
 		MaxAccounts: accountLimit(s.settings.MaxAccounts), MaxHolds: holdLimit(s.settings.MaxHolds), BoundsNets: true,
 		RepeatsReferences: s.rules().RepeatsReferences, MarksLastingCuts: s.rules().MarksLastingCuts, Holds: s.rules().Holds,
+		OrdersGuardedDeclines: s.rules().OrdersGuardedDeclines,
 	}
 }
 

@@ -37,6 +37,8 @@ type Rules struct {
 	SplitsPartyDates bool
 	// Holds has the rules of holds that differ between versions 7 and 8.
 	Holds ledger.HoldRules
+	// OrdersGuardedDeclines is [ledger.Context.OrdersGuardedDeclines].
+	OrdersGuardedDeclines bool
 	// TermsOmitFronts says that the [Timeline] does not repeat the table of fronts, which decides no outcome.
 	TermsOmitFronts bool
 
@@ -69,6 +71,7 @@ func ThisRelease() *Release {
 	eighth := seventh
 	eighth.DoubtsUnnotedDates, eighth.SplitsPartyDates = true, true
 	eighth.Holds = ledger.AllHoldRules()
+	eighth.OrdersGuardedDeclines = true
 	eighth.TermsOmitFronts = true
 	return &Release{Rules: append(versions, seventh, eighth)}
 }
