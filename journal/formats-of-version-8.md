@@ -32,3 +32,5 @@ Several fixes need to change those, and were made side by side. One version for 
 | An adjusted hold's row and records | A flag says that spent legs still count. | `HoldRules.KeepsSpentLegs` |
 | Outcomes | A party's rights to a hold, the limit on the bytes of holds, and the order of a guarded transaction's declines. | `Rules.Holds`, `Rules.OrdersGuardedDeclines` |
 | A forwarded batch | Two fields carry its surcharge. | None: a5bef346 ignores them |
+| The dates of thinned ids | A last zero marks a log whose thinning has all been at version 8. Any other log [doubts unpunctual ids](bugs/storage-forgotten-id-from-a-fast-clock-looks-absent.md). A marked log [keeps each cut's receipt](bugs/api-expired-id-reads-as-an-expired-cut.md). | `Rules.DoubtsUnnotedDates` |
+| The dates of a party's thinned ids | [Near and far dates have a cover each](bugs/party-uuidv7s-in-doubt-for-ever.md), under the party's number plus 2^16 or 2^17. | `Rules.SplitsPartyDates` |
