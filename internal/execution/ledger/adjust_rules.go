@@ -93,7 +93,8 @@ func (w *adjustment) load(legs []shortLeg) {
 
 // appendDetails encodes the state and the legs for the record.
 func (w *adjustment) appendDetails(b []byte, state holdState, mayBePartial bool) []byte {
-	if state.partial = mayBePartial && len(w.legs) > MaxLegsRepeated; state.partial {
+	state.partial = mayBePartial && len(w.legs) > MaxLegsRepeated
+	if state.partial {
 		return appendAdjustedLegs(state.append(b), w.changed)
 	}
 	return appendAdjustedLegs(state.append(b), w.legs)

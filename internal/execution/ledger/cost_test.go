@@ -89,8 +89,10 @@ func TestTheWorstOperationOfEachKindIsWithinItsCost(t *testing.T) {
 		Assign:      {{valid(NewAssign(ID{6}, AssignTerms{Account: numbered(1), Party: 1}))}},
 		Resolve:     {{resolve(cardHold, Post)}, {capture, resolve(cardHold, Void)}},
 		Adjust: {
-			{capture}, {capture, capture, capture, adjusting(AdjustTerms{Finish: true})},
-			{adjusting(AdjustTerms{Expires: math.MaxInt64})}, {capture, adjusting(increaseAll), adjusting(increaseAll)},
+			{capture},
+			{capture, capture, capture, adjusting(AdjustTerms{Finish: true})},
+			{adjusting(AdjustTerms{Expires: math.MaxInt64})},
+			{capture, adjusting(increaseAll), adjusting(increaseAll)},
 		},
 		Cut: nil, // the pause between cuts bounds those
 	}

@@ -134,7 +134,8 @@ func TestTheRecordOfAWideHoldsAdjustmentListsOnlyTheChangedLegs(t *testing.T) {
 		}
 		op = adjusting(AdjustTerms{Finish: true})
 		s.expect(op, Applied)
-		if r, _ = s.lastRecord(op); len(r.Remainder.Legs) != count || r.Remainder.Partial || len(r.HoldLegs) != count-1 {
+		r, _ = s.lastRecord(op)
+		if len(r.Remainder.Legs) != count || r.Remainder.Partial || len(r.HoldLegs) != count-1 {
 			t.Errorf("with %d legs, the last record has %d before and %+v after", count, len(r.HoldLegs), r.Remainder)
 		}
 	}

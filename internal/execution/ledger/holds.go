@@ -157,7 +157,8 @@ func (a *Accounts) reserve(nets []net, sign int64) {
 
 // findHold is findWholeHold, and leaves only the binding legs.
 func (a *Accounts) findHold(h *openHold, name holdName, buffer *[]byte, legs *[]shortLeg) (open bool) {
-	if open = a.findWholeHold(h, name, buffer, legs); open {
+	open = a.findWholeHold(h, name, buffer, legs)
+	if open {
 		*legs = h.binding(*legs)
 	}
 	return open

@@ -112,7 +112,8 @@ func (s *Server) awaitBody(w http.ResponseWriter, r *http.Request, memory *reser
 			return failf(pb.Reason_REASON_INVALID, "the request is over %d bytes: send smaller batches", maxMessageBytes)
 		case err == io.EOF:
 			last := &body[len(body)-1]
-			if *last = (*last)[:len(*last)-len(room)]; checksumOfChunks(body) != received {
+			*last = (*last)[:len(*last)-len(room)]
+			if checksumOfChunks(body) != received {
 				return corruptRequest()
 			}
 			control.SetReadDeadline(time.Time{})

@@ -29,7 +29,8 @@ func TestEveryListInAnOperationCountsAgainstTheMemoryQuota(t *testing.T) {
 			}
 			list := parent.Mutable(field).List()
 			list.Append(list.NewElement())
-			if lists++; memoryOf([]*pb.Operation{op}) < operationCost+changeCost {
+			lists++
+			if memoryOf([]*pb.Operation{op}) < operationCost+changeCost {
 				t.Errorf("an element of %v, under %v, is not charged", field.FullName(), path[0].Name())
 			}
 		}
