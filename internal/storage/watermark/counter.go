@@ -56,7 +56,8 @@ func (f *File) findCounter(named births, newest uint64) {
 			return
 		}
 		if id.Born == named.counter {
-			if f.overwritten = version > newest; version <= f.version {
+			f.overwritten = version > newest
+			if version <= f.version {
 				f.counter = counter{version, named}
 			}
 			return

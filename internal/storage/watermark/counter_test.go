@@ -33,7 +33,8 @@ func TestABackupThatIsWrittenOverTheFileIsExposed(t *testing.T) {
 		if deletes {
 			check(t, disk.Remove(file.counterName(3)))
 		}
-		if file = reopen(t, disk); !file.Overwritten() {
+		file = reopen(t, disk)
+		if !file.Overwritten() {
 			t.Errorf("a restore passes, and whether it deletes files is %t", deletes)
 		}
 		check(t, file.Store(mark(4)))
@@ -61,7 +62,8 @@ func TestNoFaultButARestoreMakesAFileLookOverwritten(t *testing.T) {
 				disk.FailAfter(random.IntN(12), syscall.EIO)
 			case 3:
 				disk = []*memfs.FS{disk.Crash(random), disk.Clone(), disk.Copy()}[random.IntN(3)]
-				if file = reopen(t, disk); file.Overwritten() {
+				file = reopen(t, disk)
+				if file.Overwritten() {
 					t.Fatalf("trial %d, step %d: the file looks overwritten", trial, step)
 				}
 			default:

@@ -28,7 +28,7 @@ func init() {
 			patch{"execution/statemachine/predecessors.go", `min(p.Position, s.Predecessor.Position)`, `p.Position`}),
 		restore("old-segment-is-served-before-its-hash", "FinalisingTakesInTheHashes",
 			patch{"archive/listed.go", `return a.serves && `, `return false && `}),
-		mutant{name: "overwritten-watermark-passes", tests: []string{"./internal/storage/watermark"}, patches: []patch{{"storage/watermark/counter.go", `version > newest;`, `false;`}}},
+		mutant{name: "overwritten-watermark-passes", tests: []string{"./internal/storage/watermark"}, patches: []patch{{"storage/watermark/counter.go", `f.overwritten = version > newest`, `f.overwritten = false`}}},
 		mutant{name: "recreated-counter-passes", tests: []string{"./internal/storage/watermark"}, patches: []patch{{"storage/watermark/counter.go", `recreated || version > 0`, `false`}}},
 		restore("drill-passes-for-a-later-log", "ADrillInTheRealBucket",
 			patch{"archive/family.go", `return line[:i]`, `_ = i`}),
