@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/server"
 	"github.com/ledgerlog/ledgerlog/internal/storage/datadir"
 	"github.com/ledgerlog/ledgerlog/internal/storage/move"
@@ -48,7 +50,7 @@ func (v *moveVerb) Run(ctx context.Context) error {
 	} else if err != nil {
 		return fmt.Errorf("move %s to %s: %w", v.Dir, v.To, err)
 	}
-	if err := v.carryWatermark(from.label, to); err != nil {
+	if err := v.carryWatermark(ctx, from.label, to); err != nil {
 		return fmt.Errorf("copy the watermark: %w; run the same command again", err)
 	}
 	if err := m.Commit(); err != nil {
@@ -59,14 +61,14 @@ func (v *moveVerb) Run(ctx context.Context) error {
 		fmt.Printf("The old disk could not read %d blocks. The replica will repair those from its peers.\n", blocks)
 	}
 	if copied, err := wal.IsCopy(to); err == nil && copied {
-		fmt.Println("The old directory was a copy, so the new one counts as blank too until it has caught up.")
+		fmt.Println("The old directory was a copy or an old image, so the new one counts as blank too until it has caught up.")
 	}
 	return nil
 }
 
 // carryWatermark puts the default watermark beside the new directory, so that a move hides no old image.
 // A watermark that is there already is kept, unless it is behind.
-func (v *moveVerb) carryWatermark(label datadir.Label, to vfs.FS) error {
+func (v *moveVerb) carryWatermark(ctx context.Context, label datadir.Label, to vfs.FS) error {
 	owner := watermark.Owner{Cluster: label.Cluster, Slot: label.Slot}
 	old, next := server.DefaultWatermark(v.Dir, label.Cluster, label.Slot), server.DefaultWatermark(v.To, label.Cluster, label.Slot)
 	oldParent, oldErr := vfs.ReadOnly(filepath.Dir(old))
@@ -87,7 +89,36 @@ func (v *moveVerb) carryWatermark(label datadir.Label, to vfs.FS) error {
 	if err != nil || found != nil && found.Log == mark.Log && found.Stored.Beats(mark.Stored) {
 		return err
 	}
-	return file.Store(*mark)
+	if err := file.Store(*mark); err != nil {
+		// A replica runs without a watermark that it cannot write, as beside a mount point. So this is the last chance to compare.
+		fmt.Printf("No watermark can be kept beside the new directory: %v. Start the replica with --watermark, or mount the new disk at the old path.\n", err)
+		return v.retireIfBehind(ctx, label, to, mark.View)
+	}
+	return nil
+}
+
+// retireIfBehind makes the new directory count as a copy if it falls short of the old directory's watermark, which has the given view.
+func (v *moveVerb) retireIfBehind(ctx context.Context, label datadir.Label, to vfs.FS, view vsr.View) error {
+	stored, err := statemachine.Inspect(to)
+	if err != nil {
+		return err
+	}
+	log, err := wal.Inspect(to, stored.Checkpoint.Base)
+	if err != nil {
+		return err
+	}
+	if shortfall, err := (watermarkFlag{}).shortfall(ctx, v.Dir, label, &log.Disk); err != nil || shortfall == "" && log.Disk.View >= view {
+		return err
+	}
+	return wal.Retire(to)
+}
+
+// adviseMove adds the way on to the error of an offline command that has run out of space.
+func adviseMove(err error) error {
+	if !vfs.IsNoSpace(err) {
+		return err
+	}
+	return fmt.Errorf("%w (free some space first, or take the directory to a larger disk with `ledgerlog move`)", err)
 }
 
 // resolve follows the symbolic links in as much of an absolute path as exists.

@@ -27,7 +27,7 @@ func (v *setAsideVerb) Run() error {
 	}
 	kept, err := datadir.SetAside(dir.disk, "an operator has chosen another branch of the log")
 	if err != nil {
-		return fmt.Errorf("set aside the data in %s: %w; run the command again, or start the replica, which finishes the move", v.Dir, err)
+		return fmt.Errorf("set aside the data in %s: %w; run the command again, or start the replica, which finishes the move", v.Dir, adviseMove(err))
 	}
 	fmt.Printf("The data of replica %d is now in %s. Nothing was deleted: keep it until its payments have been reconciled.\n", dir.label.Slot, filepath.Join(v.Dir, kept))
 	watermark := server.DefaultWatermark(v.Dir, dir.label.Cluster, dir.label.Slot)

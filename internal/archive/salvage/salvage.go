@@ -176,6 +176,9 @@ func run(disk vfs.FS, id vsr.LogID, options statemachine.Options, news News, dri
 	if err != nil {
 		return Result{}, err
 	}
+	if err := disk.SetBallast(0); err != nil { // the ballast is the room for executing the log, and for a checkpoint
+		return Result{}, err
+	}
 	// Execution goes beyond what is known to be committed, and a checkpoint would claim that it was.
 	if err := datadir.BeginSalvage(disk); err != nil {
 		return Result{}, err

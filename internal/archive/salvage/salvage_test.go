@@ -86,6 +86,16 @@ func TestTheWholeLogIsKept(t *testing.T) {
 	checkSalvaged(t, disk, result)
 }
 
+func TestASalvageOnAFullDiskUsesTheBallast(t *testing.T) {
+	const ballastBytes = 1 << 20
+	disk := survivor(t)
+	must(t, disk.SetBallast(ballastBytes))
+	disk.SetCapacity(disk.Bytes() + ballastBytes)
+	result, err := Run(disk, newLog, options, News{})
+	must(t, err)
+	checkSalvaged(t, disk, result)
+}
+
 // withTail appends entries of some kinds that are not known to be committed.
 func withTail(t *testing.T, disk *memfs.FS, kinds ...vsr.Kind) *memfs.FS {
 	stored, err := statemachine.Inspect(disk)

@@ -71,7 +71,7 @@ func Claim(disk vfs.FS, cluster string, slot vsr.Slot, build vsr.Versions, repai
 
 // CheckFinished fails if a salvage, a restore, a migration or a move of the directory was interrupted, or if a move has retired it.
 func CheckFinished(disk vfs.FS) error {
-	return errors.Join(CheckNotSalvaging(disk), checkNotFilling(disk), checkNotMoved(disk))
+	return errors.Join(CheckNotSalvaging(disk), CheckMovable(disk))
 }
 
 // RaiseVersion durably raises the cluster version in a claimed directory's label. That must come

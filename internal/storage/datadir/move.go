@@ -21,6 +21,34 @@ var (
 	ErrMoved = errors.New("this data directory was retired by `ledgerlog move`; start the replica on the new directory, which the file " + MovedMarker + " names")
 )
 
+// CheckMovable is [CheckFinished], but passes an interrupted salvage. That salvage may have run out of space, and can go on in the new directory.
+func CheckMovable(disk vfs.FS) error { return errors.Join(checkNotFilling(disk), checkNotMoved(disk)) }
+
+// MarkMoved durably writes [MovedMarker], even on a disk that has no block or inode free.
+// There the marker takes over the file of one copy of the label, which a retired directory can spare.
+func MarkMoved(disk vfs.FS, text []byte) error {
+	err := vfs.WriteFileAtomic(disk, MovedMarker, text)
+	if !vfs.IsNoSpace(err) {
+		return err
+	}
+	spare := labelNames[1]
+	if _, err := readLabel(disk, labelNames[0]); err != nil {
+		spare = labelNames[0]
+	}
+	file, openErr := disk.Open(spare, vfs.Cached)
+	if openErr != nil {
+		return errors.Join(err, openErr)
+	}
+	_, err = file.WriteAt(text, 0)
+	if err := errors.Join(err, file.Truncate(int64(len(text))), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := disk.Rename(spare, MovedMarker); err != nil {
+		return err
+	}
+	return disk.SyncDir(".")
+}
+
 func checkNotMoved(disk vfs.FS) error {
 	for _, marker := range [...]struct {
 		name string

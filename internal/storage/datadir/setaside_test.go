@@ -48,3 +48,16 @@ func TestSettingAsideLosesNoFileAndLeavesNone(t *testing.T) {
 		}
 	}
 }
+
+func TestSettingAsideOnAFullDiskUsesTheBallast(t *testing.T) {
+	const ballastBytes = 1 << 20
+	disk := memfs.New()
+	claim(t, disk, cluster, 2, "")
+	if err := disk.SetBallast(ballastBytes); err != nil {
+		t.Fatal(err)
+	}
+	disk.SetCapacity(disk.Bytes() + ballastBytes)
+	if _, err := SetAside(disk, "a test"); err != nil {
+		t.Error(err)
+	}
+}

@@ -52,7 +52,7 @@ func (m *Move) Prepare(ctx context.Context) error {
 	if decided != "" {
 		return m.checkResumes(decided, begun)
 	}
-	if err := datadir.CheckFinished(m.From); err != nil {
+	if err := datadir.CheckMovable(m.From); err != nil {
 		return err
 	}
 	if err := m.begin(begun); err != nil {
@@ -101,10 +101,7 @@ func (m *Move) Commit() error {
 	if err != nil {
 		return err
 	}
-	if err := m.From.SetBallast(0); err != nil { // a full disk is a common reason for a move
-		return err
-	}
-	if err := vfs.WriteFileAtomic(m.From, datadir.MovedMarker, marker); err != nil {
+	if err := m.decide(marker); err != nil {
 		return err
 	}
 	// The marker alone would not stop an earlier release, and an operator may delete the marker.
@@ -115,6 +112,17 @@ func (m *Move) Commit() error {
 		return err
 	}
 	return m.To.SyncDir(".")
+}
+
+// decide durably puts the marker in the original, whose disk may be full.
+func (m *Move) decide(marker []byte) error {
+	if err := m.From.SetBallast(0); err != nil {
+		return err
+	}
+	if decided, err := readMarker(m.From, datadir.MovedMarker); decided != "" || err != nil {
+		return errors.Join(err, m.From.SyncDir("."))
+	}
+	return datadir.MarkMoved(m.From, marker)
 }
 
 // readMarker returns a marker's text, or "" if there is no marker.

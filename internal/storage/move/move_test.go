@@ -69,8 +69,18 @@ func requireMoved(t *testing.T, from, to *memfs.FS, view vsr.View, blob []byte) 
 }
 
 // eachCut cuts the power at each call to either disk, and shows some of the pairs of disks that each cut could leave.
+// The original's disk has room, or has no byte free, or no inode.
 func eachCut(t *testing.T, examine func(from, to *memfs.FS)) {
-	rng, first := rand.New(rand.NewPCG(1, 0)), original(t)
+	roomy, noBytes, noInodes := original(t), original(t), original(t)
+	noBytes.SetCapacity(noBytes.Bytes())
+	noInodes.LeaveInodes(0)
+	for _, first := range []*memfs.FS{roomy, noBytes, noInodes} {
+		eachCutOf(t, first, examine)
+	}
+}
+
+func eachCutOf(t *testing.T, first *memfs.FS, examine func(from, to *memfs.FS)) {
+	rng := rand.New(rand.NewPCG(1, 0))
 	for side := range 2 {
 		for calls, err := 0, errCrash; errors.Is(err, errCrash); calls++ {
 			disks := [2]*memfs.FS{first.Clone(), memfs.New()}
@@ -92,6 +102,8 @@ func TestAnInterruptedMoveLeavesAtMostOneOriginalAndCanBeFinished(t *testing.T) 
 				t.Fatal("both directories have history")
 			}
 			view, blob = 2, []byte("2nd")
+			from.SetCapacity(0)
+			from.LeaveInodes(100)
 			runReplica(t, from, view, blob)
 		}
 		if err := run(t, from, to, 2); !errors.Is(err, ErrDone) {
@@ -133,5 +145,30 @@ func TestAMoveOverwritesNothing(t *testing.T) {
 	from, to := original(t), original(t)
 	if err := run(t, from, to, 1); !errors.Is(err, errNotEmpty) || !startsWithHistory(t, from) || !startsWithHistory(t, to) {
 		t.Errorf("the move gave %v, or has changed a directory", err)
+	}
+}
+
+func TestAMoveTakesAReplicaOffADiskThatIsCompletelyFull(t *testing.T) {
+	for _, damaged := range []string{"", "LABEL", "LABEL.copy"} {
+		from, to := original(t), memfs.New()
+		if damaged != "" {
+			check(t, from.Overwrite(damaged, make([]byte, 100)))
+		}
+		from.SetCapacity(from.Bytes())
+		check(t, run(t, from, to, 1))
+		requireMoved(t, from, to, 1, []byte("first"))
+		if _, err := datadir.Read(from); err != nil {
+			t.Errorf("with %q damaged, the original is left without a label: %v", damaged, err)
+		}
+	}
+}
+
+func TestASalvageThatRanOutOfSpaceGoesOnInTheNewDirectory(t *testing.T) {
+	from, to := original(t), memfs.New()
+	check(t, datadir.BeginSalvage(from))
+	from.SetCapacity(from.Bytes())
+	check(t, run(t, from, to, 1))
+	if err := datadir.CheckFinished(to); !errors.Is(err, datadir.ErrSalvaging) || errors.Is(err, datadir.ErrMoving) {
+		t.Errorf("a start on the new directory gives %v", err)
 	}
 }
