@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"net"
@@ -53,8 +54,19 @@ func (q *batcher) isGathering(s *stream, b *batch, now timing.Instant) bool {
 }
 
 // Call passes one caller's call on, in a batch with those of others. The batch fails over and is hedged like any other.
-// done follows the rules of [Client.SubmitAsync].
+// done follows the rules of [Client.SubmitAsync]. A payload over [MaxBatchBytes] would break the link for all callers.
 func (r Relay) Call(deadline time.Time, call *streamcodec.RelayedCall, done func(*streamcodec.RelayedAnswer, error)) {
+	r.enqueue(deadline, call, done)
+}
+
+// CallWhile is [Relay.Call] for a call that is withdrawn once ctx ends.
+func (r Relay) CallWhile(ctx context.Context, call *streamcodec.RelayedCall, done func(*streamcodec.RelayedAnswer, error)) {
+	deadline, _ := ctx.Deadline()
+	ref := r.enqueue(deadline, call, done)
+	context.AfterFunc(ctx, func() { r.Client.batcher.cancel(ref, ctx.Err()) })
+}
+
+func (r Relay) enqueue(deadline time.Time, call *streamcodec.RelayedCall, done relayedFunc) callRef {
 	pacedAs := pb.Verb_VERB_READ_LOG
 	switch call.Verb {
 	case pb.Verb_VERB_SUBMIT, pb.Verb_VERB_BALANCES, pb.Verb_VERB_LOOKUPS:
@@ -65,7 +77,7 @@ func (r Relay) Call(deadline time.Time, call *streamcodec.RelayedCall, done func
 		pacedAs = pb.Verb_VERB_LOOKUPS
 	default:
 	}
-	w := relayedFunc(done)
+	w := done
 	if r.Main != nil {
 		r.Client.shareSeen(r.Main)
 		w = func(a *streamcodec.RelayedAnswer, err error) {
@@ -74,7 +86,7 @@ func (r Relay) Call(deadline time.Time, call *streamcodec.RelayedCall, done func
 		}
 	}
 	traits, size := callTraits{variant: variant{verb: pb.Verb_VERB_RELAY}}, len(call.Payload)+streamcodec.MaxRelayOverhead
-	r.Client.batcher.enqueue(pacedAs, r.Client.deadlineOrDefault(deadline), traits, call.Items(), size, w, call.Append)
+	return r.Client.batcher.enqueue(pacedAs, r.Client.deadlineOrDefault(deadline), traits, call.Items(), size, w, call.Append)
 }
 
 // maxPageAttempts lets a front's page try a few replicas. Its caller then hears why it fails, as in a bucket's outage.

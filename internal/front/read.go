@@ -98,11 +98,15 @@ func (f *Front) Page(ctx context.Context, caller *api.Caller, request api.PageRe
 		return nil, api.ErrorOf(refusal)
 	}
 	call := &streamcodec.RelayedCall{Caller: caller.Caller, Verb: request.GetVerb(), Count: int(request.Limit), Small: request.Small}
-	call.Payload, _ = proto.Marshal(request.StreamRequest) // it has no text
+	call.Payload, _ = proto.Marshal(request.StreamRequest)             // it has no text
+	if size := len(call.Payload); size > streamcodec.MaxPayloadBytes { // the port has bounded every other kind of call
+		return nil, api.ErrorOf(failure(pb.Reason_REASON_INVALID, "the request has %d bytes, and no request for a page has over %d: check its page token", size, streamcodec.MaxPayloadBytes))
+	}
 	call.Checksum = ledger.ChecksumOf(call.Payload)
 	response, ended := new(pb.StreamResponse), make(chan *pb.Failure, 1)
-	deadline, _ := ctx.Deadline()
-	f.pages.Call(deadline, call, func(a *streamcodec.RelayedAnswer, err error) {
+	ctx, withdraw := context.WithCancel(ctx)
+	defer withdraw()
+	f.pages.CallWhile(ctx, call, func(a *streamcodec.RelayedAnswer, err error) {
 		if err != nil {
 			ended <- failureOf(err)
 			return

@@ -185,3 +185,19 @@ func TestATokenFitsOnlyItsOwnStatement(t *testing.T) {
 		t.Errorf("accepted for another account: %t, in another log: %t, cut short: %t", otherAccount, otherLog, cutShort)
 	}
 }
+
+func TestATokenWhoseNextPageIsOutsideItsRangeIsRefused(t *testing.T) {
+	open := Balance{Open: true}
+	for cursor, want := range map[Cursor]bool{
+		{From: 2, Through: 3, Next: 2}:                                   true,
+		{From: 2, Through: 3, Next: 1}:                                   false,
+		{From: 0, Through: 3, Next: 1}:                                   false,
+		{From: 4, Through: 3, Next: 4, NewestFirst: true, Running: open}: true,
+		{From: 4, Through: 3, Next: 5, NewestFirst: true, Running: open}: false,
+		{From: 9, Through: 3, Next: 5, NewestFirst: true, Running: open}: false,
+	} {
+		if _, ok := ParseToken(cursor.Token(testLog, ledger.ID{1}), testLog, ledger.ID{1}); ok != want {
+			t.Errorf("%+v was accepted: %t", cursor, ok)
+		}
+	}
+}

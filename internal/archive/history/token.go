@@ -35,5 +35,13 @@ func ParseToken(token []byte, log vsr.LogID, account ledger.ID) (c Cursor, ok bo
 		*balance = Balance{r.Varint(), r.Varint(), r.Bool()}
 	}
 	c.NewestFirst = r.Len() > hashBytes
-	return c, c.Next > 0 && !c.Finished() && bytes.Equal(token, c.Token(log, account))
+	return c, c.isInItsRange() && !c.Finished() && bytes.Equal(token, c.Token(log, account))
+}
+
+// isInItsRange reports whether the next page begins among the positions that the statement covers.
+func (c *Cursor) isInItsRange() bool {
+	if c.NewestFirst {
+		return c.From == c.Through+1 && 0 < c.Next && c.Next <= c.From
+	}
+	return 0 < c.From && c.From <= c.Next && c.Next <= c.Through
 }

@@ -103,8 +103,9 @@ var codes = map[pb.Reason]connect.Code{
 	pb.Reason_REASON_NOT_FINALIZED:     connect.CodeFailedPrecondition,
 }
 
+// codeOf gives UNAVAILABLE to a refusal that only this front makes, since stock gRPC takes no other code to another server.
 func codeOf(f *pb.Failure) connect.Code {
-	if f == frontSaturated {
+	if f == frontSaturated || f.GetReason() == pb.Reason_REASON_DENIED && f.GetTryAnother() {
 		return connect.CodeUnavailable
 	}
 	return codes[f.GetReason()]

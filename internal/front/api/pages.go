@@ -315,7 +315,9 @@ func takeTurn[Page any](ctx context.Context, p *pageScheduler, t *tenant, format
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		page, records, err = readPage()
+		if failure := contain(t.logger, func() { page, records, err = readPage() }); failure != nil {
+			err = failure
+		}
 	}()
 	go p.endTurn(done, func() time.Duration { return time.Duration(records) * format.recordTime })
 	select {

@@ -58,6 +58,7 @@ type tenant struct {
 	encoder           sizedTurns                // held while a wide response is built and encoded; see [caller.awaitEncoder]
 	decodings         sizedTurns                // held while the RPC library decodes a request; see [caller.takeTurn]
 	encodings         sizedTurns                // the same, while it encodes a response
+	logger            *slog.Logger              // the server's
 	reservations      map[*reservation]struct{} // guarded by the quota's lock
 
 	undecoded decodeQueue
@@ -102,7 +103,7 @@ func (q *quota) openAs(name string, caller streamcodec.Caller, socket io.Closer)
 		t = &tenant{
 			name: name, id: id, party: ledger.Party(pki.Role(caller.Role).Party()), caller: Caller{caller, id}, since: time.Now(),
 			nextReader: semaphore.NewWeighted(1), nextArchiveReader: semaphore.NewWeighted(1), nextSeenCheck: semaphore.NewWeighted(1),
-			reservations: map[*reservation]struct{}{},
+			reservations: map[*reservation]struct{}{}, logger: q.logger,
 		}
 		q.tenants[id] = t
 	}

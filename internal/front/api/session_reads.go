@@ -185,7 +185,12 @@ func sendPage[Query any](s *session, r reply, parse func(*pb.StreamRequest) (Que
 	query, f := parse(r.request)
 	if f == nil && s.awaitWindow(pageCost) {
 		go func() {
-			used := min(requestCost+len(r.request.GetPayload())+fill(&r, query), pageCost)
+			used, begun := requestCost+len(r.request.GetPayload()), r
+			if err := contain(s.server.options.Logger, func() { used += fill(&r, query) }); err != nil {
+				r = begun
+				r.err = err
+			}
+			used = min(used, pageCost)
 			r.pageSum = r.sumOfPage()
 			if again, _ := parse(r.request); !reflect.DeepEqual(query, again) {
 				r.err = errCorruptResult

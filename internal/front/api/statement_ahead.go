@@ -60,7 +60,9 @@ func (r *readAhead) start(key pageKey, read func() (*history.Statement, error)) 
 	page := &pageAhead{done: make(chan struct{})}
 	r.pages[key] = page
 	go func() {
-		page.statement, page.err = read()
+		if err := contain(key.reader.logger, func() { page.statement, page.err = read() }); err != nil {
+			page.err = err
+		}
 		if page.err != nil {
 			r.remove(key) // a reader that comes later tries again
 		} else {
