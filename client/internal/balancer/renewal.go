@@ -55,8 +55,8 @@ type presentedCertificate struct {
 	current func() (*tls.Certificate, error) // makes the handshake's choice again
 }
 
-// record makes a handshake fill in p. A configuration without a callback can't change its certificate.
-func (p *presentedCertificate) record(config *tls.Config) {
+// record makes a handshake fill in p, and then call chosen. A configuration without a callback can't change its certificate.
+func (p *presentedCertificate) record(config *tls.Config, chosen func()) {
 	choose := config.GetClientCertificate
 	if choose == nil {
 		return
@@ -66,6 +66,7 @@ func (p *presentedCertificate) record(config *tls.Config) {
 		if role, ok := roleOf(pair); err == nil && ok {
 			p.role = role
 			p.current = func() (*tls.Certificate, error) { return choose(request) }
+			chosen()
 		}
 		return pair, err
 	}

@@ -7,11 +7,13 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/server/pki"
 )
 
-// A guardedSocket is a socket to a replica, which is closed when the client learns that the replica's certificate is revoked.
+// A guardedSocket is a socket to a replica, which is closed when the client learns that the replica's certificate
+// is revoked, or when new files of the client's no longer trust that certificate.
 type guardedSocket struct {
 	net.Conn
 	watchlist   *pki.Watchlist
@@ -19,10 +21,12 @@ type guardedSocket struct {
 	toFront     bool                 // that certificate is a front's
 	presented   presentedCertificate // the client's own, also set by the handshake
 	isStream    bool                 // it carries a batch stream, on which the replica announces changes of its list
+	verifyAgain func() error         // repeats the configuration's own check of the certificate; may be nil
 	revoked     atomic.Pointer[error]
 
 	mu      sync.Mutex
-	release func() // takes the socket off the watchlist; nil if it is not there
+	release func()      // takes the socket off the watchlist; nil if it is not there
+	recheck *time.Timer // of [guardedSocket.followAuthorities]; may be nil
 	closed  bool
 }
 
@@ -36,6 +40,7 @@ func (s *guardedSocket) checkRevocations(config *tls.Config) {
 			if err := verify(state); err != nil {
 				return err
 			}
+			s.verifyAgain = func() error { return verify(state) }
 		}
 		s.certificate = state.PeerCertificates[0]
 		server, _ := pki.Identify(s.certificate)
@@ -49,6 +54,26 @@ func (s *guardedSocket) checkRevocations(config *tls.Config) {
 		}
 		return nil
 	}
+}
+
+// followAuthorities verifies the replica again whenever the client's files have changed, until the socket is closed.
+// A configuration shows such a change only by choosing another object than last as the client's certificate.
+func (s *guardedSocket) followAuthorities(last *tls.Certificate) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed || s.verifyAgain == nil {
+		return
+	}
+	s.recheck = time.AfterFunc(renewalPollInterval, func() {
+		pair, _ := s.presented.current()
+		if pair != last {
+			if err := s.verifyAgain(); err != nil {
+				s.cut(err)
+				return
+			}
+		}
+		s.followAuthorities(pair)
+	})
 }
 
 // hear takes in the replica's statement of which replicas are revoked.
@@ -94,6 +119,9 @@ func (s *guardedSocket) Close() error {
 	s.closed = true
 	if s.release != nil {
 		s.release()
+	}
+	if s.recheck != nil {
+		s.recheck.Stop()
 	}
 	return s.Conn.Close()
 }

@@ -72,16 +72,16 @@ func newClientConn(raw net.Conn, p *clientPort) *clientConn {
 }
 
 // bindCertificate moves the connection to its certificate's tenant, and arranges for the
-// connection to be closed if the certificate is revoked or expires.
+// connection to be closed if the certificate is revoked, expires or loses its authority.
 func (c *clientConn) bindCertificate(state tls.ConnectionState) {
 	chain := state.PeerCertificates
-	holder, _ := pki.HolderOf(chain[0]) // the handshake verified the certificate
+	holder := c.port.options.Credentials.HolderOfChain(chain)
 	c.holder, c.tenant = &holder, holder.String()
 	// Every call reads these, and the connections of one certificate can share them in the processor's cache.
 	c.role, c.name = unique.Make(holder.Role), unique.Make(holder.Name)
 	holder.Role, holder.Name = c.role.Value(), c.name.Value()
 	c.port.limiter.reassign(c)
-	release := c.port.options.Credentials.Guard(chain[0], func(error) { c.port.closer.cut(c) })
+	release := c.port.options.Credentials.GuardChain(chain, func(error) { c.port.closer.cut(c) })
 	expiry := time.AfterFunc(c.port.options.Credentials.TimeLeft(chain), func() { c.port.closer.cut(c) })
 	context.AfterFunc(c.open, func() {
 		release()

@@ -15,7 +15,7 @@ type rateOrder struct {
 	release func() // stops watching the certificate of the latest order; may be nil
 }
 
-// orderRebuildRate limits rebuilds until the next order, or until the holder is revoked. The holder is nil for plain text.
+// orderRebuildRate limits rebuilds until the next order, or until the holder is revoked or loses its authority. The holder is nil for plain text.
 func (s *Server) orderRebuildRate(holder *pki.Holder, bytesPerSecond int64) {
 	order := &s.rateOrder
 	order.mu.Lock()
@@ -37,6 +37,6 @@ func (s *Server) cancelRateOrder(number int) {
 	defer order.mu.Unlock()
 	if number == order.count {
 		s.backend.SetRebuildMaxRate(replica.ConfiguredRate)
-		s.options.Logger.Info("the rebuild's maximum rate is the configured one again, because the certificate that changed it is revoked")
+		s.options.Logger.Info("the rebuild's maximum rate is the configured one again, because the certificate that changed it is revoked, or has lost its authority")
 	}
 }

@@ -30,7 +30,7 @@ func (s adminService) GetSettings(ctx context.Context, _ *connect.Request[pb.Get
 	}
 	list := pki.DecodeRevocations(settings.Revoked)
 	for _, name := range slices.Sorted(maps.Keys(list)) {
-		response.Revocations = append(response.Revocations, &pb.Revocation{Name: name, Cutoff: timestamppb.New(list[name].Cutoff), Token: list[name].Token})
+		response.Revocations = append(response.Revocations, &pb.Revocation{Name: name, Cutoff: timestamppb.New(list[name].Cutoff), Token: list[name].Token, Spared: list[name].Spared})
 	}
 	for _, g := range settings.Fronts.Grants() {
 		response.Fronts = append(response.Fronts, &pb.Front{Name: g.Front, Site: g.Site, Address: g.Address, Writers: g.Writers})

@@ -25,10 +25,13 @@ type chainKey struct {
 	usage x509.ExtKeyUsage
 }
 
-type verdict struct{ given, expires time.Time }
+type verdict struct {
+	given time.Time
+	trust
+}
 
 // verify is [verifyChain], with the cache before it.
-func (c *chainCache) verify(chain []*x509.Certificate, roots *x509.CertPool, usage x509.ExtKeyUsage, now time.Time) (time.Time, error) {
+func (c *chainCache) verify(chain []*x509.Certificate, roots *x509.CertPool, usage x509.ExtKeyUsage, now time.Time) (trust, error) {
 	hash, key := sha256.New(), chainKey{usage: usage}
 	for _, cert := range chain {
 		hash.Write(cert.Raw)
@@ -38,16 +41,16 @@ func (c *chainCache) verify(chain []*x509.Certificate, roots *x509.CertPool, usa
 	v := c.chains[key]
 	c.mu.Unlock()
 	if age := now.Sub(v.given); age >= 0 && age < cacheLifetime && now.Before(v.expires) {
-		return v.expires, nil
+		return v.trust, nil
 	}
-	expires, err := verifyChain(chain, roots, usage, now)
+	found, err := verifyChain(chain, roots, usage, now)
 	if err == nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if c.chains == nil || len(c.chains) >= maxCachedChains {
 			c.chains = map[chainKey]verdict{}
 		}
-		c.chains[key] = verdict{now, expires}
+		c.chains[key] = verdict{now, found}
 	}
-	return expires, err
+	return found, err
 }

@@ -17,16 +17,20 @@ const maxChainLength = 4
 // as P-256, and the caller chooses the key exchange before it has authenticated.
 var cheapKeyExchanges = []tls.CurveID{tls.X25519MLKEM768, tls.X25519, tls.CurveP256}
 
+// A trust is what the verification of a chain has found.
+type trust struct {
+	expires     time.Time     // when the first certificate of the chain does, the root included
+	authorities []authorityID // those in ca.crt that vouch for the chain
+}
+
 // verifyChain verifies a chain in which each certificate is followed by its issuer.
 //
 // The standard library searches from the leaf upward, and checks up to 100 signatures with
 // keys that the caller chose. This function goes from the root downward, so that it only ever
 // checks a signature with the key of an authority that it already trusts.
-//
-// It returns when the chain stops being valid, which is when the first of its certificates expires, the root included.
-func verifyChain(chain []*x509.Certificate, roots *x509.CertPool, usage x509.ExtKeyUsage, now time.Time) (expires time.Time, _ error) {
+func verifyChain(chain []*x509.Certificate, roots *x509.CertPool, usage x509.ExtKeyUsage, now time.Time) (found trust, _ error) {
 	if len(chain) > maxChainLength {
-		return expires, fmt.Errorf("its chain has %d certificates, and at most %d are allowed", len(chain), maxChainLength)
+		return found, fmt.Errorf("its chain has %d certificates, and at most %d are allowed", len(chain), maxChainLength)
 	}
 	options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
 	options.CurrentTime = now
@@ -44,9 +48,10 @@ func verifyChain(chain []*x509.Certificate, roots *x509.CertPool, usage x509.Ext
 	}
 	for _, path := range paths {
 		first := slices.MinFunc(path, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
-		if first.NotAfter.After(expires) {
-			expires = first.NotAfter
+		if first.NotAfter.After(found.expires) {
+			found.expires = first.NotAfter
 		}
+		found.authorities = append(found.authorities, idOfAuthority(path[len(path)-1]))
 	}
-	return expires, err
+	return found, err
 }

@@ -27,7 +27,7 @@ const reloadInterval = time.Second
 // or the last valid set while the files are broken or partly replaced.
 //
 // To rotate the authority, put both the old and the new one in every ca.crt, renew all other
-// certificates, and then remove the old one.
+// certificates, and then remove the old one. That closes the guarded connections which only the old one vouches for.
 type Credentials struct {
 	dir, name string
 	identity  Identity
@@ -62,7 +62,7 @@ func Load(dir, name string) (*Credentials, error) {
 		return nil, err
 	}
 	c.identity = m.identity
-	c.loaded.Store(m)
+	c.use(m)
 	return c, nil
 }
 
@@ -95,7 +95,7 @@ func (c *Credentials) reload() error {
 		return fmt.Errorf("%s is not valid before %s, and will be used from then on; check the clock",
 			filepath.Join(c.dir, c.name+certSuffix), m.pair.Leaf.NotBefore.Format(time.RFC3339))
 	}
-	c.loaded.Store(m)
+	c.use(m)
 	return nil
 }
 
@@ -156,22 +156,23 @@ func (m *material) parse(name string) error {
 	for _, authority := range m.trusted {
 		m.roots.AddCert(authority)
 	}
-	m.identity, m.expires, err = m.verify(chain, x509.ExtKeyUsageClientAuth)
+	id, found, err := m.verify(chain, x509.ExtKeyUsageClientAuth)
+	m.identity, m.expires = id, found.expires
 	if err == nil && m.identity.Role.isServer() {
 		_, _, err = m.verify(chain, x509.ExtKeyUsageServerAuth)
 	}
 	return err
 }
 
-// verify returns a chain's holder, and when the chain expires.
-func (m *material) verify(chain []*x509.Certificate, usage x509.ExtKeyUsage) (id Identity, expires time.Time, err error) {
+// verify returns a chain's holder, and how far the chain is trusted.
+func (m *material) verify(chain []*x509.Certificate, usage x509.ExtKeyUsage) (id Identity, found trust, err error) {
 	if id, err = Identify(chain[0]); err != nil {
-		return id, expires, err
+		return id, found, err
 	}
 	if usage == x509.ExtKeyUsageServerAuth && !id.Role.isServer() {
-		return id, expires, fmt.Errorf("%v is not a replica", id)
+		return id, found, fmt.Errorf("%v is not a replica", id)
 	}
-	expires, err = m.verified.verify(chain, m.roots, usage, m.clock.timeFor(chain))
+	found, err = m.verified.verify(chain, m.roots, usage, m.clock.timeFor(chain))
 	switch invalid, _ := errors.AsType[x509.CertificateInvalidError](err); {
 	case errors.As(err, new(x509.UnknownAuthorityError)):
 		err = fmt.Errorf("the certificate of %v was not signed by the authority in our ca.crt; check the address, and that all certificates "+
@@ -181,7 +182,7 @@ func (m *material) verify(chain []*x509.Certificate, usage x509.ExtKeyUsage) (id
 	case err != nil:
 		err = fmt.Errorf("the certificate of %v: %w; check the clock, or renew it with `ledgerlog certs` or at your own authority", id, err)
 	}
-	return id, expires, err
+	return id, found, err
 }
 
 // verifier returns a TLS callback that accepts a certificate if it belongs to this cluster,
@@ -191,7 +192,7 @@ func (c *Credentials) verifier(usage x509.ExtKeyUsage, checkRevocation func(*x50
 		if len(state.PeerCertificates) == 0 {
 			return nil // a client that ClientAuth allowed to send none; a server always sends one
 		}
-		id, expires, err := c.current().verify(state.PeerCertificates, usage)
+		id, found, err := c.current().verify(state.PeerCertificates, usage)
 		if err == nil && id.Cluster != c.identity.Cluster {
 			err = fmt.Errorf("it is %v, and this is cluster %q; check the address", id, c.identity.Cluster)
 		}
@@ -205,7 +206,7 @@ func (c *Credentials) verifier(usage x509.ExtKeyUsage, checkRevocation func(*x50
 			return fmt.Errorf("%w: %w", ErrUntrusted, err)
 		}
 		if id.Role == RoleReplica && c.CheckRevocation(state.PeerCertificates[0]) == nil {
-			c.replicaExpiries[id.Slot].Store(&expires)
+			c.replicaExpiries[id.Slot].Store(&found.expires)
 		}
 		return nil
 	}

@@ -7,8 +7,8 @@ import (
 
 // TimeLeft returns for how long a client's chain stays valid, which is negative if it is not valid now.
 func (c *Credentials) TimeLeft(chain []*x509.Certificate) time.Duration {
-	_, expires, _ := c.loaded.Load().verify(chain, x509.ExtKeyUsageClientAuth)
-	return expires.Sub(c.clock.now())
+	_, found, _ := c.loaded.Load().verify(chain, x509.ExtKeyUsageClientAuth)
+	return found.expires.Sub(c.clock.now())
 }
 
 // HasExpired reports whether the certificate that a replica last presented has expired. For

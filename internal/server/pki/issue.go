@@ -223,6 +223,9 @@ func (a authority) issue(id Identity, template *x509.Certificate) error {
 	template.Subject = pkix.Name{Organization: []string{id.Cluster}, CommonName: id.Name}
 	template.KeyUsage = x509.KeyUsageDigitalSignature
 	replaced, _ := ReadCertificate(a.dir, id.Name) // nil if there is none
+	if replaced != nil {
+		template.Subject.OrganizationalUnit = []string{renewalUnit}
+	}
 	template.NotBefore = validFrom(time.Now(), replaced, a.trusted)
 	if now := time.Now(); token != "" && template.NotBefore.After(now) {
 		template.NotBefore = now // the token sets it apart from the one that it replaces
@@ -232,6 +235,15 @@ func (a authority) issue(id Identity, template *x509.Certificate) error {
 		return fmt.Errorf("signing the certificate of %v: %w", id, err)
 	}
 	return save(a.dir, id.Name, pair)
+}
+
+// renewalUnit is the organizational unit of a certificate that has replaced another, and so another key, in its directory.
+const renewalUnit = "renewal"
+
+// IsFreshRenewal reports whether this package has made a certificate within the last day, in place of an earlier one.
+func IsFreshRenewal(cert *x509.Certificate) bool {
+	made := cert.NotAfter.AddDate(-holderYears, 0, 0) // its start may be backdated
+	return IsOwn(cert) && slices.Contains(cert.Subject.OrganizationalUnit, renewalUnit) && time.Since(made) < 24*time.Hour
 }
 
 // sign makes a key and its certificate, which is self-signed if issuer is nil.

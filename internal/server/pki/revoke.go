@@ -40,12 +40,15 @@ type Holder struct {
 	validFrom   time.Time
 	tokens      []string
 	fingerprint string
+
+	hasChain    bool          // the holder is from [Credentials.HolderOfChain]
+	authorities []authorityID // that vouched for that chain
 }
 
 // HolderOf reads a certificate's holder. It does not verify the certificate.
 func HolderOf(cert *x509.Certificate) (Holder, error) {
 	id, err := Identify(cert)
-	return Holder{Identity: id, validFrom: cert.NotBefore, tokens: tokensOf(cert), fingerprint: fingerprint(cert)}, err
+	return Holder{Identity: id, validFrom: cert.NotBefore, tokens: tokensOf(cert), fingerprint: Fingerprint(cert)}, err
 }
 
 // Check returns an error if a certificate is revoked.

@@ -45,7 +45,7 @@ type Exemptions struct {
 func NewExemptions(spared *x509.Certificate) Exemptions {
 	e := Exemptions{Token: strings.ToLower(rand.Text()[:tokenLength])}
 	if spared != nil {
-		e.Spared = fingerprint(spared)
+		e.Spared = Fingerprint(spared)
 	}
 	return e
 }
@@ -71,8 +71,8 @@ func decodeExemptions(encoded string) (e Exemptions) {
 	return e
 }
 
-// fingerprint leaves out the signature, which a holder can alter without making it invalid.
-func fingerprint(cert *x509.Certificate) string {
+// Fingerprint identifies a certificate. It leaves out the signature, which a holder can alter without making it invalid.
+func Fingerprint(cert *x509.Certificate) string {
 	sum := sha256.Sum256(cert.RawTBSCertificate)
 	return base64.RawURLEncoding.EncodeToString(sum[:16])
 }

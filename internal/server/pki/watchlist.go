@@ -7,8 +7,8 @@ import (
 	"sync"
 )
 
-// A Watchlist holds the revocations in force, and the open connections that a later revocation
-// must close. The zero value is ready for use.
+// A Watchlist holds the revocations in force, and the open connections that a later revocation,
+// or the removal of an authority, must close. The zero value is ready for use.
 //
 // It has two sources. A replica enforces the list in its own log. A client has no log, and a replica that
 // is starting may have an old one or none, so both also enforce a newer list that they hear from replicas.
@@ -16,6 +16,8 @@ import (
 type Watchlist struct {
 	mu     sync.Mutex
 	guards map[*guard]struct{}
+
+	authorities []authorityID // in ca.crt; only [Credentials] have any
 
 	own               Statement
 	ofReplicas, whole []byte // own, encoded
@@ -40,6 +42,10 @@ type guard struct {
 // If the holder is a replica or a front that has been heard, the caller must pass each change of its list to [Watchlist.Hear] meanwhile.
 func (w *Watchlist) Guard(cert *x509.Certificate, cut func(why error)) (release func()) {
 	holder, _ := HolderOf(cert)
+	return w.guardAs(holder, cert, cut)
+}
+
+func (w *Watchlist) guardAs(holder Holder, cert *x509.Certificate, cut func(why error)) (release func()) {
 	g := &guard{holder: holder, follows: w.witnessesLike(holder), cut: cut}
 	if holder.Role == RoleReplica {
 		g.der = cert.Raw
@@ -109,7 +115,7 @@ func (w *Watchlist) CheckRevocation(cert *x509.Certificate) error {
 }
 
 func (w *Watchlist) check(h Holder) error {
-	err := cmp.Or(w.witnesses.check(h, w.own.Index), w.own.List.CheckHolder(h))
+	err := cmp.Or(w.checkAuthority(h), w.witnesses.check(h, w.own.Index), w.own.List.CheckHolder(h))
 	if err == nil && h.Role == RoleFront && !slices.ContainsFunc(w.witnesses.heard, w.witnesses.isCurrent) {
 		return w.fronts.check(h, 0)
 	}

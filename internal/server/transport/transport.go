@@ -298,7 +298,7 @@ func (t *Transport) serve(p *peer, c *connection) error {
 		}
 	}
 	var revoked atomic.Bool // frames may have been buffered before the socket was closed
-	defer t.config.Credentials.Guard(c.secure.ConnectionState().PeerCertificates[0], func(why error) {
+	defer t.config.Credentials.GuardChain(c.secure.ConnectionState().PeerCertificates, func(why error) {
 		revoked.Store(true)
 		c.socket.close(why)
 	})()

@@ -24,6 +24,8 @@ func init() {
 	add("front-answers-at-any-address", "./internal/server/pki", "OnlyClientsAccept", patch{"server/pki/credentials.go", `VerifyHostname(state.ServerName); err != nil`, `VerifyHostname(state.ServerName); false`})
 	add("front-passes-for-a-replica", "./internal/server/pki", "OnlyClientsAccept", patch{"server/pki/credentials.go", `case !c.identity.Role.isClient():`, `case false:`})
 	add("fronts-revoke-a-replica", "./internal/server/pki", "FrontsAreWitnesses", patch{"server/pki/watchlist.go", `err == nil && h.Role == RoleFront &&`, `err == nil &&`})
+	add("removed-authority-stays-connected", "./internal/server/pki", "RemovingAnAuthority", patch{"server/pki/authorities.go", `if h.hasChain &&`, `if false &&`})
+	add("front-relays-an-oversized-page", "./internal/front", "AnOversizedPageToken", patch{"front/read.go", `size > streamcodec.MaxPayloadBytes {`, `false {`})
 	add("front-logs-an-admin", "./internal/execution/ledger", "AWriterThroughAFront", patch{"execution/ledger/writers.go", `w.Admin && w.Front == ""`, `w.Admin`})
 	add("memo-matches-by-hash-alone", "./internal/front/h2", "FuzzMemo", patch{"front/h2/memo.go", ` || m.before != string(s.before)`, ``})
 }

@@ -900,7 +900,10 @@ type Revocation struct {
 	Cutoff *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
 	// Output only, and set by RevokeAll or by a replica's removal. A new certificate of this name
 	// must hold the URI ledgerlog-token://identity/TOKEN, which shows that it was issued afterwards.
-	Token         string `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
+	Token string `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
+	// Output only. If set, it is the fingerprint of one certificate that still works without the token:
+	// the first 16 bytes of the SHA-256 of its TBSCertificate, in base64url.
+	Spared        string `protobuf:"bytes,4,opt,name=spared,proto3" json:"spared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -952,6 +955,13 @@ func (x *Revocation) GetCutoff() *timestamppb.Timestamp {
 func (x *Revocation) GetToken() string {
 	if x != nil {
 		return x.Token
+	}
+	return ""
+}
+
+func (x *Revocation) GetSpared() string {
+	if x != nil {
+		return x.Spared
 	}
 	return ""
 }
@@ -2233,12 +2243,13 @@ const file_ledgerlog_v1_admin_proto_rawDesc = "" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12!\n" +
 	"\fskip_through\x18\x03 \x01(\x04R\vskipThrough\x12+\n" +
 	"\x11snapshot_position\x18\x04 \x01(\x04R\x10snapshotPosition\x12:\n" +
-	"\x19snapshot_settings_version\x18\x05 \x01(\x04R\x17snapshotSettingsVersion\"j\n" +
+	"\x19snapshot_settings_version\x18\x05 \x01(\x04R\x17snapshotSettingsVersion\"\x82\x01\n" +
 	"\n" +
 	"Revocation\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x122\n" +
 	"\x06cutoff\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x06cutoff\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\tR\x05token\"\xcc\x01\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\x12\x16\n" +
+	"\x06spared\x18\x04 \x01(\tR\x06spared\"\xcc\x01\n" +
 	"\x13SetRetentionRequest\x12!\n" +
 	"\fretain_bytes\x18\x01 \x01(\x03R\vretainBytes\x128\n" +
 	"\n" +
