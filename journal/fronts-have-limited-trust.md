@@ -27,7 +27,7 @@ Go's TLS hides an IP address from the verifier, so a stock client that dials one
 
 The outside checker requires that a certificate is refused in every call that begins after `certs revoke` has ended. A front that is cut off serves until its lease ends.
 We could have excused fronts from that rule, or made the command ask each front. The first narrows a promise, and the second can't reach the front that matters.
-So the command waits out the lease, which takes three seconds, in a cluster that has fronts.
+So the command waits out the lease, which takes three seconds. It does so [even if it knows of no front](bugs/leads-revoke-does-not-wait-for-a-removed-front.md).
 
 **Clients that know only fronts take fronts for witnesses,** by the same vote as replicas, but only about other fronts, and only while they follow no replica.
 A stolen key can then tie a client that knows just two fronts to itself, until it is revoked. That client sent it calls anyway. A list signed by a replica would prevent even this, but a front could replay an old list.
