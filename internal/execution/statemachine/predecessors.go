@@ -25,27 +25,36 @@ func readPredecessor(r *wire.Reader) (p Predecessor) {
 	return p
 }
 
+// earlierLogs returns the predecessor's own predecessors, and the logs that were given up for an earlier log's history.
+// They are stored as one list. From [vsr.Version8] on, the zero Predecessor may end the first part.
+func (s Settings) earlierLogs() (chain, replaced []Predecessor) {
+	for r := wire.NewReader([]byte(s.earlier)); r.Len() > 0 && r.Err() == nil; {
+		chain = append(chain, readPredecessor(r))
+	}
+	if i := slices.Index(chain, Predecessor{}); i >= 0 {
+		return chain[:i:i], chain[i+1:]
+	}
+	return chain, nil
+}
+
+func encodeEarlierLogs(chain, replaced []Predecessor) string {
+	if len(replaced) > 0 {
+		chain = slices.Concat(chain, []Predecessor{{}}, replaced)
+	}
+	var b []byte
+	for _, p := range chain {
+		b = p.append(b)
+	}
+	return string(b)
+}
+
 // Predecessors returns the log's predecessor, then that log's, and so on, as far as [legacy.Rules.KeepsPredecessors] has kept them.
 func (s Settings) Predecessors() (chain []Predecessor) {
 	if s.Predecessor != (Predecessor{}) {
 		chain = append(chain, s.Predecessor)
 	}
-	return append(chain, decodePredecessors(s.earlier)...)
-}
-
-func decodePredecessors(encoded string) (list []Predecessor) {
-	for r := wire.NewReader([]byte(encoded)); r.Len() > 0 && r.Err() == nil; {
-		list = append(list, readPredecessor(r))
-	}
-	return list
-}
-
-func encodePredecessors(list []Predecessor) string {
-	var b []byte
-	for _, p := range list {
-		b = p.append(b)
-	}
-	return string(b)
+	earlier, _ := s.earlierLogs()
+	return append(chain, earlier...)
 }
 
 // Forks returns every log that the cluster is known to have run before this one, each with the last position that it shares with
@@ -55,7 +64,8 @@ func (s Settings) Forks() []Predecessor {
 	for i := 1; i < len(forks); i++ {
 		forks[i].Position = min(forks[i].Position, forks[i-1].Position)
 	}
-	return append(forks, decodePredecessors(s.replaced)...)
+	_, replaced := s.earlierLogs()
+	return append(forks, replaced...)
 }
 
 // Replacing follows [Settings.Continuing], and adds to the [Settings.Forks] of a new log at a cluster version.
@@ -64,14 +74,15 @@ func (s Settings) Replacing(logs []Predecessor, version vsr.Version) Settings {
 	if version < vsr.Version8 {
 		return s
 	}
+	chain, inherited := s.earlierLogs()
 	var replaced []Predecessor
-	for _, p := range slices.Concat(decodePredecessors(s.replaced), logs) {
+	for _, p := range slices.Concat(inherited, logs) {
 		isKnown := func(known Predecessor) bool { return known.Log == p.Log }
 		if !slices.ContainsFunc(slices.Concat(s.Predecessors(), replaced), isKnown) {
 			replaced = append(replaced, Predecessor{p.Log, min(p.Position, s.Predecessor.Position)})
 		}
 	}
-	s.replaced = encodePredecessors(replaced)
+	s.earlier = encodeEarlierLogs(chain, replaced)
 	return s
 }
 
@@ -80,7 +91,8 @@ func (s Settings) Continuing(old Predecessor, forkedAt int64, rules *Rules) Sett
 	if !rules.KeepsPredecessors {
 		s.earlier, s.ForkedAt = "", 0 // a restore may have undone an upgrade
 	} else if old.Log != s.Predecessor.Log { // a salvage that is run again finds its predecessor in place
-		s.earlier, s.ForkedAt = encodePredecessors(s.Predecessors()), forkedAt
+		_, replaced := s.earlierLogs()
+		s.earlier, s.ForkedAt = encodeEarlierLogs(s.Predecessors(), replaced), forkedAt
 	}
 	s.Predecessor = old
 	return s

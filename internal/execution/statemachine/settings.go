@@ -50,10 +50,8 @@ type Settings struct {
 	Directory Directory
 	// Predecessor is zero unless this log was begun on the history of another. It never changes.
 	Predecessor Predecessor
-	// earlier encodes the rest of [Settings.Predecessors].
+	// earlier encodes the rest of [Settings.Forks]: see [Settings.earlierLogs].
 	earlier string
-	// replaced encodes the rest of [Settings.Forks]. It is empty before [vsr.Version8].
-	replaced string
 	// ForkedAt is the time, in Unix nanoseconds, of the predecessor's state on which this log began.
 	// It is zero before [legacy.Rules.KeepsPredecessors], and if that state had records that the predecessor may lack.
 	ForkedAt int64
@@ -135,8 +133,7 @@ func (s Settings) Encode() []byte {
 		b = binary.AppendUvarint(b, uint64(id))
 	}
 	// The remaining fields were added later. Each is left out if it and all that follow it are zero.
-	hasReplaced := s.replaced != ""
-	hasFronts := hasReplaced || s.Fronts != delegation.Table{}
+	hasFronts := s.Fronts != delegation.Table{}
 	hasMemory := hasFronts || s.Archive.Memory != ArchiveMemory{}
 	hasForkedAt := hasMemory || s.ForkedAt != 0
 	hasEarlier := hasForkedAt || s.earlier != ""
@@ -170,9 +167,6 @@ func (s Settings) Encode() []byte {
 	}
 	if hasFronts {
 		b = wire.AppendBytes(b, []byte(s.Fronts.Encoded()))
-	}
-	if hasReplaced {
-		b = wire.AppendBytes(b, []byte(s.replaced))
 	}
 	return b
 }
@@ -219,9 +213,6 @@ func DecodeSettings(b []byte) (Settings, error) {
 		fronts, err := delegation.Decode(string(r.Bytes()))
 		r.Require(err == nil)
 		s.Fronts = fronts
-	}
-	if r.Len() > 0 {
-		s.replaced = string(r.Bytes())
 	}
 	if err := r.Finish(); err != nil {
 		return Settings{}, fmt.Errorf("settings: %w", err)

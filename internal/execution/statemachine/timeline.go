@@ -42,7 +42,7 @@ func (s Settings) Limits() Settings { return Settings{}.WithLimits(s) }
 // WithLimits returns s with the [Settings.Limits] of other settings.
 func (s Settings) WithLimits(other Settings) Settings {
 	other.Revoked, other.Directory, other.Archive, other.Fronts = s.Revoked, s.Directory, s.Archive, s.Fronts
-	other.Predecessor, other.earlier, other.replaced, other.ForkedAt = s.Predecessor, s.earlier, s.replaced, s.ForkedAt
+	other.Predecessor, other.earlier, other.ForkedAt = s.Predecessor, s.earlier, s.ForkedAt
 	other.hold, other.Version, other.changes = s.hold, s.Version, s.changes
 	return other
 }

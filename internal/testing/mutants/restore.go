@@ -41,6 +41,6 @@ func init() {
 		restore("drill-revives-an-old-token", "NeitherRevives",
 			patch{"archive/restore/present.go", `list = list.Minus(had)`, `_ = had`}),
 		restore("new-log-forgets-earlier-logs", "NeverArchived|ANewLogIsRestoredToAPointBeforeItsFirstSnapshot",
-			patch{"execution/statemachine/predecessors.go", `= encodePredecessors(s.Predecessors()), forkedAt`, `= "", forkedAt`}),
+			patch{"execution/statemachine/predecessors.go", `encodeEarlierLogs(s.Predecessors(), replaced)`, `encodeEarlierLogs(nil, replaced)`}),
 	)
 }
