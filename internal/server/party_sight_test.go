@@ -146,7 +146,8 @@ func (c *cluster) checkStatementsOfShop(addresses []string, payments string) {
 							ids = append(ids, terms["id"].(string))
 						}
 					}
-					if page = body["nextPage"]; page == "" {
+					page = body["nextPage"]
+					if page == "" {
 						page = nil
 					}
 				}
