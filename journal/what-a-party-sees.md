@@ -15,6 +15,15 @@ Scans cannot afford to expand each record, so `EffectFinder.Effects` is the same
 
 A condition names its account, but is no leg. So it puts the transaction on an auditor's statement of that account, and does not show the transaction to the account's party.
 
+These are nanoseconds for each decoded record, to filter, expand and redact it, in three alternating runs on quiet cores. The mix is a random log of version 7, with every kind and many declines.
+
+| Records and selection | a5bef346 | Now |
+|---|---|---|
+| Transfers, one account | 10, 11, 11 | 12, 14, 15 |
+| Transfers, a party | 15, 16, 17 | 20, 21, 25 |
+| The mix, one account | 150, 156, 168 | 236, 255, 264 |
+| The mix, a party | 720, 745, 826 | 177, 193, 278 |
+
 ## Posting lists
 
 Assignments and conditions now have postings, so a list of a5bef346 would give a short statement.
@@ -42,4 +51,4 @@ The replica keeps nothing for a feed, so polling, a front and a change of replic
 
 Two changes end no feed, because they outdate no page: an account that was opened at or after the feed's position, and, for a feed of one account, any other account.
 
-The pages of a cut have no version. Each is filtered by the owners as of its own call, and each account is in one page.
+The pages of a cut have no version. Each is filtered by the owners as of its own call, and each account is in one page. So if an account changes hands while a cut is being read, the party may get the account without its open holds.

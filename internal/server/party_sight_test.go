@@ -204,6 +204,9 @@ func TestAnAssignmentEndsTheFeedsOfBothOwners(t *testing.T) {
 	c.submit(sale("last") + `, {"assign": {"id": "to-2", "account": "shop", "party": 2}},` + sale("new"))
 	for _, f := range feeds {
 		_, _, resumed := readIDs(t.Context(), f.reader, client.LogQuery{From: f.stored.Next, Ownership: f.stored.Ownership})
+		if resumed == nil {
+			t.Fatalf("%s resumes at %s as if nothing had changed", f.holder, f.address)
+		}
 		for _, err := range []error{resumed, <-f.ended} {
 			advice, ok := errors.AsType[*client.ReassignedError](err)
 			if !ok || !slices.Equal(advice.Accounts, []client.ID{named("shop")}) || advice.Next != 6 {

@@ -8,6 +8,6 @@
 
 **Fix.** The bound is computed from `MaxIDs` and the largest packed record. Answering in parts would have changed the protocol, for a record that cluster version 8 makes rare.
 
-**Tests.** `TestTheLargestLookupFitsItsFrameAndTheQuota` in `internal/front/api`.
+**Tests.** `TestTheLargestLookupFitsItsFrameAndTheQuota` in `internal/front/api`. At cluster version 8, the script that first showed the bug gets small records, and `INVALID` for its `understands`. With `understands` 8 and a capture of every leg, it fails on a5bef346 and passes now.
 
-**Cost.** A client may have to buffer a frame of about 35 MB, which delays the other answers on its link.
+**Cost.** A client may have to buffer a frame of about 35 MB, which delays the other answers on its link. On a busy machine, a front changed its replica ten times during three such look-ups. All three were answered, and no other call failed, but one took 1.7 s.

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/ledgerlog/ledgerlog/client"
+	"github.com/ledgerlog/ledgerlog/internal/archive/history"
 	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/front/api"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
@@ -25,7 +26,7 @@ func (cutOff) Read(_ replica.Query, done func(replica.Answer, error)) {
 	done(replica.Answer{}, replica.ErrNotReady)
 }
 
-func (c cutOff) AwaitRecord(context.Context, ledger.Position) error {
+func (c cutOff) ReadHistory(context.Context, bool, func(*history.View) error) error {
 	c.t.Error("the log was read by owners that may be outdated")
 	return replica.ErrNotReady
 }

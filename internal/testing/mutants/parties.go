@@ -18,6 +18,8 @@ func init() {
 	served("party-probes-a-balance", "execution/ledger/party.go", `c.Writer.party != 0 && i < len(nets)`, `c == nil && i < len(nets)`)
 	served("party-sees-every-leg", "execution/ledger/sight.go", `t.Legs = s.ownLegs(t.Legs)`, ``)
 	served("party-sees-a-decline", "execution/ledger/sight.go", `case r.Outcome != Applied,`, `case r.Outcome == 0,`)
+	last := &mutants[len(mutants)-1] // the prefilter would hide the record too
+	last.patches = append(last.patches, patch{"execution/ledger/filter.go", `r.Outcome == Applied && finder`, `finder`})
 	served("party-sees-any-balance", "replica/answer.go", `account.Party != q.Viewer`, `false`)
 	served("party-looks-up-any-id", "front/api/parties.go", `*space != caller && !holds`, `*space != caller && !holds && false`)
 	archived("party-sees-any-archived-hold", "front/api/archived_hold.go", `found.hold, found.end = sight.RedactHold(found.hold, found.end)`, ``)
