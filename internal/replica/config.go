@@ -48,6 +48,8 @@ type Config struct {
 	Release   *statemachine.Release // the cluster versions that this build can run; by default, those of this program
 	BuildName string                // for status
 
+	TimeAsleep func() time.Duration // see [clock.Clock.SetSleepTimer]; may be nil
+
 	FS     vfs.FS
 	Rand   *rand.Rand        // must be seeded differently in every process
 	Logger *slog.Logger      // may be nil

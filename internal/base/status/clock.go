@@ -46,7 +46,8 @@ func (o *Overview) adviseOnClocks(witness *Replica) {
 		}
 	}
 	if witness.ClocksUndecided() {
-		o.advise("The clocks disagree, and too few agree to show which are right: %s. Check the time service of every replica.", strings.Join(skewed, "; "))
+		o.advise("The clocks disagree, and too few agree to show which are right: %s. Check the time service of every replica. "+
+			"If the clocks were right to step ahead, restart the replicas in turn.", strings.Join(skewed, "; "))
 	} else {
 		for _, clock := range skewed {
 			o.advise("The clock of %s: check its time service.", clock)

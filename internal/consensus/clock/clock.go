@@ -40,7 +40,8 @@ type Reading struct {
 	Monotonic time.Duration // since an origin that differs in each process
 	Wall      int64         // the operating system's time of day, in Unix nanoseconds
 	Holdover  int64         // the replica's holdover clock, in Unix nanoseconds; see [Clock]
-	Reached   int64         // see [Clock.ReachedFor]; only in beacons, from cluster version 6
+	Reached   int64         // see [Clock.ReachedFor]; only in beacons
+	Stepped   time.Duration // by how much Wall has stepped ahead, if that is not believed; see [MaxStep]
 }
 
 // Walk walks the fields of r.
@@ -49,6 +50,7 @@ func (r *Reading) Walk(c *wire.Codec) {
 	wire.Number(c, 2, &r.Wall)
 	wire.Number(c, 3, &r.Holdover)
 	wire.Number(c, 4, &r.Reached)
+	wire.Number(c, 5, &r.Stepped)
 }
 
 // A Clock is one replica's estimate of the cluster time and of the running time. It is not safe for
@@ -74,6 +76,7 @@ type Clock struct {
 	current   bool          // f+1 clocks counted at updatedAt
 	outdated  bool          // a peer's clocks have advanced since updatedAt
 	stopwatch stopwatch
+	steps     stepGuard
 }
 
 // A peer is what is known of another replica's clocks.
@@ -114,6 +117,9 @@ func (c *Clock) SetMembership(m vsr.Membership) {
 	c.stopwatch.witnesses = c.peersNeeded()
 }
 
+// ForgetHoldover discards the time that this replica has carried on. The members by whose clocks it was set may have been those of long ago.
+func (c *Clock) ForgetHoldover() { c.own.Holdover = 0 }
+
 // peersNeeded returns how many other members make f+1 clocks that count.
 func (c *Clock) peersNeeded() int {
 	if c.members.Has(c.self) {
@@ -128,8 +134,10 @@ func (c *Clock) Advance(monotonic time.Duration, wall int64) {
 	if monotonic-c.own.Monotonic > leastStall {
 		c.keepReadings()
 	}
-	c.own.Holdover += int64(monotonic - c.own.Monotonic)
+	sinceLast := monotonic - c.own.Monotonic
+	c.own.Holdover += int64(sinceLast)
 	c.own.Monotonic, c.own.Wall = monotonic, wall
+	c.judgeStep(sinceLast)
 	if elapsed := monotonic - c.updatedAt; elapsed >= updateInterval || c.outdated {
 		c.stopwatch.run(elapsed)
 		c.update()
@@ -155,7 +163,7 @@ func (c *Clock) ReachedFor(to vsr.Slot) int64 {
 	if p := &c.peers[to]; !c.fresh(p.timed) || c.mostWall(p) >= c.agreed-int64(MaxLead) {
 		return 0
 	}
-	walls := c.appendWalls(nil, Question{}, func(p *peer) int64 { return p.latest.Wall })
+	walls := c.appendWalls(nil, Question{}, c.own.steady(), func(p *peer) int64 { return p.latest.steady() })
 	if len(walls) <= c.faults {
 		return 0
 	}
@@ -163,10 +171,10 @@ func (c *Clock) ReachedFor(to vsr.Slot) int64 {
 }
 
 // appendWalls appends the wall clocks of the members whose readings are current, and were taken after a question.
-func (c *Clock) appendWalls(walls []int64, q Question, wallOf func(*peer) int64) []int64 {
+func (c *Clock) appendWalls(walls []int64, q Question, own int64, wallOf func(*peer) int64) []int64 {
 	for slot := range c.members.All {
 		if p := &c.peers[slot]; slot == c.self {
-			walls = append(walls, c.own.Wall)
+			walls = append(walls, own)
 		} else if c.fresh(p.latest) && p.answered.covers(q) {
 			walls = append(walls, wallOf(p))
 		}
@@ -224,6 +232,15 @@ func (c *Clock) leastWall(p *peer) int64 {
 	return c.wallBy(p.latest)
 }
 
+// leastSteadyWall is leastWall without any step that the peer does not believe.
+func (c *Clock) leastSteadyWall(p *peer) int64 {
+	least := p.latest.steady() + c.since(p.latest)
+	if c.fresh(p.beforeStall) {
+		return max(least, p.beforeStall.steady()+c.since(p.beforeStall))
+	}
+	return least
+}
+
 // mostWall returns an upper bound on the wall clock of a peer whose timed reading is fresh.
 func (c *Clock) mostWall(p *peer) int64 { return c.wallBy(p.timed) + int64(p.roundTrip) }
 
@@ -231,22 +248,25 @@ func (c *Clock) mostWall(p *peer) int64 { return c.wallBy(p.timed) + int64(p.rou
 func (c *Clock) update() {
 	c.updatedAt = c.own.Monotonic
 	c.outdated, c.possible = false, 0
-	var space [3][8]int64     // keeps the slices off the heap
-	walls := space[0][:0]     // lower bounds on the wall clocks
-	ceilings := space[1][:0]  // upper bounds on the wall clocks
-	holdovers := space[2][:0] // lower bounds on the holdover clocks
+	var space [4][8]int64          // keeps the slices off the heap
+	walls := space[0][:0]          // lower bounds on the wall clocks, without steps
+	steadyCeilings := space[3][:0] // upper bounds on the same
+	ceilings := space[1][:0]       // upper bounds on the wall clocks
+	holdovers := space[2][:0]      // lower bounds on the holdover clocks
 	if c.members.Has(c.self) {
-		walls = append(walls, c.own.Wall)
+		walls = append(walls, c.own.steady())
+		steadyCeilings = append(steadyCeilings, c.own.steady())
 		ceilings = append(ceilings, c.own.Wall)
 		holdovers = append(holdovers, c.own.Holdover)
 	}
 	for slot := range c.members.All {
 		p := &c.peers[slot]
 		if c.fresh(p.latest) {
-			walls = append(walls, c.leastWall(p))
+			walls = append(walls, c.leastSteadyWall(p))
 			holdovers = append(holdovers, p.latest.Holdover+c.since(p.latest))
 		}
 		if c.fresh(p.timed) {
+			steadyCeilings = append(steadyCeilings, c.mostWall(p)-int64(p.timed.Stepped))
 			ceilings = append(ceilings, c.mostWall(p))
 		}
 	}
@@ -257,7 +277,8 @@ func (c *Clock) update() {
 	c.agreed = max(c.reached(walls), c.reached(holdovers))
 	c.own.Holdover = max(c.own.Holdover, c.agreed)
 	if len(ceilings) > c.faults {
-		c.possible = c.reached(ceilings)
+		c.possible = c.reached(steadyCeilings)
+		slices.Sort(ceilings)
 		// f+1 wall clocks are not past this time, and so at least one correct clock is not.
 		notReached := ceilings[c.faults]
 		c.agreed = min(c.agreed, notReached)
@@ -278,11 +299,11 @@ func (c *Clock) reached(clocks []int64) int64 {
 // Readings that have waited, in the network or for the processor, make the agreed time late. Delay is not skew:
 // unless the round trips show this replica's wall clock to be fast, it counts as far as f+1 clocks may have come.
 func (c *Clock) Time() int64 {
-	limit := c.agreed + int64(MaxLead)
-	if fast := c.own.Wall > c.possible+int64(MaxLead); !fast {
+	own, limit := c.own.steady(), c.agreed+int64(MaxLead)
+	if fast := own > c.possible+int64(MaxLead); !fast {
 		limit = max(limit, c.possible)
 	}
-	return min(max(c.own.Wall, c.agreed), limit)
+	return min(max(own, c.agreed), limit)
 }
 
 // Current reports whether f+1 clocks count. Otherwise the cluster time stands still.

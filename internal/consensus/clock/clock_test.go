@@ -158,7 +158,7 @@ func TestAStoppedMachineTakesTheTimeFromItsPeers(t *testing.T) {
 }
 
 func TestAJumpOfAllClocksMovesOnlyTheClusterTime(t *testing.T) {
-	for _, jump := range []time.Duration{day, -day} {
+	for _, jump := range []time.Duration{MaxStep / 2, -day} {
 		c := newCluster(5)
 		c.run(time.Second)
 		for _, want := range []time.Duration{jump, 0} {

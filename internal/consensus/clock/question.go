@@ -82,7 +82,7 @@ func (c *Clock) AwaitsAnswers(q Question) bool {
 // That is the earliest time that f+1 wall clocks have not passed, or [Unbounded] if fewer have answered the question. It is the cluster
 // time unless too few clocks agree. What clocks showed earlier is no bound: they may have been corrected, or this machine suspended.
 func (c *Clock) Latest(q Question) int64 {
-	walls := c.appendWalls(make([]int64, 0, vsr.MaxSlots), q, c.leastWall)
+	walls := c.appendWalls(make([]int64, 0, vsr.MaxSlots), q, c.own.Wall, c.leastWall)
 	if len(walls) <= c.faults {
 		return Unbounded
 	}

@@ -102,6 +102,7 @@ func Start(config Config) (*Node, error) {
 	}
 	config.Replica.Certificates = certificates{config.Credentials}
 	config.Replica.Archive.Open, config.Replica.Archive.Sleep = bucket.Open, time.Sleep
+	config.Replica.TimeAsleep = timeAsleep
 	config.Replica.Archive.Streams = archiver.BacklogStreams
 
 	n := &Node{began: time.Now(), done: make(chan struct{})}

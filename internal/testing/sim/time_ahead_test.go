@@ -5,9 +5,10 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/consensus/clock"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
-// The time on receipts is right while at most two clocks of five are wrong. This tests that limit from both sides.
+// The time on receipts is right while at most two clocks of five are wrong. This tests that limit from both sides, with a step that is small enough to be believed.
 
 const clocksJump = 200 * election
 
@@ -57,4 +58,29 @@ func TestAfterThreeClocksJumpedAheadTheTimeStandsStillUntilRealTimeCatchesUp(t *
 		s.playLines("wait 100", "write last at 0", "expect committed last")
 		s.requireRightDate("last")
 	}
+}
+
+func TestAStepOfEveryClockMisdatesNoReceipt(t *testing.T) {
+	t.Parallel()
+	s := &script{t: t}
+	s.playLines("cluster 5", "skew 0,1,2,3,4 100000", "wait 3", "write during at 0", "expect committed during")
+	s.requireRightDate("during")
+	s.playLines("kill 0", "expect leader 1,2,3,4", "start 0", "expect votes 0", "write later at 0", "expect committed later")
+	s.requireRightDate("later")
+}
+
+func TestAColdStartWithEveryClockAheadMisdatesNoReceipt(t *testing.T) {
+	knownbug.Open(t, "protocol-time-stands-still-after-clocks-were-ahead")
+	s := &script{t: t}
+	s.playLines("cluster 5", "kill 0,1,2,3,4", "skew 0,1,2,3,4 100000", "start 0,1,2,3,4", "expect votes 0,1,2,3,4", "write after at 0", "expect committed after")
+	s.requireRightDate("after")
+}
+
+// Two fast clocks are most of the three members that the rebuild first goes by.
+func TestARebuildThatReplaysASmallerRosterSpreadsNoFastClock(t *testing.T) {
+	t.Parallel()
+	s := &script{t: t}
+	s.playLines("cluster 3 standbys=2 watermarks", "flood 0", "wait 30", "await vouched 0,1,2,3,4", "change at 0 promote=3,4", "expect members 0,1,2,3,4", "skew 0,1 200", "kill 4", "wait 3")
+	s.playLines("wipe 1", "narrow 1000000", "start 1", "expect votes 1", "write after at 2", "expect committed after")
+	s.requireRightDate("after")
 }
