@@ -274,6 +274,7 @@ func (c *Clock) update() {
 	if !c.current {
 		return // without a quorum the agreed time stands still
 	}
+	c.armGuard(walls)
 	c.agreed = max(c.reached(walls), c.reached(holdovers))
 	c.own.Holdover = max(c.own.Holdover, c.agreed)
 	if len(ceilings) > c.faults {

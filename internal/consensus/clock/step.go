@@ -12,11 +12,13 @@ const MaxStep = time.Minute
 
 // A stepGuard is a panic threshold, like ntpd's. One bad time server can step every wall clock at once, but no monotonic clock.
 // So a wall clock that steps ahead by more than [MaxStep] counts as if it had not, until it goes back or the step is confirmed.
-// A new process has nothing to compare, and believes its clock. Journal: journal/bugs/protocol-time-stands-still-after-clocks-were-ahead.md.
+// A process believes every step until f+1 clocks have agreed with its own, since only then has it a time to keep to.
+// Journal: journal/bugs/protocol-time-stands-still-after-clocks-were-ahead.md.
 type stepGuard struct {
 	// believed is the latest time that this process has believed, carried on by its monotonic clock, in Unix nanoseconds.
-	// It does not follow a step back, so the correction of such a step needs no evidence. It is zero before the first reading.
+	// It does not follow a step back, so the correction of such a step needs no evidence.
 	believed int64
+	armed    bool // f+1 clocks have been within MaxStep of this replica's
 
 	slept     func() time.Duration // see [Clock.SetSleepTimer]; may be nil
 	lastSlept time.Duration
@@ -36,10 +38,9 @@ func (r *Reading) steady() int64 { return r.Wall - int64(r.Stepped) }
 // judgeStep sets own.Stepped for a new reading of this replica's clocks.
 func (c *Clock) judgeStep(elapsed time.Duration) {
 	g := &c.steps
-	if g.believed == 0 {
+	g.believed += int64(elapsed)
+	if !g.armed {
 		g.believed = c.own.Wall
-	} else {
-		g.believed += int64(elapsed)
 	}
 	c.own.Stepped = 0
 	if least := c.own.Wall - int64(MaxStep); least <= g.believed || c.confirms(least) {
@@ -47,6 +48,17 @@ func (c *Clock) judgeStep(elapsed time.Duration) {
 	} else {
 		c.own.Stepped = time.Duration(c.own.Wall - g.believed)
 	}
+}
+
+// armGuard arms the guard if enough of the members' steady clocks agree with this replica's.
+func (c *Clock) armGuard(walls []int64) {
+	agreeing := 0
+	for _, wall := range walls {
+		if time.Duration(wall-c.own.steady()).Abs() <= MaxStep {
+			agreeing++
+		}
+	}
+	c.steps.armed = c.steps.armed || agreeing > c.faults
 }
 
 // confirms reports whether something other than a stepped clock shows that a time has come: the machine's

@@ -39,13 +39,18 @@ func TestAStepOfMostClocksIsBelievedOnlyAfterTwoRestarts(t *testing.T) {
 	}
 }
 
-func TestABareQuorumBelievesOneClocksCorrection(t *testing.T) {
+func TestABareQuorumBelievesTheStepOfAMachineThatWasPaused(t *testing.T) {
 	c := newCluster(5)
 	c.machines[3].up, c.machines[4].up = false, false
-	c.machines[0].wall -= int64(day)
 	c.run(time.Second)
-	c.machines[0].wall += int64(day)
-	c.requireLead(t, "after the correction", 0)
+	paused := c.machines[0]
+	paused.wallRate, paused.monotonicRate = 0, 0
+	c.run(2 * MaxStep)
+	paused.wallRate, paused.monotonicRate, paused.wall = 1, 1, dawn+int64(c.now)
+	c.requireLead(t, "after the step", 0)
+	if stepped := paused.Reading().Stepped; stepped != 0 {
+		t.Errorf("a step of %v is not believed", stepped)
+	}
 }
 
 func TestClocksMayStepByTheTimeThatTheirMachinesSlept(t *testing.T) {

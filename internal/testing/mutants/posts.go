@@ -12,6 +12,7 @@ func init() {
 	add("echo-of-a-prepare-is-no-answer", "TestAMemberThatDoesNotVoteHelps", patch{"replica/clock.go", `clock.Question{At: m.Sent}`, `clock.Question{}`})
 	add("writes-wait-with-posts", "TestAPostWaitsOnlyForItsWitness", patch{"replica/gateway/forward.go", `b.HasPost == req.hasPost &&`, ``})
 	add("slow-clock-is-told-no-time", "TestAHalfCutPrimary", patch{"replica/clock.go", `x.clock.ReachedFor(to)`, `0`})
+	add("steps-of-clocks-are-believed", "TestABadTimeServer", patch{"consensus/clock/clock.go", `c.judgeStep(sinceLast)`, ``})
 	add("post-has-no-witness", "TestAPostWaitsOnlyForItsWitness", patch{"replica/hosts.go", `r.showMark(m.Attempt)`, ``})
 	mark := func(name, rule string) {
 		mutants = append(mutants, mutant{name: name, tests: []string{"./internal/consensus/clock"}, patches: []patch{{"consensus/clock/question.go", rule, ``}}})
