@@ -113,7 +113,7 @@ func TestAReplicaThatMissedManyColdStartsIsAdmitted(t *testing.T) {
 	}
 }
 
-func TestAReplicaThatJoinedBetweenColdStartsAndMissedManyIsAdmitted(t *testing.T) {
+func TestAReplicaThatCopiedWithoutASeatAndMissedManyColdStartsIsAdmitted(t *testing.T) {
 	knownbug.Open(t, "stall-replica-that-missed-1024-cold-starts")
 	if !afterColdStarts(1500).Admits(Standing{100, 100, 10000}) {
 		t.Error("a sound replica looks forked")

@@ -42,7 +42,7 @@ const (
 type Opening struct {
 	Generation            Generation
 	AfterView, AfterIndex uint64 // of the entry before
-	Seated                uint16 // the set of slots that the entry seats
+	Seated                uint16 // the set of slots that the entry seats; see also [List.Seating]
 }
 
 func (l List) len() int { return len(l) / openingBytes }
@@ -70,6 +70,16 @@ func (l List) Open(o Opening) List {
 	return l + o.encode()
 }
 
+// Seating returns the list with a note that some slots have had seats in its last generation, for [List.WithRoom].
+func (l List) Seating(slots uint16) List {
+	if l == "" {
+		return l
+	}
+	last := l.at(l.len() - 1)
+	last.Seated |= slots
+	return l[:len(l)-openingBytes] + last.encode()
+}
+
 // keptFailures is how many generations [List.Thinned] keeps at each end of a run of failed cold starts.
 const keptFailures = 16
 
@@ -85,7 +95,7 @@ func (l List) Thinned(committed uint64) List {
 }
 
 // WithRoom returns a list that is not full. It drops the oldest generation in which no absent replica is likely to stand.
-// Such a replica stands near the last opening that seated it: a little before if that call failed, and after if it rejoined later.
+// Such a replica stands near the last generation that seated it: a little before if that call failed, and after if it was rejoining.
 func (l List) WithRoom() List {
 	if len(l) < MaxListBytes {
 		return l

@@ -44,6 +44,9 @@ func generationsAfter(list lineage.List, last Point, e *Entry) lineage.List {
 	}
 	opensByUpgrade := e.Kind == KindUpgrade && e.Roster.Version == generationsFrom
 	if !e.Kind.replacesRoster() && !opensByUpgrade {
+		if e.Roster.Version >= Version8 {
+			return list.Seating(uint16(e.Roster.Seated()))
+		}
 		return list
 	}
 	if e.Roster.Seated() == 0 {

@@ -135,6 +135,32 @@ func TestAFullListKeepsAnAbsentSlotsGenerationOnlyFromVersion6(t *testing.T) {
 	}
 }
 
+func TestAReplicaThatJoinedBetweenColdStartsAndMissedManyIsAdmitted(t *testing.T) {
+	for version, kept := range map[Version]bool{7: false, Version8: true} {
+		var base Base
+		var joined lineage.Standing
+		advance := func(kind Kind, view View, seats ...Incarnation) {
+			roster := Roster{Members: FirstSlots(3), Version: version}
+			copy(roster.Seats[:], seats)
+			e := Entry{Point: Point{Index: base.Index + 1, View: view}, Parent: base.Hash, Commit: base.Index, Kind: kind, Roster: &roster}
+			base.Advance(e.Seal())
+		}
+		for view := View(1); view <= 1500; view++ {
+			advance(KindRollCall, view, 1, 1)
+			if view == 100 {
+				advance(KindSeat, view, 1, 1, 1)
+				joined = lineage.Standing{Generation: base.Generations.Last(), View: 100, Index: uint64(base.Index)}
+				advance(KindSeat, view, 1, 1)
+			}
+		}
+		lostBranch := joined
+		lostBranch.Index += 2
+		if base.Generations.Admits(joined) != kept || base.Generations.Admits(lostBranch) {
+			t.Errorf("at version %d, admitted is %v, and for a lost branch %v", version, base.Generations.Admits(joined), base.Generations.Admits(lostBranch))
+		}
+	}
+}
+
 func TestACopyingReplicaTellsAnEarlierReportFromAFork(t *testing.T) {
 	for committed, want := range map[uint64]SlotSet{9: 0, 10: 0, 11: SetOf(0)} { // the cold start went on from entry 10
 		b := newTwoBranches()
