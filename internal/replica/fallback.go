@@ -31,10 +31,8 @@ func commitThrough(disk *vsr.Disk, index vsr.Index) {
 func (d *dataDir) disownLostHistory(disk *vsr.Disk) error {
 	markers, err := checkpoint.Markers(d.config.FS)
 	lost := func(m checkpoint.Marker) bool { return !m.Copying && m.Index > disk.Head().Index }
-	if slices.ContainsFunc(markers, lost) {
-		disk.Hole = vsr.Hole{} // the disk has held more than its log shows
-	}
-	if err != nil || !disk.HadHistory() || !slices.ContainsFunc(markers, lost) {
+	claimsHistory := disk.HadHistory() || disk.Hole != vsr.Hole{}
+	if err != nil || !claimsHistory || !slices.ContainsFunc(markers, lost) {
 		return err
 	}
 	d.probe("disk has lost its newest checkpoint")

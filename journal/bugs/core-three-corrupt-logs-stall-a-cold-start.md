@@ -1,6 +1,6 @@
 # A cold start waited for an operator if three of five write-ahead logs were corrupt, although the other two were whole
 
-**Status: partly fixed.**
+**Status: fixed.**
 
 **Found by** the work on [one bad bit in the log](core-one-bad-bit-in-the-log-loses-writes-at-resume.md), as a cost of that fix.
 
@@ -11,14 +11,16 @@
 **Fix.** A hole need not hide how far the log went. If the last intact entry ends a write, and nothing follows it, the replica knows its old end. Without a primary, it copies from a peer whose log is no worse,
 and then has its history and its disk's id again (`internal/consensus/vsr/mending.go`). The roll call's rules are unchanged. The same cluster now serves within five seconds, also if it was killed under load.
 
+That first fix left two waits. The old end was kept only in memory, so another restart lost it. It is now part of the hard state, in bytes that a5bef346 stores as zero, and a copy of the directory drops it.
+And no peer could help if every corrupt log went beyond every whole one. A replica now copies only across its hole, and goes on with its own stranded entries, whose hashes join them to the copy.
+For that it may ask a peer without history, so logs with different holes fill each other's. Such a copy never replaces an entry.
+
 The specification allows holes on every disk at once, beside the usual faults. It holds in 34 million states (`mending-3-2`). If a log that is merely as long may do, it loses a write in 16 steps (`mending-by-index`).
 
 **Test.** `TestAColdStartMendsCorruptLogsFromAWholeOne` and `TestAColdStartMendsNoLogFromAShorterOne` in the simulator, `TestALogWithAHoleKnowsItsEndOnlyIfThatIsIntact` and `TestAnOldImageWithAHoleIsNotMended`.
+For the second fix, `TestAColdStartJoinsAWholeLogToTheEntriesPastAHole`, `TestCorruptLogsFillEachOthersHoles`, `TestMendingOutlastsRestartsAtAnyMoment`, `TestCopiesOfLogsWithHolesAreNotMended` and `TestEveryStartFindsTheEntriesPastTheLastHole`.
+`TestAColdStartMendsNoLogFromAShorterOne` had the same steps as the first of these, and demanded the wait. It now damages a write of which no intact copy is left.
 
-**Cost.** Damage that erases every trace of the last writes is not noticed on any disk. A second, visible hole used to expose such a disk by luck, and now does not.
+**Cost.** Damage that erases every trace of the last writes is not noticed on any disk. A second, visible hole used to expose such a disk by luck, and now does not. Until the log is mended, each start reads its stranded files once more.
 
-**What remains.** The cold start still waits in three cases.
-
-- Every corrupt log goes beyond every whole one. Nothing joins a peer's entries to those past a hole. `TestAColdStartJoinsAWholeLogToTheEntriesPastAHole` is expected to fail.
-- The corrupt replicas are restarted again before they have copied. The old end is kept only in memory.
-- The ends of the logs are damaged or torn too. That wait is right, because nothing shows what those disks had acknowledged.
+The cold start still waits if no peer's log reaches across the last hole, or if the ends of the logs are damaged or torn too. Nothing then shows that any disk holds all that was acknowledged.

@@ -26,6 +26,8 @@ type HardState struct {
 	NewDiskAt Point
 	// Standing is the latest commit on which the disk's entries and checkpoints rely. Its index may be out of date.
 	Standing lineage.Standing
+	// Hole is set while a damaged log may be mended. a5bef346 stores it as zero.
+	Hole Hole
 }
 
 // HadHistory reports whether the disk has history, or is a copy of a disk that had. Only EverSeated counts in a roll call.
@@ -54,7 +56,8 @@ type Disk struct {
 	HardState
 	Base Base     // the prefix that a checkpoint or a later entry's Commit shows to be committed
 	Tail []*Entry // the entries after Base, which may or may not be committed
-	Hole Hole     // set if this start has found the log damaged, and its end intact
+
+	Stranded Stranded // set only with a Hole
 
 	// Unconfirmed is the log that the disk's data belongs to, if the host awaits [Replica.LogConfirmed].
 	Unconfirmed LogID

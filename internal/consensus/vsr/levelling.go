@@ -28,16 +28,19 @@ type levelling struct {
 
 // copyBetterLog asks for the end of the best log that a complete poll shows, once its holder has had time to call.
 func (r *Replica) copyBetterLog(reports *peerReports) {
-	l := &r.election.levelling
 	holder, _ := reports.bestHistory()
-	best := reports[holder]
+	r.copyLogOf(reports[holder])
+}
+
+func (r *Replica) copyLogOf(best peerReport) {
+	l := &r.election.levelling
 	if !best.Head.Beats(r.log.head()) || !r.stalemateLasted(holderCallsWithin) || r.now < l.resendAt || r.diskFull {
 		return
 	}
 	if best.Head != l.head || l.after.Index < r.log.committed.Index || !r.log.has(l.after) {
 		l.head, l.after = best.Head, r.log.committed.Point
 	}
-	l.holder, l.pulls = holder, r.lacks(best.Commit)
+	l.holder, l.pulls = best.from.Slot, r.lacks(best.Commit)
 	r.askForLogEnd()
 }
 
@@ -63,7 +66,7 @@ func (r *Replica) onLogEnd(from Sender, m LogEnd) {
 	if !awaited || hasRole || r.diskFull || !m.Head.Beats(r.log.head()) || r.stopIfAnyUnsupported(m.Entries) {
 		return
 	}
-	if !r.RelyOn(from) {
+	if r.replacesEntriesBeforeHole(m) || !r.RelyOn(from) {
 		return
 	}
 	r.leaveSeatFor(from.Generation)

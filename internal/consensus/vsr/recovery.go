@@ -82,7 +82,7 @@ func (r *Replica) advanceRecovery() bool {
 
 	r.logID = primary.from.Log
 	r.takeGuide(primary.from)
-	r.hole = Hole{}
+	r.hardState.Hole = Hole{}
 	r.recovery.knowsView = true
 	r.recovery.foundUntil = r.now + r.tuning.Election
 	r.recovery.caller = 0 // any roll call that this replica answered is over

@@ -133,7 +133,7 @@ type Replica struct {
 	log             logTail       // the end of the log
 	write           *pendingWrite // the disk write in flight, or nil
 	dropped         []*Entry      // for the next [Write.Dropped]
-	hole            Hole          // set while the log may be mended
+	mending         mending       // see HardState.Hole
 
 	// The replica's role. At most one of the first three is set; a follower has none.
 	lead     *leadership    // set on a primary

@@ -44,7 +44,7 @@ func (r *Replica) inRollCall() bool {
 // considerRollCall calls the roll if a call is needed and the poll shows that it can finish.
 // Answering costs a voter its seat, so a call that cannot finish makes things worse.
 func (r *Replica) considerRollCall() {
-	if r.hole != (Hole{}) {
+	if r.hardState.Hole != (Hole{}) {
 		r.mendLog()
 		return
 	}
@@ -174,7 +174,7 @@ func (r *Replica) joinRollCall(view View, founding bool) {
 	}
 	r.enterView(view)
 	r.giveUpVoteForCall()
-	r.hole = Hole{}
+	r.hardState.Hole = Hole{}
 	r.recovery.knowsView = true
 	r.recovery.calledIn = view
 	r.beginAttempt()

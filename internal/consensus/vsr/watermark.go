@@ -62,7 +62,7 @@ func (r *Replica) storeDiskID() { r.hardState.Disk, r.hardState.LastingID = r.wa
 // recordHistory notes that this disk is seated.
 func (r *Replica) recordHistory() {
 	if !r.hardState.EverSeated {
-		r.hardState.EverSeated = true
+		r.hardState.EverSeated, r.hardState.Hole = true, Hole{}
 		r.hardState.Copied, r.hardState.OriginalSeated = false, false
 		r.storeDiskID()
 	}

@@ -1,6 +1,14 @@
 package wal
 
-import "github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+import (
+	"cmp"
+	"errors"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+)
 
 // An ending is the last stranded frame, if nothing shows that any frame was written after it.
 type ending struct {
@@ -41,4 +49,53 @@ func (l *Log) hole(found *replay) vsr.Hole {
 		return vsr.Hole{}
 	}
 	return vsr.Hole{Ended: end.entry, Disk: state.Disk}
+}
+
+// locateStranded follows the hash chain back from a log's old end, through the files of stranded entries, as far as it is intact.
+func (l *Log) locateStranded(ended vsr.Point) (vsr.Stranded, error) {
+	byHash, reader := map[vsr.Hash]coveredFrame{}, new(replay)
+	for _, name := range l.strandedFiles {
+		first, _, _ := strings.Cut(path.Base(name), "-")
+		number, _ := parseName(first, "")
+		file, err := openFile(l.fs, name, number)
+		if err != nil {
+			return vsr.Stranded{}, err
+		}
+		data, err := reader.read(file, file.size)
+		if err := errors.Join(err, file.close()); err != nil {
+			return vsr.Stranded{}, err
+		}
+		for f, err := range frames(data, number) {
+			if err == nil {
+				byHash[f.entry.Hash] = coveredFrame{location{file: file, offset: f.offset, size: len(f.entry.Encoded()), hash: f.entry.Hash}, f.entry.Parent}
+			}
+		}
+	}
+	var stranded vsr.Stranded
+	for f, found := byHash[ended.Hash]; found; f, found = byHash[f.parent] {
+		stranded = vsr.Stranded{First: ended.Index - vsr.Index(len(l.pastHole)), Parent: f.parent}
+		l.pastHole = append(l.pastHole, f.location)
+	}
+	slices.Reverse(l.pastHole)
+	l.firstPastHole = stranded.First
+	return stranded, nil
+}
+
+// ReadStranded returns some of the entries that [vsr.Disk.Stranded] describes, starting at an index.
+// It fails if their file has since been given up.
+func (l *Log) ReadStranded(from vsr.Index) ([]*vsr.Entry, error) {
+	if from < l.firstPastHole || from >= l.firstPastHole+vsr.Index(len(l.pastHole)) {
+		return nil, ErrTrimmed
+	}
+	locations := slices.Clone(span(l.pastHole[from-l.firstPastHole:]))
+	if !slices.IsSortedFunc(locations, func(a, b location) int { return cmp.Compare(a.offset, b.offset) }) {
+		locations = locations[:1] // entries were written twice, and the intact copies are of both times
+	}
+	file, err := openFile(l.fs, locations[0].file.name, locations[0].file.number)
+	if err != nil {
+		return nil, err
+	}
+	locations[0].file = file
+	entries, err := readSpan(nil, locations)
+	return entries, errors.Join(err, file.close())
 }

@@ -42,3 +42,25 @@ func TestALogWithAHoleKnowsItsEndOnlyIfThatIsIntact(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryStartFindsTheEntriesPastTheLastHole(t *testing.T) {
+	disk, entries := memfs.New(), chain(vsr.Point{View: 1}, 12, 100)
+	l, err := writeInPairs(disk, entries)
+	check(t, err)
+	disk = withBadBits(t, disk, l.locations[2], l.locations[4])
+	for start := range 3 {
+		l, found := open(t, disk, vsr.Base{}, 0)
+		if want := (vsr.Stranded{First: entries[5].Index, Parent: entries[4].Hash}); found.Stranded != want || found.Hole.Ended != entries[11].Point {
+			t.Fatalf("start %d found %+v and %+v, want %+v", start, found.Hole, found.Stranded, want)
+		}
+		for rest := entries[5:]; len(rest) > 0; {
+			read, err := l.ReadStranded(rest[0].Index)
+			check(t, err)
+			if last := len(read) - 1; read[0].Point != rest[0].Point || read[last].Point != rest[last].Point {
+				t.Fatalf("start %d read %v to %v from %v", start, read[0].Point, read[last].Point, rest[0].Point)
+			}
+			rest = rest[len(read):]
+		}
+		check(t, l.Close())
+	}
+}

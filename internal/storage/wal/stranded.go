@@ -2,6 +2,7 @@ package wal
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -119,14 +120,16 @@ func WithoutHistory(state vsr.HardState) vsr.HardState {
 		state.EverSeated, state.Vouched = false, false
 		state.Disk, state.LastingID = 0, false // the id ends with the history
 	}
-	state.OriginalSeated = false
+	state.OriginalSeated, state.Hole = false, vsr.Hole{}
 	return state
 }
 
 // admitLoss stores that the disk has no history, and then keeps the stranded entries, which may be the only copies.
 // It must precede makeConsistent, which removes the evidence.
 func (l *Log) admitLoss(found *replay) error {
+	hole := cmp.Or(l.hole(found), found.disk.Hole) // a disk with an earlier hole has acknowledged nothing since
 	found.disk.HardState = WithoutHistory(found.disk.HardState)
+	found.disk.Hole = hole
 	state := l.control.state
 	state.hardState = found.disk.HardState
 	if err := l.control.ensureTwoCopies(state); err != nil {

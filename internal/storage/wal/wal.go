@@ -71,6 +71,9 @@ type Log struct {
 	forgot    bool  // see Log.Forgot
 	detached  bool  // see Report.Detached
 
+	pastHole      []location // the entries for Log.ReadStranded; their files are closed
+	firstPastHole vsr.Index  // the index of the first
+
 	// Only Write uses these fields.
 	control *controlFile
 	current *logFile // the file being written; nil before the first write after Open or a reset

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // corruptInLogs flips one bit of a write in the logs of some stopped machines.
@@ -47,21 +46,51 @@ func TestAColdStartMendsLogsThatHaveLostTheirFounding(t *testing.T) {
 	s.playLines("start all", "await reached disk has lost a part of its log", "expect commit")
 }
 
-// The whole logs have the damaged entry, but only the corrupt logs have the writes after it.
+// unsharedWrites leaves w on every log, and x, y and z only on the first three.
+func unsharedWrites(t *testing.T) *script {
+	s := &script{t: t}
+	s.playLines("cluster 5", "write w at 0", "wait 2", "isolate 3,4", "write x at 0", "write y at 0", "write z at 0", "kill all", "mend")
+	return s
+}
+
+// No intact copy of x is left.
 func TestAColdStartMendsNoLogFromAShorterOne(t *testing.T) {
 	t.Parallel()
-	corruptBeforeUnsharedWrites(t).playLines("start all", "never leader all")
+	s := unsharedWrites(t)
+	s.corruptInLogs("x", s.machines[:3])
+	s.playLines("start all", "never leader all", "never leader all")
 }
 
+// The whole logs have the damaged entry, but only the corrupt logs have the writes after it.
 func TestAColdStartJoinsAWholeLogToTheEntriesPastAHole(t *testing.T) {
-	knownbug.Open(t, "core-three-corrupt-logs-stall-a-cold-start")
 	t.Parallel()
-	corruptBeforeUnsharedWrites(t).playLines("start all", "expect commit")
+	s := unsharedWrites(t)
+	s.corruptInLogs("w", s.machines[:3])
+	s.playLines("start all", "expect commit", "heal")
 }
 
-func corruptBeforeUnsharedWrites(t *testing.T) *script {
-	s := &script{t: t}
-	s.playLines("cluster 5", "write w at 0", "wait 2", "isolate 3,4", "write x at 0", "write y at 0", "kill all", "mend")
+func TestCorruptLogsFillEachOthersHoles(t *testing.T) {
+	t.Parallel()
+	s := unsharedWrites(t)
+	s.corruptInLogs("w", s.machines[3:])
+	s.corruptInLogs("x", s.machines[:2])
+	s.corruptInLogs("y", s.machines[2:3])
+	s.playLines("start all", "expect commit", "heal")
+}
+
+func TestMendingOutlastsRestartsAtAnyMoment(t *testing.T) {
+	t.Parallel()
+	for _, moment := range []string{"wait 1", "await probe end of a better log is copied", "await probe stranded entries join the log"} {
+		s := unsharedWrites(t)
+		s.corruptInLogs("w", s.machines[:3])
+		s.playLines("start all", moment, "power-cut all", "start all", "expect commit", "heal")
+	}
+}
+
+// A copy may be of any age, so the end of its log shows nothing.
+func TestCopiesOfLogsWithHolesAreNotMended(t *testing.T) {
+	t.Parallel()
+	s := unsharedWrites(t)
 	s.corruptInLogs("w", s.machines[:3])
-	return s
+	s.playLines("start all", "wait 1", "kill all", "as-copy 0,1,2", "start all", "never leader all", "never leader all")
 }
