@@ -1,11 +1,11 @@
-# A replaced machine can still take its slot back in three cases
+# A replaced machine kept its slot from its successor in three cases
 
-**Status: open.**
+**Status: fixed.** The fix covers moves that are made from cluster version 8 on.
 
 **Found by** reading [the fix for the usual case](core-replaced-machine-takes-its-slot-back.md).
 
-**How it shows.** A replica is moved by `member set`. While its successor is down, the old machine starts, and the peers reach it at the address in their cluster files.
-It catches up and is seated, so the successor finds its slot held. Stop the old machine, and start the successor again.
+**How it showed.** A replica was moved by `member set`. While its successor was down, the old machine started, and the peers reached it at the address in their cluster files.
+It caught up and was seated, so the successor found its slot held, and exited at every start.
 
 **Cause.** `hasSuccessorElsewhere` (`internal/consensus/vsr/recovery.go`) stops a process only if three things are true, and each case lacks one.
 
@@ -19,7 +19,7 @@ Dropping any condition would stop its sound case. The second case also needs `--
 
 **What was tried.** A peer that had connected at the logged address forgot the address in its cluster file. On five real processes, with one run for each cell, the old machine was seated as follows.
 
-| The old machine | Today | With the change | With it, after the peers have restarted |
+| The old machine | Before | With the change | With it, after the peers have restarted |
 |---|---|---|---|
 | Has a blank disk | Yes | No | Yes |
 | Has the new address in its cluster file | Yes | No | Yes |
@@ -27,7 +27,13 @@ Dropping any condition would stop its sound case. The second case also needs `--
 
 The change stayed out. It mends two runs of six, and the first of those is also a sound step of the runbook: a blank machine to which the old host name has been pointed must be seated.
 
-**Why no rule on today's facts helps.** A blank machine at the file's address, while the logged address is silent, has the same disk, files and messages whether the operator meant it or not.
-Either the operator must say so, by a `member set` that becomes compulsory, or the seated process must yield when one appears at the logged address. The second was judged only by reading: after a move by SIGHUP, it would let an old machine evict a sound voter.
+Nothing can refuse that seat, because a blank machine at the file's address, while the logged address is silent, looks the same whether the operator meant it or not.
+A compulsory `member set` would tell, but a mistyped one would then keep a sound replica from voting. Always preferring the logged address would let an old machine evict one that was moved by the cluster files alone.
 
-**Test.** `TestAReplacedMachineNeverTakesItsSlotBack` in `internal/replica` is expected to fail, in each of the three cases. Its last two have the same steps as sound cases of `TestAnOldDiskGetsItsSlotBackUnlessTheSlotHasMovedToAnother`, so a fix must add whatever tells them apart.
+**Fix.** `member set` also logs the address that the replica has left. A peer whose cluster file still gives that very address knows that its file is the older. While it has a primary, it tries the logged address every two seconds, and moves its connections there once a handshake succeeds.
+So the old machine may stand in for a successor that is down, but exits once both run.
+
+**Test.** The script `replaced-returns` in `cmd/ledgerlog` has all three cases on real processes, one after a restart of the peers. `TestAMoveNotesTheAddressThatClusterFilesMayStillGive` and `TestConnectionsReturnToTheFirstAddressOnceItAnswers` test the parts.
+They replace `TestAReplacedMachineNeverTakesItsSlotBack`, which demanded that the old machine get no seat, with the very steps for which `TestAnOldDiskGetsItsSlotBackUnlessTheSlotHasMovedToAnother` demands one.
+
+**Cost.** Format: one more address for a moved replica. To move a replica back to the address that it left, while the other machine still runs, an operator must run `member set`.

@@ -11,7 +11,7 @@
 **Fix.** A process that has caught up exits instead of asking for a seat, if the log gives its slot both another address than its own cluster file does, and another disk. Its error says how to move the replica back. To the specification that is a crash.
 
 Dropping the fallback was no option. After a move by SIGHUP the file is newer than the log, and a peer that has restarted cannot tell which is the newer. The disk's id can.
-An old machine [still takes a slot](core-replaced-machine-passes-for-its-successor.md) whose successor has never been seated. So does one whose disk is blank, or whose own cluster file has the new address.
+An old machine still takes a slot whose successor has never been seated. So does one whose disk is blank, or whose own cluster file has the new address. It [gives the slot up](core-replaced-machine-passes-for-its-successor.md) when the successor starts.
 
 **Test.** `TestAnOldDiskGetsItsSlotBackUnlessTheSlotHasMovedToAnother` in `internal/replica`.
 

@@ -14,6 +14,9 @@ type Location struct {
 	Site   string
 	Peer   string // host:port for other replicas
 	Client string // host:port for clients and operators
+	// Left is the peer address from which an operator has moved the slot, and which cluster files may still give.
+	// It is set only from cluster version 8 on, since no earlier build can read it.
+	Left string
 	// Removed says that the slot has left the cluster, so that nobody need look for it, whatever a
 	// cluster file says. The other fields are then empty.
 	Removed bool
@@ -40,6 +43,13 @@ func (l *Locations) Sites() (sites vsr.Sites) {
 // The directory is kept encoded, so that [Settings] stay an immutable value that == compares.
 type Directory struct{ encoded string }
 
+// The forms of an encoded location.
+const (
+	located byte = iota
+	removed
+	moved // [Location.Left] follows the other fields
+)
+
 // Locations returns every slot's location. A slot that the directory lacks has the zero Location.
 func (d Directory) Locations() Locations {
 	return readLocations(wire.NewReader([]byte(d.encoded)))
@@ -54,8 +64,14 @@ func (d Directory) With(slot vsr.Slot, location Location) Directory {
 		if l == (Location{}) {
 			continue
 		}
-		b = wire.AppendBool(append(b, byte(slot)), l.Removed)
-		for _, field := range [...]string{l.Site, l.Peer, l.Client} {
+		form, fields := located, []string{l.Site, l.Peer, l.Client}
+		if l.Removed {
+			form = removed
+		} else if l.Left != "" {
+			form, fields = moved, append(fields, l.Left)
+		}
+		b = append(b, byte(slot), form)
+		for _, field := range fields {
 			b = wire.AppendBytes(b, []byte(field))
 		}
 	}
@@ -74,9 +90,13 @@ func DecodeDirectory(encoded string) (Directory, error) {
 
 func readLocations(r *wire.Reader) (locations Locations) {
 	for next := 0; r.Len() > 0 && r.Err() == nil; {
-		slot, removed := int(r.Byte()), r.Bool()
-		l := Location{Site: string(r.Bytes()), Peer: string(r.Bytes()), Client: string(r.Bytes()), Removed: removed}
-		r.Require(next <= slot && slot < vsr.MaxSlots && max(len(l.Site), len(l.Peer), len(l.Client)) <= MaxLocationBytes)
+		slot, form := int(r.Byte()), r.Byte()
+		l := Location{Site: string(r.Bytes()), Peer: string(r.Bytes()), Client: string(r.Bytes()), Removed: form == removed}
+		if form == moved {
+			l.Left = string(r.Bytes())
+		}
+		r.Require(form <= moved && (form == moved) == (l.Left != ""))
+		r.Require(next <= slot && slot < vsr.MaxSlots && max(len(l.Site), len(l.Peer), len(l.Client), len(l.Left)) <= MaxLocationBytes)
 		if r.Err() == nil {
 			locations[slot], next = l, slot+1
 		}

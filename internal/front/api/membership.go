@@ -271,6 +271,7 @@ func (s adminService) SetLocation(ctx context.Context, r *connect.Request[pb.Set
 	if gained := vsr.SiteGain(members, members, &before, &after); gained != 0 && !r.Msg.GetAllowSiteMajority() {
 		return nil, rpcError(failf(pb.Reason_REASON_UNSAFE, "%v", vsr.Refusal{Reason: vsr.SiteMajority, Slots: gained}))
 	}
+	location.Left = layout.AddressLeft(slot, location.Peer)
 	if !r.Msg.GetDryRun() && layout.Settings.Directory.Locations()[slot] != location {
 		err = s.changeSettings(ctx, r.Msg.GetSettingsVersion(), describeLocation(slot, location), func(next *statemachine.Settings) error {
 			next.Directory = next.Directory.With(slot, location)

@@ -31,6 +31,9 @@ func (n *Node) seekSuccessors() {
 	for slot := range n.replica.Protocol().AnsweredByReplaced().All {
 		n.transport.TryOtherAddress(slot)
 	}
+	for slot := range n.replica.MovedPeers().All {
+		n.transport.TryFirstAddress(slot)
+	}
 }
 
 // removalOf is [transport.Config.RemovalOf].

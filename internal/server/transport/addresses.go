@@ -29,22 +29,29 @@ func (t *Transport) SetAddresses(slot vsr.Slot, addresses ...string) {
 // TryOtherAddress reports that the wrong process answers urgent frames for a slot. If another of the slot's addresses
 // completes a handshake, every connection moves there. Otherwise nothing changes, because the wrong process may be the
 // only one. The call does not block. Repeat it for as long as the wrong process answers.
-func (t *Transport) TryOtherAddress(slot vsr.Slot) {
+func (t *Transport) TryOtherAddress(slot vsr.Slot) { t.requestProbe(slot, (*peer).otherAddress) }
+
+// TryFirstAddress is like [Transport.TryOtherAddress], but only ever moves the connections to the slot's first address.
+func (t *Transport) TryFirstAddress(slot vsr.Slot) { t.requestProbe(slot, (*peer).unusedFirstAddress) }
+
+func (t *Transport) requestProbe(slot vsr.Slot, choose func(*peer) string) {
 	if p := t.peer(slot); p != nil {
 		select {
-		case p.probe <- struct{}{}:
+		case p.probe <- choose:
 		default: // a probe is under way, or has just ended
 		}
 	}
 }
 
-// probeOnDemand serves [Transport.TryOtherAddress] until the transport closes. It pauses after each probe, so that the
+// probeOnDemand serves requestProbe until the transport closes. It pauses after each probe, so that the
 // caller has time to hear from the process that was found.
 func (t *Transport) probeOnDemand(p *peer) {
 	for {
 		select {
-		case <-p.probe:
-			t.probeOtherAddress(p)
+		case choose := <-p.probe:
+			if address := choose(p); address != "" {
+				t.probeAddress(p, address)
+			}
 			t.sleep(dialTimeout, nil)
 		case <-t.ctx.Done():
 			return
@@ -52,12 +59,28 @@ func (t *Transport) probeOnDemand(p *peer) {
 	}
 }
 
-func (t *Transport) probeOtherAddress(p *peer) {
+// otherAddress returns the address after the one that carries urgent frames, or "".
+func (p *peer) otherAddress() string {
 	current, list := p.dialled[urgentClass].Load(), p.addresses.get()
 	if current == nil || len(list) < 2 {
-		return
+		return ""
 	}
-	other := list[(slices.Index(list, current.address)+1)%len(list)]
+	return list[(slices.Index(list, current.address)+1)%len(list)]
+}
+
+// unusedFirstAddress returns the first address if some connection goes to another, and otherwise "".
+func (p *peer) unusedFirstAddress() string {
+	list := p.addresses.get()
+	for class := range numClasses {
+		if c := p.dialled[class].Load(); c != nil && slices.Index(list, c.address) > 0 {
+			return list[0]
+		}
+	}
+	return ""
+}
+
+// probeAddress moves every connection to an address, if a handshake there succeeds.
+func (t *Transport) probeAddress(p *peer, other string) {
 	// A connection of the urgent class makes neither end report the other as up or down.
 	probe, err := t.dial(p, other, urgentClass, dialTimeout)
 	if err != nil {

@@ -63,3 +63,25 @@ func TestAWrongProcessIsLeftOnlyForOneThatAnswers(t *testing.T) {
 		})
 	}
 }
+
+func TestConnectionsReturnToTheFirstAddressOnceItAnswers(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *network) {
+		a, old := n.pair()
+		a.SetAddresses(1, "c", "b")
+		tryAndSend := func(text string) {
+			a.TryFirstAddress(1)
+			pass(2 * dialTimeout)
+			a.Send(1, []byte(text))
+			pass(time.Millisecond)
+		}
+		pass(time.Second)
+		tryAndSend("stays")
+		expect(t, "at the only process", old.heard(), "0:stays")
+
+		moved := n.start(1, func(c *Config) { c.Addresses = []string{"a", "c"} })
+		for _, text := range []string{"moves", "stays there"} {
+			tryAndSend(text)
+			expect(t, "at the first address", moved.heard(), "0:"+text)
+		}
+	})
+}

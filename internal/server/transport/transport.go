@@ -119,7 +119,7 @@ type peer struct {
 	slot      vsr.Slot
 	dialled   [numClasses]atomic.Pointer[connection] // nil while down
 	redial    [numClasses]chan struct{}              // ends the backoff before the next dial
-	probe     chan struct{}                          // unbuffered; see [Transport.TryOtherAddress]
+	probe     chan func(*peer) string                // unbuffered; chooses the address to probe; see [Transport.TryOtherAddress]
 	found     [numClasses]atomic.Pointer[string]     // the address that a probe has found, until the next dial
 	addresses addressList
 	accepted  connectionSet
@@ -140,7 +140,7 @@ func New(config Config) (*Transport, error) {
 		if slot == config.Self {
 			continue
 		}
-		p := &peer{slot: slot, probe: make(chan struct{}), accepted: connectionSet{limit: maxAcceptedPerPeer}}
+		p := &peer{slot: slot, probe: make(chan func(*peer) string), accepted: connectionSet{limit: maxAcceptedPerPeer}}
 		t.peers[slot] = p
 		if int(slot) < len(config.Addresses) {
 			p.addresses.set(config.Addresses[slot : slot+1])
