@@ -57,7 +57,8 @@ func TestABareQuorumGoesOnOnlyWithBothAWaitAndConsent(t *testing.T) {
 		o.Config.Protocol.ColdStartWait = c.set
 		var got vsr.Tuning
 		got.ColdStart, got.BareQuorum = o.coldStart()
-		if got = got.WithDefaults(); got.ColdStart != c.wait || got.BareQuorum != c.bare {
+		got = got.WithDefaults()
+		if got.ColdStart != c.wait || got.BareQuorum != c.bare {
 			t.Errorf("%+v: the wait is %v, and a bare quorum goes on: %v", c, got.ColdStart, got.BareQuorum)
 		}
 	}
