@@ -2,8 +2,11 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
+	"math/rand/v2"
 	"path"
 	"testing"
+	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 )
@@ -93,4 +96,31 @@ func TestCopiesOfLogsWithHolesAreNotMended(t *testing.T) {
 	s := unsharedWrites(t)
 	s.corruptInLogs("w", s.machines[:3])
 	s.playLines("start all", "wait 1", "kill all", "as-copy 0,1,2", "start all", "never leader all", "never leader all")
+}
+
+// Holes fall at random, in logs of many files and unequal lengths, and the power fails again meanwhile.
+// Replica 4 always has an intact copy of each damaged write.
+func TestRandomHolesAreMendedWithoutLoss(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		r, s := rand.New(rand.NewPCG(seed, 1)), &script{t: t}
+		s.playLines("cluster 5 watermarks")
+		for _, name := range []string{"a", "b", "c"} {
+			s.playLines("write "+name+" at 0", fmt.Sprintf("load %d at 0", 1+r.IntN(10)))
+		}
+		s.playLines("wait 2", "isolate 3,4", "write x at 0")
+		for i := range 1 + r.IntN(20) {
+			s.playLines(fmt.Sprintf("write later%d at 0", i))
+		}
+		s.playLines("kill all", "mend")
+		for slot := range 3 + r.IntN(2) {
+			s.corruptInLogs(pick(r, "a", "b", "c"), s.machines[slot:slot+1])
+		}
+		for range r.IntN(4) {
+			s.playLines("start all")
+			s.runFor(time.Duration(r.Int64N(int64(8 * election))))
+			s.playLines("power-cut all")
+		}
+		s.playLines("start all", "expect votes all", "heal")
+	}
 }
