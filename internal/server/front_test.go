@@ -206,9 +206,9 @@ func (c *cluster) checkTheLargestWrite(f *testFront) {
 
 func (c *cluster) checkTheLimitsOfTrust(f *testFront) {
 	c.must(pki.IssueClient(c.config.Certs, "stranger", pki.RoleWrite))
-	for _, holder := range []string{"admin", "read", "stranger"} {
+	for holder, refusal := range map[string]int{"admin": http.StatusForbidden, "read": http.StatusForbidden, "stranger": http.StatusServiceUnavailable} {
 		call := c.jsonCaller(holder, true)
-		if code, body := call(f.address, "LedgerService/OpenAccount", `{"id": "forged", "currency": "EUR"}`); code != http.StatusForbidden {
+		if code, body := call(f.address, "LedgerService/OpenAccount", `{"id": "forged", "currency": "EUR"}`); code != refusal || !isDenial(body) {
 			c.Errorf("%s wrote through the front: %v", holder, body)
 		}
 		if code, body := call(f.address, "AdminService/GetSettings", `{}`); code != http.StatusForbidden {
@@ -296,3 +296,5 @@ func TestRestartsOfReplicasAndOfFrontsLoseNoRequest(t *testing.T) {
 	_, err := writer.OpenAccount(t.Context(), client.NewID(), "EUR", 0)
 	c.must(err)
 }
+
+func isDenial(body map[string]any) bool { return strings.Contains(fmt.Sprint(body), "REASON_DENIED") }

@@ -175,7 +175,7 @@ func TestAPartyMovesAndSeesOnlyItsOwn(t *testing.T) {
 	})
 
 	// A grant of a certificate's name is no grant of its party.
-	if code, body := c.jsonCaller("bank-1", true)(f.address, "LedgerService/Transfer", `{"id": "t9", "debit": "a1", "credit": "a2", "amount": 1}`); code != http.StatusForbidden {
+	if code, body := c.jsonCaller("bank-1", true)(f.address, "LedgerService/Transfer", `{"id": "t9", "debit": "a1", "credit": "a2", "amount": 1}`); code != http.StatusServiceUnavailable || !isDenial(body) {
 		t.Errorf("a front wrote for party 1: %v", body)
 	}
 	c.checkGoClientOfParty(c.clientAt("bank-2", f.address))
