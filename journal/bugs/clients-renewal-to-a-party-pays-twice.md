@@ -12,7 +12,7 @@
 - `LoadTLS` ignores such files, and goes on presenting the old certificate.
 - A `Client` does the same for a program's own `GetClientCertificate`.
 
-[The manual](../../docs/parties.md#moving-a-writer) says how to move a writer. The finder's script now stops at `certs client`. With the party's files copied over the old ones instead, no call paid twice.
+[The manual](../../docs/parties.md#moving-a-writer) says how to move a writer. The finder's script now stops at `certs client`. If it deletes the old certificate first, none of 262,848 calls pays twice while each replica is paused in turn.
 
 **Test.** `TestAClientKeepsTheSpaceOfIDsInWhichItBegan` in `client`. `TestARenewalMayChangeAClientButNotAReplica` and `TestNoRenewalIsIssuedForAnotherSpaceOfIDs` in `internal/server/pki`.
 

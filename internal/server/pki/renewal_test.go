@@ -63,8 +63,12 @@ func TestNoRenewalIsIssuedForAnotherSpaceOfIDs(t *testing.T) {
 		role   pki.Role
 		issued bool
 	}{
-		{"write", "party-7", false}, {"write", "admin", true},
-		{"bank", "party-7", true}, {"bank", "party-7", true}, {"bank", "party-8", false}, {"bank", "write", false},
+		{"write", "party-7", false},
+		{"write", "admin", true},
+		{"bank", "party-7", true},
+		{"bank", "party-7", true},
+		{"bank", "party-8", false},
+		{"bank", "write", false},
 	} {
 		if err := pki.IssueClient(dir, c.name, c.role); (err == nil) != c.issued {
 			t.Errorf("making %s with the %s role gave %v", c.name, c.role, err)
