@@ -132,6 +132,7 @@ type Replica struct {
 	syncedHardState HardState     // the hard state that is on disk
 	log             logTail       // the end of the log
 	write           *pendingWrite // the disk write in flight, or nil
+	lastWrite       pendingWrite  // what write points to, which saves an allocation for each write
 	dropped         []*Entry      // for the next [Write.Dropped]
 	mending         mending       // see HardState.Hole
 
@@ -355,7 +356,8 @@ func (r *Replica) nextWrite() *Write {
 		return nil
 	}
 	write := &Write{HardState: r.hardState, Rewrite: r.diskCheck.due, Reset: r.log.reset, Entries: r.log.slice(r.log.writing, head, math.MaxInt64)}
-	r.write = &pendingWrite{hardState: r.hardState, resets: write.Reset != nil, began: r.now, afterSync: r.awaitingWrite}
+	r.lastWrite = pendingWrite{hardState: r.hardState, resets: write.Reset != nil, began: r.now, afterSync: r.awaitingWrite}
+	r.write = &r.lastWrite
 	r.log.writing = head
 	r.log.reset = nil
 	write.Dropped, r.dropped = r.dropped, nil
