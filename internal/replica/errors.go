@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"errors"
+
 	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/replica/gateway"
 )
@@ -43,3 +45,7 @@ type UnlistedError = vsr.UnlistedError
 
 // A CopyError refuses a founding on a copy of a directory.
 type CopyError = vsr.CopyError
+
+// ErrTooManyWriters refuses a new writer through a front that has named [ledger.MaxWritersOfAFront] writers.
+var ErrTooManyWriters = errors.New("this front has brought as many writers' names as the log keeps for one front: " +
+	"use another front or a replica, and have an operator check whether its key was stolen, and give it a new name")

@@ -85,7 +85,7 @@ type Accounts struct {
 // NewAccounts returns an empty ledger.
 func NewAccounts() *Accounts {
 	return &Accounts{
-		directory: Directory{table: newTable(), writers: &writerList{ordinals: new(sync.Map)}},
+		directory: Directory{table: newTable(), writers: &writerList{ordinals: new(sync.Map), byFront: new(sync.Map)}},
 		holds:     newHoldTable(),
 	}
 }

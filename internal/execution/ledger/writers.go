@@ -139,6 +139,7 @@ func (w *WriterRef) decodeWithoutParty(b []byte) (rest []byte, ok bool) {
 type writerList struct {
 	rows     []writerRow
 	ordinals *sync.Map // from a Writer to its ordinal; it may be ahead of rows
+	byFront  *sync.Map // from a front's name to the number of rows that have it; likewise
 	hash     uint64    // the sum of the rows' hashes
 }
 
@@ -202,6 +203,24 @@ func (d Directory) Sign(w Writer, through Position) WriterRef {
 	return WriterRef{party: w.Party, named: new(w)}
 }
 
+// MaxWritersOfAFront bounds the rows that one front can add to the table, which never shrinks. A front only claims its
+// writers' names, and so could invent them. The bound is the most connections that a front holds by default.
+const MaxWritersOfAFront = 1 << 18
+
+// HasRoomFor reports whether a writer is in the table, or may be added. Only admission asks, so writes under way may pass the bound.
+func (d Directory) HasRoomFor(w Writer) bool {
+	if w.Front == "" || d.Writers() < MaxWritersOfAFront || d.writers.rowsOf(w.Front) < MaxWritersOfAFront {
+		return true
+	}
+	return d.Sign(w, math.MaxInt64).named == nil
+}
+
+func (l *writerList) rowsOf(front string) int {
+	found, _ := l.byFront.Load(front)
+	count, _ := found.(int)
+	return count
+}
+
 // Enroll returns the tag for the record at a position, given its operation's tag in the log. It adds a new writer to the table.
 func (a *Accounts) Enroll(ref WriterRef, at Position) WriterRef {
 	if ref.named == nil && int(ref.ordinal) <= len(a.directory.writers.rows) {
@@ -221,6 +240,7 @@ func (a *Accounts) enroll(tag WriterRef, at Position) WriterRef {
 		list.rows = append(list.rows, row)
 		list.hash += mix(uint64(len(list.rows))<<32 | uint64(row.check))
 		list.ordinals.Store(row.Writer, uint32(len(list.rows)))
+		list.byFront.Store(row.Front, list.rowsOf(row.Front)+1)
 		a.directory.writers = &list
 	}
 	return ref

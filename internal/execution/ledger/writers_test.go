@@ -69,3 +69,19 @@ func TestAWriterThroughAFrontIsAnotherWriterAndNoAdmin(t *testing.T) {
 		}
 	}
 }
+
+func TestAFrontHasRoomForOnlySoManyWriters(t *testing.T) {
+	a := populated(2)
+	nth := func(n int) Writer { return Writer{Name: fmt.Sprint(n), Front: "front-1"} }
+	for n := range MaxWritersOfAFront {
+		if !a.Directory().HasRoomFor(nth(n)) {
+			t.Fatalf("writer %d has no room", n)
+		}
+		a.Enroll(a.Directory().Sign(nth(n), 0), Position(n+1))
+	}
+	for w, want := range map[Writer]bool{nth(-1): false, nth(7): true, {Name: "new", Front: "front-2"}: true, {Name: "new"}: true} {
+		if a.Directory().HasRoomFor(w) != want {
+			t.Errorf("%+v has room: %t", w, !want)
+		}
+	}
+}

@@ -184,3 +184,6 @@ func (m *Machine) Sign(w ledger.Writer, confirmed ledger.Position) ledger.Writer
 	}
 	return snap.accounts.Sign(w, confirmed)
 }
+
+// HasRoomFor is [ledger.Directory.HasRoomFor]. Like Sign, it may be called from any goroutine.
+func (m *Machine) HasRoomFor(w ledger.Writer) bool { return m.snapshot.Load().accounts.HasRoomFor(w) }

@@ -55,6 +55,8 @@ func writeFailure(err error) *pb.Failure {
 		return &pb.Failure{Reason: pb.Reason_REASON_OVERLOADED, Message: err.Error(), TryAnother: here}
 	case errors.Is(err, replica.ErrNoSpace):
 		return failf(pb.Reason_REASON_NO_SPACE, "%v", err)
+	case errors.Is(err, replica.ErrTooManyWriters):
+		return &pb.Failure{Reason: pb.Reason_REASON_DENIED, Message: err.Error(), TryAnother: true}
 	case errors.Is(err, errWentBack):
 		return failf(pb.Reason_REASON_WRONG_LOG, "%v", err)
 	case errors.Is(err, replica.ErrStale):

@@ -11,7 +11,8 @@ import (
 
 const (
 	// maxPagesAhead bounds the pages that wait for their readers. Each takes about a megabyte, which no quota counts.
-	maxPagesAhead = 8
+	// One certificate gets at most half of them: see [readAhead.hasRoomFor].
+	maxPagesAhead = 16
 	// pageAheadLifetime is how long a page waits for its reader. A slower reader would gain nothing.
 	pageAheadLifetime = time.Second
 	// minLinesAhead is the size from which a page takes longer to read than to ask for.
@@ -51,7 +52,7 @@ type pageAhead struct {
 func (r *readAhead) start(key pageKey, read func() (*history.Statement, error)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if key.reader.party != 0 || len(r.pages) >= maxPagesAhead || r.pages[key] != nil {
+	if key.reader.party != 0 || !r.hasRoomFor(key.reader) || r.pages[key] != nil {
 		return
 	}
 	if r.pages == nil {
@@ -70,6 +71,17 @@ func (r *readAhead) start(key pageKey, read func() (*history.Statement, error)) 
 		}
 		close(page.done)
 	}()
+}
+
+// hasRoomFor shares the places by dynamic thresholds, as a switch does its buffer: a reader may hold only as many as are still free.
+func (r *readAhead) hasRoomFor(reader *tenant) bool {
+	held := 0
+	for key := range r.pages {
+		if key.reader == reader {
+			held++
+		}
+	}
+	return held < maxPagesAhead-len(r.pages)
 }
 
 func (r *readAhead) remove(key pageKey) *pageAhead {

@@ -41,8 +41,17 @@ func TestAPageThatIsReadAheadGoesOnceToTheReaderOfItsToken(t *testing.T) {
 		for i := range byte(2 * maxPagesAhead) {
 			ahead.start(q.key(reader, []byte{i}), read)
 		}
-		expect("the last that has room", q.key(reader, []byte{maxPagesAhead - 1}), page)
-		expect("one too many", q.key(reader, []byte{maxPagesAhead}), nil)
+		ofAnother := q.key(new(tenant), []byte("token"))
+		ahead.start(ofAnother, read)
+		expect("beside a greedy reader", ofAnother, page)
+		expect("the last that has room", q.key(reader, []byte{maxPagesAhead/2 - 1}), page)
+		expect("one too many", q.key(reader, []byte{maxPagesAhead / 2}), nil)
+		for range 2 * maxPagesAhead {
+			ahead.start(q.key(new(tenant), nil), read)
+		}
+		if len(ahead.pages) != maxPagesAhead {
+			t.Errorf("many readers hold %d pages", len(ahead.pages))
+		}
 		time.Sleep(2 * pageAheadLifetime)
 		expect("too late", q.key(reader, []byte{0}), nil)
 	})
