@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
 
+	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/server/pki"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 	rpc "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1/ledgerlogv1connect"
@@ -96,6 +97,8 @@ type caller struct {
 	turn          *semaphore.Weighted // of which the call holds a unit, or nil; see [caller.takeTurn]
 	connected     context.Context     // done once the client has gone, whatever the call's deadline
 	answerBy      time.Time           // the end of a write's lifetime, if it has waited for its turn; otherwise zero
+	// verifiedBody is our checksum of the request's message, if the caller's own has confirmed it.
+	verifiedBody *ledger.Checksum
 	// encoded, if set, is called once the RPC library has encoded the response, and before the client reads it.
 	encoded func()
 

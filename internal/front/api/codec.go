@@ -56,5 +56,6 @@ func (c *codec) Unmarshal(b []byte, message any) error {
 		// copies of it.
 		return fmt.Errorf("%.256s", strings.ToValidUTF8(err.Error(), "?"))
 	}
+	noteSource(message.(proto.Message), received)
 	return nil
 }

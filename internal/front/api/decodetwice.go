@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -10,7 +11,7 @@ import (
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
-// A stock gRPC or JSON call brings no checksum, and an id that flipped while the call was decoded would be a valid
+// A stock gRPC or JSON call need bring no checksum, and an id that flipped while the call was decoded would be a valid
 // request for another payment. So the call is decoded twice. Its checksum comes from one decoding, and what it
 // asks for from the other.
 
@@ -43,7 +44,7 @@ func appendChecksum(b []byte, sum ledger.Checksum) []byte {
 
 // checkDecoding returns a failure unless a method has parsed the same operations or ids as [decodeTwice] did.
 func checkDecoding(request proto.Message, parsed ledger.Checksum) *pb.Failure {
-	if string(request.ProtoReflect().GetUnknown()) != string(appendChecksum(make([]byte, 0, checksumFieldBytes), parsed)) {
+	if !bytes.HasPrefix(request.ProtoReflect().GetUnknown(), appendChecksum(make([]byte, 0, checksumFieldBytes), parsed)) {
 		return corruptRequest()
 	}
 	return nil

@@ -84,7 +84,7 @@ func TestACallIsRefusedIfItsIDFlipsAsItIsDecoded(t *testing.T) {
 	}
 }
 
-// This is the limit of the checks above: the replica reads just what a client sends that means the other id.
+// This is the limit of the checks above, for a call without a CRC: the replica reads just what a client sends that means the other id.
 func TestAnIDThatFlipsBeforeItsFirstChecksumIsAnotherPayment(t *testing.T) {
 	d := openFlipping(t, "Transfer", "before it is read")
 	d.post(service+"Transfer", payRent)

@@ -16,6 +16,9 @@ func (interceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		c := callerOf(ctx)
 		c.enterMethod()
+		if c.verifiedBody != nil && hasOtherSource(request.Any().(proto.Message), *c.verifiedBody) {
+			return nil, rpcError(corruptRequest())
+		}
 		response, err := next(ctx, request)
 		if err != nil {
 			return nil, err

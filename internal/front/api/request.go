@@ -116,6 +116,15 @@ func (s *Server) awaitBody(w http.ResponseWriter, r *http.Request, memory *reser
 			if checksumOfChunks(body) != received {
 				return corruptRequest()
 			}
+			if claimed := r.Header.Get(crcField); claimed != "" {
+				sum, matches := checkCallersCRC(claimed, r.Header.Get("Content-Type"), body...)
+				if !matches {
+					return errWrongCRC
+				}
+				if c, isRPC := r.Context().Value(callerKey{}).(*caller); isRPC {
+					c.verifiedBody = &sum
+				}
+			}
 			control.SetReadDeadline(time.Time{})
 			r.Body, r.ContentLength = io.NopCloser(&body), int64(size)
 			return nil

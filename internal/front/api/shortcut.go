@@ -101,7 +101,7 @@ func (c shortcut) Start(stream *h2.Stream, body []byte) bool {
 	if refused || e == nil {
 		return refused
 	}
-	if e == (grpcEncoding{}) && path == rpc.LedgerServiceTransferProcedure && startTransfer(call, stream, body) {
+	if e == (grpcEncoding{}) && path == rpc.LedgerServiceTransferProcedure && stream.Header(crcField) == "" && startTransfer(call, stream, body) {
 		return true
 	}
 	return shortcuts[path](call, stream, e, body)
@@ -118,6 +118,11 @@ func overHTTP2[Request, Response any](m method[Request, Response]) func(unaryCal
 		request := new(Request)
 		if !e.decode(body, any(request).(proto.Message)) {
 			return false
+		}
+		if claimed := stream.Header(crcField); claimed != "" {
+			if _, matches := checkCallersCRC(claimed, stream.Header("content-type"), body); !matches {
+				return false
+			}
 		}
 		if balance, ok := any(request).(*pb.GetBalanceRequest); ok && asksAboutPast(balance) {
 			return false // it waits for the disk

@@ -1,8 +1,10 @@
 """Failover: one connection at a time, to each address in turn."""
 
+import contextlib
 import random
 import threading
 import time
+import zlib
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -15,6 +17,7 @@ from ledgerlog.v1 import stream_pb2
 # No replica holds a write for longer, so only a silent replica makes an attempt last this long.
 ATTEMPT_SECONDS = 2.0
 _FIRST_BACKOFF_SECONDS, _MAX_BACKOFF_SECONDS = 0.005, 0.25
+_REREAD_SECONDS = 1.0  # of ca.crt
 _SERVICE = "/ledgerlog.v1.LedgerService/"
 _CHANNEL_OPTIONS = (
     ("grpc.use_local_subchannel_pool", 1),  # a shared connection would keep an earlier channel's backoff
@@ -41,28 +44,43 @@ class Replicas:
 
     def __init__(self, addresses: list[str], certs: Path | None, name: str, log_id: str | None) -> None:
         self._addresses = addresses
-        self._tls = None
-        if certs is not None:
-            self._tls = grpc.ssl_channel_credentials(*((certs / file).read_bytes() for file in ("ca.crt", f"{name}.key", f"{name}.crt")))
+        self._certs = certs
+        self._authorities, *self._pair = [b""] if certs is None else [(certs / file).read_bytes() for file in ("ca.crt", f"{name}.key", f"{name}.crt")]
+        self._reread_at = time.monotonic() + _REREAD_SECONDS
         self._metadata = (("ledgerlog-log-id", log_id),) if log_id else ()
         self._lock = threading.Lock()
+        self._closed = False
         self._current = self._connect(0)
 
     def _connect(self, index: int) -> tuple[int, grpc.Channel]:
-        if self._tls is None:
+        if self._certs is None:
             return index, grpc.insecure_channel(self._addresses[index], _CHANNEL_OPTIONS)
-        return index, grpc.secure_channel(self._addresses[index], self._tls, _CHANNEL_OPTIONS)
+        return index, grpc.secure_channel(self._addresses[index], grpc.ssl_channel_credentials(self._authorities, *self._pair), _CHANNEL_OPTIONS)
+
+    def _follow_authorities(self) -> bytes:
+        """Connects anew if ca.crt has changed, so that a server of a removed authority gets no further call. Returns that file."""
+        with self._lock:
+            if self._certs is not None and time.monotonic() >= self._reread_at:
+                self._reread_at = time.monotonic() + _REREAD_SECONDS
+                with contextlib.suppress(OSError):  # the file may be missing or empty while it is replaced
+                    authorities = (self._certs / "ca.crt").read_bytes()
+                    if authorities and authorities != self._authorities and not self._closed:
+                        self._authorities = authorities
+                        self._current = self._connect(self._current[0])
+            return self._authorities
 
     def attempt(self, method: str, request: bytes, seconds: float) -> bytes:
         """Makes one call. It raises AttemptFailed."""
-        used = self._current
+        self._follow_authorities()
+        used, checksum = self._current, ("ledgerlog-crc32", f"{zlib.crc32(request):x}")
         try:
-            return bytes(used[1].unary_unary(_SERVICE + method)(request, timeout=seconds, metadata=self._metadata))
+            return bytes(used[1].unary_unary(_SERVICE + method)(request, timeout=seconds, metadata=(*self._metadata, checksum)))
         except grpc.RpcError as error:
             raise self._failed(used, error) from None
 
     def stream(self, method: str, request: bytes, idle_seconds: float) -> Iterator[bytes]:
         """Makes one endless call. It raises AttemptFailed, also if a response is awaited for idle_seconds."""
+        trusted = self._follow_authorities()
         used = self._current
         call = used[1].unary_stream(_SERVICE + method)(request, metadata=self._metadata)
         try:
@@ -73,7 +91,7 @@ class Replicas:
                     response = next(call, None)
                 finally:
                     watchdog.cancel()
-                if response is None:
+                if response is None or self._follow_authorities() != trusted:
                     raise AttemptFailed(stream_pb2.Failure(message="the stream has ended"))
                 yield response
         except grpc.RpcError as error:
@@ -92,6 +110,8 @@ class Replicas:
         return failed
 
     def close(self) -> None:
+        with self._lock:
+            self._closed = True
         self._current[1].close()
 
 

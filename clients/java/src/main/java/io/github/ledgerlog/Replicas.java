@@ -7,6 +7,8 @@ import com.google.protobuf.UnknownFieldSet;
 import io.github.ledgerlog.v1.Failure;
 import io.github.ledgerlog.v1.Reason;
 import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientInterceptors;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -21,12 +23,15 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.zip.CRC32;
 
 /** Failover: makes single attempts at the current replica, and moves to the next after a failure. It is safe for concurrent use. */
 final class Replicas {
@@ -35,6 +40,8 @@ final class Replicas {
 
   private static final long FIRST_BACKOFF_NANOS = 5_000_000;
   private static final long MAX_BACKOFF_NANOS = 250_000_000;
+  private static final long REREAD_NANOS = 1_000_000_000; // of ca.crt
+  private static final Metadata.Key<String> CRC32_KEY = Metadata.Key.of("ledgerlog-crc32", Metadata.ASCII_STRING_MARSHALLER);
   private static final int MAX_RESPONSE_BYTES = 64 << 20; // 1,024 records with many legs
   private static final Metadata.Key<byte[]> STATUS = Metadata.Key.of("grpc-status-details-bin", Metadata.BINARY_BYTE_MARSHALLER);
   private static final MethodDescriptor.Marshaller<byte[]> BYTES = new MethodDescriptor.Marshaller<>() {
@@ -81,15 +88,24 @@ final class Replicas {
   private record Connection(int index, ManagedChannel channel) {}
 
   private final List<String> addresses;
-  private final SslContext tls; // null for plain text
+  private final Path authoritiesFile; // null for plain text, as are the next four
+  private final byte[] certificate;
+  private final byte[] key;
+  private byte[] authorities;
+  private SslContext tls;
+  private volatile long rereadAt = System.nanoTime() + REREAD_NANOS;
   private final Metadata headers = new Metadata();
   private volatile Connection current;
   private boolean closed;
 
   Replicas(List<String> addresses, Path certs, String name, String logId) throws IOException {
     this.addresses = addresses;
-    tls = certs == null ? null : GrpcSslContexts.forClient().protocols("TLSv1.3").trustManager(certs.resolve("ca.crt").toFile())
-        .keyManager(certs.resolve(name + ".crt").toFile(), certs.resolve(name + ".key").toFile()).build();
+    authoritiesFile = certs == null ? null : certs.resolve("ca.crt");
+    certificate = certs == null ? null : Files.readAllBytes(certs.resolve(name + ".crt"));
+    key = certs == null ? null : Files.readAllBytes(certs.resolve(name + ".key"));
+    if (certs != null) {
+      trust(Files.readAllBytes(authoritiesFile));
+    }
     if (logId != null) {
       headers.put(Metadata.Key.of("ledgerlog-log-id", Metadata.ASCII_STRING_MARSHALLER), logId);
     }
@@ -97,6 +113,28 @@ final class Replicas {
       connect(i).channel.shutdown(); // so that a malformed address fails now, and not during a failover
     }
     current = connect(0);
+  }
+
+  private void trust(byte[] latest) throws IOException {
+    tls = GrpcSslContexts.forClient().protocols("TLSv1.3").trustManager(new ByteArrayInputStream(latest))
+        .keyManager(new ByteArrayInputStream(certificate), new ByteArrayInputStream(key)).build();
+    authorities = latest;
+  }
+
+  /** Connects anew if ca.crt has changed, so that a server of a removed authority gets no further call. */
+  private synchronized void followAuthorities() {
+    rereadAt = System.nanoTime() + REREAD_NANOS;
+    try {
+      byte[] latest = Files.readAllBytes(authoritiesFile);
+      if (!closed && !Arrays.equals(latest, authorities)) {
+        trust(latest);
+        Connection old = current;
+        current = connect(old.index);
+        old.channel.shutdown();
+      }
+    } catch (IOException | IllegalArgumentException e) {
+      // The file is being replaced, and will be read again.
+    }
   }
 
   private Connection connect(int index) {
@@ -107,11 +145,19 @@ final class Replicas {
 
   /** Makes one call of LedgerService. */
   byte[] attempt(String method, byte[] request, Duration limit) throws AttemptFailed {
+    if (authoritiesFile != null && System.nanoTime() - rereadAt >= 0) {
+      followAuthorities();
+    }
     Connection used = current;
+    var checksum = new CRC32();
+    checksum.update(request);
+    var header = new Metadata();
+    header.put(CRC32_KEY, Long.toHexString(checksum.getValue()));
+    Channel channel = ClientInterceptors.intercept(used.channel, MetadataUtils.newAttachHeadersInterceptor(header));
     var call = MethodDescriptor.newBuilder(BYTES, BYTES)
         .setType(MethodDescriptor.MethodType.UNARY).setFullMethodName("ledgerlog.v1.LedgerService/" + method).build();
     try {
-      return ClientCalls.blockingUnaryCall(used.channel, call, CallOptions.DEFAULT.withDeadlineAfter(limit.toNanos(), TimeUnit.NANOSECONDS), request);
+      return ClientCalls.blockingUnaryCall(channel, call, CallOptions.DEFAULT.withDeadlineAfter(limit.toNanos(), TimeUnit.NANOSECONDS), request);
     } catch (StatusRuntimeException e) {
       Failure failure = failureIn(e.getTrailers());
       String cause = e.getCause() == null ? e.getMessage() : e.getMessage() + ": " + e.getCause();
