@@ -16,7 +16,7 @@ The prototype's key could write as any bank and as any admin. A bank could there
 - **Replicas check a grant when a call arrives, and not in execution.** That is the rule for revocations too. A check in execution would need a new outcome, which would use up the payment's id.
 - **A name may end with `*`.** Every checkpoint repeats the table, so it is bounded at 64 KiB. A hundred fronts that each listed 2,000 banks would need 2 MB.
 - **A writer through a front is another row of the table of writers,** so a record is no longer than before. The price is a row for each pair: 200,000 for those banks and fronts, or about 30 MB by arithmetic.
-  A front whose grant has a `*` can add rows without limit, by inventing names. We left that, since the same key can open accounts without limit.
+  A front whose grant has a `*` can add rows by inventing names, [up to a bound](bugs/fronts-stolen-key-invents-writers.md).
 - **The tag cannot say both "admin" and "through a front".** So no mistake in the relay can pass an admin's right on.
 - **A cut's digest leaves the front out.** Its encoding is published, and auditors have programs for it.
 - **A restore or a salvage drops the table.** Old history may have a grant that was withdrawn later, and addresses that serve the old log.

@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/front/streamcodec"
 	"github.com/ledgerlog/ledgerlog/internal/server/pki"
 	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	pb "github.com/ledgerlog/ledgerlog/proto/ledgerlog/v1"
 )
 
@@ -94,5 +95,17 @@ func TestAPanicInAPageFailsOnlyThatPage(t *testing.T) {
 	}))
 	if records != 1 || backend.waits.Load() < 3 {
 		t.Errorf("read %d records in %d attempts", records, backend.waits.Load())
+	}
+}
+
+func TestAFrontReadsOnlyForThoseWhomItsGrantNames(t *testing.T) {
+	knownbug.Open(t, "fronts-stolen-key-reads-everything")
+	r, f := startOne(t)
+	account := ledger.ID{1}
+	call := streamcodec.RelayedCall{
+		Caller: streamcodec.Caller{Role: "read", Name: "invented"}, Verb: pb.Verb_VERB_BALANCES, Count: 1, Payload: account[:], Checksum: ledger.ChecksumOf(account[:]),
+	}
+	if refusal, err := r.relay(frontName, f.address, call); refusal.GetReason() != pb.Reason_REASON_DENIED {
+		t.Errorf("a read in an invented name got %v, %v", refusal, err)
 	}
 }

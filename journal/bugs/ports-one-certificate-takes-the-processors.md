@@ -21,4 +21,4 @@ One certificate kept 256 look-ups of 768 legs in progress, as JSON, for 4 s. The
 
 **Cost.** A lone certificate whose work is nearly all encoding, or all decoding, gets half of the processors for it.
 
-**Limits.** The batch stream, TLS and the methods' own work take no turns. So a certificate with many connections, or with calls of many sizes, can still keep the processors busy, as [the manual](../../docs/deploying.md) says.
+**Limits.** The batch stream, TLS and the methods' own work take no turns. So a certificate with many connections, or with calls of many sizes, can still keep the processors busy, which is [a known issue](ports-one-certificate-slows-the-others.md).

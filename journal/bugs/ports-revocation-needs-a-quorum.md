@@ -12,6 +12,6 @@
 
 We considered a list in the memory of each replica that can be reached. A restart would forget it, and the leaked admin key could use it to lock out the operator who must run `resume`.
 
-**What to do.** Block the client ports until the quorum is back, or replace the authority, which needs no quorum.
+**What to do.** Block the client ports until the quorum is back, or replace the authority, which needs no quorum, and closes open connections too.
 
 **Test.** `TestARevocationSucceedsOnlyWithAQuorum` shows both sides of the limit.

@@ -4,7 +4,7 @@
 
 **Found by** the work on [the wider bug](ports-revoked-key-is-accepted-without-the-log.md), of which this is the rest.
 
-**How it shows.** A new client that reaches the holder of a revoked replica's key before any other replica takes its answers, until it hears another. So does a gRPC or HTTP client that is not ours, always, because it asks for no list.
+**How it shows.** A new client that reaches the holder of a revoked replica's key before any other replica takes its answers, until it hears another. So does every client but Go's, always, because it asks for no list. That part is [a known issue](ports-thin-clients-hear-of-no-revocation.md).
 A starting replica that reaches no peer shows its status and metrics to a client that was revoked in its absence, and accepts such a replica as a peer.
 An informed replica is also not enough if more of the replicas heard spare the key. Nor is it if the holder forges a newer list while the party has no batch stream or peer connection to a serving replica, as `status` never has.
 The first looks like one faulty accuser, and the second like a missed `unrevoke`. Refusing in either case would lock sound clients out.

@@ -304,11 +304,12 @@ so a peer confirms the comparison too. The test is `TestAForwardWithAFlippedBitI
 ## What remains
 
 A checksum protects bytes only from the moment at which it is computed until the moment at which it is verified. What is left lies outside those moments.
+Some of it can be fixed, and is [a known issue](api-flipped-bit-changes-a-stock-answer.md).
 
 - **The client's own memory.** An id that flips there is the client's choice, as far as anybody else can tell.
 - **A stock gRPC or JSON call before its first checksum, and its response.** Such a call brings no checksum but that of TLS, which ends inside the TLS library. Its bytes are bare in the buffers of TLS and HTTP, and in the RPC library's copy.
   Checksums in those buffers would shorten that time, but the first is always computed from bytes that may already have flipped, and those are then just what a client sends that means the other id.
-  So an id that flips there can still pay twice, or be called absent (`TestAnIDThatFlipsBeforeItsFirstChecksumIsAnotherPayment`; `TestACallIsRefusedIfItsIDFlipsAsItIsDecoded` shows the other side). Only the caller can close this gap. The Go client and the command line send and verify checksums, and any gRPC client can, on the batch stream.
+  So an id that flips there can still pay twice, or be called absent (`TestAnIDThatFlipsBeforeItsFirstChecksumIsAnotherPayment`; `TestACallIsRefusedIfItsIDFlipsAsItIsDecoded` shows the other side). Only the caller can close this gap. The Go client and the command line send and verify checksums, and any gRPC client can, on the batch stream. A unary call can send one in a header, as the Python and Java clients do.
 - **A stock call for a statement, a past balance, a cut or a page of the log,** which is decoded only once, as is a stock look-up's `after`. A second decoding would shorten the gap above, and not close it.
 - **A value while it is being computed:** a statement's sums and cursor within one step, the cursor within a page of the log or of a cut, and an answer's position until its read ends.
   A flip there gives a wrong page or position. No checksum can end that: a result is one more bit.

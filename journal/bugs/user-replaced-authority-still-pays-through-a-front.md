@@ -16,6 +16,6 @@ Verifying every open chain again would have been simpler. But it takes a signatu
 
 A process whose own certificate is from the removed authority keeps all three old files, and logs that. Otherwise a half-copied directory would stop it.
 
-**Tests.** `TestRemovingAnAuthorityCutsItsHoldersAndNoOthers`, `TestAFrontClosesTheConnectionsOfARemovedAuthority` and `TestAClientLeavesAReplicaOfARemovedAuthority`.
+**Tests.** `TestRemovingAnAuthorityCutsItsHoldersAndNoOthers`, `TestAPeerOfARemovedAuthorityIsCutOffBothWays`, `TestAFrontClosesTheConnectionsOfARemovedAuthority` and `TestAClientLeavesAReplicaOfARemovedAuthority`.
 
 **Cost.** Every connection that was opened with an old certificate is made again at the removal, which can cause an election. Each connection of a Go client has a timer of one second, and its configuration reads three files that often.

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -208,6 +210,24 @@ func TestRealSockets(t *testing.T) {
 	sender.Pace(1, 100e6)
 	sender.SendBulk(1, []byte("b"), make([]byte, 1<<20))
 	expect(t, "bulk echo", <-echoes, 'b')
+}
+
+func TestAPeerOfARemovedAuthorityIsCutOffBothWays(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *network) {
+		a, b := n.pair()
+		// Slot 1 keeps its old files, because the new authority does not vouch for its certificate.
+		next := t.TempDir()
+		check(t, pki.Generate(next, a.config.Credentials.Identity().Cluster, make([]pki.Host, 3)))
+		for _, name := range []string{"ca.crt", "replica-0.crt", "replica-0.key"} {
+			check(t, os.Rename(filepath.Join(next, name), filepath.Join(n.certs, name)))
+		}
+		check(t, a.config.Credentials.Reload())
+		pass(time.Second)
+		a.Send(1, []byte("secret"))
+		b.Send(0, []byte("forgery"))
+		pass(time.Second)
+		expect(t, "what got through", a.heard()+b.heard(), "")
+	})
 }
 
 func TestARevokedPeerIsCutOffBothWays(t *testing.T) {

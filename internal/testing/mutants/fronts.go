@@ -26,6 +26,10 @@ func init() {
 	add("fronts-revoke-a-replica", "./internal/server/pki", "FrontsAreWitnesses", patch{"server/pki/watchlist.go", `err == nil && h.Role == RoleFront &&`, `err == nil &&`})
 	add("removed-authority-stays-connected", "./internal/server/pki", "RemovingAnAuthority", patch{"server/pki/authorities.go", `if h.hasChain &&`, `if false &&`})
 	add("front-relays-an-oversized-page", "./internal/front", "AnOversizedPageToken", patch{"front/read.go", `size > streamcodec.MaxPayloadBytes {`, `false {`})
+	add("peer-of-a-removed-authority-stays", "./internal/server/transport", "APeerOfARemoved", patch{"server/transport/transport.go", `GuardChain(c.secure.ConnectionState().PeerCertificates,`, `Guard(c.secure.ConnectionState().PeerCertificates[0],`})
+	add("front-invents-writers-for-ever", "./internal/execution/ledger", "AFrontHasRoom", patch{"execution/ledger/writers.go", `list.rowsOf(row.Front)+1`, `list.rowsOf(row.Front)`})
+	add("callers-crc-is-ignored", "./internal/front/api", "CRC", patch{"front/api/callerchecksum.go", `sum == uint32(want)`, `(sum == uint32(want) || true)`})
+	add("librarys-copy-is-trusted", "./internal/front/api", "ACallWithACRC", patch{"front/api/interceptor.go", `c.verifiedBody != nil &&`, `false &&`})
 	add("front-logs-an-admin", "./internal/execution/ledger", "AWriterThroughAFront", patch{"execution/ledger/writers.go", `w.Admin && w.Front == ""`, `w.Admin`})
 	add("memo-matches-by-hash-alone", "./internal/front/h2", "FuzzMemo", patch{"front/h2/memo.go", ` || m.before != string(s.before)`, ``})
 }
