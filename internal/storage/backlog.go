@@ -33,6 +33,7 @@ type backlog struct {
 	bytes       int64 // of segments, in all the tasks
 	checkpoints int   // how many of the tasks are checkpoints
 	freezing    int   // how many of those checkpoints have a new frozen table
+	frozenBytes int64 // the [checkpoint.StateSnapshot.FrozenBytes] of those checkpoints
 	// extraCheckpoints raises maxPendingCheckpoints, from when a large frozen table is staged until no checkpoint is left.
 	extraCheckpoints int
 }
@@ -79,6 +80,7 @@ func (b *backlog) count(t task, sign int) {
 	}
 	if t.checkpoint != nil && t.checkpoint.State.FrozenRows() > 0 {
 		b.freezing += sign
+		b.frozenBytes += int64(sign) * t.checkpoint.State.FrozenBytes
 	}
 }
 

@@ -9,7 +9,7 @@ type pendingCheckpoint struct {
 	expired           []*sealedSegment // the expired segments that it holds
 	sealed            []*sealedSegment // the segments that it retains
 	corruption        *Corruption      // is told if the state fails its checksum
-	hasParts          bool             // Store.mu guards it
+	begun, hasParts   bool             // Store.mu guards them
 }
 
 // WriteState does one bounded step of a computation, or writes one part of a checkpoint. It may run
@@ -19,6 +19,9 @@ func (s *Store) WriteState() error {
 	defer s.writingState.Unlock()
 	s.mu.Lock()
 	next, due := s.backlog.nextForState()
+	if next.checkpoint != nil {
+		next.checkpoint.begun = true
+	}
 	s.mu.Unlock()
 
 	switch {

@@ -1,14 +1,14 @@
 package ledger
 
-// An operation costs time and disk in proportion to its bytes in the log, with one exception: a [Resolve] or an [Adjust] of
-// some 40 bytes reads its whole hold, and may store all its legs. So an operation's cost is its size, plus a [Surcharge].
+// An operation costs time and disk in proportion to its bytes in the log, with two exceptions. A [Resolve] or an [Adjust] of
+// some 40 bytes reads its whole hold, and may store all its legs. A [Cut] stores every open hold. So an operation's cost is its size, plus a [Surcharge].
 // Expiries need none, since an entry's own size bounds how many it runs. journal/what-an-operation-costs.md has the measurements.
 
 // A Surcharge bounds what some operations cost beyond their size in the log.
 type Surcharge struct {
 	// WorkBytes is the time of execution, as the bytes of transfers that take as long. Flow control adds it to the operations' size.
 	WorkBytes int
-	// DiskBytes is what history and the rows of open holds may grow by.
+	// DiskBytes is what history, the rows of open holds and cuts may grow by.
 	DiskBytes int
 }
 
@@ -56,13 +56,18 @@ type Tariff struct {
 	Holds *HoldHint
 	// Widest is the most legs that any hold is known to have had. A hold that is not open counts as that wide, since it may be on its way.
 	Widest int
+	// CutBytes bounds the copy of the open holds that a [Cut] stores.
+	CutBytes int
 }
 
 // Surcharge returns a request's surcharge, and takes in the holds that the request makes.
 func (t *Tariff) Surcharge(r *Request) (s Surcharge) {
 	var ending map[ScopedID]bool // the wide holds whose last records have been charged
+	cutBytes := 0
 	for place := range r.Len() {
 		switch op := r.Op(place); {
+		case Kind(op[0]) == Cut:
+			cutBytes = t.CutBytes // an entry's cuts have no pause between them, so only small ones can be several
 		case Kind(op[0]).HasLegs():
 			t.noteLegs(op)
 		case Kind(op[0]).NamesHold() && len(op) > opHeaderBytes+idBytes:
@@ -80,6 +85,7 @@ func (t *Tariff) Surcharge(r *Request) (s Surcharge) {
 			s.DiskBytes += diskFor(legs)
 		}
 	}
+	s.DiskBytes += cutBytes
 	return s
 }
 

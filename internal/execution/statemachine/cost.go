@@ -21,7 +21,7 @@ func (c *costs) noteHold(legs int) {
 // Surcharge returns what a request may cost beyond its size. It looks only at memory, and takes no lock.
 func (m *Machine) Surcharge(request *ledger.Request) ledger.Surcharge {
 	snap := m.snapshot.Load()
-	tariff := ledger.Tariff{Rules: snap.rules.Holds, Holds: snap.holdHint, Widest: int(m.costs.widestHold.Load())}
+	tariff := ledger.Tariff{Rules: snap.rules.Holds, Holds: snap.holdHint, Widest: int(m.costs.widestHold.Load()), CutBytes: int(snap.sparseBytes)}
 	surcharge := tariff.Surcharge(request)
 	m.costs.noteHold(tariff.Widest)
 	return surcharge

@@ -14,8 +14,12 @@ const manifestItemBytes = 128
 type Footprint struct {
 	// UnwrittenBytes are history and ids that are only in memory so far, and the receipts of a thinning under way.
 	UnwrittenBytes int64
-	// CheckpointBytes is what one more checkpoint adds. Nothing expires without one.
+	// CheckpointBytes is what one more checkpoint adds, apart from SparseBytes. Nothing expires without one.
 	CheckpointBytes int64
+	// SparseBytes bounds the open holds and the other sparse tables. A checkpoint may write them all again, but shares what is unchanged.
+	SparseBytes int64
+	// CutBytes bounds the copies of those tables that executed cuts have yet to store.
+	CutBytes int64
 	// SegmentBytes is what a restart writes again before it finds that it has that segment.
 	SegmentBytes int64
 	// CompactionBytes is what compactions of the id index may need for a while.
@@ -30,7 +34,8 @@ type Footprint struct {
 
 // Footprint returns the space that the machine may still need. It never waits for the disk.
 func (m *Machine) Footprint() Footprint {
-	unwritten := m.store.Status().UnwrittenBytes + m.store.InstallBytes()
+	disk := m.store.Status()
+	unwritten := disk.UnwrittenBytes + m.store.InstallBytes()
 	newest := m.store.Newest()
 	snap := m.snapshot.Load()
 	accounts := int64(snap.accounts.Len())
@@ -40,10 +45,11 @@ func (m *Machine) Footprint() Footprint {
 		accounts, sharedAccounts = max(accounts, int64(attributes.Rows())), int64(attributes.SharedRows())
 	}
 	stateBytes := accounts*ledger.MaxBalanceBytes + (accounts-sharedAccounts)*ledger.MaxAttributesBytes
-	stateBytes += 2 * snap.sparseBytes // a cut stores the open holds a second time
 	f := Footprint{
 		UnwrittenBytes:  unwritten + snap.history.ThinningBytes(),
 		CheckpointBytes: stateBytes + int64(snap.history.HeldCount())*manifestItemBytes,
+		SparseBytes:     max(snap.sparseBytes, disk.NextStateBytes-disk.FrozenBytes), // holds may have ended since that checkpoint's entry
+		CutBytes:        disk.FrozenBytes,
 		SegmentBytes:    min(snap.settings.SegmentBytes, snap.history.Bytes()),
 
 		SurchargePerByte: int64(ledger.MaxDiskPerByte(int(m.costs.widestHold.Load()))),

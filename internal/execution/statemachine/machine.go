@@ -116,6 +116,7 @@ type State struct {
 	FlushDue        bool               // one of the next two is set
 	HistoryDue      bool               // WriteHistory has work
 	StateDue        bool               // WriteState has work
+	NextStateBytes  int64              // see [storage.Status]
 	CollectDue      bool               // Flush has files to delete
 	Receiving       bool               // an install has begun, and has neither ended nor been given up
 	CompactDue      bool               // one of the next two is set
@@ -153,6 +154,7 @@ func (m *Machine) State() State {
 		FlushDue:        disk.FlushDue,
 		HistoryDue:      disk.HistoryDue,
 		StateDue:        disk.StateDue,
+		NextStateBytes:  disk.NextStateBytes,
 		CollectDue:      disk.CollectDue,
 		Receiving:       disk.HasTarget,
 		IndexDue:        m.store.CompactDue(&snap.history),

@@ -41,10 +41,14 @@ func tablesOf(accounts *ledger.Accounts, cuts *cuts, rotation checkpoint.Rotatio
 		err := s.Verify(verifyStepAccounts)
 		return s.Verified(), err
 	}
-	return checkpoint.StateSnapshot{Tables: append(tables, ofCuts.Tables...), Verify: verify, Release: func() {
+	state := checkpoint.StateSnapshot{Tables: append(tables, ofCuts.Tables...), SparseBytes: accounts.SparseBytes(), Verify: verify, Release: func() {
 		ofCuts.Release()
 		s.Release()
 	}}
+	if state.FrozenRows() > 0 {
+		state.FrozenBytes = state.SparseBytes
+	}
+	return state
 }
 
 // holdTables is a form in which checkpoints store the open holds.

@@ -105,7 +105,7 @@ func (m *Forward) Walk(c *wire.Codec) {
 	})
 	wire.Number(c, 14, &m.AfterCheck)
 	wire.Bounded(c, 15, &m.Surcharge.WorkBytes, math.MaxInt32)
-	wire.Bounded(c, 16, &m.Surcharge.DiskBytes, math.MaxInt32)
+	wire.Bounded(c, 16, &m.Surcharge.DiskBytes, 1<<50)
 	c.End()
 	if !c.Decoding() {
 		return

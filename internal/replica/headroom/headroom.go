@@ -6,7 +6,7 @@
 //
 //	room     new writes may use it
 //	-------- below this line the disk is low: the replica asks the primary for no more writes
-//	margin   for writes in flight, a new log file, and compaction of the id index
+//	margin   for writes in flight, a new log file, a checkpoint of the open holds, and compaction of the id index
 //	ballast  held in a file, so that other programs cannot take it
 //	-------- below this line the disk is full: the replica stores no more of the log
 //	floor    to flush what the replica has executed, to restart, and to make checkpoints
@@ -67,7 +67,10 @@ type Needs struct {
 
 // finishBytes is the space that a replica needs to flush what it has executed, and to restart. It
 // includes two checkpoints: one may be in progress, and another must follow a change of retention.
-func (n Needs) finishBytes() int64 { return n.UnwrittenBytes + n.SegmentBytes + 2*n.CheckpointBytes }
+// The sparse tables count once, because the second checkpoint shares them, or else waits: see [Gauge.MayFlush].
+func (n Needs) finishBytes() int64 {
+	return n.UnwrittenBytes + n.SegmentBytes + 2*n.CheckpointBytes + n.SparseBytes
+}
 
 // floorBytes is the free space below which a replica stores no more of the log.
 func (n Needs) floorBytes() int64 { return n.finishBytes() + n.MarginBytes }
@@ -79,9 +82,11 @@ func (n Needs) coreBytes() int64 { return n.floorBytes() + n.MarginBytes }
 // ballastBytes is the size of the ballast when there is space for all of it.
 func (n Needs) ballastBytes() int64 { return n.coreBytes() + n.LogBytes }
 
-// headroomBytes is the free space below which a replica asks for no more writes.
+// headroomBytes is the free space below which a replica asks for no more writes. It lets a
+// checkpoint write the sparse tables again without touching the floor. A cut's copy of them counts only once
+// the cut has been executed. Before that the copy is the cut's surcharge, so cuts are refused before payments are.
 func (n Needs) headroomBytes() int64 {
-	return n.floorBytes() + n.ballastBytes() + 2*n.MarginBytes + n.LogFileBytes + n.CompactionBytes
+	return n.floorBytes() + n.ballastBytes() + 2*n.MarginBytes + n.LogFileBytes + n.CompactionBytes + n.SparseBytes + n.CutBytes
 }
 
 // owedCostFactor allows for what grows along with the receipts that history owes: the id index's entries of expired
@@ -174,6 +179,7 @@ func (g *Gauge) FellSince(since time.Duration) bool { return g.fellAt > since }
 // accepted but the measurement does not show yet.
 func (g *Gauge) UpdateFull(pendingBytes int64) {
 	floor := g.needs.floorBytes()
+	pendingBytes += g.needs.CutBytes
 	// Space in the ballast cannot be written until the ballast has been released.
 	awaitsBallast := g.space.FreeBytes < max(floor, pendingBytes)
 	g.full = awaitsBallast || g.below(g.full, g.space.UsableBytes()-pendingBytes, floor) || !g.space.HasInodes(floorInodes)
@@ -211,14 +217,15 @@ func (g *Gauge) Exhausted() bool {
 
 // MayFlush reports whether the history that waits in memory would fit on the disk. A restart always
 // begins with some unflushed history, so a replica that flushed without this check would fail at
-// every start.
-func (g *Gauge) MayFlush() bool {
-	return g.space.FreeBytes >= g.needs.UnwrittenBytes+g.needs.MarginBytes/4 && g.space.HasInodes(floorInodes)
+// every start. extraBytes must fit too: those of a checkpoint that is about to begin.
+func (g *Gauge) MayFlush(extraBytes int64) bool {
+	return g.space.FreeBytes >= g.needs.UnwrittenBytes+extraBytes+g.needs.MarginBytes/4 && g.space.HasInodes(floorInodes)
 }
 
 // StateHeadroomBytes returns the part of the headroom that is for checkpoints.
 func (g *Gauge) StateHeadroomBytes() int64 {
-	return Needs{Footprint: statemachine.Footprint{CheckpointBytes: g.needs.CheckpointBytes}}.headroomBytes()
+	state := statemachine.Footprint{CheckpointBytes: g.needs.CheckpointBytes, SparseBytes: g.needs.SparseBytes, CutBytes: g.needs.CutBytes}
+	return Needs{Footprint: state}.headroomBytes()
 }
 
 // Disk returns the disk's status, without the forecast that a [Trend] gives.

@@ -46,6 +46,7 @@ func (m spaceMeter) measure(pendingBytes int64, falling bool) (got measurement, 
 	if got.Space, err = m.fs.Space(); err != nil {
 		return got, err
 	}
+	pendingBytes += got.needs.CutBytes
 	m.store.LimitCompactions(got.needs.CompactionLimit(got.Space, pendingBytes))
 	expected := got.Space
 	expected.FreeBytes -= pendingBytes
