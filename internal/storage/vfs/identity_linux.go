@@ -24,7 +24,13 @@ func (fs osFS) Identify(name string) (id Identity, err error) {
 		id.Born = info.Btime.Sec*1e9 + int64(info.Btime.Nsec)
 	}
 	id.Linked = info.Nlink > 1 && info.Mode&unix.S_IFMT == unix.S_IFREG
-	id.Volume = volumeSerial(fmt.Sprintf("/sys/dev/block/%d:%d", info.Dev_major, info.Dev_minor))
+	device := unix.Mkdev(info.Dev_major, info.Dev_minor)
+	volume, known := fs.volumes.Load(device)
+	if !known {
+		volume = volumeSerial(fmt.Sprintf("/sys/dev/block/%d:%d", info.Dev_major, info.Dev_minor))
+		fs.volumes.Store(device, volume)
+	}
+	id.Volume = volume.(uint64)
 	return id, nil
 }
 

@@ -3,13 +3,14 @@ package vfs
 import (
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 )
 
 // ReadOnly returns an [FS] that can read and lock a real directory, and refuses every change. It works on a read-only mount.
 func ReadOnly(dir string) (FS, error) {
 	root, err := filepath.Abs(dir)
-	return readOnlyFS{osFS{root: root}}, err
+	return readOnlyFS{osFS{root: root, volumes: new(sync.Map)}}, err
 }
 
 type readOnlyFS struct{ osFS }

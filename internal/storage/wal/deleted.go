@@ -24,7 +24,7 @@ func syncNamed(file vfs.File) error {
 	return nil
 }
 
-// CheckPresent returns [ErrDeleted] if the log's directory has been moved, or any file in use has been deleted.
+// CheckPresent returns [ErrDeleted] if the log's directory has been moved, or any file in use has been deleted or renamed.
 // [Log.Write] notices only the file that it writes, and an idle log writes none.
 func (l *Log) CheckPresent() error {
 	if l.control.deleted() || slices.ContainsFunc(l.filesInUse(), l.lost) {
@@ -45,7 +45,20 @@ func (l *Log) filesInUse() []*logFile {
 	return slices.Clone(l.files)
 }
 
-// lost reports whether a file has been deleted, and not by a trim.
+// lost reports whether a file has been deleted or renamed, and not by a trim.
 func (l *Log) lost(file *logFile) bool {
-	return file.Deleted() && slices.Contains(l.filesInUse(), file)
+	return (file.Deleted() || l.misplaced(file)) && slices.Contains(l.filesInUse(), file)
+}
+
+// misplaced reports whether a file's name no longer leads to that file. The count
+// of links misses a rename, and the deletion of a file that a backup has linked.
+func (l *Log) misplaced(file *logFile) bool {
+	present, err := l.fs.Identify(file.name)
+	return errors.Is(err, fs.ErrNotExist) || differ(present.Born, file.born)
+}
+
+// birthOf returns a file's birth time, or zero if that is not known.
+func birthOf(disk vfs.FS, name string) int64 {
+	id, _ := disk.Identify(name)
+	return id.Born
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 )
 
 // This uses a real directory, because the fault lies in how an operating system treats open files.
@@ -43,6 +44,28 @@ func TestALogThatIsMovedWhileOpenIsMissed(t *testing.T) {
 	check(t, os.Rename(filepath.Join(root, dir), filepath.Join(root, "elsewhere")))
 	if err := l.CheckPresent(); !errors.Is(err, ErrDeleted) {
 		t.Errorf("the check returned %v", err)
+	}
+}
+
+// A renamed file keeps its one link, as a deleted file does if a backup has linked it.
+func TestALogWhoseFileIsRenamedWhileOpenIsMissed(t *testing.T) {
+	for _, replaced := range []bool{false, true} {
+		disk := memfs.New()
+		l, _ := open(t, disk, vsr.Base{}, 0)
+		entries := chain(vsr.Point{View: 1}, 2, 7)
+		check(t, l.Write(vsr.Write{Entries: entries[:1]}))
+		check(t, l.CheckPresent())
+		name := l.files[0].name
+		check(t, disk.Rename(name, name+".1"))
+		if replaced { // as a log rotator does
+			check(t, vfs.WriteFileAtomic(disk, name, nil))
+		}
+		if err := l.CheckPresent(); !errors.Is(err, ErrDeleted) {
+			t.Errorf("with replaced %t, the check returned %v", replaced, err)
+		}
+		if err := l.Write(vsr.Write{Entries: entries[1:]}); !errors.Is(err, ErrDeleted) {
+			t.Errorf("with replaced %t, the write returned %v", replaced, err)
+		}
 	}
 }
 

@@ -45,6 +45,7 @@ const (
 type logFile struct {
 	vfs.File
 	name   string
+	born   int64 // see [vfs.Identity]
 	number uint64
 	size   int64 // bytes, without the hole that extend adds; once the file is in use, only Write changes this, under Log.mu
 	closed bool
@@ -76,7 +77,7 @@ func openFile(fs vfs.FS, name string, number uint64) (*logFile, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &logFile{File: file, name: name, number: number, size: size}, nil
+	return &logFile{File: file, name: name, born: birthOf(fs, name), number: number, size: size}, nil
 }
 
 // makeRoom chooses the file for a write of this size, and leaves that file in l.current. In order
@@ -160,7 +161,7 @@ func (l *Log) takeFree(number uint64) (*logFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &logFile{File: file, name: name}, nil
+	return &logFile{File: file, name: name, born: birthOf(l.fs, name)}, nil
 }
 
 // assignNumber renames a free file to a live file with the given number. The name must be durable

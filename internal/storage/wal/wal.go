@@ -275,6 +275,9 @@ func (l *Log) append(entries []*vsr.Entry) error {
 	if err := syncNamed(file); err != nil {
 		return err
 	}
+	if l.misplaced(file) {
+		return ErrDeleted
+	}
 	if state := l.control.state; state.newestFile != file.number || state.newestBytes != fileSize {
 		state.newestFile, state.newestBytes = file.number, fileSize
 		if err := l.control.store(state); err != nil {
