@@ -373,7 +373,7 @@ func (o *Overview) count(witness *Replica) {
 			return false
 		}
 		trusted := r.Ready || r.Replica == witness
-		return trusted && r.NoSpace
+		return trusted && (r.NoSpace || r.NoSpaceForUndated && r.Progress.AllRefused)
 	})
 	o.Stalled = o.Available && !o.NoSpace && witness.Progress.Stalled
 	o.Available = o.Available && !o.NoSpace && !o.Stalled

@@ -36,6 +36,8 @@ type Progress struct {
 	Fault Fault `json:"fault,omitempty"`
 	// Stalled says that writes have waited for two seconds, and no replica has answered any.
 	Stalled bool `json:"stalled"`
+	// AllRefused says that this replica has refused writes for lack of space for two seconds, while none has committed.
+	AllRefused bool `json:"all_refused,omitempty"`
 	ProgressCounters
 }
 

@@ -80,7 +80,7 @@ func (o *Overview) adviseOnSpace() {
 			filling, soonest = append(filling, m.Slot), min(soonest, m.Disk.TimeUntilFull)
 		}
 	}
-	if o.NoSpace {
+	if o.NoSpace && slices.ContainsFunc(o.Replicas, func(r Report) bool { return r.Replica != nil && r.NoSpace }) {
 		o.advise("Too few disks have room for new writes. %s; writes then resume by themselves. Do not delete any replica's files.", remedy)
 		low = nil
 	} else if slices.ContainsFunc(o.Replicas, func(r Report) bool { return r.Replica != nil && r.Ready && r.NoSpaceForUndated }) {

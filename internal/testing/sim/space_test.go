@@ -475,6 +475,9 @@ func TestKeptReceiptsStopUndatedIDsBeforeTheyFillTheDisks(t *testing.T) {
 			t.Fatal("every write is refused")
 		}
 	}
+	if g := c.offer(rate/10, 3*time.Second); g.timely > 0 || c.overview().Available {
+		t.Errorf("status says that available is %v, while undated ids get %+v", c.overview().Available, g)
+	}
 	c.offer(0, 100*time.Millisecond) // so that the last undated ids are not counted below
 	c.wantAdvice("Have clients use UUIDv7")
 	undated := c.next()
