@@ -16,6 +16,15 @@ So every rule that lets a new id pay also lets some retry pay twice. A safe rule
 Keeping the segment whole does not avoid that choice, and the checkpoint that needs its receipts may have committed before any replica sees the damage.
 Each replica's own index has a hash of those ids, but that is neither replicated nor copied by a rebuild.
 
+**Why an entry that gives up the chunk is not enough.** This was worked through for version 8, by reading, and was not built.
+
+- The checkpoint that ends a thinning follows from the log's size and age. It may be committed before anyone has read the chunk, and no later entry is ever executed.
+- Replicas could look ahead for such an entry. But one that was down, or whose file was put back, would pass that checkpoint with all the receipts, and diverge.
+- So a thinning must end only after an entry which says that the primary has its result. That replaces the schedule by which execution keeps step with thinning, and on which the headroom relies.
+- A segment that is left whole instead stops no payment, but no rebuild could copy it.
+- Ids in doubt would not pass the test below. Its retry would get `IDInDoubt`, which the test takes for a second run. And its new payments have random ids without `after`, so each would be in doubt too, for ever.
+  That price needs an operator's consent, since putting one file back costs nothing.
+
 **The test** is `TestWritesGoOnPastASegmentThatIsCorruptEverywhere` in the simulator. It is expected to fail.
 
 **What to do.** Keep an archive, or put the segment's file back from any copy of a data directory and restart that replica.

@@ -8,9 +8,23 @@
 
 **Fix.** A replica reports the part of its headroom that is for checkpoints. If that exceeds the retained history, status gives both sizes, and advises adding space. The manual gives the holds' share.
 
-**The headroom is unchanged,** so such a disk refuses writes as early as before. The reserve is what lets a full cluster restart and delete history. Counting a cut's copy in only one of the two checkpoints would save a quarter.
-Leaving it out would save half, but the primary would then need a second admission rule, for cuts. Either way most of this disk would stay reserved, so neither was built.
+**A second fix: three copies, and not eight.** The floor and the ballast each hold one copy, since the second of two checkpoints shares what the first has written. The third copy lets an ordinary checkpoint
+write the holds again without touching the floor. A cut is charged for its own copy: as a surcharge until it is executed, and in the headroom until it is written. So a cut that does not fit gets `NO_SPACE`, while payments go on.
+A follower with a smaller disk than the quorum's may still be sent such a cut. It begins no checkpoint whose copies do not fit, and is `full` meanwhile.
 
-**Test.** `TestLessHistoryIsAdvisedOnlyIfItMakesRoomBesideWideHolds`, in `internal/testing/sim`. `TestWideHoldsStopNoWritesOnADiskThatIsMostlyFree` is expected to fail.
+| Disk in the simulator | Holds at which writes stop | Free then, with the ballast |
+|---|---|---|
+| 16 MiB, before | 1,627 | 76% |
+| 16 MiB | Over 3,000, where the test ends | |
+| 14 MiB | 2,754 | 60% |
+| 12 MiB | 2,260 | 61% |
+| 8 MiB | 1,217 | 60% |
 
-**Cost.** None.
+**What remains.** A disk takes twice the holds. But one that holds little else still refuses writes with three fifths free, or 37% as `df` counts. Two copies would bring that to about half, by arithmetic.
+That was not built: near the limit every checkpoint would then dip below the floor, on all replicas at once. To go lower, a checkpoint must have a bound on the rows that it writes again.
+
+**Tests.** `TestWideHoldsStopNoWritesOnADiskThatIsMostlyFree` passes, because its 3,000 holds now fit. `TestWideHoldsThatReachTheLimitHaveUsedHalfTheDisk` goes on to the limit, and is expected to fail.
+`TestACutThatDoesNotFitIsRefusedWhilePaymentsGoOn` and `TestAFollowerWaitsWithACutThatOnlyItsPeersHaveRoomFor` cover the cuts.
+`TestLessHistoryIsAdvisedOnlyIfItMakesRoomBesideWideHolds` now has a smaller disk, and demands that writes stop.
+
+**Cost.** Payments that a gateway has batched with a refused cut are refused with it. After another program has filled a disk, the ballast covers one checkpoint of the holds, and a second waits for space.

@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/base/status"
 	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // fillWithWideHolds places holds on small disks until writes are refused, even with the least retention.
@@ -51,6 +52,15 @@ func fillDisksWithWideHolds(t *testing.T, capacityBytes int64) (_ *finiteCluster
 
 func TestWideHoldsStopNoWritesOnADiskThatIsMostlyFree(t *testing.T) {
 	c, holds := fillWithWideHolds(t)
+	if disk := c.primary().replica.Status().Disk; c.outOfSpace() && disk.FreeBytes > disk.TotalBytes/2 {
+		t.Errorf("%d holds stop writes, with the disk at %+v", holds, disk)
+	}
+}
+
+// On a smaller disk the same holds reach the limit, at which three fifths of the disk are reserved.
+func TestWideHoldsThatReachTheLimitHaveUsedHalfTheDisk(t *testing.T) {
+	knownbug.Open(t, "storage-wide-holds-stop-writes-on-a-small-disk")
+	c, holds := fillDisksWithWideHolds(t, 12*mebibyte)
 	if disk := c.primary().replica.Status().Disk; c.outOfSpace() && disk.FreeBytes > disk.TotalBytes/2 {
 		t.Errorf("%d holds stop writes, with the disk at %+v", holds, disk)
 	}
