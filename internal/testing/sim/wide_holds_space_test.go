@@ -132,8 +132,8 @@ func TestAFollowerWaitsWithACutThatOnlyItsPeersHaveRoomFor(t *testing.T) {
 	for _, id := range []ledger.ID{pair[0].Debit, pair[0].Credit} {
 		must(c.answer(c.write(c.primary(), c.clients.operation(ledger.Op{Kind: ledger.OpenAccount, ID: id, Currency: ledger.Currency{'E', 'U', 'R'}, Overdraft: 1}))))
 	}
-	must(c.answer(c.write(c.primary(), c.clients.operation(hold)))) // so that the checkpoint writes the holds again
-	must(c.answer(c.cut()))
+	// The hold follows the cut in one entry, so the checkpoint's rows are not the same file as the cut's.
+	must(c.answer(c.write(c.primary(), c.clients.operation(ledger.Op{Kind: ledger.Cut, ID: c.newID()}), c.clients.operation(hold))))
 	c.runFor(3 * time.Second)
 	c.wantStops(0)
 	if !c.diskIs(small, status.DiskFull)() {
