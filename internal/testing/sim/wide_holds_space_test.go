@@ -127,13 +127,16 @@ func TestAFollowerWaitsWithACutThatOnlyItsPeersHaveRoomFor(t *testing.T) {
 		t.Fatalf("the small disk is %+v", small.process.replica.Status().Disk)
 	}
 	pair := []ledger.Leg{{Debit: c.newID(), Credit: c.newID(), Amount: 1}}
-	hold, err := ledger.NewTransaction(c.newID(), ledger.TransactionTerms{Legs: pair, Expires: epoch.Add(c.now + time.Hour).UnixNano()})
-	must(err)
-	for _, id := range []ledger.ID{pair[0].Debit, pair[0].Credit} {
-		must(c.answer(c.write(c.primary(), c.clients.operation(ledger.Op{Kind: ledger.OpenAccount, ID: id, Currency: ledger.Currency{'E', 'U', 'R'}, Overdraft: 1}))))
+	hold := func() *operation {
+		op, err := ledger.NewTransaction(c.newID(), ledger.TransactionTerms{Legs: pair, Expires: epoch.Add(c.now + time.Hour).UnixNano()})
+		must(err)
+		return c.clients.operation(op)
 	}
-	// The hold follows the cut in one entry, so the checkpoint's rows are not the same file as the cut's.
-	must(c.answer(c.write(c.primary(), c.clients.operation(ledger.Op{Kind: ledger.Cut, ID: c.newID()}), c.clients.operation(hold))))
+	for _, id := range []ledger.ID{pair[0].Debit, pair[0].Credit} {
+		must(c.answer(c.write(c.primary(), c.clients.operation(ledger.Op{Kind: ledger.OpenAccount, ID: id, Currency: ledger.Currency{'E', 'U', 'R'}, Overdraft: 2}))))
+	}
+	// With a hold on each side, the cut shares no file with the last checkpoint, nor with its own.
+	must(c.answer(c.write(c.primary(), hold(), c.clients.operation(ledger.Op{Kind: ledger.Cut, ID: c.newID()}), hold())))
 	c.runFor(3 * time.Second)
 	c.wantStops(0)
 	if !c.diskIs(small, status.DiskFull)() {
