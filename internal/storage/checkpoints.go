@@ -101,8 +101,8 @@ type checkpointSet struct {
 	newest   *OpenCheckpoint   // the newest that is committed
 	previous *OpenCheckpoint   // a restart may fall back on this one if the newest is corrupt
 	target   *OpenCheckpoint   // is being copied from peers, to be installed
-	pinned   []*OpenCheckpoint // are being copied by peers; listed once for each Pin
-	lent     *OpenCheckpoint   // the element of pinned that keeps its whole segments too
+	pinned   []*OpenCheckpoint // are being archived; listed once for each Pin
+	lease    lease             // is being copied by peers
 
 	// passedOver is a damaged checkpoint that is later than newest, and that execution is making again.
 	// Until then, its intact files may be the only copies.
@@ -134,12 +134,12 @@ func (set *checkpointSet) released(s checkpoint.Segment) bool {
 
 // complete lists the committed checkpoints whose state is kept on this disk.
 func (set *checkpointSet) complete() []*OpenCheckpoint {
-	all := append([]*OpenCheckpoint{set.newest, set.previous}, set.pinned...)
+	all := append([]*OpenCheckpoint{set.newest, set.previous, set.lease.checkpoint}, set.pinned...)
 	return slices.DeleteFunc(all, func(c *OpenCheckpoint) bool { return c == nil })
 }
 
 // Checkpoints lists the committed checkpoints whose state is kept on this disk: the newest, the
-// one before it, and any that are pinned.
+// one before it, and any that are pinned or lent.
 func (s *Store) Checkpoints() []*OpenCheckpoint {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -163,13 +163,11 @@ func (s *Store) newestAndTarget() (newest, target *OpenCheckpoint) {
 func (s *Store) Pin(c Checkpoint) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, each := range s.checkpoints.complete() {
-		if each.Checkpoint == c {
-			s.checkpoints.pinned = append(s.checkpoints.pinned, each)
-			return true
-		}
+	found := s.checkpoints.find(c)
+	if found != nil {
+		s.checkpoints.pinned = append(s.checkpoints.pinned, found)
 	}
-	return false
+	return found != nil
 }
 
 // Unpin undoes one Pin.
@@ -181,18 +179,6 @@ func (s *Store) Unpin(c Checkpoint) {
 		unpinned := set.pinned[i]
 		set.pinned = slices.Delete(set.pinned, i, i+1)
 		set.needsGC = set.needsGC || !slices.Contains(set.complete(), unpinned)
-	}
-}
-
-// KeepSegmentsOf keeps the whole segments of one pinned checkpoint too, until the next call. The zero Checkpoint keeps none.
-func (s *Store) KeepSegmentsOf(c Checkpoint) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	set := &s.checkpoints
-	set.needsGC = set.needsGC || set.lent != nil && set.lent != set.newest
-	set.lent = nil
-	if i := slices.IndexFunc(set.pinned, func(each *OpenCheckpoint) bool { return each.Checkpoint == c }); i >= 0 {
-		set.lent = set.pinned[i]
 	}
 }
 
@@ -219,6 +205,9 @@ func (s *Store) collect() error {
 		}
 	}
 	if err := checkpoint.Sweep(s.fs, markers); err != nil {
+		return err
+	}
+	if err := s.writeLease(set.lease); err != nil {
 		return err
 	}
 	needed, released := s.neededSegments(&set)
@@ -301,11 +290,12 @@ func (s *Store) neededSegments(set *checkpointSet) (needed map[blob.Hash]bool, r
 			}
 		}
 	}
-	for _, c := range append([]*OpenCheckpoint{set.newest, set.passedOver, set.lent, set.target}, set.unconfirmed...) {
+	for _, c := range append([]*OpenCheckpoint{set.newest, set.passedOver, set.target}, set.unconfirmed...) {
 		if c != nil {
 			add(c.held)
 		}
 	}
+	add(set.lease.keptSegments())
 	add(listed(s.flusher.sinceCheckpoint))
 	add(listed(h.held[:h.thinned]))
 	if h.thinning != nil {

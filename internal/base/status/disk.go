@@ -37,5 +37,8 @@ type Disk struct {
 // Short reports whether the disk is low or full.
 func (d Disk) Short() bool { return d.State == DiskLow || d.State == DiskFull }
 
+// Tight reports whether the disk has no room to spare: it is crowded, or has less room than a second headroom.
+func (d Disk) Tight() bool { return d.Short() || d.Crowded || d.RoomBytes() < d.HeadroomBytes }
+
 // RoomBytes is the free space above the headroom. It is negative if there is none.
 func (d Disk) RoomBytes() int64 { return d.FreeBytes - d.HeadroomBytes }

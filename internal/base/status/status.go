@@ -222,6 +222,7 @@ type Rebuild struct {
 	TimeLeft         time.Duration `json:"time_left_ns"`
 	MaxRate          int64         `json:"max_rate"`       // bytes a second; 0 if none
 	FallingBehind    bool          `json:"falling_behind"` // the log grows faster than the copy advances
+	MaxLogRate       int64         `json:"max_log_rate"`   // bytes a second to which writes must slow, since disks lack room for the copy; 0 if none
 	AllowedRate      int64         `json:"allowed_rate"`   // bytes a second that rate control asks of all donors
 	BackingOff       bool          `json:"backing_off"`    // the copy is slowing for commits, or for its own disk or index
 	BytesServed      int64         `json:"bytes_served"`   // bytes sent as a donor, since the process started

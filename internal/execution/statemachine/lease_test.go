@@ -11,14 +11,36 @@ func TestALeaseCanKeepSegmentsThatHaveBeenThinned(t *testing.T) {
 	l.pay(10, false)
 	l.checkpointAfter(0)
 	leased, segment := l.State().Checkpoint, written(l.Machine)[0].Ref
-	l.store.Pin(leased)
-	l.store.KeepSegmentsOf(leased)
+	l.store.Lend(leased, storage.AllSegments)
 	l.thinAll()
 	kept := l.store.Blobs().Has(segment)
-	l.store.KeepSegmentsOf(storage.Checkpoint{})
+	l.store.Lend(leased, 0)
 	settle(t, l.Machine)
 	if !kept || l.store.Blobs().Has(segment) {
 		t.Errorf("the segment was held during the lease: %t, and afterwards: %t", kept, l.store.Blobs().Has(segment))
+	}
+}
+
+func TestALeaseOutlastsARestart(t *testing.T) {
+	l := newExpiringLog(t, tiny)
+	l.pay(10, false)
+	l.checkpointAfter(0)
+	leased, segment := l.State().Checkpoint, written(l.Machine)[0].Ref
+	l.store.Lend(leased, storage.AllSegments)
+	l.thinAll()
+	l.checkpointAfter(0)
+
+	restarted := open(t, l.fs.Clone(), tiny)
+	check(t, restarted.store.Collect())
+	if !restarted.store.Blobs().Has(segment) || !restarted.store.Lend(leased, storage.AllSegments) {
+		t.Fatal("the restart has ended the lease")
+	}
+
+	l.store.Lend(storage.Checkpoint{}, 0)
+	settle(t, l.Machine)
+	restarted = open(t, l.fs.Clone(), tiny)
+	if restarted.store.Blobs().Has(segment) || restarted.store.Lend(leased, 0) {
+		t.Error("a lease that had ended is back after a restart")
 	}
 }
 

@@ -29,6 +29,8 @@ const (
 	freeRateSpan = levelDelay / 4
 	// capacitySpan is the time over which the primary's capacity to execute is averaged.
 	capacitySpan = 2 * time.Second
+	// entryHeaderBytes is about the size of an entry without its body.
+	entryHeaderBytes = 70
 
 	// Unspent credit from followers lasts for burstTime. A debt lasts for at most maxDebt, so
 	// no follower can stop writes altogether.
@@ -45,7 +47,7 @@ const (
 )
 
 // Credit is a token bucket that paces the primary for the sake of followers that no answer waits for.
-// The [Window] covers the others. The rate is the least that these two allow:
+// The [Window] covers the others. The rate is the least that these allow:
 //
 //   - The spare, which is the fastest voter that a quorum does not need. A failure would make
 //     the quorum wait for the spare, so its time to catch up is held near [Tuning.MaxFollowerLag].
@@ -54,6 +56,7 @@ const (
 //   - A replica that has been away. The primary leaves it time to catch up, but only if the primary's
 //     own execution is nearly saturated, or an overload lasts. A cluster with time to spare is not slowed
 //     for such a replica. An overload is slowed most for one that is the spare, and is far behind.
+//   - A replica whose copy cannot end at the present rate of writes, because disks lack room. That replica names the rate.
 //
 // Followers report in lumps, so their credit is paid out evenly, at a rate. The spare's limit
 // depends only on progress, never on whether writes are waiting or being refused.
@@ -79,6 +82,7 @@ type Limit struct {
 	BytesPerSecond float64
 	Slot           int  // the follower
 	Returning      bool // the follower is catching up after an absence; otherwise it is the spare
+	headerBytes    int  // what each entry costs besides its body
 }
 
 // A Follower is the latest news of one replica. It is zero for a replica that must not slow the primary.
@@ -87,6 +91,8 @@ type Follower struct {
 	Votes bool
 	// FetchBytesPerSecond is the rate at which it is fetching a checkpoint or the log from its peers.
 	FetchBytesPerSecond float64
+	// MaxLogRate is the rate of whole entries, headers included, that its copy needs the log to stay below. Zero is no limit.
+	MaxLogRate float64
 }
 
 // NewCredit returns the credit for a cluster with a given number of slots.
@@ -112,7 +118,7 @@ func (c *Credit) Spend(now time.Duration, bytes int) {
 	if c.limit.BytesPerSecond == 0 {
 		return
 	}
-	cost := timeFor(int64(bytes), c.limit.BytesPerSecond)
+	cost := timeFor(int64(bytes+c.limit.headerBytes), c.limit.BytesPerSecond)
 	c.paidUntil = min(max(c.paidUntil, now-burstTime)+cost, now+maxDebt)
 	if c.paidUntil >= now {
 		c.spentAt = now
@@ -153,6 +159,9 @@ func (c *Credit) Tick(now time.Duration, activity Activity, quorum int, follower
 		b.tick(activity.Elapsed, f, !math.IsInf(c.overload.capacity(now), 1))
 		if rate := min(c.returningRate(f), b.overloadRate(f, c.overload.capacity(now))); b.active && rate < tightest.BytesPerSecond {
 			tightest = Limit{BytesPerSecond: rate, Slot: slot, Returning: true}
+		}
+		if f.MaxLogRate > 0 && f.MaxLogRate < tightest.BytesPerSecond && c.maxLag != NoLagBound {
+			tightest = Limit{BytesPerSecond: f.MaxLogRate, Slot: slot, Returning: true, headerBytes: entryHeaderBytes}
 		}
 	}
 	if limit := c.returningSpareLimit(quorum, followers); limit.BytesPerSecond < tightest.BytesPerSecond {

@@ -156,4 +156,5 @@ func walkRebuild(c *wire.Codec, p *status.Rebuild) {
 	wire.Number(c, 6, &p.TimeLeft)
 	wire.List(c, 7, &p.BytesByDonor, vsr.MaxSlots, func(field int, bytes *int64) { wire.Number(c, field, bytes) })
 	wire.Number(c, 8, &p.BytesFromArchive)
+	wire.Number(c, 9, &p.MaxLogRate)
 }

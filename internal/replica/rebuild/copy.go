@@ -96,6 +96,7 @@ func (r *Receiver) nextCopyStep() {
 	if replacement := r.replacementForLostTarget(newest); replacement != noCheckpoint {
 		r.host.Probe("rebuild: the target became unavailable")
 		c.lostTarget, c.everLostTarget = true, true
+		c.donorsLackRoom = c.donorsLackRoom || r.peers.anyLacksRoomFor(r.now, c.target)
 		r.setTarget(replacement, false)
 		return
 	}
@@ -105,12 +106,9 @@ func (r *Receiver) nextCopyStep() {
 	case copyingSegments:
 		mayPin := c.hasSegments() && !r.awaitsCompaction()
 		if newer {
-			r.setTarget(newest, mayPin)
-		} else if mayPin || r.shouldPinEarly() && !r.awaitsCompaction() {
-			c.pinned, c.pinnedEarly = true, !mayPin
-			c.stateFirst = c.pinnedEarly && r.segmentsCanWaitFor(r.missingStateBytes())
-			c.enter(copyingState)
-			r.announceNeeds()
+			r.setTarget(newest, mayPin && !c.donorsLackRoom)
+		} else if mayPin {
+			r.pinPlanned()
 		}
 	case copyingState:
 		// A pinned target gives way only to the checkpoint that this copy has just asked for.
@@ -232,7 +230,7 @@ func (r *Receiver) requestCheckpoint() checkpointRequest {
 	if blockedWithoutTarget && r.peers.allPolled(r.now) && r.needsCheckpoint() {
 		return checkpointNeeded
 	}
-	if c.requestedAt == 0 && c.hasPlan() && !c.pinnedEarly && r.copyNearlyDone() {
+	if c.requestedAt == 0 && c.hasPlan() && !c.pinnedEarly && !c.donorsLackRoom && r.copyNearlyDone() {
 		c.requestedAt = r.now
 		c.requestedAfter = c.planned.Base.Index
 	}
@@ -243,12 +241,9 @@ func (r *Receiver) requestCheckpoint() checkpointRequest {
 }
 
 // copyNearlyDone reports whether the target is pinned, or is likely to be within checkpointTime.
-// The segments that are being thinned do not count if they come last, since a fresh checkpoint may save copying them.
+// The segments that are being thinned do not count, since a fresh checkpoint may save copying them.
 func (r *Receiver) copyNearlyDone() bool {
-	left := r.blobBytesLeft()
-	if r.copy.plan.receipts == receiptsGoFirst {
-		left -= r.copy.plan.thinningBytes
-	}
+	left := r.blobBytesLeft() - r.copy.plan.thinningBytes
 	return r.copy.pinned || float64(left) < r.progress.throughput.Rate()*checkpointTime.Seconds()
 }
 
@@ -257,7 +252,7 @@ func (r *Receiver) setTarget(target storage.Checkpoint, pinned bool) {
 	r.copy.enter(fetchingManifest)
 	r.copy.target = target
 	r.copy.pinned = pinned
-	r.copy.pinnedEarly, r.copy.stateFirst = false, false
+	r.copy.pinnedEarly = false
 	r.announceNeeds()
 }
 
@@ -276,10 +271,9 @@ func (r *Receiver) startPlanning() {
 	}
 	r.copy.enter(planning)
 	target, earlier := r.copy.target, r.copy.plan.segments
-	receipts := r.nextReceiptsOrder()
 	r.host.Go(work.Receive, func() func() {
 		listed, err := r.store.BeginInstall(target)
-		plan := newCopyPlan(listed, earlier, r.blobs, receipts)
+		plan := newCopyPlan(listed, earlier, r.blobs)
 		return func() { r.onPlanned(plan, err) }
 	})
 }
@@ -291,28 +285,44 @@ func (r *Receiver) onPlanned(plan copyPlan, err error) {
 		r.onCopyError(err)
 		return
 	}
-	// Pin the target if the only missing segments are those that are new since the last plan.
-	// Following the latest checkpoint can get no closer than that, and sometimes not so close:
-	// see [trail]. But if the last target was lost, its plan is too old to judge by.
+	// If the last target was lost, its plan is too old to judge by.
+	follows := len(c.plan.Segments) > 0 && !c.lostTarget
 	trailing := c.trail.stoppedGaining(r.now, plan.segments, plan.missing)
-	c.recordsTrailing = c.recordTrail.stoppedGaining(r.now, plan.segments, plan.missing[:len(plan.missing)-plan.missingKept]) && plan.reachedKept && !c.lostTarget
-	c.growth.observe(r.now, &plan, r.progress.throughput.LogBytes(), c.hasPlan() && !c.lostTarget)
-	if len(c.plan.Segments) > 0 && !c.lostTarget {
+	if follows {
 		r.host.Probe("rebuild: moved to a newer checkpoint")
-		nearest := trailing || r.holdsAll(plan.overdue)
+		// Pin the target if the only missing segments are those that are new since the last plan.
+		// Following the latest checkpoint can get no closer than that, and sometimes not so close: see [trail].
+		// If donors keep no segments, the copy must first have them all.
+		nearest := trailing || r.holdsAll(plan.overdue) && !c.donorsLackRoom
 		c.pinned = c.pinned || nearest && !r.awaitsCompaction()
 	}
 	c.plan = plan
 	c.planned = c.target
 	c.lostTarget = false
 	c.indexer.due = true
-	if c.pinned {
-		c.enter(copyingState)
-	} else {
+	if !c.pinned {
 		c.enter(copyingSegments)
+		r.announceNeeds()
 	}
-	r.announceNeeds()
+	if follows && !c.pinned && !r.local.DiskFull {
+		c.growth.observe(r.now, r.progress.totalBytes+r.checkpointBytesLeft(), r.progress.throughput.LogBytes())
+		c.pinnedEarly = r.shouldPinEarly()
+	} else {
+		c.growth.interrupt()
+	}
+	if c.pinned || c.pinnedEarly {
+		r.pinPlanned()
+	}
 	r.fillWindows()
+}
+
+// pinPlanned stops following the latest checkpoint. The copy will install the one that it has planned.
+func (r *Receiver) pinPlanned() {
+	c := &r.copy
+	c.pinned = true
+	c.plan.reverse(r.blobs)
+	c.enter(copyingState)
+	r.announceNeeds()
 }
 
 func (r *Receiver) holdsAll(refs []blob.Ref) bool {

@@ -13,7 +13,7 @@ func TestACopyTakesWhatIsBeingThinnedLastAndFirstAsksForACheckpoint(t *testing.T
 	newer, thinned, newerKept, olderKept := w.randomBlob(100), w.randomBlob(1<<20), w.randomBlob(100), w.randomBlob(100)
 	listed := storage.Plan{Segments: []blob.Ref{newer, thinned, newerKept, olderKept}, Kept: 2, Thinning: 1}
 	r := w.nodes[3].agent.receiver
-	r.copy.plan = newCopyPlan(listed, nil, r.blobs, r.nextReceiptsOrder())
+	r.copy.plan = newCopyPlan(listed, nil, r.blobs)
 	if got := r.copy.plan.missing; !slices.Equal(got, []blob.Ref{olderKept, newerKept, newer, thinned}) {
 		t.Errorf("the order is %v", got)
 	}

@@ -74,7 +74,7 @@ var copyTransitions = [...][]copyPhase{
 // the balances (the plan's State). Meanwhile the [logPull] stages the log that follows the
 // target, so donors are free to trim that log. If the target or its log becomes unavailable all
 // the same, the copy goes back to following the latest checkpoint. A copy may also pin its target while
-// it is still far behind: see early_pin.go.
+// it is still far behind: see pin.go.
 //
 // Invariants: in copyingSegments, pinned is false. In copyingState and installing, pinned is
 // true. In those three phases, planned equals target.
@@ -85,21 +85,16 @@ type checkpointCopy struct {
 	// pinnedEarly says that the target was pinned from far behind. A fresh checkpoint would then
 	// save little, and only cost time that the copy may need to keep up with its target.
 	pinnedEarly bool
-	// stateFirst says that the balances are fetched before the missing segments, which can wait. Later
-	// checkpoints keep the segments. Only the lease keeps the balances, and a donor's restart ends a lease.
-	stateFirst bool
 
 	// After a change of target, downloads go on under the old plan until the new plan is ready.
 	plan    copyPlan           // the blobs of the planned checkpoint
 	planned storage.Checkpoint // the latest target whose manifest has been read, or noCheckpoint
 	trail   trail              // how far the copy was behind, a short while ago
-	growth  historyGrowth
-
-	recordTrail     trail // like trail, for the whole segments alone
-	recordsTrailing bool  // following has brought the plan's whole segments as near to complete as it can
+	growth  backlogGrowth
 
 	lostTarget     bool // a target has become unavailable since the plan was made
 	everLostTarget bool // that has happened during this copy, so even a target that isn't pinned is leased
+	donorsLackRoom bool // a pinned target was lost because a donor had no room for its segments
 
 	// A replica that installs an old checkpoint then has much log to execute. So shortly before
 	// the copy pins its target, it asks the primary, once, for a new checkpoint.
@@ -143,9 +138,6 @@ func (c *checkpointCopy) hasPlan() bool { return c.planned != noCheckpoint }
 // hasSegments reports whether all the plan's segments are known to be on the disk.
 func (c *checkpointCopy) hasSegments() bool { return len(c.plan.missing) == 0 }
 
-// hasRecords is like hasSegments, but leaves out the kept receipts, which a lease keeps on the donors.
-func (c *checkpointCopy) hasRecords() bool { return len(c.plan.missing) <= c.plan.missingKept }
-
 // lease returns the checkpoint that donors are asked to keep, or noCheckpoint.
 func (c *checkpointCopy) lease() storage.Checkpoint {
 	if (c.pinned || c.everLostTarget) && c.phase != installing {
@@ -165,14 +157,11 @@ func (c *checkpointCopy) wantedBlobs() (refs []blob.Ref) {
 		state = c.plan.State
 	}
 	segments := c.plan.missing[:c.plan.queued]
-	if c.stateFirst {
-		return slices.Concat(refs, c.plan.Shared, state, segments)
-	}
 	return slices.Concat(refs, c.plan.Shared, segments, state)
 }
 
 // wantsState reports whether the plan's State belongs in the download queue.
-func (c *checkpointCopy) wantsState() bool { return c.final() && (c.stateFirst || c.plan.allQueued()) }
+func (c *checkpointCopy) wantsState() bool { return c.final() && c.plan.allQueued() }
 
 // onDownloaded notes a complete blob for the next indexing job. If the blob is a segment that
 // is still in memory, the job won't have to read it back.

@@ -17,11 +17,11 @@
 // Every replica is both a donor and a receiver. An [Agent] holds one of each, and routes
 // messages and ticks to them. Package [rate] decides how fast to copy.
 //
-// Start with message.go, then donor.go and receiver.go. The receiver's parts are:
+// Start with message.go, then donor.go, lease.go and receiver.go. The receiver's parts are:
 //
 //   - peers.go: which peer holds what, and which to ask;
 //   - archive.go: the archive as one more donor;
-//   - copy_phase.go, copy_plan.go, early_pin.go and copy.go: copying a checkpoint;
+//   - copy_phase.go, copy_plan.go, pin.go and copy.go: copying a checkpoint;
 //   - download.go, download_queue.go, chunks.go, small_blobs.go and repair_list.go: fetching blobs, for a copy or a repair;
 //   - pull.go, range_queue.go and staging_queue.go: fetching log entries;
 //   - disk_space.go: staying within the disk's free space, and making more;

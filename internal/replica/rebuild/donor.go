@@ -10,18 +10,11 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/base/work"
 	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/replica/rebuild/rate"
-	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
 )
 
 const (
-	// leaseTimeouts is how long a lease lasts after its last renewal, in timeouts. That is long
-	// enough for the lease's holder to restart.
-	leaseTimeouts = 40
-	// segmentLeaseTimeouts is for how long a new lease keeps its checkpoint's segments too, in timeouts.
-	// A receiver needs four round trips to fetch one: a poll, the manifest, the table and the chunks.
-	segmentLeaseTimeouts = 8
 	// cooldownTimeouts is the least time between checkpoints that receivers ask for, in timeouts.
 	cooldownTimeouts = 20
 	// maxQueuedReads bounds the requests of one receiver that wait for the disk.
@@ -36,9 +29,7 @@ const (
 // A Donor is the server side of a rebuild. It answers polls, and reads pieces of blobs and
 // ranges of the log for any peer that asks. Each request stands alone, so there is no session.
 //
-// No copy can make a donor's disk grow without bound. A donor keeps back at most one leased
-// checkpoint's state and a little log (see keepLogAfter). It keeps that checkpoint's segments
-// only for the first moments of the lease, and not at all if its disk is short of space.
+// No copy can fill a donor's disk. A donor keeps back at most one checkpoint (see [lease]) and a little log (see keepLogAfter).
 type Donor struct {
 	config Config
 	host   Host
@@ -51,10 +42,11 @@ type Donor struct {
 	local Local
 
 	receivers   [vsr.MaxSlots]receiverState // by slot
-	leased      storage.Checkpoint          // pinned for one or more receivers, or noCheckpoint
 	servedBytes int64                       // data sent since the process started
 
-	segmentsUntil time.Duration // until then the leased checkpoint keeps its segments; zero if it does not
+	lease            lease
+	mayHaveInherited bool          // the store may still keep the last process's lease
+	startedAt        time.Duration // the time of the first tick or message
 
 	compressor   compressor
 	diskLimit    rate.DiskLimit
@@ -64,18 +56,33 @@ type Donor struct {
 	polledUntil   time.Duration // until then some peer counts as fetching
 	cooldownUntil time.Duration // until then requests for a checkpoint are ignored
 
-	recentCheckpoints [2]vsr.Index  // the newest checkpoint at the start of this period, and of the last period
-	recentAt          time.Duration // when this period began
+	// These remember the newest checkpoint for the time that a poll is fresh, and for the time that a lease lasts.
+	recentCheckpoint, earlierCheckpoint delayedIndex
+}
+
+// A delayedIndex remembers what a rising index was between one and two periods ago.
+type delayedIndex struct {
+	past, next vsr.Index     // the index at the start of the last period, and of this period
+	periodAt   time.Duration // when this period began
+}
+
+func (x *delayedIndex) observe(now, period time.Duration, index vsr.Index) {
+	if now-x.periodAt >= period {
+		x.past, x.next, x.periodAt = x.next, index, now
+	}
 }
 
 // receiverState is what a Donor knows about one peer as a receiver.
 type receiverState struct {
-	activeUntil  time.Duration   // until then the peer has a share of the donor's maximum rate
-	atSpeedUntil time.Duration   // until then the peer counts as copying at speed
-	leaseUntil   time.Duration   // until then the peer holds the lease
-	busyAt       time.Duration   // when the peer last requested or awaited data, or was granted the lease
-	pace         int64           // bytes a second, as last given to Host.Pace
-	queuedReads  []time.Duration // when each of the peer's requests that wait for the disk came, oldest first
+	activeUntil     time.Duration   // until then the peer has a share of the donor's maximum rate
+	atSpeedUntil    time.Duration   // until then the peer counts as copying at speed
+	leaseUntil      time.Duration   // until then the peer holds the lease
+	lackedSegments  int             // how many of the leased checkpoint's newest segments include all that the peer lacks
+	lackedEntry     vsr.Index       // see [inventoryRequest.LackedEntry]
+	lacksEntryUntil time.Duration   // until then lackedEntry counts
+	busyAt          time.Duration   // when the peer last requested or awaited data, or was granted the lease
+	pace            int64           // bytes a second, as last given to Host.Pace
+	queuedReads     []time.Duration // when each of the peer's requests that wait for the disk came, oldest first
 }
 
 // A logRateMeter measures how fast the replica's log grows.
@@ -96,10 +103,11 @@ func (m *logRateMeter) observe(now time.Duration, appendedBytes int64) {
 }
 
 func newDonor(config Config, host Host, store DonorStore, log Log) *Donor {
-	return &Donor{config: config, host: host, store: store, blobs: store.Blobs(), log: log}
+	return &Donor{config: config, host: host, store: store, blobs: store.Blobs(), log: log, mayHaveInherited: true}
 }
 
 func (d *Donor) update(now time.Duration, local Local) {
+	d.startedAt = cmp.Or(d.startedAt, now)
 	d.now = now
 	d.local = local
 }
@@ -118,11 +126,10 @@ func (d *Donor) tick(copyingAtSpeed bool) {
 	d.diskLimit.Observe(d.now, waiting && !d.config.Unthrottled, d.servedBytes, minLimit)
 
 	d.logRate.observe(d.now, d.local.AppendedBytes)
-	if d.now-d.recentAt >= rate.FreshTimeouts*d.config.Timeout {
-		d.recentCheckpoints = [2]vsr.Index{d.local.Store.Checkpoint.Base.Index, d.recentCheckpoints[0]}
-		d.recentAt = d.now
-	}
-	d.expireLease()
+	newest := d.local.Store.Checkpoint.Base.Index
+	d.recentCheckpoint.observe(d.now, rate.FreshTimeouts*d.config.Timeout, newest)
+	d.earlierCheckpoint.observe(d.now, leaseTimeouts*d.config.Timeout, newest)
+	d.updateLease()
 }
 
 // commitsSlow reports whether copying has slowed this replica's commits.
@@ -145,12 +152,17 @@ func (d *Donor) onPoll(from vsr.Slot, m inventoryRequest, copying bool) {
 		d.setPace(from, m.Rate)
 		d.receivers[from].busyAt = d.now
 	}
-	d.renewLease(from, m.Lease)
+	d.receivers[from].lackedEntry, d.receivers[from].lacksEntryUntil = m.LackedEntry, 0
+	if m.LackedEntry != 0 {
+		d.receivers[from].lacksEntryUntil = d.now + leaseTimeouts*d.config.Timeout
+	}
+	d.renewLease(from, m)
 	d.onCheckpointRequest(m.NewCheckpoint)
 
 	first, last := d.servableEntries()
 	offer := inventory{
-		First: first, Last: last, Checkpoint: d.local.Store.Checkpoint, Leased: d.leased, Membership: d.local.Membership,
+		First: first, Last: last, Checkpoint: d.local.Store.Checkpoint, Membership: d.local.Membership,
+		Leased: d.lease.checkpoint, LeaseLacksRoom: d.lease.lacksRoom,
 		Report: rate.Report{
 			Sent:          m.Sent,
 			LogRate:       d.logRate.bytesPerSecond,
@@ -187,84 +199,23 @@ func (d *Donor) servableEntries() (first, last vsr.Index) {
 	return d.log.First(), min(d.local.ReadableThrough, d.log.Last())
 }
 
-// renewLease handles the checkpoint that a receiver's poll asks the donor to keep.
-//
-// If that checkpoint has already gone, the donor leases its newest instead. If the same or a
-// later checkpoint is already leased, the receiver shares that lease. If an earlier checkpoint is
-// leased to another receiver, this receiver gets no lease until the other has finished or is idle.
-// It can copy without a lease meanwhile, or from other donors.
-func (d *Donor) renewLease(from vsr.Slot, wanted storage.Checkpoint) {
-	receiver := &d.receivers[from]
-	if wanted == noCheckpoint || wanted.Base.Index > d.leased.Base.Index {
-		receiver.leaseUntil = 0
-		if wanted != noCheckpoint {
-			d.evictIdleHolders()
-		}
-		d.expireLease()
-		if wanted == noCheckpoint || d.leased != noCheckpoint {
-			return
-		}
-		d.leased = d.pinOrLater(wanted)
-		if d.leased == noCheckpoint {
-			return
-		}
-		receiver.busyAt = d.now
-		if !d.local.DiskShort {
-			d.store.KeepSegmentsOf(d.leased)
-			d.segmentsUntil = d.now + segmentLeaseTimeouts*d.config.Timeout
-		}
-	}
-	receiver.leaseUntil = d.now + leaseTimeouts*d.config.Timeout
-}
-
-// evictIdleHolders takes the lease from receivers that have long fetched nothing from this donor.
-// A receiver whose disk has hung still polls, and would otherwise renew the lease for ever.
-func (d *Donor) evictIdleHolders() {
-	for slot := range d.receivers {
-		if holder := &d.receivers[slot]; d.now-holder.busyAt > leaseTimeouts*d.config.Timeout {
-			holder.leaseUntil = 0
-		}
-	}
-}
-
-// pinOrLater pins the wanted checkpoint, or failing that a later one. It returns the checkpoint
-// that it pinned, or noCheckpoint.
-func (d *Donor) pinOrLater(wanted storage.Checkpoint) storage.Checkpoint {
-	if d.store.Pin(wanted) {
-		return wanted
-	}
-	newest := d.local.Store.Checkpoint
-	if newest.Base.Index > wanted.Base.Index && d.store.Pin(newest) {
-		return newest
-	}
-	return noCheckpoint
-}
-
-// expireLease gives up the leased checkpoint's segments when that is due, and unpins the checkpoint once no receiver holds the lease.
-func (d *Donor) expireLease() {
-	if d.leased == noCheckpoint {
-		return
-	}
-	held := slices.ContainsFunc(d.receivers[:], func(r receiverState) bool { return d.now < r.leaseUntil })
-	keepsSegments := held && d.now < d.segmentsUntil && !d.local.DiskShort
-	if d.segmentsUntil != 0 && !keepsSegments {
-		d.store.KeepSegmentsOf(noCheckpoint)
-		d.segmentsUntil = 0
-	}
-	if !held {
-		d.store.Unpin(d.leased)
-		d.leased = noCheckpoint
-	}
-}
-
 // keepLogAfter returns the last entry that may be trimmed. While a peer is fetching, the donor
 // keeps the log after the checkpoint that was its newest a second or two ago. That makes a
 // difference only if checkpoints follow each other within a few round trips.
+//
+// A copy that loses the log after its target must begin that target's work again. So a disk with room
+// also keeps the entries that such a copy lacks, for long enough to outlast a burst of writes or a donor's failure.
 func (d *Donor) keepLogAfter() vsr.Index {
+	after := vsr.Index(math.MaxUint64)
 	if d.now < d.polledUntil {
-		return d.recentCheckpoints[1]
+		after = d.recentCheckpoint.past
 	}
-	return math.MaxUint64
+	for _, r := range d.receivers {
+		if d.now < r.lacksEntryUntil && !d.local.DiskTight {
+			after = min(after, max(r.lackedEntry-1, d.earlierCheckpoint.past))
+		}
+	}
+	return after
 }
 
 // maxRateFor returns one receiver's equal share of the most that this donor serves in a

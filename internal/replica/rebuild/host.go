@@ -48,11 +48,9 @@ type Store interface {
 // A DonorStore is what a [Donor] needs of the store.
 type DonorStore interface {
 	Blobs() *blob.Store
-	// Pin keeps a checkpoint's state on the disk until Unpin. It returns false if the checkpoint has gone.
-	Pin(storage.Checkpoint) bool
-	Unpin(storage.Checkpoint)
-	// KeepSegmentsOf keeps the segments of a pinned checkpoint too, until the next call.
-	KeepSegmentsOf(storage.Checkpoint)
+	// Lend keeps a checkpoint's state and so many of its newest segments on the disk, until the next call, and
+	// across a restart. It keeps nothing, and returns false, if the checkpoint has gone.
+	Lend(c storage.Checkpoint, segments int) bool
 }
 
 // A ReceiverStore is what a [Receiver] needs of the store.
@@ -104,6 +102,8 @@ type Local struct {
 	DiskFull bool
 	// DiskShort says that the disk is low or full.
 	DiskShort bool
+	// DiskTight says that the disk has no room to spare for segments that have expired. It is set well before DiskShort.
+	DiskTight bool
 	// DiskFreeBytes is the disk's free space. It matters only while DiskFull is set.
 	DiskFreeBytes int64
 	// Diverged says that the replica's state is being repaired. What the replica serves is still

@@ -20,6 +20,10 @@ type inventoryRequest struct {
 	AtSpeed       bool               // the receiver is copying at well above its minimum rate
 	NewCheckpoint checkpointRequest  // only a primary acts on this
 	Lease         storage.Checkpoint // the checkpoint to keep for the receiver, or noCheckpoint
+	// LackedSegments is how many of that checkpoint's segments to keep too, from the newest.
+	LackedSegments int
+	// LackedEntry is the first entry that the receiver has yet to fetch after a pinned or installed checkpoint, or zero.
+	LackedEntry vsr.Index
 }
 
 // A checkpointRequest says how much a receiver wants the cluster to make a new checkpoint.
@@ -37,6 +41,8 @@ type inventory struct {
 	Checkpoint  storage.Checkpoint // the donor's newest
 	Leased      storage.Checkpoint // the checkpoint that the donor keeps for any receiver, or noCheckpoint
 	Membership  vsr.Membership     // as the donor's log shows it
+	// LeaseLacksRoom says that the donor has given up the segments of Leased, to spare its disk.
+	LeaseLacksRoom bool
 	rate.Report
 }
 
@@ -119,6 +125,8 @@ func (m inventoryRequest) walk(c *wire.Codec) message {
 	c.Bool(3, &m.AtSpeed)
 	wire.Number(c, 4, &m.NewCheckpoint)
 	walkCheckpoint(c, 5, &m.Lease)
+	wire.Bounded(c, 6, &m.LackedSegments, storage.AllSegments)
+	number(c, 7, &m.LackedEntry)
 	c.End()
 	return m
 }
@@ -136,6 +144,7 @@ func (m inventory) walk(c *wire.Codec) message {
 	c.Bool(10, &m.Copying)
 	c.Bool(11, &m.CommitsSlow)
 	c.Bool(12, &m.OutsideQuorum)
+	c.Bool(13, &m.LeaseLacksRoom)
 	c.End()
 	return m
 }

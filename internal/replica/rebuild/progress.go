@@ -2,6 +2,7 @@ package rebuild
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -17,6 +18,7 @@ const newRebuildGap = 10 * time.Second
 type progress struct {
 	throughput   rate.Throughput
 	bytesByDonor [archiveSlot + 1]int64 // received from each slot and from the archive, after decompression
+	totalBytes   int64                  // received since the process started
 	receivedAt   time.Duration          // when data last came
 	rebuilding   bool                   // a checkpoint or the log is being fetched
 	rebuildingAt time.Duration          // when rebuilding was last true
@@ -37,6 +39,7 @@ func (p *progress) setPhase(now time.Duration, phase status.Phase) {
 // received counts a reply's data. Replies that come just after a rebuild has ended still count toward it.
 func (p *progress) received(now time.Duration, from vsr.Slot, bytes int) {
 	p.throughput.Add(bytes)
+	p.totalBytes += int64(bytes)
 	if bytes > 0 {
 		p.receivedAt = now
 	}
@@ -73,9 +76,8 @@ func (r *Receiver) missingStateBytes() (bytes int64) {
 	return bytes
 }
 
-// bytesLeft estimates how much is still to be fetched. It counts blobs exactly, and the log by
-// the mean size of the entries that are still to come.
-func (r *Receiver) bytesLeft() int64 {
+// checkpointBytesLeft returns the size of all the blobs that are still to be fetched.
+func (r *Receiver) checkpointBytesLeft() int64 {
 	c := &r.copy
 	left := r.blobBytesLeft()
 	switch {
@@ -84,6 +86,14 @@ func (r *Receiver) bytesLeft() int64 {
 	case !c.wantsState(): // the state is not yet in the download queue
 		left += r.missingStateBytes()
 	}
+	return left
+}
+
+// bytesLeft estimates how much is still to be fetched. It counts blobs exactly, and the log by
+// the mean size of the entries that are still to come.
+func (r *Receiver) bytesLeft() int64 {
+	c := &r.copy
+	left := r.checkpointBytesLeft()
 	if r.pull.active || c.active() {
 		have := max(r.pull.ranges.first()-1, c.target.Base.Index)
 		var last vsr.Index
@@ -114,18 +124,20 @@ func (r *Receiver) report() status.Rebuild {
 	}
 	report.BytesLeft = r.bytesLeft()
 	report.BytesPerSecond = int64(p.throughput.Rate())
-	report.FallingBehind = p.throughput.FallingBehind()
+	report.MaxLogRate = r.maxLogRate
 	report.AllowedRate = int64(r.scheduler.Paced.Rate())
 	for _, donor := range r.peers.all {
 		allowed, backingOff := donor.flow.State()
 		report.AllowedRate += int64(allowed)
 		report.BackingOff = report.BackingOff || backingOff
 	}
-	// The estimate assumes that all of history's growth must be copied too. It errs on the late
-	// side, because retention may expire old segments as fast as the log adds new ones.
-	_, logRate := p.throughput.MeanRates()
-	if gain := p.throughput.Rate() - r.copy.amplification()*logRate; gain > 1 && !report.FallingBehind {
-		report.TimeLeft = time.Duration(min(float64(report.BytesLeft)/gain, 1e9) * float64(time.Second))
+	copyRate, logRate := p.throughput.MeanRates()
+	growthRate := r.copy.amplification() * logRate
+	report.FallingBehind = p.throughput.FallingBehind() || r.copy.amplification() > 1 && growthRate > copyRate
+	if gain := copyRate - growthRate; gain > 0 && !report.FallingBehind {
+		if left := float64(report.BytesLeft) / gain * float64(time.Second); left < math.MaxInt64/2 { // a Duration holds no more
+			report.TimeLeft = time.Duration(left)
+		}
 	}
 	if r.copy.active() && (report.TimeLeft > 0 || r.copy.hasSegments()) {
 		report.TimeLeft += r.compactionTime()

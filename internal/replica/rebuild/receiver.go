@@ -44,7 +44,8 @@ type Receiver struct {
 	storingBytes int           // the size of the pieces that have arrived, and are not yet on the disk
 	credit       diskCredit    // how much more may be requested before the disk is measured again
 
-	progress progress
+	progress   progress
+	maxLogRate int64 // bytes a second to which the primary is asked to slow the log; zero for no limit
 }
 
 func newReceiver(config Config, host Host, store ReceiverStore) *Receiver {
@@ -76,7 +77,8 @@ func (r *Receiver) update(now time.Duration, local Local) {
 func (r *Receiver) tick(commitsSlow bool) {
 	r.refreshRepairs()
 	r.advance()
-	r.scheduler.SetAmplification(r.copy.amplification())
+	r.maxLogRate = r.neededLogRate()
+	r.progress.throughput.SetSlowed(r.maxLogRate > 0)
 	if r.peers.polling {
 		backlogged := r.unwrittenBytes() > maxUnwrittenBytes/4 || r.copy.indexer.backlogged()
 		r.peers.tick(r.now)
@@ -131,15 +133,9 @@ func (r *Receiver) advance() {
 func (r *Receiver) learned() vsr.Index { return r.pull.learned(&r.local) }
 
 // checkpointToStageAfter returns the index of the copy's target, if the log that follows the
-// target should be pulled now. Otherwise it returns zero. Staging begins once the target is
-// final and its whole segments are on the disk or can wait, and continues for as long as the target stays final.
+// target should be pulled now. Otherwise it returns zero.
 func (r *Receiver) checkpointToStageAfter() vsr.Index {
-	c := &r.copy
-	index := c.target.Base.Index
-	if !c.final() || index <= r.learned() {
-		return 0
-	}
-	if c.hasRecords() || r.segmentsCanWait() || r.pull.stagedAfter == index {
+	if index := r.copy.target.Base.Index; r.copy.final() && index > r.learned() {
 		return index
 	}
 	return 0
@@ -155,6 +151,13 @@ func (r *Receiver) lacksData() bool {
 func (r *Receiver) sendPolls() {
 	m := inventoryRequest{Sent: r.now, AtSpeed: r.atSpeed(), Lease: r.copy.lease()}
 	m.NewCheckpoint = r.requestCheckpoint()
+	// A copy that has stopped, as on a hung disk, must not keep expired segments on the donors.
+	if r.copy.final() && r.now-r.progress.receivedAt < leaseTimeouts*r.config.Timeout {
+		m.LackedSegments = r.copy.plan.lackedSegments()
+	}
+	if r.pull.stagedAfter != 0 || r.pull.active && r.pull.installed != 0 {
+		m.LackedEntry = r.pull.ranges.first()
+	}
 	for _, p := range r.peers.all {
 		measured := p.flow.Busy() || p.inventory.Leading && r.scheduler.Paced.Rate() > 0
 		if !measured && r.now < p.pollAt {

@@ -194,7 +194,7 @@ type node struct {
 
 	leading, down, behind, blocked bool
 	diverged, full                 bool // full: the host takes no entries
-	lying, diskShort               bool
+	lying, diskShort, diskTight    bool
 	sendRate                       int64 // if set, the rate at which the node sends data, whatever the pace
 	indexCrowded                   bool
 	indexBacklogBytes              int64
@@ -206,6 +206,7 @@ type node struct {
 
 	first, commit                    vsr.Index
 	checkpoint, target, pinned, lent storage.Checkpoint
+	lentSegments                     int
 
 	pace, sentUntil [vsr.MaxSlots]int64
 	readUntil       [vsr.MaxSlots][2]time.Duration // for small messages and for data
@@ -230,7 +231,7 @@ func (n *node) restart() {
 
 func (n *node) local() Local {
 	return Local{
-		Log: vsr.LogID{1}, Membership: vsr.Membership{Members: vsr.FirstSlots(len(n.agent.receiver.config.Sites))}, Commit: n.commit, ReadableThrough: n.commit, MustPull: n.behind, Blocked: n.blocked, HasRoom: !n.full, DiskShort: n.diskShort,
+		Log: vsr.LogID{1}, Membership: vsr.Membership{Members: vsr.FirstSlots(len(n.agent.receiver.config.Sites))}, Commit: n.commit, ReadableThrough: n.commit, MustPull: n.behind, Blocked: n.blocked, HasRoom: !n.full, DiskShort: n.diskShort, DiskTight: n.diskTight,
 		CommitLatency: n.commitLatency, HasArchive: n.archive != nil, Diverged: n.diverged, Leading: n.leading, AppendedBytes: int64(n.commit) * int64(len(n.entries[0].Encoded())-len(n.entries[0].Body)+n.entryBytes),
 		Store: StoreState{
 			Applied: n.checkpoint.Base.Index, Checkpoint: n.checkpoint, Damaged: len(n.Damaged()),
@@ -261,9 +262,10 @@ func (n *node) follow() {
 }
 
 func (n *node) collect() {
-	keep := slices.Concat(n.refs(n.checkpoint), n.refs(n.target), n.refs(n.lent))
+	keep := slices.Concat(n.refs(n.checkpoint), n.refs(n.target))
 	if n.pinned != noCheckpoint {
-		keep = append(keep, n.refs(n.pinned)[:1+n.stateParts]...)
+		refs := n.refs(n.pinned)
+		keep = append(keep, refs[:1+n.stateParts+min(n.lentSegments, len(refs)-1-n.stateParts)]...)
 	}
 	n.must(n.blobs.Collect(func(h blob.Hash) bool {
 		return slices.ContainsFunc(keep, func(ref blob.Ref) bool { return ref.Hash == h })
@@ -389,17 +391,16 @@ func (n *node) Damaged() []blob.Ref {
 	return slices.DeleteFunc(n.refs(n.checkpoint), n.blobs.Has)
 }
 
-func (n *node) Pin(c storage.Checkpoint) bool {
-	if n.pinned != noCheckpoint {
-		n.Fatalf("slot %d holds back two checkpoints", n.slot)
+func (n *node) Lend(c storage.Checkpoint, segments int) bool {
+	if c != n.checkpoint && c != n.pinned {
+		c = noCheckpoint
 	}
-	if c == n.checkpoint {
-		n.pinned = c
+	n.pinned, n.lent, n.lentSegments = c, c, segments
+	if segments == 0 {
+		n.lent = noCheckpoint
 	}
-	return c == n.checkpoint
+	return c != noCheckpoint
 }
-
-func (n *node) KeepSegmentsOf(c storage.Checkpoint) { n.lent = c }
 
 func (n *node) BeginInstall(c storage.Checkpoint) (storage.Plan, error) {
 	if !n.blobs.Has(c.Manifest) {
@@ -411,7 +412,6 @@ func (n *node) BeginInstall(c storage.Checkpoint) (storage.Plan, error) {
 }
 
 func (n *node) Blobs() *blob.Store             { return n.blobs }
-func (n *node) Unpin(storage.Checkpoint)       { n.pinned = noCheckpoint }
 func (n *node) ReleaseBefore(storage.Position) {}
 func (n *node) AbortInstall()                  { n.target = noCheckpoint }
 func (n *node) First() vsr.Index               { return n.first }

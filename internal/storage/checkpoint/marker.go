@@ -95,14 +95,18 @@ func Mark(fs vfs.FS, m Marker) error {
 	if found, err := Markers(fs); err != nil || slices.Contains(found, m) {
 		return err
 	}
-	file, err := fs.Create(m.Path(), vfs.Cached)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(file.Sync(), file.Close()); err != nil {
+	if err := createEmpty(fs, m.Path()); err != nil {
 		return err
 	}
 	return fs.SyncDir(Dir)
+}
+
+func createEmpty(fs vfs.FS, path string) error {
+	file, err := fs.Create(path, vfs.Cached)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
 }
 
 // Sweep durably removes all markers but those in keep.

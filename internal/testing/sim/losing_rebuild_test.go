@@ -8,7 +8,6 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 func (c receiptsRace) copyReport() status.Rebuild { return c.wiped.process.replica.Status().Rebuild }
@@ -88,7 +87,6 @@ func TestARebuildEndsAlthoughSegmentsStoreEachHoldTwice(t *testing.T) {
 	newHoldsRace(t, 1.35, 0).requireVote(t, 150*time.Second)
 }
 
-// A donor that restarts forgets its lease, and drops the balances of the pinned checkpoint.
 func TestAnEarlyPinOutlastsARestartOfEachDonor(t *testing.T) {
 	t.Parallel()
 	c := newHoldsRace(t, 1.35, 0)
@@ -114,18 +112,22 @@ func TestAnEarlyPinOutlastsARestartOfEachDonor(t *testing.T) {
 	c.requireVote(t, 30*time.Second)
 }
 
-// At 1.9 times the log's rate the rebuild ends.
 func TestARebuildEndsAlthoughHoldsOutrunItAndExpire(t *testing.T) {
-	knownbug.Open(t, "storage-holds-with-retention-outrun-a-rebuild")
+	t.Parallel()
 	newHoldsRace(t, 1.25, 15*time.Second).requireVote(t, 300*time.Second)
 }
 
-func TestStatusSaysThatARebuildFallsBehindHoldsThatExpire(t *testing.T) {
+func TestStatusGivesTheTrueTimeLeftOfARebuildUnderHoldsThatExpire(t *testing.T) {
 	t.Parallel()
 	c := newHoldsRace(t, 1.25, 15*time.Second)
-	c.payUntil(25*time.Second, func() bool { return false })
-	if c.payUntil(20*time.Second, func() bool { return !c.copyReport().FallingBehind }) {
-		t.Errorf("status hides that the copy cannot end: %+v", c.copyReport())
+	c.payUntil(45*time.Second, func() bool { return false })
+	reports := map[time.Duration]status.Rebuild{}
+	c.payUntil(60*time.Second, func() bool { reports[c.now] = c.copyReport(); return false })
+	c.requireVote(t, 200*time.Second)
+	for at, report := range reports {
+		if left := c.now - at; report.FallingBehind || report.MaxLogRate != 0 || report.TimeLeft < left*2/3 || report.TimeLeft > left*3/2 {
+			t.Fatalf("with %v left, status said %+v", left, report)
+		}
 	}
 }
 
@@ -192,7 +194,7 @@ func TestASlowRebuildEndsWithoutRoomForTheLogThatGrowsMeanwhile(t *testing.T) {
 
 // On a large disk, this rebuild ends within 300 s.
 func TestASlowRebuildEndsWithoutRoomForTheLogOfItsLastPin(t *testing.T) {
-	knownbug.Open(t, "storage-slow-rebuild-needs-room-for-the-log")
+	t.Parallel()
 	c := newRaceOnAFiniteDisk(t, 1.15, 13*mebibyte)
 	if c.payUntil(330*time.Second, func() bool { return c.seated(c.wiped.slot) }) {
 		return

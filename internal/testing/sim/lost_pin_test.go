@@ -8,7 +8,6 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/base/status"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
 	"github.com/ledgerlog/ledgerlog/internal/replica/rebuild"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // requirePinOutlastsLateBalances lets no blob arrive for 45 s after an early pin, as if the balances were large. The log still arrives.
@@ -46,6 +45,6 @@ func TestAnEarlyPinOutlastsBalancesThatArriveLate(t *testing.T) {
 }
 
 func TestAnEarlyPinOutlastsDonorsThatRestartBeforeTheBalancesArrive(t *testing.T) {
-	knownbug.Open(t, "storage-donor-restarts-undo-an-early-pinned-rebuild")
+	t.Parallel()
 	requirePinOutlastsLateBalances(t, true)
 }

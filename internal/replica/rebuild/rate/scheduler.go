@@ -43,7 +43,7 @@ type Limits struct {
 // has less than its weighted share. So, as with weighted AIMD, the rates approach the ratio of the
 // weights. A flow that is held back elsewhere leaves its share to the others.
 //
-// After each step, the Scheduler scales the active flows so that their sum is at least the log's amplified
+// After each step, the Scheduler scales the active flows so that their sum is at least the log's
 // growth plus MinRate, which lets the copy end, and at most MaxRate. Last, it holds each flow to
 // the limit that its donor reports.
 type Scheduler struct {
@@ -55,8 +55,6 @@ type Scheduler struct {
 	pause   pause
 	stalls  stallMeter
 
-	amplification float64 // the bytes that must be fetched for each new byte of log
-
 	startedAt     time.Duration // when polling last began
 	fallbackUntil time.Duration // until then the primary is in the Follower class
 }
@@ -64,11 +62,8 @@ type Scheduler struct {
 // NewScheduler returns a Scheduler with no flows. The timeout is the shortest wait before a
 // request or a poll is taken for lost.
 func NewScheduler(limits Limits, timeout time.Duration) *Scheduler {
-	return &Scheduler{Limits: limits, timeout: timeout, amplification: 1}
+	return &Scheduler{Limits: limits, timeout: timeout}
 }
-
-// SetAmplification says how many bytes the receiver must fetch for each new byte of log, so as not to lose ground.
-func (s *Scheduler) SetAmplification(factor float64) { s.amplification = factor }
 
 // AddFlow adds a donor. A near donor is one in the receiver's own site.
 func (s *Scheduler) AddFlow(near bool) *Flow {
@@ -132,7 +127,7 @@ func (s *Scheduler) LogRate(now time.Duration) float64 {
 
 // minTotalRate returns the least that the flows' rates may add up to.
 func (s *Scheduler) minTotalRate(now time.Duration) float64 {
-	return s.amplification*s.LogRate(now) + float64(s.Limits.MinRate)
+	return s.LogRate(now) + float64(s.Limits.MinRate)
 }
 
 // totalRate returns the sum of the active flows' rates.

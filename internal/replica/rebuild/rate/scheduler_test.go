@@ -295,17 +295,6 @@ func TestSlowCommitsSlowACopyToItsMinimumRateAndNoFurther(t *testing.T) {
 	}
 }
 
-func TestTheMinimumRateCoversHistoryThatGrowsFasterThanTheLog(t *testing.T) {
-	p := newPath(gigabit, 1, 4)
-	p.scheduler.SetAmplification(2)
-	p.commitsSlow = true
-	p.run(10 * time.Second)
-	minimum := (2*p.logRate + float64(p.scheduler.Limits.MinRate)) / gigabit
-	if r := p.run(5 * time.Second); r.use < 0.98*minimum || r.use > 1.05*minimum {
-		t.Errorf("it used %.3f of the link, want %.3f", r.use, minimum)
-	}
-}
-
 func TestRatesFallWhileTheReceiverCannotStoreWhatArrives(t *testing.T) {
 	p := newPath(gigabit, 1, 4)
 	p.run(5 * time.Second)

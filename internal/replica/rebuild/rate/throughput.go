@@ -24,8 +24,10 @@ type Throughput struct {
 
 	logBytes float64 // the log's growth over all periods
 	mean     meanRates
+	free     meanRates // like mean, but leaves out the periods in which writes were slowed
+	slowed   bool
 
-	losingRun int // periods in a row with requests outstanding, and a present or mean rate below the log's amplified growth
+	losingRun int // periods in a row with requests outstanding, and a present or mean rate below the log's growth
 	slowRun   int // periods in a row with a window full, and a rate below the log's growth plus half of MinRate
 }
 
@@ -39,12 +41,23 @@ func (m *meanRates) add(elapsed time.Duration, copiedBytes, logBytes float64) {
 	m.seconds = weight*m.seconds + elapsed.Seconds()
 }
 
-// MeanRates returns how fast data has arrived and the log has grown, over about the last meanTime of this rebuild.
-func (t *Throughput) MeanRates() (copyRate, logRate float64) {
-	if t.mean.seconds == 0 {
+func (m meanRates) rates() (copyRate, logRate float64) {
+	if m.seconds == 0 {
 		return 0, 0
 	}
-	return t.mean.copiedBytes / t.mean.seconds, t.mean.logBytes / t.mean.seconds
+	return m.copiedBytes / m.seconds, m.logBytes / m.seconds
+}
+
+// MeanRates returns how fast data has arrived and the log has grown, over about the last meanTime of this rebuild.
+func (t *Throughput) MeanRates() (copyRate, logRate float64) { return t.mean.rates() }
+
+// SetSlowed says whether writes are being slowed for the sake of this rebuild.
+func (t *Throughput) SetSlowed(slowed bool) { t.slowed = slowed }
+
+// FreeLogRate returns the log's mean rate while writes were not slowed.
+func (t *Throughput) FreeLogRate() float64 {
+	_, logRate := t.free.rates()
+	return logRate
 }
 
 // LogBytes returns the total growth of the log that donors have reported.
@@ -56,7 +69,7 @@ func (t *Throughput) Add(bytes int) { t.periodBytes += int64(bytes) }
 // Rate returns the bytes that arrived in about the last second.
 func (t *Throughput) Rate() float64 { return t.rate }
 
-// FallingBehind reports whether what must be fetched has been growing faster than data arrives.
+// FallingBehind reports whether the log has been growing faster than data arrives.
 func (t *Throughput) FallingBehind() bool { return t.losingRun >= tooSlowPeriods }
 
 // Tick ends the period if it is over, and then reports whether the donors are too slow. They
@@ -71,16 +84,18 @@ func (t *Throughput) Tick(now time.Duration, s *Scheduler, rebuilding bool) (don
 	logRate := s.LogRate(now)
 	t.logBytes += logRate * elapsed.Seconds()
 	t.mean.add(elapsed, float64(t.periodBytes), logRate*elapsed.Seconds())
+	if !t.slowed {
+		t.free.add(elapsed, float64(t.periodBytes), logRate*elapsed.Seconds())
+	}
 	if !rebuilding {
-		t.mean = meanRates{}
+		t.mean, t.free = meanRates{}, meanRates{}
 	}
 	t.periodAt = now
 	t.periodBytes = 0
 
 	// The present rates show a sudden change within seconds. The mean rates see through writes that come in batches.
 	meanRate, meanLogRate := t.MeanRates()
-	meanNeeded := s.amplification * meanLogRate
-	losesNow, losesOnAverage := t.rate < logRate, meanRate < meanNeeded
+	losesNow, losesOnAverage := t.rate < logRate, meanRate < meanLogRate
 	outstanding := slices.ContainsFunc(s.flows, (*Flow).Busy)
 	if rebuilding && outstanding && (losesNow || losesOnAverage) {
 		t.losingRun++
@@ -98,7 +113,7 @@ func (t *Throughput) Tick(now time.Duration, s *Scheduler, rebuilding bool) (don
 	}
 
 	allowed := func(rate float64) bool { return s.Limits.MaxRate <= 0 || float64(s.Limits.MaxRate) > rate }
-	losing := t.FallingBehind() && allowed(max(logRate, meanNeeded))
+	losing := t.FallingBehind() && allowed(max(logRate, meanLogRate))
 	slow := t.slowRun >= tooSlowPeriods && allowed(acceptable)
 	return losing || slow
 }
