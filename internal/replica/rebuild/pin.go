@@ -116,8 +116,7 @@ func (r *Receiver) neededLogRate() int64 {
 	c := &r.copy
 	copyRate, _ := r.progress.throughput.MeanRates()
 	freeRate := r.progress.throughput.FreeLogRate()
-	// Fewer writes do not help a link that is slower than the log, nor a disk that is too small for the checkpoint itself.
-	if !c.hasPlan() || copyRate <= freeRate || r.local.DiskFull || r.stagingRoom() <= 0 {
+	if !c.hasPlan() || copyRate <= freeRate || r.local.DiskFull {
 		return 0
 	}
 	limit := freeRate
@@ -127,7 +126,8 @@ func (r *Receiver) neededLogRate() int64 {
 	if c.donorsLackRoom || r.followingStalls() && !r.awaitsCompaction() && !r.shouldPinEarly() {
 		limit = min(limit, r.logRateToFollow())
 	}
-	if limit >= freeRate {
+	// Fewer writes do not help a disk that is too small for the checkpoint itself.
+	if limit >= freeRate || r.stagingRoom() <= 0 {
 		return 0
 	}
 	return int64(max(limit, leastWriteShare*freeRate))
