@@ -1,6 +1,6 @@
 # With holds, a rebuild never ended on a link that outran the log, and status gave a time left
 
-**Status: partly fixed.** Found by an independent check of rebuilds. It loses no write, and e27a0155 has it too.
+**Status: fixed.** Found by an independent check of rebuilds. It loses no write, and e27a0155 has it too.
 
 **How it showed.** Three replicas without retention take holds of 16 legs, each posted 4 s later. One replica is wiped, and its `max_rate` is 1.35 or 1.5 times the log's rate. Its bytes left grew for all of the 80 s watched, while `falling_behind` stayed false and status said "1m6s left". Holds of one leg that expire do the same at 1.5. With the same legs as plain transactions, the replica votes again.
 
@@ -13,8 +13,8 @@ In the simulator, history grows 1.61 times as fast as the log. At 1.35 times the
 **Fix.** The receiver measures how many bytes new checkpoints add for each byte of log, whatever their kind. That factor sets the floor of the rate, the time left and `falling_behind`.
 A copy pins early whenever the excess takes over half of its gain, and it can finish the target. Without retention it always can. No message has changed. The simulated copy above ends in 130 s.
 
-**What remains.** [With retention too](storage-holds-with-retention-outrun-a-rebuild.md), the link must outrun the segments. Nothing else is known to remain, so that page's `TestARebuildEndsAlthoughHoldsOutrunItAndExpire` is the marked test of both.
+**A later fix.** [With retention too](storage-holds-with-retention-outrun-a-rebuild.md), the link still had to outrun the segments. That fix replaced this one's rules, and the floor of the rate is again the log's rate plus `min_rate`.
 
-**Tests.** `TestARebuildEndsAlthoughSegmentsStoreEachHoldTwice` and `TestStatusSaysThatARebuildFallsBehindHoldsThatExpire` in `internal/testing/sim`, and `TestTheMinimumRateCoversHistoryThatGrowsFasterThanTheLog`.
+**Test.** `TestARebuildEndsAlthoughSegmentsStoreEachHoldTwice` in `internal/testing/sim`.
 
-**Cost.** Under holds or kept receipts, a throttled copy may take up to three times the log's rate, plus `min_rate`. A copy that pins early needs disk space for the log that grows meanwhile.
+**Cost.** A copy that pins early needs disk space for the log that grows meanwhile.

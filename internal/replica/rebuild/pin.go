@@ -26,8 +26,9 @@ const (
 	growthShare = 0.75
 	// stagingShare is the part of the disk's room that the staged log may take. The rest is for the index, and for executing that log.
 	stagingShare = 2.0 / 3
-	// leastWriteShare is the part of their rate that writes keep, whatever a copy needs.
-	leastWriteShare = 0.25
+	// leastWriteShare is the part of their rate that writes keep, whatever a copy needs. Not all growth
+	// comes from writes, so without a floor a copy could stop them. The last spare has the same floor.
+	leastWriteShare = 1.0 / 8
 )
 
 // backlogGrowth is a moving average of how much a following copy must fetch for each byte of log, just to stand still.
