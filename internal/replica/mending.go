@@ -10,20 +10,34 @@ type strandedReader struct {
 
 // step begins a read if the protocol wants one.
 func (s *strandedReader) step() {
-	from := s.protocol.NextStranded()
-	if from == 0 || s.reading {
+	if s.reading {
 		return
 	}
+	if ended, wanted := s.protocol.WantsStranded(); wanted {
+		s.read(func() (func(), error) {
+			found, err := s.log.LocateStranded(ended)
+			return func() { s.protocol.SetStranded(found) }, err
+		})
+	} else if from := s.protocol.NextStranded(); from != 0 {
+		s.read(func() (func(), error) {
+			entries, err := s.log.ReadStranded(from)
+			return func() { s.protocol.JoinStranded(entries) }, err
+		})
+	}
+}
+
+// read runs a job off the loop, and reports its result even after an error.
+func (s *strandedReader) read(job func() (report func(), err error)) {
 	s.reading = true
 	s.env.Go(work.Serve, func() func() {
-		entries, err := s.log.ReadStranded(from)
+		report, err := job()
 		return func() {
 			s.readClock()
 			s.reading = false
 			if err != nil {
 				s.logger.Warn("cannot read the entries past the damage in the log, so this disk counts as blank until a peer has them", "error", err)
 			}
-			s.protocol.JoinStranded(entries)
+			report()
 		}
 	})
 }

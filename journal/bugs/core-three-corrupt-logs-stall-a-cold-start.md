@@ -21,6 +21,6 @@ The specification allows holes on every disk at once, beside the usual faults. I
 For the second fix, `TestAColdStartJoinsAWholeLogToTheEntriesPastAHole`, `TestCorruptLogsFillEachOthersHoles`, `TestMendingOutlastsRestartsAtAnyMoment`, `TestCopiesOfLogsWithHolesAreNotMended` and `TestEveryStartFindsTheEntriesPastTheLastHole`.
 `TestAColdStartMendsNoLogFromAShorterOne` had the same steps as the first of these, and demanded the wait. It now damages a write of which no intact copy is left.
 
-**Cost.** Damage that erases every trace of the last writes is not noticed on any disk. A second, visible hole used to expose such a disk by luck, and now does not. Until the log is mended, each start reads its stranded files once more.
+**Cost.** Damage that erases every trace of the last writes is not noticed on any disk. A second, visible hole used to expose such a disk by luck, and now does not. A replica reads its stranded files again if no peer's log suffices. The first version did so at every start, and counted an unreadable sector twice.
 
 The cold start still waits if no peer's log reaches across the last hole, or if the ends of the logs are damaged or torn too. Nothing then shows that any disk holds all that was acknowledged.

@@ -57,8 +57,6 @@ type Disk struct {
 	Base Base     // the prefix that a checkpoint or a later entry's Commit shows to be committed
 	Tail []*Entry // the entries after Base, which may or may not be committed
 
-	Stranded Stranded // set only with a Hole
-
 	// Unconfirmed is the log that the disk's data belongs to, if the host awaits [Replica.LogConfirmed].
 	Unconfirmed LogID
 

@@ -24,8 +24,19 @@ type Stranded struct {
 // mending is a replica's progress with its stranded entries.
 type mending struct {
 	Stranded
-	joined Point // the last of those entries that the log has taken
+	wanted  bool  // no peer's log suffices, so the host must look for those entries
+	located bool  // the host has looked
+	joined  Point // the last of those entries that the log has taken
 }
+
+// WantsStranded returns the log's old end, and whether the host should find the entries before it for [Replica.SetStranded].
+// That reads whole files, so it is left until no peer can mend the log alone.
+func (r *Replica) WantsStranded() (ended Point, wanted bool) {
+	return r.hardState.Hole.Ended, r.mending.wanted && !r.mending.located
+}
+
+// SetStranded says which entries the host has found.
+func (r *Replica) SetStranded(found Stranded) { r.mending = mending{Stranded: found, located: true} }
 
 // rememberHole keeps a disk's hole, unless the disk is an old image too, or nothing names its log.
 // If the hole has taken the founding, the watermark may still name the log.
@@ -39,7 +50,7 @@ func (r *Replica) rememberHole(disk Disk) {
 	}
 	wentBack := mark != nil && mark.Log == log && (mark.View > disk.View || mark.Stored.Beats(disk.Hole.Ended))
 	if disk.Hole != (Hole{}) && !wentBack {
-		r.hardState.Hole, r.mending.Stranded, r.logID = disk.Hole, disk.Stranded, log
+		r.hardState.Hole, r.logID = disk.Hole, log
 	}
 }
 
@@ -67,6 +78,7 @@ func (r *Replica) holderForHole(reports *peerReports) (holder Slot, found bool) 
 	if best, ok := reports.bestHistory(); ok && !r.hardState.Hole.Ended.Beats(reports[best].Head) {
 		return best, true
 	}
+	r.mending.wanted = true
 	if r.mending.First == 0 || r.reachesStranded() {
 		return 0, false
 	}
@@ -115,7 +127,7 @@ func (r *Replica) JoinStranded(entries []*Entry) {
 		return
 	}
 	if len(entries) == 0 || !r.merge(entries, r.log.generations.Last()) {
-		r.mending = mending{}
+		r.SetStranded(Stranded{})
 		return
 	}
 	r.probe("stranded entries join the log")

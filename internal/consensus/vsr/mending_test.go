@@ -25,7 +25,6 @@ func withAHole() *Replica {
 	roster := Roster{Log: LogID{1}, Members: FirstSlots(3), Seats: [MaxSlots]Incarnation{1, 1, 1}}
 	disk := Disk{Base: Base{Point: sharedEntries[1].Point, Roster: roster}, Tail: ownEntries[:2]}
 	disk.View, disk.Hole = laterView+1, Hole{Ended: Point{Index: 20, View: laterView + 1}, Disk: 7}
-	disk.Stranded = Stranded{First: ownEntries[3].Index, Parent: ownEntries[2].Hash}
 	return New(Config{Rand: rand.New(rand.NewPCG(1, 1))}, disk, 0)
 }
 

@@ -51,10 +51,14 @@ func (l *Log) hole(found *replay) vsr.Hole {
 	return vsr.Hole{Ended: end.entry, Disk: state.Disk}
 }
 
-// locateStranded follows the hash chain back from a log's old end, through the files of stranded entries, as far as it is intact.
-func (l *Log) locateStranded(ended vsr.Point) (vsr.Stranded, error) {
+// LocateStranded follows the hash chain back from a log's old end, through the files of stranded entries, as far as it is intact.
+// Call it once, and before any [Log.ReadStranded].
+func (l *Log) LocateStranded(ended vsr.Point) (vsr.Stranded, error) {
+	l.mu.Lock()
+	names := slices.Clone(l.strandedFiles)
+	l.mu.Unlock()
 	byHash, reader := map[vsr.Hash]coveredFrame{}, new(replay)
-	for _, name := range l.strandedFiles {
+	for _, name := range names {
 		first, _, _ := strings.Cut(path.Base(name), "-")
 		number, _ := parseName(first, "")
 		file, err := openFile(l.fs, name, number)
@@ -81,7 +85,7 @@ func (l *Log) locateStranded(ended vsr.Point) (vsr.Stranded, error) {
 	return stranded, nil
 }
 
-// ReadStranded returns some of the entries that [vsr.Disk.Stranded] describes, starting at an index.
+// ReadStranded returns some of the entries that [Log.LocateStranded] has found, starting at an index.
 // It fails if their file has since been given up.
 func (l *Log) ReadStranded(from vsr.Index) ([]*vsr.Entry, error) {
 	if from < l.firstPastHole || from >= l.firstPastHole+vsr.Index(len(l.pastHole)) {

@@ -50,8 +50,10 @@ func TestEveryStartFindsTheEntriesPastTheLastHole(t *testing.T) {
 	disk = withBadBits(t, disk, l.locations[2], l.locations[4])
 	for start := range 3 {
 		l, found := open(t, disk, vsr.Base{}, 0)
-		if want := (vsr.Stranded{First: entries[5].Index, Parent: entries[4].Hash}); found.Stranded != want || found.Hole.Ended != entries[11].Point {
-			t.Fatalf("start %d found %+v and %+v, want %+v", start, found.Hole, found.Stranded, want)
+		stranded, err := l.LocateStranded(found.Hole.Ended)
+		check(t, err)
+		if want := (vsr.Stranded{First: entries[5].Index, Parent: entries[4].Hash}); stranded != want || found.Hole.Ended != entries[11].Point {
+			t.Fatalf("start %d found %+v and %+v, want %+v", start, found.Hole, stranded, want)
 		}
 		for rest := entries[5:]; len(rest) > 0; {
 			read, err := l.ReadStranded(rest[0].Index)
