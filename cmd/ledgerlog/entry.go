@@ -20,7 +20,8 @@ type entry struct {
 	Outcome         string       `json:"outcome"`
 	DeclinedAccount client.ID    `json:"declined_account,omitzero"`
 	Duplicate       bool         `json:"duplicate,omitempty"`
-	Expired         bool         `json:"expired,omitempty"` // only the receipt is kept
+	Ownership       uint64       `json:"ownership,omitempty"` // of the page of a party's feed
+	Expired         bool         `json:"expired,omitempty"`   // only the receipt is kept
 	Kind            string       `json:"kind,omitempty"`
 	ID              client.ID    `json:"id"`
 	Party           client.Party `json:"party,omitempty"` // in whose space the id lies

@@ -79,9 +79,13 @@ func (c *cluster) checkSpentHolds(addresses []string) {
 		}
 		ids, page, err := readIDs(c.Context(), bank, client.LogQuery{From: 8, Through: 15})
 		c.must(err)
-		c.wantIDs("the party's log", ids, "goods-1 goods-2 goods-3")
+		c.wantIDs("the party's log", ids, "goods-1 goods-2 goods-3 void postage-2")
 		for _, r := range page.Records {
-			if r.Remainder.Ended() || !slices.Equal(r.Moved(), []client.Leg{{Debit: named("buyer"), Credit: named("shop"), Amount: 500}}) {
+			if !strings.HasPrefix(r.Op.ID.String(), "goods") {
+				if len(r.Op.Memo) > 0 || len(r.HoldLegs) > 0 || len(r.Moved()) > 0 || r.Remainder != nil && !r.Remainder.Ended() {
+					c.Errorf("an ending is %+v", r)
+				}
+			} else if r.Remainder.Ended() || !slices.Equal(r.Moved(), []client.Leg{{Debit: named("buyer"), Credit: named("shop"), Amount: 500}}) {
 				c.Errorf("%v has moved %v, and left %+v", r.Op.ID, r.Moved(), r.Remainder)
 			}
 		}

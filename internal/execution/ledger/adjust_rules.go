@@ -58,7 +58,8 @@ func (a *Accounts) decideAdjust(d *Decision, op *Op, c *Context) Outcome {
 	if outcome := w.applyChanges(); outcome != Applied {
 		return outcome
 	}
-	if outcome, o := a.checkGrowth(w, first, t.Expires > state.expires, c); outcome != Applied {
+	extends := t.Expires > state.expires // which concerns every leg
+	if outcome, o := a.checkGrowth(w, first, extends, c); outcome != Applied {
 		d.DeclinedAccount = a.directory.ID(o)
 		return outcome
 	}
@@ -73,12 +74,12 @@ func (a *Accounts) decideAdjust(d *Decision, op *Op, c *Context) Outcome {
 		remains, state.captured = remains || leg.after > 0, state.captured || leg.moved > 0
 	}
 	w.postCaptures(d)
-	d.details = append(w.appendDetails(d.details, state, remains && c.Holds.ListsChangedLegs), d.reference...)
+	d.details = append(w.appendDetails(d.details, state, remains && c.Holds.ListsChangedLegs && !extends), d.reference...)
 	d.Ending = state.ending(remains)
 	if remains {
 		w.succeed(d, c.Position, state)
 	} else {
-		a.endHold(d)
+		a.endHold(d, c)
 	}
 	return Applied
 }

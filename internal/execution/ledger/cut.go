@@ -24,6 +24,8 @@ type CutPage struct {
 	OpenHolds []Record
 	Accounts  []Account
 	Next      uint64 // how many holds and accounts precede the next page; zero if this page is the last
+	// Ownership is that by which a party's page was filtered. It is zero for other readers.
+	Ownership Ownership
 
 	// These describe the cut before, and are zero for a log's first cut.
 	PreviousPosition Position

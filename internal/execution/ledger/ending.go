@@ -14,7 +14,7 @@ import (
 // for as long as history is retained and at no cost in memory.
 //
 //	terms of a Resolve: hold, action, [uvarint(party)], uvarint(len(memo)), memo
-//	details of an applied Resolve or an Expiry: the legs that remained, in short form, [len(reference), reference]
+//	details of an applied Resolve or an Expiry: the legs that remained, in short form, [0, the spent legs with the amount 1], [len(reference), reference]
 //
 // From cluster version 7, the bit [ofParty] in the action says that the hold's party follows.
 
@@ -193,7 +193,7 @@ func (a *Accounts) decideResolve(d *Decision, op *Op, c *Context) Outcome {
 	if outcome := a.findHoldToChange(d, hold, nil, c); outcome != Applied {
 		return outcome
 	}
-	a.endHold(d)
+	a.endHold(d, c)
 	if op.IsPost() {
 		d.postNets()
 	}
@@ -205,7 +205,7 @@ func (a *Accounts) decideExpiry(d *Decision, op *Op, c *Context) Outcome {
 	if !a.loadHold(d, nameOf(&op.ID, op.Party), c) || c.Time < d.hold.expires {
 		return UnknownHold
 	}
-	a.endHold(d)
+	a.endHold(d, c)
 	return Applied
 }
 
@@ -238,15 +238,52 @@ func (a *Accounts) loadHold(d *Decision, name holdName, c *Context) (open bool) 
 }
 
 // endHold has a decision free all that the hold which it has loaded reserves.
-func (a *Accounts) endHold(d *Decision) {
+func (a *Accounts) endHold(d *Decision, c *Context) {
 	d.holdLegs = d.hold.row[d.hold.legsAt:d.hold.legsEnd]
 	if d.hold.adjusted() {
 		d.unspent = withoutSpentLegs(append(d.unspent[:0], d.legs...))
 		d.remainingLegs = appendShortLegs(d.remainingLegs[:0], d.unspent)
+		if c.Holds.NamesSpentLegs && len(d.unspent) < len(d.legs) {
+			d.unspent = spentLegs(d.unspent[:0], d.legs)
+			d.remainingLegs = appendShortLegs(append(d.remainingLegs, spentLegsTag), d.unspent)
+		}
 		d.holdLegs, d.legs = d.remainingLegs, d.hold.binding(d.legs)
 	}
 	d.sumLegs()
 	a.warmLongTransaction(d.legs)
+}
+
+// spentLegsTag precedes the spent legs in the details of an ending. No reference has that length.
+const spentLegsTag = 0
+
+// spentLegs appends those of some legs that have no remainder. Each gets the amount 1, since the short form has no zero.
+func spentLegs(spent, legs []shortLeg) []shortLeg {
+	for _, leg := range legs {
+		if leg.amount == 0 {
+			spent = append(spent, shortLeg{leg.Parties, 1})
+		}
+	}
+	return spent
+}
+
+// cutEnding splits the details of an applied [Resolve] or an [Expiry]. The spent legs are nil if there are none.
+func cutEnding(details []byte) (highest Parties, spent, reference []byte, ok bool) {
+	highest, reference, ok = skipLegs(details, true)
+	if len(reference) > 0 && reference[0] == spentLegsTag {
+		var p Parties
+		spent = reference[1:]
+		p, reference, ok = skipLegs(spent, true)
+		highest = Parties{max(highest.Debit, p.Debit), max(highest.Credit, p.Credit)}
+	}
+	return highest, spent, reference, ok && isReference(reference)
+}
+
+// spentLegs returns the short form of the spent legs that the record of an ending has, or nil.
+func (r *StoredRecord) spentLegs() (spent []byte) {
+	if r.Outcome == Applied && (r.Op.Kind == Resolve || r.Op.Kind == Expiry) {
+		_, spent, _, _ = cutEnding(r.details)
+	}
+	return spent
 }
 
 // reference returns the reference of a hold that [Accounts.findWholeHold] has found, after its length. It returns nothing if the reference is empty.

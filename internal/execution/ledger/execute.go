@@ -175,6 +175,7 @@ func (r *StoredRecord) context() Context {
 	if r.Op.Kind.NamesHold() {
 		c.Holds = r.holdRules()
 	}
+	c.Holds.NamesSpentLegs = r.spentLegs() != nil
 	switch r.Outcome {
 	case TooManyAccounts, TooManyHolds, TooManyCuts:
 		c.MaxAccounts, c.MaxHolds, c.MayCut = 0, 0, false

@@ -41,6 +41,19 @@ func (r *Record) touchedLegs() []Leg {
 	return r.HoldLegs
 }
 
+// endedLegs returns the spent legs of the hold that an expanded record has ended, and perhaps its other legs. Only their accounts have a meaning.
+func (r *Record) endedLegs() []Leg {
+	switch {
+	case r.spent != nil:
+		return *r.spent
+	case r.Op.Kind == Adjust && r.Remainder != nil && !r.Remainder.Partial && !slices.ContainsFunc(r.Remainder.Legs, Leg.remains):
+		return r.Remainder.Legs
+	}
+	return nil
+}
+
+func (leg Leg) remains() bool { return leg.Amount > 0 }
+
 // conditions returns those of a [Guarded], and nothing for any other kind.
 func (op *Op) conditions() []Condition {
 	if op.Kind != Guarded {
@@ -97,7 +110,7 @@ func (d Directory) Prefilter(records []StoredRecord, s Selection) []StoredRecord
 		if ordinal != 0 && !finder.mayName(r, &d, isFiltered) {
 			continue
 		}
-		if sight.seesWhole(&r.Op) || r.Outcome == Applied && finder.mayName(r, &d, isOwned) {
+		if sight.seesWhole(&r.Op) || r.Outcome == Applied && (finder.mayName(r, &d, isOwned) || finder.mayEndHoldOf(r, isOwned)) {
 			kept = append(kept, *r)
 		}
 	}
@@ -116,6 +129,20 @@ func (f *EffectFinder) mayName(r *StoredRecord, d *Directory, wanted func(Ordina
 		return true
 	}
 	return slices.ContainsFunc(f.Effects(r, d), func(e Effect) bool { return e.Account == 0 || wanted(e.Account) })
+}
+
+// mayEndHoldOf is true for every applied record whose [Record.endedLegs] name an account that is wanted.
+func (f *EffectFinder) mayEndHoldOf(r *StoredRecord, wanted func(Ordinal) bool) bool {
+	if r.Op.Kind == Adjust {
+		f.adjusted, _, _, _ = r.adjustedLegs(f.adjusted[:0])
+		return slices.ContainsFunc(f.adjusted, func(leg adjustedLeg) bool { return wanted(leg.Debit) || wanted(leg.Credit) })
+	}
+	spent := r.spentLegs()
+	if spent == nil {
+		return false
+	}
+	f.legs = decodeShortLegs(f.legs[:0], spent, MaxLegs)
+	return slices.ContainsFunc(f.legs, func(leg shortLeg) bool { return wanted(leg.Debit) || wanted(leg.Credit) })
 }
 
 // Find returns an account's ordinal, or zero.

@@ -15,14 +15,16 @@ type HoldRules struct {
 	KeepsSpentLegs bool
 	// IgnoresEarlierDeadlines says that a deadline which extends nothing takes no further right.
 	IgnoresEarlierDeadlines bool
-	// ListsChangedLegs says that a record has a [Remainder.Partial], if its hold stays open and has more than [MaxLegsRepeated] legs.
+	// ListsChangedLegs says that a record has a [Remainder.Partial], if its hold stays open with the same deadline, and has more than [MaxLegsRepeated] legs.
 	ListsChangedLegs bool
 	// LimitsBytesOfParties says that [meanHoldBytes] applies to the holds of parties alone.
 	LimitsBytesOfParties bool
+	// NamesSpentLegs says that the record of a [Resolve] or an [Expiry] has the accounts of the spent legs too, whose owners may see it.
+	NamesSpentLegs bool
 }
 
 // AllHoldRules returns the rules of cluster version 8.
-func AllHoldRules() HoldRules { return HoldRules{true, true, true, true} }
+func AllHoldRules() HoldRules { return HoldRules{true, true, true, true, true} }
 
 // An openHold is a hold that has not ended. It has the hold's whole record, which so outlives
 // retention. Its row never changes, and is also what checkpoints and cuts store:

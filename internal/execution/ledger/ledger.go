@@ -160,6 +160,8 @@ type Record struct {
 	// Remainder is what an applied [Adjust] has left of its hold. A read of open holds also sets it in the record of a hold that has been adjusted.
 	Remainder *Remainder
 	Swept     int64 // by the sweep of an applied [Guarded], in minor units
+
+	spent *[]Leg // see [HoldRules.NamesSpentLegs]; only a [Sight] reads their accounts
 }
 
 // Receipt returns the receipt that the record's operation got.

@@ -100,8 +100,11 @@ func (r *StoredRecord) Expand(d Directory) bool {
 	case r.Op.IsHold():
 		r.expandRemainder()
 	case !r.Op.Kind.HasLegs():
-		_, reference, _ := skipLegs(r.details, true)
+		_, spent, reference, _ := cutEnding(r.details)
 		r.HoldLegs, r.HoldReference = d.expandLegs(r.details, r.Parties), referenceIn(reference)
+		if spent != nil {
+			r.spent = new(d.expandLegs(spent, r.Parties))
+		}
 	}
 	return true
 }
@@ -235,7 +238,7 @@ func (c *recordDecoder) decode(b []byte, r *StoredRecord, skip bool) (rest []byt
 	r.writer, r.Writer = c.writer, Writer{}
 	if r.details != nil {
 		r.details, r.DeclinedAccount, r.HoldLegs = nil, ID{}, nil
-		r.HoldReference, r.Remainder, r.Swept = "", nil, 0
+		r.HoldReference, r.Remainder, r.Swept, r.spent = "", nil, 0, nil
 	}
 	tag, b := b[0], b[1:]
 	if tag&hasTime != 0 {
@@ -299,8 +302,8 @@ func (r *StoredRecord) decodeDetails(details []byte) (ok bool) {
 	case r.Op.Kind == Adjust:
 		return r.decodeAdjustDetails()
 	case r.Op.Kind == Resolve || r.Op.Kind == Expiry:
-		r.Parties, details, ok = skipLegs(details, true)
-		return ok && isReference(details)
+		r.Parties, _, _, ok = cutEnding(details)
+		return ok
 	}
 	return false
 }

@@ -56,15 +56,18 @@ func (s Sight) sees(r *Record) bool {
 
 // Redact removes from an expanded record what the party may not see. It reports false if the party may not see the record at all.
 func (s Sight) Redact(r *Record) (visible bool) {
-	visible = s.sees(r)
-	if visible {
-		s.trim(r)
+	if !s.sees(r) {
+		if !slices.ContainsFunc(r.endedLegs(), s.touches) {
+			return false
+		}
+		r.Op.Memo = nil // the party learns only that the hold has ended
 	}
-	return visible
+	s.trim(r)
+	return true
 }
 
 // RedactHold is Redact for a hold and the record that ended it, either of which may be nil. It returns copies, or nil for what is hidden.
-// A hold without an ending reads as open. So a party that sees the hold sees its ending too, even if none of its own legs remained.
+// A hold without an ending reads as open. So a party that sees the hold sees its ending too, even if that record names none of its accounts.
 func (s Sight) RedactHold(hold, end *Record) (shownHold, shownEnd *Record) {
 	if hold != nil && s.sees(hold) {
 		shownHold = new(*hold)
@@ -94,7 +97,7 @@ func (s Sight) trim(r *Record) {
 	if s.seesWhole(&r.Op) {
 		return
 	}
-	r.HoldLegs = s.ownLegs(r.HoldLegs)
+	r.HoldLegs, r.spent = s.ownLegs(r.HoldLegs), nil
 	switch r.Op.Kind {
 	case Transaction, Guarded:
 		s.trimTransaction(r)
@@ -122,14 +125,13 @@ func (s Sight) trimTransaction(r *Record) {
 
 // ownRemainder keeps the party's legs. The result is partial if only the other legs keep the hold open, since zeros alone say that it has ended.
 func (s Sight) ownRemainder(all *Remainder) *Remainder {
-	remains := func(leg Leg) bool { return leg.Amount > 0 }
 	own := *all
 	own.Legs = s.ownLegs(all.Legs)
-	own.Partial = all.Partial || slices.ContainsFunc(all.Legs, remains) && !slices.ContainsFunc(own.Legs, remains)
+	own.Partial = all.Partial || slices.ContainsFunc(all.Legs, Leg.remains) && !slices.ContainsFunc(own.Legs, Leg.remains)
 	return &own
 }
 
-// trimAdjust keeps the changes of the party's legs. If the record lists all the hold's legs, it numbers them as the redacted hold does.
+// trimAdjust keeps the changes of the party's legs. A change's leg is then an index into the record's own remainder, which is numbered as the redacted hold is unless it is partial.
 func (s Sight) trimAdjust(r *Record) {
 	t, all := r.Op.Adjust(), r.Remainder
 	r.Remainder = s.ownRemainder(all)
@@ -141,7 +143,9 @@ func (s Sight) trimAdjust(r *Record) {
 	t.Changes = nil
 	for place, c := range changes {
 		if leg, _ := all.LegOf(place, c); s.touches(leg) {
-			if !all.Partial {
+			if r.Remainder.Partial {
+				c.Leg = len(changedLegs)
+			} else {
 				c.Leg = ownBefore[c.Leg]
 			}
 			t.Changes, changedLegs = append(t.Changes, c), append(changedLegs, leg)

@@ -8,6 +8,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/base/wire"
 	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/front/streamcodec"
@@ -29,8 +30,10 @@ type cutQuery struct {
 }
 
 // A page's token is the start of the cut's digest, and then the page's offset as a uvarint. So a reader
-// that changes replicas cannot join the pages of two cuts.
+// that changes replicas cannot join the pages of two cuts. A party's token ends with its ownership.
 const tokenDigestBytes = 8
+
+var errCutReassigned = failureError{failf(pb.Reason_REASON_REASSIGNED, "an assignment has changed this party's accounts since the first page: read the cut again from its start")}
 
 var errWrongToken = failureError{failf(pb.Reason_REASON_INVALID, "page is not a next_page of this cut: leave it out to start again")}
 
@@ -38,25 +41,48 @@ func nextToken(page *ledger.CutPage) []byte {
 	if page.Next == 0 {
 		return nil
 	}
-	return binary.AppendUvarint(bytes.Clone(page.Digest[:tokenDigestBytes]), page.Next)
+	token := binary.AppendUvarint(bytes.Clone(page.Digest[:tokenDigestBytes]), page.Next)
+	if page.Ownership != 0 {
+		token = binary.AppendUvarint(token, uint64(page.Ownership))
+	}
+	return token
 }
 
-func (q *cutQuery) offset() (_ uint64, ok bool) {
-	offset, n := binary.Uvarint(q.token[min(tokenDigestBytes, len(q.token)):])
-	return offset, len(q.token) == 0 || offset > 0 && len(q.token) == tokenDigestBytes+n && q.account == ledger.ID{}
+func (q *cutQuery) parseToken() (offset uint64, ownership ledger.Ownership, ok bool) {
+	in := wire.NewReader(q.token[min(tokenDigestBytes, len(q.token)):])
+	if offset = in.Uvarint(); in.Len() > 0 {
+		ownership = ledger.Ownership(in.Uvarint())
+	}
+	return offset, ownership, len(q.token) == 0 || offset > 0 && in.Finish() == nil && q.account == ledger.ID{}
 }
 
 // readCut returns a page of a cut. A cut never changes, so a later page needs a linearizable read only to
 // show that the cut is missing, or to learn which accounts are a party's.
 func (s *Server) readCut(ctx context.Context, memory *reservation, q *cutQuery) (*ledger.CutPage, error) {
 	page, err := s.readWholeCut(ctx, memory, q)
-	if err == nil {
-		err = s.redact(ctx, memory.tenant, func(sight ledger.Sight) { sight.RedactCut(page) })
+	if err == nil && memory.tenant.party != 0 {
+		err = s.redactCut(ctx, memory.tenant, q, page)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return page, nil
+}
+
+// redactCut filters a party's page by the accounts that filtered the first page, or fails.
+func (s *Server) redactCut(ctx context.Context, t *tenant, q *cutQuery, page *ledger.CutPage) error {
+	_, since, _ := q.parseToken()
+	before, err := s.checkOwnership(ctx, t, since, q.account, page.Position)
+	if err == nil {
+		err = s.redact(ctx, t, func(sight ledger.Sight) { sight.RedactCut(page) })
+	}
+	if err == nil {
+		page.Ownership, err = s.checkOwnership(ctx, t, before, q.account, page.Position)
+	}
+	if isReassigned(err) {
+		return errCutReassigned
+	}
+	return err
 }
 
 // readWholeCut is readCut before anything is hidden from a party.
@@ -116,7 +142,7 @@ func (s *Server) narrowToAccount(ctx context.Context, t *tenant, q *cutQuery, pa
 
 // awaitCut reads a page, and waits for up to readWait if the cut is still being stored.
 func (s *Server) awaitCut(ctx context.Context, t *tenant, q *cutQuery) (*ledger.CutPage, error) {
-	offset, ok := q.offset()
+	offset, _, ok := q.parseToken()
 	if !ok {
 		return nil, errWrongToken
 	}

@@ -41,7 +41,7 @@ func (s *Server) readFeedPage(ctx context.Context, t *tenant, q *pageQuery, end 
 			return logPage{}, err
 		}
 		page.ownership, err = s.checkOwnership(ctx, t, before, q.selection.Account, page.next)
-		if f, ok := errors.AsType[failureError](err); !ok || f.GetReason() != pb.Reason_REASON_REASSIGNED {
+		if !isReassigned(err) {
 			return page, err
 		}
 	}
@@ -91,6 +91,11 @@ func (s *Server) checkOwnership(ctx context.Context, t *tenant, since ledger.Own
 		return present, nil
 	}
 	return 0, reassignedError(resume)
+}
+
+func isReassigned(err error) bool {
+	f, ok := errors.AsType[failureError](err)
+	return ok && f.GetReason() == pb.Reason_REASON_REASSIGNED
 }
 
 func reassignedError(resume *pb.Reassigned) error {

@@ -72,14 +72,14 @@ func (s *session) readList(r reply) *pb.Failure {
 			r.err = err
 			return 0
 		}
-		r.packed, err = page.pack()
+		r.packed, err = page.pack(r.request.GetUnderstands())
 		r.err = cmp.Or(err, page.verify())
 		return cap(r.packed)
 	})
 }
 
-func (p *listPage) pack() ([]byte, error) {
-	list := streamcodec.Packer{Understands: streamcodec.AdjustVersion}
+func (p *listPage) pack(understands uint32) ([]byte, error) {
+	list := streamcodec.Packer{Understands: max(understands, streamcodec.AdjustVersion)}
 	err := list.Message(&pb.ListPage{Position: uint64(p.position), NextPage: p.next})
 	for _, account := range p.accounts {
 		list.Account(account)
@@ -91,7 +91,7 @@ func (p *listPage) pack() ([]byte, error) {
 }
 
 func (r remote) readList(ctx context.Context, memory *reservation, seen *pb.Seen, q *listQuery) (*listPage, error) {
-	request, page := &pb.StreamRequest{Verb: q.verb, Payload: q.packed}, new(listPage)
+	request, page := &pb.StreamRequest{Verb: q.verb, Payload: q.packed, Understands: streamcodec.NewestVersion}, new(listPage)
 	err := r.fetch(ctx, memory, seen, PageRequest{request, 0, true}, false, func(response *pb.StreamResponse, list *streamcodec.Unpacker) int {
 		header := new(pb.ListPage)
 		list.Message(header)
@@ -103,7 +103,7 @@ func (r remote) readList(ctx context.Context, memory *reservation, seen *pb.Seen
 			page.holds = append(page.holds, hold)
 		}
 		page.verify = func() error { // the page must still give the bytes that the replica sent
-			again, err := page.pack()
+			again, err := page.pack(request.GetUnderstands())
 			if err == nil && uint32(ledger.Checksum(request.GetChecksum()).Extend(again)) != response.GetChecksum() {
 				return errCorruptResult
 			}

@@ -176,7 +176,7 @@ func (r remote) readCut(ctx context.Context, memory *reservation, q *cutQuery) (
 		page.Position, page.PreviousPosition = ledger.Position(cut.GetPosition()), ledger.Position(cut.GetPreviousPosition())
 		copy(page.Digest[:], cut.GetDigest())
 		copy(page.PreviousDigest[:], cut.GetPreviousDigest())
-		page.Next, _ = (&cutQuery{token: cut.GetNextPage()}).offset()
+		page.Next, page.Ownership, _ = (&cutQuery{token: cut.GetNextPage()}).parseToken()
 		page.OpenHolds = unpackRecords(list, int(cut.GetHoldCount()))
 		for account := (ledger.Account{}); list.More() && list.Account(&account); {
 			page.Accounts = append(page.Accounts, account)

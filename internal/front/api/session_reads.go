@@ -157,7 +157,7 @@ func (s *session) unpackCutQuery(request *pb.StreamRequest) (*cutQuery, *pb.Fail
 	if f := unpackFilter(&query.account, request.GetAccount()); f != nil {
 		return nil, f
 	}
-	if _, ok := query.offset(); !ok {
+	if _, _, ok := query.parseToken(); !ok {
 		return nil, errWrongToken.Failure
 	}
 	return query, nil

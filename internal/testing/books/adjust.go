@@ -29,7 +29,7 @@ const maxLegsRepeated = 8
 func (h *hold) listing(r *Record, terms Terms) (before []Leg, after *Remainder) {
 	after = h.adjusted(&r.Op)
 	partial := terms.Version >= 8 || terms.Version == 0 && r.Remainder != nil && r.Remainder.Partial
-	if !partial || len(h.Legs) <= maxLegsRepeated || withAmounts(after.Legs) == nil {
+	if !partial || after.Expires > h.remaining().Expires || len(h.Legs) <= maxLegsRepeated || withAmounts(after.Legs) == nil {
 		return h.reserved(), after
 	}
 	all := after.Legs
