@@ -30,6 +30,7 @@ Several fixes need to change those, and were made side by side. One version for 
 | The watermark | Two birth times follow the generation, and an empty file has the version in its name. | None: a5bef346 ignores both |
 | An adjustment's record | [It may list only the changed legs](what-an-operation-costs.md). A flag beside `captured` says so, also in the API. | `HoldRules.ListsChangedLegs`; `understands` of 8 |
 | An adjusted hold's row and records | A flag says that spent legs still count. | `HoldRules.KeepsSpentLegs` |
+| The record of a resolve or an expiry | [It also has the hold's spent legs](bugs/party-feed-never-ends-a-hold.md), after a zero byte. No reader gets those. | `HoldRules.NamesSpentLegs` |
 | Outcomes | A party's rights to a hold, the limit on the bytes of holds, and the order of a guarded transaction's declines. | `Rules.Holds`, `Rules.OrdersGuardedDeclines` |
 | A forwarded batch | Two fields carry its surcharge. | None: a5bef346 ignores them |
 | The dates of thinned ids | A last zero marks a log whose thinning has all been at version 8. Any other log [doubts unpunctual ids](bugs/storage-forgotten-id-from-a-fast-clock-looks-absent.md). A marked log [keeps each cut's receipt](bugs/api-expired-id-reads-as-an-expired-cut.md). | `Rules.DoubtsUnnotedDates` |

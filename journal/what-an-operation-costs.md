@@ -24,7 +24,7 @@ operation. A program whose holds are no wider sees no change. For a wider hold, 
 given a short list, it would take the wrong leg for a change, or the hold for ended. Those users gain 17 bytes a capture in place of 3,973.
 
 The record that ends a hold lists all the legs. That happens once, and the hold's own bytes have paid for it. So a partial record always means that the hold is open, and no
-reader of endings changed. The digest's recipe did not change either. An extension of a wide hold lists only the legs that it changes, so it is no line in the other accounts' statements.
+reader of endings changed. The digest's recipe did not change either. An extension lists every leg, and is charged so. At first it listed only the changed ones, and [parties missed it](bugs/party-feed-misses-a-wide-holds-extension.md).
 
 ## What it touches
 

@@ -13,3 +13,8 @@
 **Test.** `TestAnInstallLoadsNoAccountsBesideTheOldOnes` in `internal/execution/statemachine`. In the check's script the replica now votes, and no replica takes over 4,179 MiB.
 
 **Cost.** A returning replica that copies a checkpoint loads it after the copy and not during it, so it votes later by the time that a restart takes to load. A part that is corrupt by then is repaired after the switch.
+
+**The manual's table, at the default maxima.** One run had three replicas, 100 million accounts, 10 million holds, 512 MiB of `index_memory`, and 50,000 transfers a second.
+The table gave 12,043 MiB. Under a limit of 12,288, the first cut killed two replicas: the table lacked a cut's working memory, which took them from 10,240 to 12,670 MiB.
+With that row it gives 14,430. A second run limited one replica to 14,848, and took it through two cuts, a return and a rebuild. No replica had over 12,779 MiB, and no write failed.
+Two cuts that are pending at once were not tried.

@@ -10,6 +10,6 @@
 
 **Fix.** At any version, the primary counts what each resolve and adjustment may store, and refuses a batch that would not fit. A replica that catches up pulls less at a time. From version 8, the record of an adjustment that leaves a hold of more than eight legs open lists only the changed legs. See [the decision](../what-an-operation-costs.md).
 
-**Test.** `TestAWriteWhoseSurchargeDoesNotFitTheDisksIsRefused`, `TestAnEntrysSurchargeMustFit` and `TestAReplicaPullsNoMoreThanItHasRoomToExecute`. The script passes at version 8, and on a cluster that was upgraded from a5bef346 and not finalised.
+**Test.** `TestAWriteWhoseSurchargeDoesNotFitTheDisksIsRefused`, `TestAnEntrysSurchargeMustFit` and `TestAReplicaPullsNoMoreThanItHasRoomToExecute`. The script passes on a cluster that was upgraded from a5bef346 and not finalised.
 
 **Cost.** The charge is an upper bound. At version 7, a full batch of captures from holds of 256 legs gets `NO_SPACE` unless about 80 MB fit.

@@ -76,7 +76,7 @@ func (t *Tariff) Surcharge(r *Request) (s Surcharge) {
 			s.WorkBytes += workFor(legs)
 			if legs > MaxLegsRepeated && t.Rules.ListsChangedLegs {
 				if ending[hold] {
-					legs = max(MaxLegsRepeated, changesIn(op))
+					legs = min(legs, max(MaxLegsRepeated, listedLegsOf(op)))
 				} else if ending == nil {
 					ending = map[ScopedID]bool{}
 				}
@@ -113,13 +113,16 @@ func (t *Tariff) legsOf(hold ScopedID) int {
 	return t.Widest
 }
 
-// changesIn returns the number of changes that an operation in long form has.
-func changesIn(encoded []byte) int {
+// listedLegsOf bounds the legs in the record of an operation in long form, if that leaves a wide hold open. An extension lists all.
+func listedLegsOf(encoded []byte) int {
 	if Kind(encoded[0]) != Adjust {
 		return 0
 	}
 	_, rest := cutHoldParty(encoded[opHeaderBytes:])
-	_, rest, _ = uvarint(rest)
+	expires, rest, _ := uvarint(rest)
+	if expires != 0 {
+		return MaxLegs
+	}
 	count, _, _ := uvarint(rest)
 	return int(min(count, MaxLegs))
 }

@@ -91,7 +91,7 @@ func TestTheWorstOperationOfEachKindIsWithinItsCost(t *testing.T) {
 		Adjust: {
 			{capture},
 			{capture, capture, capture, adjusting(AdjustTerms{Finish: true})},
-			{adjusting(AdjustTerms{Expires: math.MaxInt64})},
+			{adjusting(AdjustTerms{Expires: math.MaxInt64 - 2}), adjusting(AdjustTerms{Expires: math.MaxInt64 - 1}), adjusting(AdjustTerms{Expires: math.MaxInt64})},
 			{capture, adjusting(increaseAll), adjusting(increaseAll)},
 		},
 		Cut: nil, // the pause between cuts bounds those

@@ -15,7 +15,7 @@ func init() {
 	unit("adjust-splits-legs-that-cancel", "execution/ledger/adjust_rules.go", `sides == 2*len(w.legs) && sides > 0`, `sides > 0`)
 	unit("adjust-forgets-a-capture", "execution/ledger/adjust_rules.go", `state.captured || leg.moved > 0`, `leg.moved > 0`)
 	unit("adjust-needs-no-funds", "execution/ledger/adjust_rules.go", `(net.change.negative() || remains[i]) &&`, `remains[i] &&`)
-	unit("adjust-extends-unchecked", "execution/ledger/adjust_rules.go", `t.Expires > state.expires, c)`, `false, c)`)
+	unit("adjust-extends-unchecked", "execution/ledger/adjust_rules.go", `first, extends, c)`, `first, false, c)`)
 	unit("spent-leg-gives-up-its-rights", "execution/ledger/party.go", `!c.Holds.KeepsSpentLegs && d.hold.adjusted()`, `d.hold.adjusted()`)
 	unit("spent-leg-lets-its-account-close", "execution/ledger/adjust_rules.go", `first && c.Holds.KeepsSpentLegs`, `false`)
 	unit("earlier-deadline-takes-a-right", "execution/ledger/party.go", `t.sidesNeeded(d.hold.expires)`, `t.sidesNeeded(0)`)
