@@ -182,6 +182,8 @@ func (t *trial) test(ctx context.Context, binary, active string, more []string) 
 	command := exec.CommandContext(ctx, binary, slices.Concat(t.flags(), more)...)
 	command.Dir = filepath.Join(t.bench.root, t.judge())
 	command.Env = append(command.Environ(), switchVariable+"="+active)
+	// A test may build the server, which must then have the mutant too.
+	command.Env = append(command.Env, "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+filepath.Join(filepath.Dir(binary), "overlay.json"))
 	if t.judge() == simulator {
 		command.Env = append(command.Env, "GOMAXPROCS=1") // each of its tests at once takes a core and a gibibyte
 	}

@@ -54,6 +54,17 @@ type Cluster struct {
 // change the cluster file first.
 func Start(t testing.TB, members, standbys int, edit func(*config.Cluster)) *Cluster {
 	t.Helper()
+	c := Prepare(t, members, standbys, edit)
+	for slot := range c.Config.Replicas {
+		c.StartReplica(slot)
+	}
+	c.found()
+	return c
+}
+
+// Prepare is [Start] up to the cluster file and the certificates. It starts no replica.
+func Prepare(t testing.TB, members, standbys int, edit func(*config.Cluster)) *Cluster {
+	t.Helper()
 	c := &Cluster{TB: t, Dir: t.TempDir(), processes: map[int]*exec.Cmd{}}
 	n := members + standbys
 	addresses, err := loopback.Reserve(0, 2*n)
@@ -76,10 +87,6 @@ func Start(t testing.TB, members, standbys int, edit func(*config.Cluster)) *Clu
 			c.Kill(slot)
 		}
 	})
-	for slot := range n {
-		c.StartReplica(slot)
-	}
-	c.found()
 	return c
 }
 
@@ -125,12 +132,15 @@ func (c *Cluster) StartReplica(slot int) {
 }
 
 // StartFront lets a front of the cluster file speak for every writer, starts its process, and does not wait for it.
-func (c *Cluster) StartFront(front config.Front) {
+// It returns a function that kills the process.
+func (c *Cluster) StartFront(front config.Front) (stop func()) {
 	c.Helper()
-	_, err := c.Client(client.Options{}).AllowFront(c.Within(time.Minute), client.Front{Name: front.Name, Writers: []string{"*"}})
+	_, err := c.Client(client.Options{}).AllowFront(c.Within(time.Minute), client.Front{Name: front.Name, Writers: []string{"*", "party/*"}})
 	c.Must(err)
 	p := c.start(filepath.Join(c.Dir, front.Name+".log"), "front", "--config", c.ConfigPath(), "--name", front.Name)
-	c.Cleanup(func() { kill(p) })
+	stop = func() { kill(p) }
+	c.Cleanup(stop)
+	return stop
 }
 
 func (c *Cluster) start(logPath string, arguments ...string) *exec.Cmd {
