@@ -192,7 +192,7 @@ func (l *load) forgetAfter(target uint64, began time.Duration) (kept []Op) {
 		}
 	}
 	for _, c := range l.Calls {
-		if c.Kind == write && c.Answer == answered && c.Op.Debit != "" && c.Start >= l.KeepsIDs {
+		if c.Kind == write && c.Answer == answered && c.Op.Debit != "" {
 			kept = append(kept, c.Op)
 		}
 	}

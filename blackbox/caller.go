@@ -15,8 +15,7 @@ type caller struct {
 	patience time.Duration // if not the usual
 	bulk     bool          // most of its writes are batches, of up to 12 operations
 
-	acknowledged []Op            // those that it may send again
-	sentAt       []time.Duration // of each
+	acknowledged []Op // those that it may send again
 }
 
 func (c *caller) callAgainAndAgain() {
@@ -37,10 +36,6 @@ func (c *caller) send(r request, via string) []Call {
 }
 
 func (c *caller) callOnce() {
-	// Before version 5 an expired id may run again, and a frozen replica may delay a retry.
-	for c.Retention > 0 && len(c.sentAt) > 0 && c.sentAt[0] < min(c.now()-c.Retention/3, time.Duration(c.keepsIDs.Load())) {
-		c.acknowledged, c.sentAt = c.acknowledged[1:], c.sentAt[1:]
-	}
 	lane := rand.N(lanes)
 	op, group := c.transfer(lane)
 	old := *c.recent.Load()
@@ -84,7 +79,7 @@ func anyAge(ops []Op) Op {
 // writeNew sends a new transfer, alone or at the head of a batch.
 func (c *caller) writeNew(op Op, lane int) (calls []Call) {
 	c.recent.Store(&op)
-	r, began := single(write, op), c.now()
+	r := single(write, op)
 	if c.bulk && rand.N(5) > 0 {
 		r = c.batch(op, lane, 1+rand.N(11), c.acknowledged)
 	} else if rand.N(6) == 0 {
@@ -104,7 +99,7 @@ func (c *caller) writeNew(op Op, lane int) (calls []Call) {
 		calls = c.send(r, "")
 	}
 	if calls[0].Answer == answered {
-		c.acknowledged, c.sentAt = append(c.acknowledged, op), append(c.sentAt, began)
+		c.acknowledged = append(c.acknowledged, op)
 	}
 	return calls
 }

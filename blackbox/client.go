@@ -110,17 +110,16 @@ func (e endpoint) stock(via string, deadline time.Duration) pb.LedgerServiceClie
 
 // A request is what one attempt sends: writes, or reads of one kind.
 type request struct {
-	calls           []Call
-	deadline        time.Duration // if it is not zero, the replica is told of it, though the client may wait longer
-	padding         int           // kilobytes of further transfers, between accounts that are not this run's
-	invalid         bool          // one further transfer is malformed
-	foreign         bool          // it names another log, which only the batch stream can
-	acceptsExpired  bool          // a batch, or a look-up on the stream, may get the outcome ID_EXPIRED
-	oldProgram      bool          // it does not set `understands`
-	lateUnderstands uint32        // see [load.lateUnderstands]
-	after           *uint64       // the highest position that was known before its ids were first sent; every copy names the same
-	limit           uint32        // of the records in a page
-	patience        time.Duration // how long the client waits, if not as long as usual
+	calls          []Call
+	deadline       time.Duration // if it is not zero, the replica is told of it, though the client may wait longer
+	padding        int           // kilobytes of further transfers, between accounts that are not this run's
+	invalid        bool          // one further transfer is malformed
+	foreign        bool          // it names another log, which only the batch stream can
+	acceptsExpired bool          // a batch, or a look-up on the stream, may get the outcome ID_EXPIRED
+	oldProgram     bool          // it does not set `understands`
+	after          *uint64       // the highest position that was known before its ids were first sent; every copy names the same
+	limit          uint32        // of the records in a page
+	patience       time.Duration // how long the client waits, if not as long as usual
 }
 
 func (r *request) understands() uint32 {
@@ -267,7 +266,7 @@ func unary(ctx context.Context, client pb.LedgerServiceClient, r *request) error
 	case page:
 		return readPage(ctx, client, r)
 	case getHold:
-		resp, err := client.GetHold(ctx, &pb.GetHoldRequest{Hold: &pb.Ref{Id: c.Op.ID}, Understands: r.lateUnderstands})
+		resp, err := client.GetHold(ctx, &pb.GetHoldRequest{Hold: &pb.Ref{Id: c.Op.ID}, Understands: understood})
 		c.Position, c.Found = resp.GetPosition(), resp.GetHold() != nil
 		if c.Found {
 			c.Entry = entryOf(resp.Hold)

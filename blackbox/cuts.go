@@ -91,7 +91,7 @@ func (l *load) readCut(id string) *Cut {
 		at, via := l.anywhere(), pick(everyVia...)
 		c.Via = fmt.Sprint(via, at)
 		var page *Cut
-		switch page, next, err = l.endpoints[at].cutPage(via, id, next, l.lateUnderstands(via)); {
+		switch page, next, err = l.endpoints[at].cutPage(via, id, next); {
 		case err != nil:
 		case whole == nil:
 			whole = page
@@ -134,13 +134,13 @@ func cutOf(h cutHeader) *Cut {
 	return cut
 }
 
-func (e endpoint) cutPage(via, id string, page []byte, understands uint32) (cut *Cut, next []byte, err error) {
+func (e endpoint) cutPage(via, id string, page []byte) (cut *Cut, next []byte, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	if i := slices.Index([]string{viaStream, viaUpgrade}, via); i >= 0 {
 		return e.streams[i].cutPage(ctx, id, page)
 	}
-	resp, err := e.stock(via, 0).ReadCut(ctx, &pb.ReadCutRequest{Id: id, Page: page, Understands: understands})
+	resp, err := e.stock(via, 0).ReadCut(ctx, &pb.ReadCutRequest{Id: id, Page: page, Understands: understood})
 	cut = cutOf(resp)
 	for _, hold := range resp.GetOpenHolds() {
 		cut.contents.Holds = append(cut.contents.Holds, *entryOf(hold).booked())

@@ -58,16 +58,6 @@ func (k *checker) mayExpire(c *Call) bool {
 	return dated && !isOpening && k.Retention > 0 && k.latestTimeOfDay(c.End).Sub(date) >= k.Retention-dateAllowance
 }
 
-// mayBeForgotten reports whether a call is a look-up that cannot tell its id from those that expired before version 5.
-func (k *checker) mayBeForgotten(c *Call) bool {
-	_, dated := dateOf(c.Op.ID)
-	if c.Kind != lookup || k.KeepsIDs == 0 || k.Retention == 0 || dated && (c.Start >= k.KeepsIDs || !k.mayExpire(c)) {
-		return false
-	}
-	e, ran := k.byID[c.Op.ID]
-	return !ran || e.Position > k.known(c.Start) || k.writtenAt(e) <= min(c.End, k.KeepsIDs)-k.Retention
-}
-
 // checkExpiredIDs checks who was told "unknown, expired", and that such a write never ran afterwards.
 func (k *checker) checkExpiredIDs() {
 	type request struct {
@@ -91,7 +81,6 @@ func (k *checker) checkExpiredIDs() {
 		k.tested["expired"]++
 		e, ran := k.byID[c.Op.ID]
 		switch {
-		case k.mayBeForgotten(c):
 		case !k.mayExpire(c) && !excused[request{c.Via, c.Start, c.End}]:
 			k.failAt(c.End, "expired", "%+v has no UUIDv7 that is older than the retained history", *c)
 		case c.Error == idExpired && ran && k.notBefore[e.Position] > c.End:
@@ -106,7 +95,7 @@ func (k *checker) checkRetries() {
 	for i := range k.Calls {
 		c := &k.Calls[i]
 		e, ran := k.byID[c.Op.ID]
-		if c.Kind != write || !ran || e.Position > k.known(c.Start) || c.Start < k.KeepsIDs {
+		if c.Kind != write || !ran || e.Position > k.known(c.Start) {
 			continue
 		}
 		k.tested["invites"]++
@@ -115,9 +104,7 @@ func (k *checker) checkRetries() {
 		}
 		switch pb.Reason(pb.Reason_value[c.Error]) {
 		case pb.Reason_REASON_STALE, pb.Reason_REASON_EXPIRED, pb.Reason_REASON_INVALID, pb.Reason_REASON_ID_CONFLICT:
-			if k.writes[c.Op.ID].sent >= k.KeepsIDs || c.Error != pb.Reason_REASON_STALE.String() || !c.After {
-				k.failAt(c.End, "invites", "%+v was refused for good, although it had been committed at %d", *c, e.Position)
-			}
+			k.failAt(c.End, "invites", "%+v was refused for good, although it had been committed at %d", *c, e.Position)
 		default:
 		}
 	}

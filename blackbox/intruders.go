@@ -61,7 +61,7 @@ func (c *cluster) leak(addresses []string) []endpoint {
 	defer cancel()
 	var tails sync.WaitGroup
 	for _, at := range c.entrances() {
-		if stream, err := leaked[at].grpc.Tail(ctx, &pb.TailRequest{From: c.highest.Load(), Understands: c.understands(viaGRPC)}); err == nil {
+		if stream, err := leaked[at].grpc.Tail(ctx, &pb.TailRequest{From: c.highest.Load(), Understands: understood}); err == nil {
 			tails.Go(func() { c.followUntilRevoked(ctx, stream, at) })
 		}
 	}

@@ -97,7 +97,7 @@ func (c *cluster) lateRetryByCommand(line *delayLine) {
 	line.trap.Store(true)
 	answer := make(chan Call)
 	go func() { answer <- c.transferByCommand(op, 2*c.retainAge, "--address", line.Addr().String()) }()
-	expired := c.awaitExpiry(op.ID, false, 3*c.retainAge)
+	expired := c.awaitExpiry(op.ID, 3*c.retainAge)
 	held := !line.trap.Swap(false)
 	if held {
 		line.Unlock()
@@ -130,7 +130,7 @@ func (c *cluster) lateCopy(line *delayLine, behind endpoint, via string, at int,
 	if age == 0 {
 		commit()
 	}
-	expired := c.awaitExpiry(op.ID, false, 3*c.retainAge)
+	expired := c.awaitExpiry(op.ID, 3*c.retainAge)
 	line.Unlock()
 	if call := <-answer; expired {
 		c.observe("late-copy", false, call.Answer == answered && !call.Duplicate,
@@ -145,19 +145,17 @@ func (c *cluster) lateCopy(line *delayLine, behind endpoint, via string, at int,
 }
 
 // awaitExpiry reports whether a payment's record was seen to have expired. Its look-ups are not recorded.
-// Version 4 finds nothing after expiry, which counts only if the payment is known to have been committed.
-func (c *cluster) awaitExpiry(id string, committed bool, limit time.Duration) bool {
+func (c *cluster) awaitExpiry(id string, limit time.Duration) bool {
 	for began := c.now(); c.now() < began+limit; time.Sleep(200 * time.Millisecond) {
 		at := c.anywhere()
 		call := c.load.exchange(c.endpoints[at], single(lookup, Op{ID: id}), viaGRPC, at)[0]
 		hasBody := call.Entry.Op.Debit != ""
-		if call.expired() || call.Answer == answered && !hasBody && (committed || call.Found) {
+		if call.expired() || call.Answer == answered && !hasBody && call.Found {
 			return true
 		}
 		if *archived && hasBody && float64(call.Entry.Position) < c.endpoints[at].standing().Oldest {
 			return true // the body has come from the archive
 		}
-		committed = committed || hasBody
 	}
 	return false
 }

@@ -7,7 +7,6 @@ import (
 	"hash/maphash"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,9 +41,6 @@ type load struct {
 	recent      atomic.Pointer[Op]
 	fresh       atomic.Int64  // when the latest write that has been acknowledged was first sent
 	noSpace     atomic.Int64  // when a write was last refused for lack of space
-	keepsIDs    atomic.Int64  // as Record.KeepsIDs
-	version     atomic.Int64  // of the cluster, or zero if it is not known
-	rolled      atomic.Bool   // an upgrade has replaced the earlier build everywhere
 	highest     atomic.Uint64 // a position that an answer gave a moment ago
 	lull        atomic.Bool   // only the command line sends writes
 	ownIDs      sync.Map      // of the operations that may name none of this run's accounts
@@ -59,10 +55,6 @@ func startLoad(r *Record, endpoints, admins []endpoint, inUse []int, alone bool)
 	l := &load{Record: r, endpoints: endpoints, admins: admins, run: fmt.Sprintf("%05x.", rand.N(1<<20)), seed: maphash.MakeSeed()}
 	r.Shared = !alone
 	l.use(inUse...)
-	l.keepsIDs.Store(int64(r.KeepsIDs))
-	if n := len(r.Versions); n > 0 {
-		l.version.Store(int64(r.Versions[n-1].Version))
-	}
 	first := l.mark("first")
 	if first.Answer != answered {
 		return nil, fmt.Errorf("the cluster takes no writes: %s", first.Error)
@@ -246,25 +238,6 @@ func (l *load) attemptAt(e endpoint, r request, via string, at int) []Call {
 	return calls
 }
 
-// understands returns what a reader says in that field. A build from before version 5 refuses the field in JSON.
-func (l *load) understands(via string) uint32 {
-	if strings.HasPrefix(via, viaJSON) && time.Duration(l.keepsIDs.Load()) == never && !l.rolled.Load() {
-		return 0
-	}
-	return understood
-}
-
-// lateUnderstands is understands for a read of a hold, a cut or a statement. A build from before version 7 refuses that field in JSON.
-func (l *load) lateUnderstands(via string) uint32 {
-	if strings.HasPrefix(via, viaJSON) && *earlierPath != "" && !l.rolled.Load() {
-		return 0
-	}
-	return understood
-}
-
-// adjusts reports whether the cluster is known to take adjustments and guarded transactions.
-func (l *load) adjusts() bool { return l.version.Load() >= 7 }
-
 // exchange is attemptAt without the record.
 func (l *load) exchange(e endpoint, r request, via string, at int) []Call {
 	wait := cmp.Or(r.patience, patience)
@@ -279,16 +252,13 @@ func (l *load) exchange(e endpoint, r request, via string, at int) []Call {
 		via = pick(viaGRPC, pick(viaGRPC, viaWeb), viaJSON, viaStream, viaUpgrade)
 	}
 	r.calls = slices.Clone(r.calls)
-	r.acceptsExpired = r.acceptsExpired && time.Duration(l.keepsIDs.Load()) != never // a build from before version 5 refuses that field in JSON
-	r.oldProgram = r.oldProgram || l.understands(via) == 0
-	r.lateUnderstands = l.lateUnderstands(via)
 	start := l.now()
 	e.send(ctx, via, &r)
 	end, name := l.now(), fmt.Sprint(via, at)
 	for i := range r.calls {
 		c := &r.calls[i]
 		c.Caller = e.caller
-		c.Via, c.Start, c.End, c.Deadline, c.After = name, start, end, r.deadline, r.after != nil
+		c.Via, c.Start, c.End, c.Deadline = name, start, end, r.deadline
 	}
 	if r.calls[0].Error == pb.Reason_REASON_NO_SPACE.String() {
 		l.noSpace.Store(int64(end))

@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -121,7 +120,6 @@ type cluster struct {
 	longPaid          []Op // payments from early in the run, for late retries
 	squeezed          bool
 	earlier           [machines]bool // which run the earlier build
-	founded           float64        // the cluster version at the founding
 }
 
 type process struct {
@@ -162,7 +160,7 @@ func local(ctx context.Context) (r *Record, v verdict, err error) {
 	}()
 	names := drillNames()
 	c.found()
-	if *archived && c.founded >= lastingIDsVersion {
+	if *archived {
 		c.archive()
 	}
 	var played bool
@@ -226,9 +224,6 @@ func (c *cluster) config() string          { return filepath.Join(c.root, "clust
 func (c *cluster) all() []int              { return slices.Concat(c.members, c.standbys) }
 
 func (c *cluster) found() {
-	if *withFronts && *earlierPath != "" {
-		must(errors.New("-fronts needs a cluster that this build has founded"))
-	}
 	var err error
 	c.root, err = os.MkdirTemp("", fmt.Sprint("blackbox-", *seed, "-"))
 	must(err)
@@ -267,15 +262,14 @@ func (c *cluster) found() {
 	must(err)
 	admins, err := dial(addresses, c.certs(), adminName)
 	must(err)
-	record := &Record{Began: time.Now(), Retention: c.retainAge, Upgraded: *earlierPath != ""}
+	record := &Record{Began: time.Now(), Retention: c.retainAge}
+	if *earlierPath != "" {
+		record.EarlierBuild = []Spell{{0, never}}
+	}
 	c.load = &load{Record: record}
 	c.start(c.all()...)
 	run(c.binary(0), "init", "--config", c.config())
-	c.founded = foundingVersion(endpoints[c.members[0]])
-	record.Versions = []VersionSpell{{int(c.founded), 0, never}}
-	if c.founded < lastingIDsVersion {
-		record.KeepsIDs = never
-	}
+	record.Versions = []VersionSpell{{foundingVersion(endpoints[c.members[0]]), 0, never}}
 	l, err := startLoad(record, endpoints, admins, c.all(), true)
 	must(err)
 	c.load = l

@@ -41,8 +41,6 @@ func (p *payers) ownerOf(account string) uint32 {
 
 // payAsBanks gives parties their accounts, and then pays, holds, adjusts and resolves as those parties.
 func (l *load) payAsBanks(endpoints [banks][]endpoint) {
-	for l.awaitTurn(pause) && !l.adjusts() {
-	}
 	for l.ctx.Err() == nil {
 		p := l.openDesk(l.ctx, pick[int64](100, 500), unlimited)
 		for i := range 2 * banks {

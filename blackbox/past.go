@@ -20,17 +20,23 @@ func (k *checker) addLines(b *books.Books, r *books.Record, e Entry) {
 			k.lines[id] = append(k.lines[id], Line{e, Money{a.Balance - before.After.Balance, a.Held - before.After.Held}, Money{a.Balance, a.Held}})
 			unguarded := *r
 			unguarded.Conditions = nil
-			if k.Upgraded && (r.Kind == books.Assign || !slices.Contains(unguarded.Named(), id)) {
+			if r.Kind == books.Assign || !slices.Contains(unguarded.Named(), id) {
 				k.newLines[id] = append(k.newLines[id], e.Position)
 			}
 		}
 	}
 }
 
-// sameLines compares the lines of a statement. An earlier build leaves out assignments, and transactions that only test the account.
-func (k *checker) sameLines(account books.ID, got, want []Line) bool {
-	omitted := func(l Line) bool { return slices.Contains(k.newLines[account], l.Position) && !slices.Contains(got, l) }
-	return slices.Equal(got, slices.DeleteFunc(slices.Clone(want), omitted))
+// sameLines compares the lines of a statement or of activity. The earlier build leaves out assignments, and transactions that only
+// test the account. So a call may lack those lines if a replica ran that build meanwhile, since any replica may have given a page.
+func (k *checker) sameLines(c *Call, want []Line) bool {
+	got := c.Past.Lines
+	if slices.ContainsFunc(k.EarlierBuild, func(s Spell) bool { return s.From <= c.End && c.Start <= s.Until }) {
+		want = slices.DeleteFunc(slices.Clone(want), func(l Line) bool {
+			return slices.Contains(k.newLines[idOf(c.Op.ID)], l.Position) && !slices.Contains(got, l)
+		})
+	}
+	return slices.Equal(got, want)
 }
 
 func (k *checker) linesThrough(account books.ID, position uint64) []Line {
@@ -72,7 +78,7 @@ func (k *checker) checkPast() {
 		case c.Error == pb.Reason_REASON_EXPIRED.String():
 			k.tested["questions about expired history"]++
 			k.checkGone(c)
-		case c.Error == pb.Reason_REASON_INVALID.String() && c.Start >= k.KeepsIDs,
+		case c.Error == pb.Reason_REASON_INVALID.String(),
 			c.Error == pb.Reason_REASON_NOT_FOUND.String() && k.lastLine(idOf(c.Op.ID), k.known(c.Start)).Position != 0:
 			k.failAt(c.End, c.Kind, "%+v was refused for good: %+v", *c, *c.Past)
 		}
@@ -103,10 +109,10 @@ func (k *checker) checkAnswerAboutThePast(c *Call) {
 	case activity:
 		newestFirst := slices.Clone(lines)
 		slices.Reverse(newestFirst)
-		right = right && k.sameLines(account, got.Lines, newestFirst)
+		right = right && k.sameLines(c, newestFirst)
 	default:
 		starts := got.Start == Point{} || got.From == got.Start.Position || got.Start.Time != 0 && k.endsAt(c, got.From-1, Point{Time: got.Start.Time - 1})
-		right = right && starts && got.Opening == k.lastLine(account, got.From-1).After && k.sameLines(account, got.Lines, lines)
+		right = right && starts && got.Opening == k.lastLine(account, got.From-1).After && k.sameLines(c, lines)
 		k.tested["lines of statements"] += len(lines)
 		if len(lines) > 0 && k.Retention > 0 && c.Start-k.writtenAt(lines[0].Entry) > 2*k.Retention {
 			k.tested["statements from twice retain_age ago"]++

@@ -30,6 +30,34 @@ func TestSoundAnswersAboutThePastPass(t *testing.T) {
 	}
 }
 
+func TestAnAssignmentMayLackItsLineOnlyWhileTheEarlierBuildRuns(t *testing.T) {
+	for name, c := range map[string]struct {
+		spells  []Spell
+		allowed bool
+	}{
+		"no upgrade":            {nil, false},
+		"after the upgrade":     {[]Spell{{0, 59 * second}}, false},
+		"before the rollback":   {[]Spell{{0, second}, {61 * second, never}}, false},
+		"after the rollback":    {[]Spell{{0, second}, {59 * second, never}}, true},
+		"as the last one stops": {[]Spell{{0, time.Minute + time.Microsecond}}, true},
+	} {
+		r := sound()
+		lines, _ := addPast(r)
+		lines.Position = 9
+		op := assignOp(&pb.Assign{Id: "a", Account: "g.1", Party: new(uint32(1))})
+		e := Entry{Position: 9, Op: op, Outcome: pb.Outcome_OUTCOME_APPLIED, Time: int64(50 * second), Writer: adminName}
+		everyLog(r, func(l []Entry) []Entry { return append(l, e) })
+		for i := range r.Logs {
+			r.Logs[i].Digests = make([]uint64, 10)
+		}
+		r.Calls = append(r.Calls, Call{Kind: write, Op: op, Caller: adminName, Answer: unknown, Start: 50 * second, End: 51 * second})
+		r.EarlierBuild = c.spells
+		if v := check(r); (len(v.violations[statement]) == 0) != c.allowed || c.allowed && len(v.violations) > 0 {
+			t.Errorf("%s: %v", name, v.violations)
+		}
+	}
+}
+
 func pastPlants() (plants []plant) {
 	refuse := func(c *Call, reason pb.Reason, oldest uint64) {
 		c.Answer, c.Error, c.Oldest = refused, reason.String(), oldest

@@ -80,7 +80,7 @@ func (p *payers) payOnce() {
 	}
 	p.mu.Unlock()
 	switch draw := rand.N(100); {
-	case p.adjusts() && rand.N(4) == 0:
+	case rand.N(4) == 0:
 		p.payInVersion7(hold)
 	case draw < 12:
 		p.submit(p.transaction(0))
@@ -243,9 +243,7 @@ func (l *load) holdForLong() {
 		pending = append(pending, hold)
 		p.attempt(single(getHold, Op{ID: anyAge(pending).ID}), "", p.anywhere())
 		p.submit(pick(resolving(pick(pending...)), pick(pending...), pick(p.sent...)))
-		if p.adjusts() {
-			p.submit(adjusting(anyAge(pending), false))
-		}
+		p.submit(adjusting(anyAge(pending), false))
 	}
 	pending = slices.DeleteFunc(pending, func(hold Op) bool {
 		return time.Until(time.Unix(0, deadlineOf(hold.message().GetTransaction()))).Abs() > lifetime

@@ -89,10 +89,8 @@ func (k *checker) enter(b *books.Books, e Entry, version int) *books.Record {
 		k.fail("writer", "%+v is not in its writer's space of ids", e)
 	}
 	writers := []string{""}
-	if w := k.writes[e.Op.ID]; w != nil && (w.sent >= k.KeepsIDs || e.Op.Body != "") {
+	if w := k.writes[e.Op.ID]; w != nil {
 		writers = w.callers
-	} else if w != nil { // it may have committed before version 5
-		writers = append(writers, w.callers...)
 	}
 	if !slices.Contains(writers, e.Writer) {
 		k.fail("writer", "%+v can have been written only by %q", e, writers)

@@ -93,12 +93,12 @@ func TestSoundPaymentsPass(t *testing.T) {
 
 func TestOnlyAnUpgradeLeavesAPositionsVersionInDoubt(t *testing.T) {
 	r := sound()
-	r.Versions = []VersionSpell{{5, 0, 3 * second / 2}, {6, 5 * second / 2, never}}
+	r.Versions = []VersionSpell{{7, 0, 3 * second / 2}, {8, 5 * second / 2, never}}
 	k := &checker{Record: r, log: r.Logs[0].Entries, highest: []uint64{0}, writes: map[string]*sending{}}
 	k.tested = map[string]int{}
 	k.collect()
 	versionAt := k.versionsByPosition()
-	for i, want := range []int{5, 5, 0, 6, 6} {
+	for i, want := range []int{7, 7, 0, 8, 8} {
 		if got := versionAt(uint64(i + 1)); got != want {
 			t.Errorf("position %d has version %d, want %d", i+1, got, want)
 		}

@@ -64,7 +64,7 @@ func (l *load) read(ctx context.Context, r *reader, last uint64) (err error) {
 
 func (l *load) tail(ctx context.Context, r *reader, client pb.LedgerServiceClient, via string, last uint64) error {
 	start := l.now()
-	stream, err := client.Tail(ctx, &pb.TailRequest{From: r.next, LogId: r.logID, Understands: l.understands(via)})
+	stream, err := client.Tail(ctx, &pb.TailRequest{From: r.next, LogId: r.logID, Understands: understood})
 	for err == nil && r.next <= last {
 		var resp *pb.TailResponse
 		if resp, err = stream.Recv(); len(resp.GetRecords()) > 0 {
@@ -85,7 +85,7 @@ func (l *load) poll(ctx context.Context, r *reader, client pb.LedgerServiceClien
 	const legBytes = 16                             // that a leg may take beyond its size in protobuf, where names are short
 	for full := true; full && r.next <= last; {
 		c := Call{Kind: page, Via: via, Start: l.now(), From: r.next, Answer: answered}
-		resp, err := client.ReadLog(ctx, &pb.ReadLogRequest{From: r.next, LogId: r.logID, Understands: l.understands(via)})
+		resp, err := client.ReadLog(ctx, &pb.ReadLogRequest{From: r.next, LogId: r.logID, Understands: understood})
 		if err != nil {
 			l.noteExpiry(r, via, c.Start, err)
 			return err

@@ -19,11 +19,9 @@ type Record struct {
 	Began        time.Time
 	Replicas     int           // at the end, standbys included
 	Retention    time.Duration // the age at which history may expire; 0 if it never does
-	KeepsIDs     time.Duration // from when on expiry frees no id: 0, or the end of an upgrade to version 5
 	Restored     time.Duration // when a restore began a new log; 0 if none did
 	Shared       bool          // the log may have other clients' operations
 	Archived     bool          `json:",omitempty"` // an archive has all history
-	Upgraded     bool          `json:",omitempty"` // the replicas began with an earlier build
 	Calls        []Call
 	Logs         []Log
 	Notes        []Note
@@ -35,6 +33,7 @@ type Record struct {
 	Observations []Observation
 	Steps        []Step
 	Versions     []VersionSpell
+	EarlierBuild []Spell    `json:",omitempty"` // when some replica ran the earlier build
 	Entrances    []Entrance `json:",omitempty"`
 
 	mu sync.Mutex
@@ -42,6 +41,9 @@ type Record struct {
 
 // An Entrance is the front that a record named, or "" if it named none.
 type Entrance struct{ ID, Front string }
+
+// A Spell is a span of time.
+type Spell struct{ From, Until time.Duration }
 
 // A VersionSpell is a time throughout which the cluster's version is known.
 type VersionSpell struct {
@@ -99,7 +101,6 @@ type Call struct {
 	Start, End time.Duration
 	Op         Op            // a read has only the ID
 	Deadline   time.Duration `json:",omitempty"` // if the replica was told of a shorter one than the client's patience
-	After      bool          `json:",omitempty"` // the request named `after`
 	Batch      uint64        `json:",omitempty"` // shared by the new writes that are always sent together
 	Index      int           `json:",omitempty"` // in the batch
 	Answer     string

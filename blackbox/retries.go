@@ -65,7 +65,7 @@ func (c *cluster) lateRetries(s []int) {
 // outlive waits until the records of some payments have expired.
 func (c *cluster) outlive(paid []Op) {
 	last := paid[len(paid)-1].ID
-	c.observe("late-retry", true, c.awaitExpiry(last, true, 4*c.retainAge), "the record of %s has expired after four times retain_age", last)
+	c.observe("late-retry", true, c.awaitExpiry(last, 4*c.retainAge), "the record of %s has expired after four times retain_age", last)
 }
 
 // retryEveryWay sends payments again, changes them and looks them up, in each form of the API. The rules on receipts,

@@ -63,7 +63,7 @@ func (l *load) askAboutThePast() {
 		c := Call{Kind: pick(statement, statement, pastBalance), Op: Op{ID: account}, Start: l.now(), Past: new(Past)}
 		c.Past.End = pick(Point{Position: last.Position}, Point{Time: last.Time + rand.Int64N(2)})
 		var err error
-		if (*earlierPath == "" || l.rolled.Load()) && rand.N(4) == 0 {
+		if rand.N(4) == 0 {
 			c.Kind, c.Past.End = activity, pick(c.Past.End, Point{})
 			err = l.readActivity(&c)
 		} else if c.Kind == statement {
@@ -97,9 +97,6 @@ func (l *load) ask(c *Call, verb pb.Verb, request, response proto.Message, singl
 	c.Via = fmt.Sprint(via, at)
 	i := slices.Index([]string{viaStream, viaUpgrade}, via)
 	if i < 0 {
-		if statement, ok := request.(*pb.StatementRequest); ok {
-			statement.Understands = l.lateUnderstands(via)
-		}
 		got, err := single(ctx, l.endpoints[at].stock(via, 0))
 		if err == nil {
 			proto.Merge(response, got)
@@ -132,7 +129,7 @@ func (l *load) readPastBalance(c *Call) error {
 
 // readStatement reads each page at any replica.
 func (l *load) readStatement(c *Call) error {
-	request, past := &pb.StatementRequest{Account: c.Op.ID, Start: c.Past.Start.message(), End: c.Past.End.message(), Limit: pick[uint32](0, 0, 25)}, c.Past
+	request, past := &pb.StatementRequest{Account: c.Op.ID, Start: c.Past.Start.message(), End: c.Past.End.message(), Limit: pick[uint32](0, 0, 25), Understands: understood}, c.Past
 	var first *pb.StatementResponse
 	for first == nil || len(request.Page) > 0 {
 		resp := new(pb.StatementResponse)

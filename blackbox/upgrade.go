@@ -11,18 +11,15 @@ import (
 
 // This file has the upgrade from an earlier build, which -earlier names. That build founds the cluster, so the
 // upgrade is played first, and every other episode then meets disks that the earlier build wrote.
+// Fronts run this build throughout, since the runbook upgrades them first and rolls them back last.
 
 const upgradeEpisode = "upgrade"
 
-// lastingIDsVersion is the cluster version from which expiry frees no id. It also added the archive, and all operations
-// but openings and transfers. A cluster that is founded at this version or later is held to every rule from its first write.
-const lastingIDsVersion = 5
-
 // foundingVersion asks a member of a cluster that has just been founded for the cluster version.
-func foundingVersion(member endpoint) float64 {
+func foundingVersion(member endpoint) int {
 	for began := time.Now(); time.Since(began) < resumeLimit; time.Sleep(pause) {
 		if s := member.standing(); s.seated() && s.ClusterVersion > 0 {
-			return s.ClusterVersion
+			return int(s.ClusterVersion)
 		}
 	}
 	panic(trouble{errors.New("a founding member names no cluster version")})
@@ -38,7 +35,7 @@ func (c *cluster) binary(p int) string {
 
 // upgrade follows the runbook: it upgrades, rolls back, upgrades again, and finalises.
 func (c *cluster) upgrade() {
-	c.note(episode, "%s of %v from version %v, with load %s", upgradeEpisode, c.all(), c.founded, loadAverage())
+	c.note(episode, "%s of %v from version %v, with load %s", upgradeEpisode, c.all(), c.Versions[0].Version, loadAverage())
 	c.swappable = true
 	var early []Op
 	if c.retainAge > 0 {
@@ -48,30 +45,15 @@ func (c *cluster) upgrade() {
 	c.roll(false)
 	c.roll(true)
 	c.roll(false)
-	c.rolled.Store(true) // before the finalising, since a page rightly ends at a kind that its reader does not know
 	if c.retainAge > 0 {
 		c.outlive(early)
-		if c.founded < lastingIDsVersion {
-			// An undated id that has expired by now leaves no trace. A UUIDv7 of that time must still never run again.
-			early = early[len(early)-4:]
-		} else {
-			c.retryEveryWay(early, c.others()[0])
-		}
+		c.retryEveryWay(early, c.others()[0])
 		c.longPaid = slices.Concat(early, c.payEveryKind())
 	}
-	retained := c.now()
 	for s := c.endpoints[c.primary].standing(); s.ClusterVersion < s.Build.Newest; s = c.endpoints[c.primary].standing() {
 		c.Versions[len(c.Versions)-1].Until = c.now()
 		c.finalize(s.ClusterVersion + 1)
 		c.Versions = append(c.Versions, VersionSpell{int(s.ClusterVersion) + 1, c.now(), never})
-		c.version.Store(int64(s.ClusterVersion) + 1)
-	}
-	if c.founded < lastingIDsVersion {
-		c.KeepsIDs = c.now()
-		c.keepsIDs.Store(int64(c.KeepsIDs))
-		if c.KeepsIDs-retained > c.retainAge*2/3 { // the later payments too may have expired in version 4
-			c.longPaid = early
-		}
 	}
 	c.startTooLate(c.others()[0])
 	if c.retainAge > 0 {
@@ -90,10 +72,21 @@ func (c *cluster) roll(earlier bool) {
 		}
 		c.stopWhenSafe(slot)
 		c.note(fault, "start %d, on the earlier build: %v", slot, earlier)
-		c.earlier[slot] = earlier
+		c.install(slot, earlier)
 		c.start(slot)
 		c.expect(prompt)
 		c.settle()
+	}
+}
+
+// install chooses the build of a replica that has stopped, and records whether any replica is left with the earlier build.
+func (c *cluster) install(slot int, earlier bool) {
+	before := slices.Contains(c.earlier[:], true)
+	c.earlier[slot] = earlier
+	if after := slices.Contains(c.earlier[:], true); after && !before {
+		c.EarlierBuild = append(c.EarlierBuild, Spell{c.now(), never})
+	} else if before && !after {
+		c.EarlierBuild[len(c.EarlierBuild)-1].Until = c.now()
 	}
 }
 
