@@ -8,7 +8,7 @@ import (
 )
 
 // This file computes a message's fields_checksum. That covers the payload's own checksum, and so the whole message.
-// Both ends must cover the same fields, so a field that a later release adds needs a checksum of its own.
+// Both ends must cover the same fields, so a field that a later release adds is either never sent to earlier peers, or checks itself.
 
 // RequestChecksum returns the fields_checksum of a request.
 func RequestChecksum(r *pb.StreamRequest) uint32 {
@@ -43,6 +43,11 @@ func ResponseChecksum(r *pb.StreamResponse) uint32 {
 		f.numbers(uint64(e.GetReason()))
 		f.bytes([]byte(e.GetMessage()))
 		f.numbers(e.GetOldest(), uint64(e.GetSlot()), bit(e.GetTryAnother()), bit(e.GetPartlyDone()), bit(e.GetIdExpired()), bit(e.GetTimeInDoubt()))
+		if advice := e.GetReassigned(); advice != nil { // only for a request with an ownership, which earlier clients never send
+			f.numbers(1)
+			f.strings(advice.GetAccounts())
+			f.numbers(advice.GetNext(), advice.GetOwnership())
+		}
 	}
 	if h := r.GetHealth(); f.optional(h != nil) {
 		f.health(h)
@@ -84,10 +89,8 @@ type fieldList struct{ *Buffer }
 func (f fieldList) health(h *pb.Health) {
 	f.numbers(uint64(h.GetReadiness()))
 	f.bytes(h.GetLogId())
-	f.numbers(uint64(h.GetSlot()), bit(h.GetDegraded()), uint64(len(h.GetAddresses())))
-	for _, address := range h.GetAddresses() {
-		f.bytes([]byte(address))
-	}
+	f.numbers(uint64(h.GetSlot()), bit(h.GetDegraded()))
+	f.strings(h.GetAddresses())
 	f.numbers(uint64(len(h.GetRemovedSlots())))
 	for _, slot := range h.GetRemovedSlots() {
 		f.numbers(uint64(slot))
@@ -119,6 +122,13 @@ func (f fieldList) numbers(numbers ...uint64) {
 func (f fieldList) bytes(b []byte) {
 	f.numbers(uint64(len(b)))
 	f.Bytes = append(f.Bytes, b...)
+}
+
+func (f fieldList) strings(list []string) {
+	f.numbers(uint64(len(list)))
+	for _, s := range list {
+		f.bytes([]byte(s))
+	}
 }
 
 // optional records whether a field is present, and returns that.

@@ -14,7 +14,7 @@ import (
 // fillFields sets every field of a message, and of the messages within it.
 func fillFields(m protoreflect.Message) {
 	for fields, i := m.Descriptor().Fields(), 0; i < fields.Len(); i++ {
-		if field := fields.Get(i); slices.Contains(neverOnTheStream, field.FullName()) || slices.Contains(outsideTheChecksum, field.Name()) {
+		if field := fields.Get(i); slices.Contains(neverOnTheStream, field.FullName()) || slices.Contains(outsideTheChecksum, field.FullName()) {
 			continue
 		} else if field.IsList() {
 			list := m.Mutable(field).List()
@@ -28,8 +28,8 @@ func fillFields(m protoreflect.Message) {
 // The stream never has these fields, since earlier clients' checksums would leave them out.
 var neverOnTheStream = []protoreflect.FullName{"ledgerlog.v1.Failure.id_in_doubt", "ledgerlog.v1.Failure.shared_through", "ledgerlog.v1.Failure.log_id"}
 
-// Earlier peers must be able to ignore these fields. An ownership has a hash of its own, and a failure's advice only repeats a read.
-var outsideTheChecksum = []protoreflect.Name{"ownership", "reassigned"}
+// Earlier peers get these fields, and must be able to ignore them. An ownership has a hash of its own.
+var outsideTheChecksum = []protoreflect.FullName{"ledgerlog.v1.StreamRequest.ownership", "ledgerlog.v1.StreamResponse.ownership"}
 
 func filled(field protoreflect.FieldDescriptor, empty protoreflect.Value) protoreflect.Value {
 	if field.Message() != nil {
