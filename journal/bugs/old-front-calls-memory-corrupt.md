@@ -8,7 +8,7 @@
 
 **Cause.** The upgrade's steps named only the replicas. That front passes its caller's `understands` on, whatever it can decode itself.
 
-**Fix.** The manual and the changelog have the fronts upgraded first. The released front cannot be changed, so the check's script, which keeps it, still shows the message.
+**Fix.** The manual and the changelog have the fronts upgraded first, and the manual has them rolled back last. The released front cannot be changed, so the check's script, which keeps it, still shows the message.
 
 **Test.** None, since no code has changed.
 
