@@ -209,7 +209,7 @@ func TestHoldsAndCutsOutliveRetentionARestartAndAWipe(t *testing.T) {
 		file.Log = config.Log{SegmentSize: 256 << 10, CheckpointInterval: 1 << 20, RetainSize: 2 << 20}
 	})
 	ledger, ctx := c.Client(client.Options{}), c.Within(5*time.Minute)
-	// The holds and the cut are dated in one past second, so expiry closes that second and keeps no receipts of them.
+	// The holds and the cut are dated in one past second, so expiry closes that second and keeps no receipts of the holds.
 	dated := uint64(time.Now().Add(-time.Minute).UnixMilli())<<16 | 0x7000
 	pastID := func() client.ID {
 		id := client.NewID()
@@ -223,16 +223,21 @@ func TestHoldsAndCutsOutliveRetentionARestartAndAWipe(t *testing.T) {
 		ops[i+1] = client.Transaction{ID: pastID(), Legs: legs, Hold: &client.Hold{Expires: time.Now().Add(time.Hour)}}.Op()
 	}
 	hold, cut := ops[1], client.Op{Kind: client.KindCut, ID: pastID()}
+	beside := testcluster.Payments(1)[0] // expires with the cut, which always keeps its receipt
+	beside.ID = pastID()
 	_, err := ledger.Submit(ctx, ops[:2000])
 	c.Must(err)
-	_, err = ledger.Submit(ctx, append(ops[2000:], cut)) // alone in a segment, the cut would keep its receipt
+	_, err = ledger.Submit(ctx, append(ops[2000:], beside, cut))
 	for err == nil {
 		_, err = ledger.Submit(ctx, testcluster.Payments(5000))
 		c.Must(err)
-		_, _, err = ledger.Lookup(ctx, cut.ID)
+		_, _, err = ledger.Lookup(ctx, beside.ID)
 	}
 	if !errors.Is(err, client.ErrIDExpired) {
 		c.Must(err)
+	}
+	if record, _, err := ledger.Lookup(ctx, cut.ID); err != nil || record == nil || !record.Expired() {
+		t.Fatalf("the cut's record is %+v, %v", record, err)
 	}
 	for slot := range 3 {
 		c.Kill(slot)
