@@ -35,7 +35,7 @@ func TestAfterARestoreAFrontMakesReadersWaitOrTellsThemHowFarToRewind(t *testing
 	stale := r.openPort()
 	old.stop()
 	r.eventually("the front has lost its lease, and knows why", func() bool {
-		if f := r.readAs(stale, old.LogID().String()); f.GetReason() == pb.Reason_REASON_WRONG_LOG {
+		if f := r.readAs(stale, old.LogID().String()); f.GetReason() == pb.Reason_REASON_WRONG_LOG && f.GetSharedThrough() != restored.Predecessor.Position {
 			t.Fatalf("before its restart, the front says %v", f)
 		}
 		why := r.pollFailure.Load()

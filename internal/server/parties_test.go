@@ -72,7 +72,7 @@ func (c *cluster) writeAsParties() *testFront {
 		if batch.holder == "bank-2" {
 			address = f.address
 		}
-		_, body := c.jsonCaller(batch.holder, true)(address, "LedgerService/Submit", `{"operations": [`+batch.operations+`]}`)
+		_, body := c.patientCaller(batch.holder, true)(address, "LedgerService/Submit", `{"operations": [`+batch.operations+`]}`)
 		var outcomes []string
 		receipts, _ := body["receipts"].([]any)
 		for _, receipt := range receipts {
@@ -99,7 +99,7 @@ var onlyPosition = regexp.MustCompile(`^\{"position":"\d+"\}$`)
 
 func (c *cluster) checkPartyCalls(f *testFront, calls []partyCall) {
 	for i, address := range []string{c.config.Replicas[1].Client, f.address, c.config.Replicas[1].Client, f.address} {
-		call := c.jsonCaller("bank-2", i < 2)
+		call := c.patientCaller("bank-2", i < 2)
 		for _, test := range calls {
 			code, body := call(address, test.method, test.body)
 			encoded, _ := json.Marshal(body)
@@ -175,7 +175,7 @@ func TestAPartyMovesAndSeesOnlyItsOwn(t *testing.T) {
 	})
 
 	// A grant of a certificate's name is no grant of its party.
-	if code, body := c.jsonCaller("bank-1", true)(f.address, "LedgerService/Transfer", `{"id": "t9", "debit": "a1", "credit": "a2", "amount": 1}`); code != http.StatusServiceUnavailable || !isDenial(body) {
+	if code, body := c.patientCaller("bank-1", true)(f.address, "LedgerService/Transfer", `{"id": "t9", "debit": "a1", "credit": "a2", "amount": 1}`); code != http.StatusServiceUnavailable || !isDenial(body) {
 		t.Errorf("a front wrote for party 1: %v", body)
 	}
 	c.checkGoClientOfParty(c.clientAt("bank-2", f.address))
@@ -275,7 +275,7 @@ func TestAPartySeesOnlyItsOwnInTheArchive(t *testing.T) {
 	if hold, _, err := c.clientAt("read", f.address).GetHoldOf(t.Context(), 1, named("h1")); err != nil || hold == nil || hold.Record.Writer != "bank-1" {
 		t.Errorf("an auditor finds the hold %+v through a front, %v", hold, err)
 	}
-	if _, body := c.jsonCaller("read", true)(f.address, "LedgerService/GetHold", `{"hold": {"id": "h1", "party": 1}, "understands": 7}`); body["hold"] == nil || body["end"] == nil {
+	if _, body := c.patientCaller("read", true)(f.address, "LedgerService/GetHold", `{"hold": {"id": "h1", "party": 1}, "understands": 7}`); body["hold"] == nil || body["end"] == nil {
 		t.Errorf("an auditor finds %v through a front", body)
 	}
 	if hold, _, err := other.GetHoldOf(t.Context(), 1, lapsed.ID); err != nil || hold != nil {

@@ -29,7 +29,7 @@ func TestAPartyFollowsAWideHold(t *testing.T) {
 		if err != nil || len(listed.Holds) != 1 || listed.Holds[0].Remainder.Ended() {
 			t.Errorf("at %s the open holds are %+v, %v", address, listed.Holds, err)
 		}
-		if _, body := c.jsonCaller("bank-1", true)(address, "LedgerService/ListHolds", `{"account": "shop"}`); !strings.Contains(fmt.Sprint(body), "partial:true") {
+		if _, body := c.patientCaller("bank-1", true)(address, "LedgerService/ListHolds", `{"account": "shop"}`); !strings.Contains(fmt.Sprint(body), "partial:true") {
 			t.Errorf("at %s the open holds are %v", address, body)
 		}
 	}
@@ -49,7 +49,7 @@ func TestAPartysCutFailsIfAnAssignmentComesBetweenItsPages(t *testing.T) {
 	c.submit(`{"cut": {"id": "noon"}}`)
 	for i, address := range addresses {
 		call := func(page any) map[string]any {
-			_, body := c.jsonCaller("bank-1", true)(address, "LedgerService/ReadCut", fmt.Sprintf(`{"id": "noon", "page": "%v"}`, page))
+			_, body := c.patientCaller("bank-1", true)(address, "LedgerService/ReadCut", fmt.Sprintf(`{"id": "noon", "page": "%v"}`, page))
 			return body
 		}
 		var second any

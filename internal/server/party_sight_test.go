@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -25,9 +26,23 @@ func foundWithShop(t *testing.T, change func(*config.Cluster)) (_ *cluster, addr
 	return c, []string{c.config.Replicas[1].Client, c.startFront("front-1", "party/*").address}
 }
 
+// patientCaller is jsonCaller, but repeats a call for as long as a busy cluster turns it away or leaves it unanswered.
+func (c *cluster) patientCaller(holder string, http2 bool) func(address, method, body string) (int, map[string]any) {
+	call := c.jsonCaller(holder, http2)
+	return func(address, method, body string) (code int, decoded map[string]any) {
+		c.eventually(method+" was answered", func() bool {
+			code, decoded = call(address, method, body)
+			return !passingFailure.MatchString(fmt.Sprint(decoded["details"]))
+		})
+		return code, decoded
+	}
+}
+
+var passingFailure = regexp.MustCompile(`REASON_(NOT_READY|OVERLOADED|OUTCOME_UNKNOWN)`)
+
 // submit commits some operations as the admin, whatever their outcomes.
 func (c *cluster) submit(operations string) {
-	if _, body := c.jsonCaller("admin", true)(c.config.Replicas[0].Client, "LedgerService/Submit", `{"operations": [`+operations+`]}`); body["receipts"] == nil {
+	if _, body := c.patientCaller("admin", true)(c.config.Replicas[0].Client, "LedgerService/Submit", `{"operations": [`+operations+`]}`); body["receipts"] == nil {
 		c.Fatalf("%s got %v", operations, body)
 	}
 }
@@ -71,7 +86,7 @@ func (c *cluster) checkSpentHolds(addresses []string) {
 			if err != nil || hold == nil || hold.Record == nil || hold.State() != want || want == client.StateOpen && new(hold.Record.Remaining()).Ended() {
 				c.Errorf("at %s, the hold %q is %+v, %v", address, name, hold, err)
 			}
-			_, body := c.jsonCaller("bank-1", true)(address, "LedgerService/GetHold", `{"hold": {"id": "`+name+`", "party": 0}, "understands": 7}`)
+			_, body := c.patientCaller("bank-1", true)(address, "LedgerService/GetHold", `{"hold": {"id": "`+name+`", "party": 0}, "understands": 7}`)
 			text, _ := json.Marshal(body)
 			if body["hold"] == nil || (body["end"] == nil) != (want == client.StateOpen) || strings.Contains(string(text), "secret") || strings.Contains(string(text), "courier") {
 				c.Errorf("at %s, the hold %q is %s", address, name, text)
@@ -136,7 +151,7 @@ func (c *cluster) checkStatementsOfShop(addresses []string, payments string) {
 			reader, want := c.clientAt(holder, address), "shop to-1 "+payments+lines
 			call := func(method, fields string) (ids []string) {
 				for page := any(""); page != nil; {
-					_, body := c.jsonCaller(holder, true)(address, "LedgerService/"+method, fmt.Sprintf(`{"account": "shop", %s, "page": "%v"}`, fields, page))
+					_, body := c.patientCaller(holder, true)(address, "LedgerService/"+method, fmt.Sprintf(`{"account": "shop", %s, "page": "%v"}`, fields, page))
 					lines, ok := body["lines"].([]any)
 					if !ok {
 						c.Fatalf("%s: %v", method, body)
@@ -197,11 +212,17 @@ func TestAnAssignmentEndsTheFeedsOfBothOwners(t *testing.T) {
 	for _, address := range addresses {
 		for _, holder := range []string{"bank-1", "bank-2"} {
 			f, begun := &feed{holder: holder, address: address, reader: c.clientAt(holder, address), ended: make(chan error, 1)}, make(chan bool, 100)
-			_, f.stored, _ = readIDs(t.Context(), f.reader, client.LogQuery{From: 1})
+			var err error
+			_, f.stored, err = readIDs(t.Context(), f.reader, client.LogQuery{From: 1})
+			c.must(err)
 			go func() {
-				f.ended <- f.reader.ReadLog(t.Context(), client.LogQuery{From: 1, Follow: true}, func(client.LogPage) error { begun <- true; return nil })
+				f.ended <- f.reader.ReadLog(t.Context(), client.LogQuery{From: 1, Follow: true}, func(page client.LogPage) error { begun <- page.Next == f.stored.Next; return nil })
 			}()
-			<-begun
+			for atEnd := range begun {
+				if atEnd {
+					break
+				}
+			}
 			feeds = append(feeds, f)
 		}
 	}
@@ -222,7 +243,7 @@ func TestAnAssignmentEndsTheFeedsOfBothOwners(t *testing.T) {
 			c.wantIDs(f.holder+"'s mended feed", append(past, rest...), map[string]string{"bank-2": "shop old last to-2 new"}[f.holder])
 		}
 		request := fmt.Sprintf(`{"from": %d, "ownership": "%d", "understands": 7}`, f.stored.Next, f.stored.Ownership)
-		if code, body := c.jsonCaller(f.holder, true)(f.address, "LedgerService/ReadLog", request); !strings.Contains(fmt.Sprint(body), "REASON_REASSIGNED") || code != 400 {
+		if code, body := c.patientCaller(f.holder, true)(f.address, "LedgerService/ReadLog", request); !strings.Contains(fmt.Sprint(body), "REASON_REASSIGNED") || code != 400 {
 			t.Errorf("%s polls %s: %d %v", f.holder, f.address, code, body)
 		}
 	}

@@ -36,6 +36,13 @@ func TestAStepOfMostClocksIsBelievedOnlyAfterTwoRestarts(t *testing.T) {
 		c.requireLead(t, "after one restart", 0)
 		c.restart(1)
 		c.requireLead(t, "after two restarts", day)
+		for _, m := range c.machines[:stepped] {
+			m.wall -= int64(day)
+		}
+		c.requireLead(t, "after the correction", 0)
+		if running := c.machines[2].Running(); running > c.now || running < c.now-2*expiry {
+			t.Errorf("%v were counted in %v", running, c.now)
+		}
 	}
 }
 

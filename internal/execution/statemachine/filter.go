@@ -23,6 +23,9 @@ func (m *Machine) RecordsOf(selection ledger.Selection, from, last ledger.Positi
 		if err != nil || len(*stored) == 0 {
 			return found, from, err
 		}
+		if snap.unloaded != nil { // every account would seem to have no owner
+			return nil, 0, storage.ErrDamaged
+		}
 		from += ledger.Position(len(*stored))
 		records, err := expandRecords(snap.accounts.Prefilter(*stored, selection), snap, math.MaxInt)
 		if err != nil {

@@ -233,6 +233,9 @@ func TestAnInstallLoadsNoAccountsBesideTheOldOnes(t *testing.T) {
 			if held := own.state.accounts.Directory().Len(); held > 0 {
 				t.Errorf("%s, while the machine held %d others", name, held)
 			}
+			if found, next, err := own.RecordsOf(ledger.Selection{Viewer: 1}, 3, 9, 1<<20); err == nil {
+				t.Errorf("without accounts, a party's scan gives %d records before position %d", len(found), next)
+			}
 		}
 	}
 	own = open(t, memfs.New(), options)
