@@ -6,7 +6,7 @@
 
 **Cause.** Any field with a line break and enough separators was taken for two stray quotation marks.
 
-**Fix.** A row is refused only if two of its lines could each be a row: they have enough fields, and a time and an amount in their places, or an account's id and currency.
+**Fix.** A row is refused only if two of its lines could each be a row: they have enough fields, and a time and an amount in their places, or an account's id and currency. That was [too narrow](import-swallows-a-payment-between-stray-quotes.md).
 
 **Test.** `TestValidRowsAreNotTakenForSplitNumbersOrHiddenRows` in `internal/archive/importer`.
 

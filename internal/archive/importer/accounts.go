@@ -57,7 +57,7 @@ func (o *Options) readAccounts(t *table) (accounts []account, _ error) {
 			return accounts, err
 		}
 		a, err := o.parseAccount(t)
-		if err := cmp.Or(t.checkHiddenRows(namesAnAccount), err, t.checkSplitNumbers(isValid)); err != nil {
+		if err := cmp.Or(t.checkHiddenRows(t.hasAnAccount, t.hasACurrency), err, t.checkSplitNumbers(isValid)); err != nil {
 			return nil, t.fault(err)
 		}
 		accounts = append(accounts, a)
@@ -70,12 +70,6 @@ func sortByOpening(accounts []account) {
 	for i := len(accounts) - 2; i >= 0; i-- {
 		accounts[i].opened.at = min(accounts[i].opened.at, accounts[i+1].opened.at)
 	}
-}
-
-// namesAnAccount reports whether a row has an id and a currency, whatever else is wrong with it.
-func namesAnAccount(t *table) bool {
-	_, err := streamcodec.ParseID(t.word(accountID))
-	return err == nil && len(t.word(accountCurrency)) == len(ledger.Currency{})
 }
 
 func (o *Options) parseAccount(t *table) (a account, err error) {

@@ -1,10 +1,8 @@
 package importer
 
 import (
-	"errors"
 	"regexp"
 	"slices"
-	"strings"
 )
 
 // This file refuses a row that is valid CSV and has valid values, but may have been meant otherwise.
@@ -14,20 +12,6 @@ func (t *table) withFields(fields []string) *table {
 	other := *t
 	other.row.Fields = fields
 	return &other
-}
-
-// checkHiddenRows refuses a row if two of its lines could be rows by themselves. Each must have enough fields, and satisfy isRow unless that is nil.
-func (t *table) checkHiddenRows(isRow func(*table) bool) error {
-	rows := 0
-	for _, line := range t.row.Lines() {
-		if fields := strings.Split(line, t.separator); len(fields) >= t.width && (isRow == nil || isRow(t.withFields(fields))) {
-			rows++
-		}
-	}
-	if rows > 1 {
-		return errors.New("a quotation mark makes the next line a part of a field, although that line could be a row: remove the mark, or the field's line break")
-	}
-	return nil
 }
 
 var (

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/archive/salvage"
@@ -112,12 +113,13 @@ func (r *run) openFiles() (accounts []account, payments *history, err error) {
 	if accounts, err = r.readAccounts(t); err == nil && len(accounts) == 0 {
 		err = t.fault(errors.New("no account follows the header"))
 	}
-	if payments.table != nil && payments.indexes[paymentCurrency] >= 0 {
-		payments.currencies = make(map[ledger.ID]ledger.Currency, len(accounts))
+	payments.currencies = sync.OnceValue(func() map[ledger.ID]ledger.Currency {
+		currencies := make(map[ledger.ID]ledger.Currency, len(accounts))
 		for i := range accounts {
-			payments.currencies[accounts[i].id] = accounts[i].currency
+			currencies[accounts[i].id] = accounts[i].currency
 		}
-	}
+		return currencies
+	})
 	for i := range accounts {
 		if accounts[i].party != 0 {
 			payments.owners[accounts[i].id] = accounts[i].party

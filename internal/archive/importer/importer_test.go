@@ -133,6 +133,13 @@ func TestTheFirstBadLineIsNamedAndNothingIsLeft(t *testing.T) {
 		{someAccounts, "time,from,to,amount,\n2020-01-31T11:00:00Z,bank,ann,1,000\n", "h.csv, line 2: a column without a heading"},
 		{someAccounts, "time,from,to,amount,memo\n2020-01-31T11:00:00Z,bank,ann,5,\"oops\n2020-01-31T11:00:00Z,bank,ann,7,5 inch\"\n", "h.csv, line 2: a quotation mark makes"},
 		{someAccounts, "time,from,to,amount,memo\n2020-01-31,bank,ann,5,\"oops\n2020-01-31,bank,ann,7.00,5 inch\"\n", "h.csv, line 2: a quotation mark makes"},
+		{someAccounts, "reference,time,from,to,amount,memo\n\"Smith, J\",2020-01-31,bank,ann,5,\"\nJones,2020-01-31,bank,bob,6,\"\n", "h.csv, line 2: a quotation mark makes"},
+		{someAccounts, "time,memo,from,to,amount\n2020-01-30,\"rent, March,bank,ann,5\n2020-01-31,pipe 5\",bank,bob,6\n", "h.csv, line 2: a quotation mark makes"},
+		{someAccounts, "time,from,to,amount,memo\n2020-01-30,bank,ann,5,\"\n31 Jan 2020,bank,nobody,six,\"\n", "h.csv, line 2: a quotation mark makes"},
+		{someAccounts, "time,from,to,amount,memo\n2020-01-30,bank,ann,5,\"\n31/01/2020 10:00,bank,nobody,6,\"\n", "h.csv, line 2: a quotation mark makes"},
+		{someAccounts, "time,from,to,amount,memo\n2020-01-30,bank,ann,5,\"\nyesterday,bank,bob,6,\"\n", "h.csv, line 2: a quotation mark makes"},
+		{someAccounts, "time,from,to,amount,id,memo\n2020-01-30,bank,ann,5,a,\"\nbank,bob,6,\"\n", "h.csv, line 2: a quotation mark makes"},
+		{"opened,id,currency\n\",ann,EUR\n1 May, 2020\",robert,USD\n", header, "a.csv, line 2: a quotation mark makes"},
 		{"id,currency,opened\nann,EUR,\"\nbob,EUR,\"\n", header, "a.csv, line 2: a quotation mark makes"},
 		{someAccounts, "time,from,to,amount,memo\n2020-01-31,bank,ann,1,000\n", `h.csv, line 2: "1,000" may be one amount`},
 		{someAccounts, "time,from,to,amount,id,memo\n2020-01-31,bank,ann,25,50,\n", `h.csv, line 2: "25,50" may be one amount`},
@@ -204,6 +211,9 @@ func TestValidRowsAreNotTakenForSplitNumbersOrHiddenRows(t *testing.T) {
 		"time,debit,credit,amount,memo\n2020-01-31,101,202,250,\"12\"\n",
 		"time,debit,credit,amount,memo,reference\n2020-01-31,101,202,250,invoice 12,345\n",
 		"time,debit,credit,amount,memo\n2020-01-31,101,202,250,\"Invoice 12\nMain Street, 4, Berlin, 10115, DE\"\n",
+		"time,debit,credit,amount,memo\n2020-01-31,101,202,250,\"Invoice 1, 2020-01-05, 101\nInvoice 2, 2020-01-06, 149\"\n",
+		"time,debit,credit,amount,memo\n2020-01-31,101,202,250,\"Ann\nMain Street, 101, Berlin, 202, DE\"\n",
+		"time,memo,debit,credit,amount\n2020-01-31,\"Main Street, 4, Berlin, 10115\nFloor 2, left\",101,202,250\n",
 		"memo,time,debit,credit,amount\n\"Invoice 12\nMain Street\",2020-01-31,101,202,250\n",
 	} {
 		o := optionsFor(accounts, history)

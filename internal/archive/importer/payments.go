@@ -57,8 +57,8 @@ type payment struct {
 type history struct {
 	*table     // nil if there is no file
 	options    *Options
-	currencies map[ledger.ID]ledger.Currency // of the accounts, if the file has a column to check
-	owners     map[ledger.ID]ledger.Party    // of the accounts that have one
+	currencies func() map[ledger.ID]ledger.Currency // of the accounts; the map is made on first use
+	owners     map[ledger.ID]ledger.Party           // of the accounts that have one
 
 	ahead    payment // the row that has been read but not returned; it has no legs at the file's end
 	timeText string  // of that row
@@ -106,21 +106,15 @@ func (h *history) readAhead() error {
 	} else if found, err := h.next(); !found {
 		return err
 	}
-	if err := cmp.Or(h.checkHiddenRows(h.namesAPayment), h.parseRow(), h.checkSplitNumbers(h.isValid)); err != nil {
+	if err := cmp.Or(h.checkHiddenRows(h.hasADate, h.hasALeg), h.parseRow(), h.checkSplitNumbers(h.isValid)); err != nil {
 		return h.fault(err)
 	}
 	return nil
 }
 
-// namesAPayment reports whether a row has a time and something like an amount, whatever else is wrong with it.
-func (h *history) namesAPayment(t *table) bool {
-	_, err := h.options.parseTime(t.word(paymentTime))
-	return err == nil && strings.ContainsAny(t.word(paymentAmount), "0123456789")
-}
-
 // isValid reports whether a row would be read without an error, if it were the first.
 func (h *history) isValid(t *table) bool {
-	return (&history{table: t, options: h.options}).parseRow() == nil
+	return (&history{table: t, options: h.options, currencies: func() map[ledger.ID]ledger.Currency { return nil }}).parseRow() == nil
 }
 
 func (h *history) parseRow() (err error) {
@@ -171,7 +165,7 @@ func (h *history) parseLeg() (leg ledger.Leg, err error) {
 		return leg, errors.New("the amount is not positive: to move money the other way, swap debit and credit")
 	}
 	if stated := h.word(paymentCurrency); stated != "" {
-		if own, known := h.currencies[leg.Debit]; known && !strings.EqualFold(stated, own.String()) {
+		if own, known := h.currencies()[leg.Debit]; known && !strings.EqualFold(stated, own.String()) {
 			return leg, fmt.Errorf("the currency is %q, and account %s has %v", stated, h.word(paymentDebit), own)
 		}
 	}

@@ -99,7 +99,7 @@ func (o *Options) openTable(file File, columns []column) (*table, error) {
 			return nil, t.fault(fmt.Errorf("there is no column %q among %.80q: the first line must name the columns, and --separator must say what is between them", c.headings[0], t.row.Fields))
 		}
 	}
-	if err := t.checkHiddenRows(nil); err != nil {
+	if err := t.checkHiddenRows(t.fillsARow); err != nil {
 		return nil, t.fault(err)
 	}
 	if unknown != nil { // such a column may say that a payment failed, or is in another currency

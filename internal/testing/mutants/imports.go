@@ -8,6 +8,7 @@ func init() {
 	add("renewal-changes-the-space-of-ids", "server/pki", "ARenewalMayChange", patch{"server/pki/credentials.go", ` && id.Role.SharesIDsWith(next.Role)`, ``})
 	add("imported-payment-is-no-partys", "archive/importer", "StoredAsTheRequest", patch{"archive/importer/importer.go", `Party: e.party}`, `Party: 0}`})
 	add("import-splits-a-thousand", "archive/importer", "TheFirstBadLine", patch{"archive/importer/csvfile/numbers.go", `if isSum(number) &&`, `if false && isSum(number) &&`})
+	add("import-hides-a-row-without-a-date", "archive/importer", "TheFirstBadLine", patch{"archive/importer/payments.go", `h.hasADate, h.hasALeg`, `h.hasADate`})
 	add("import-drops-a-carriage-return", "archive/importer", "AsSpreadsheets", patch{"archive/importer/csvfile/reader.go", `parts[j] += "\r"`, `parts[j] += ""`})
 	add("imported-date-is-local-midnight", "archive/importer", "KeptOrRefused", patch{"archive/importer/times.go", `[]time.Time{day, earliest}`, `[]time.Time{earliest}`})
 	add("import-is-traffic", "archive/importer", "IsNoTraffic", patch{"execution/statemachine/growth.go", `max(snap.applied.Age-paceWindow, time.Millisecond)`, `snap.applied.Age - paceWindow`})
