@@ -156,6 +156,7 @@ type Client struct {
 	pageReader     atomic.Pointer[Client] // see [Client.readOnePage]; nil until the first
 	recent         atomic.Pointer[recentPosition]
 	watchlist      *pki.Watchlist // the replicas that the client or its readers have heard to be revoked
+	writer         balancer.WriteCertificate
 
 	// One lock guards the batcher, the balancer and the timer that they share.
 	// No caller's callback runs under the lock.
@@ -241,7 +242,7 @@ func (o *Options) mayDial(address string) bool {
 }
 
 func (c *Client) transport() balancer.Transport {
-	return balancer.Transport{TLS: c.options.TLS, Dial: c.options.Dial, Watchlist: c.watchlist}
+	return balancer.Transport{TLS: c.options.TLS, Dial: c.options.Dial, Watchlist: c.watchlist, Writer: &c.writer}
 }
 
 // Connect waits until the client is connected to a replica that is ready. It is optional,

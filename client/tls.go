@@ -14,6 +14,8 @@ import (
 // The configuration notices new files within a second, so a renewed certificate needs no restart.
 // If the renewal has a wider role, a Client reconnects within another second. A narrower
 // role holds only for new connections: revoke the old certificate to close the others.
+// Fronts take no admin's writes, so after a renewal from write to admin a running Client keeps the old
+// certificate for fronts, until it expires or is revoked. Give the program the replicas' addresses before it restarts.
 //
 // A renewal to or from a party's role is ignored, and the old certificate stays in use. Each party
 // has its own ids, so a retry would be a new payment there. See "Moving a writer" in docs/parties.md.

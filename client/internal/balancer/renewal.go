@@ -16,7 +16,7 @@ import (
 // final: the client replaces the connection, and asks again.
 //
 // One use of the admin role is never denied: a writer's debit of a blocked account gets a final decline.
-// So a link with the write role does not wait for a denial, but polls for a renewal.
+// So a writer's link to a replica does not wait for a denial, but polls for a renewal.
 
 // renewalPollInterval is as long as [pki.Credentials] take to notice new files.
 const renewalPollInterval = time.Second
@@ -53,6 +53,7 @@ func KeepSpaceOfIDs(config *tls.Config) *tls.Config {
 type presentedCertificate struct {
 	role    pki.Role
 	current func() (*tls.Certificate, error) // makes the handshake's choice again
+	kept    *tls.Certificate                 // was presented in place of that choice; see [WriteCertificate]
 }
 
 // record makes a handshake fill in p, and then call chosen. A configuration without a callback can't change its certificate.
@@ -72,8 +73,14 @@ func (p *presentedCertificate) record(config *tls.Config, chosen func()) {
 	}
 }
 
-func (p *presentedCertificate) isOutdated() bool {
-	if p.current == nil {
+// mayWiden reports whether any role can do more on this socket than the one that it has presented.
+func (s *guardedSocket) mayWiden() bool {
+	return !s.toFront || !s.isStream || s.presented.role != pki.RoleWrite // a front takes no admin's writes
+}
+
+func (s *guardedSocket) isOutdated() bool {
+	p := &s.presented
+	if p.current == nil || !s.mayWiden() {
 		return false
 	}
 	pair, err := p.current()
@@ -81,16 +88,21 @@ func (p *presentedCertificate) isOutdated() bool {
 	return err == nil && ok && role != p.role && role.Allows(p.role)
 }
 
-func roleOf(pair *tls.Certificate) (role pki.Role, ok bool) {
+// leafOf returns nil if the pair has no valid certificate.
+func leafOf(pair *tls.Certificate) *x509.Certificate {
 	if pair == nil || len(pair.Certificate) == 0 {
-		return role, false
+		return nil
+	} else if pair.Leaf != nil {
+		return pair.Leaf
 	}
-	leaf := pair.Leaf
+	leaf, _ := x509.ParseCertificate(pair.Certificate[0])
+	return leaf
+}
+
+func roleOf(pair *tls.Certificate) (role pki.Role, ok bool) {
+	leaf := leafOf(pair)
 	if leaf == nil {
-		var err error
-		if leaf, err = x509.ParseCertificate(pair.Certificate[0]); err != nil {
-			return role, false
-		}
+		return role, false
 	}
 	identity, err := pki.Identify(leaf)
 	return identity.Role, err == nil
@@ -103,13 +115,13 @@ func HasOutdatedRole(secured net.Conn) bool {
 		return false
 	}
 	socket, ok := conn.NetConn().(*guardedSocket)
-	return ok && socket.presented.isOutdated()
+	return ok && socket.isOutdated()
 }
 
 // CheckRole marks the link as outdated if a renewal may lift the denial in a response. It may read the
 // certificate's files, so the caller must not hold the lock. The caller must then call [Balancer.Update].
 func (l *Link) CheckRole(response *pb.StreamResponse) {
-	if response.GetFailure().GetReason() == pb.Reason_REASON_DENIED && l.conn.socket.presented.isOutdated() {
+	if response.GetFailure().GetReason() == pb.Reason_REASON_DENIED && l.conn.socket.isOutdated() {
 		l.outdated.Store(true)
 	}
 }
@@ -117,13 +129,13 @@ func (l *Link) CheckRole(response *pb.StreamResponse) {
 // watchForRenewal polls for the admin role in the background, until the link is dropped. The link is given up only once
 // its replica has accepted the renewal on a new connection, so a certificate that the replicas refuse stops no payment.
 func (b *Balancer) watchForRenewal(l *Link) {
-	presented := &l.conn.socket.presented
-	if presented.role != pki.RoleWrite {
+	socket := l.conn.socket
+	if socket.presented.role != pki.RoleWrite || !socket.mayWiden() {
 		return
 	}
 	time.AfterFunc(renewalPollInterval, func() {
 		var renewed *connection
-		if !l.Outdated() && presented.isOutdated() {
+		if !l.Outdated() && socket.isOutdated() {
 			noWait := func(time.Duration) bool { return true }
 			renewed, _ = b.dialAndAwaitReady(b.ctx, l.replica, noWait, nil) // the next poll tries again
 		}
