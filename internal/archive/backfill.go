@@ -30,7 +30,7 @@ func (a Archive) Backfill(ctx context.Context, log *statemachine.Archive, before
 		return b, nil // a pruned archive is asked at every audit, so this takes no inventory
 	}
 	names, err := a.oldSegments(ctx, log, before)
-	if err != nil || len(names) == 0 {
+	if err != nil && !IsLost(err) || len(names) == 0 { // what a lost origin hides can follow once that origin is put back
 		return b, err
 	}
 	successor, err := a.SegmentAt(ctx, before)
@@ -69,6 +69,7 @@ func (a Archive) Backfill(ctx context.Context, log *statemachine.Archive, before
 }
 
 // oldSegments lists the segments before a position that the log's old reads may use, the latest first.
+// If an origin is damaged, it returns that error beside what the nearer logs hold.
 func (a Archive) oldSegments(ctx context.Context, log *statemachine.Archive, before order.Position) (names []oldSegment, _ error) {
 	a = Archive{Bucket: a.Bucket, Log: a.Log}
 	own, err := a.TakeInventory(ctx)
