@@ -8,6 +8,6 @@
 
 **Fix.** It treats the field as `VERB_LOOKUPS` does.
 
-**Test.** `TestALookUpInTheArchiveHonoursAfter` in `internal/front/api`.
+**Test.** `TestALookUpInTheArchiveHonoursAfter` in `internal/front/api`. `TestAfterReachesTheLookUpInTheArchive` in `internal/front` shows that the Go client and a front pass the field on.
 
 **Cost.** None.
