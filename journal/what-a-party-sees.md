@@ -51,4 +51,4 @@ The replica keeps nothing for a feed, so polling, a front and a change of replic
 
 Two changes end no feed, because they outdate no page: an account that was opened at or after the feed's position, and, for a feed of one account, any other account.
 
-The pages of a cut have no version. Each is filtered by the owners as of its own call, and each account is in one page. So if an account changes hands while a cut is being read, the party may get the account without its open holds.
+The pages of a cut at first had no version, so [an assignment between two of them](bugs/party-cut-across-an-assignment.md) gave an account without its open holds. Their token now carries the ownership.

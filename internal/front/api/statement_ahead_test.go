@@ -49,8 +49,11 @@ func TestAPageThatIsReadAheadGoesOnceToTheReaderOfItsToken(t *testing.T) {
 		for range 2 * maxPagesAhead {
 			ahead.start(q.key(new(tenant), nil), read)
 		}
-		if len(ahead.pages) != maxPagesAhead {
-			t.Errorf("many readers hold %d pages", len(ahead.pages))
+		ahead.mu.Lock()
+		held := len(ahead.pages)
+		ahead.mu.Unlock()
+		if held != maxPagesAhead {
+			t.Errorf("many readers hold %d pages", held)
 		}
 		time.Sleep(2 * pageAheadLifetime)
 		expect("too late", q.key(reader, []byte{0}), nil)

@@ -68,3 +68,23 @@ func TestALongCopyOfTimeOrderedIDsIsCompactedOnceAndInParallel(t *testing.T) {
 		t.Error("want at most two writes of 15 bytes for each id, by three compactions at once")
 	}
 }
+
+// Each split makes a run in every partition, and settling ends only once those have been merged.
+func TestASettlingIndexSplitsItsBacklogInFewParts(t *testing.T) {
+	const segments, each = 120, 16
+	x := open(t, memfs.New(), Options{MemoryBytes: 4 << 10, SplitIDs: 4 * each, BlockBytes: 256, StepBytes: 512})
+	ids := randomIDs(newRand(), segments*each)
+	for at := 0; at < len(ids); at += each {
+		check(t, x.AddSegment(uint64(1+at), ids[at:at+each]))
+	}
+	x.Settle()
+	most := 0
+	for x.Backlog().Waits() {
+		check(t, x.Work())
+		most = max(most, len(x.runs.lists[0]))
+	}
+	if most == 0 || most > runCapDivisor+1 {
+		t.Errorf("a partition had up to %d runs", most)
+	}
+	check(t, findAll(t, x, 1, ids))
+}

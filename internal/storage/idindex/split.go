@@ -52,12 +52,26 @@ func (p *planner) pickSplit() []*run {
 			size := sizeOf(runs, 0)
 			due := large && size <= p.retained/runCapDivisor || p.stranded(runs, checked)
 			if due && int64(size) <= p.diskIDs {
-				return runs
+				return p.widened(runs, stretch)
 			}
 			stretch = stretch[len(runs):]
 		}
 	}
 	return nil
+}
+
+// widened extends the leading runs of a stretch by as many more as one split may take, if the index is settling. A split
+// makes a run in every partition, however few its ids, and a rebuild waits until all those have been merged.
+func (p *planner) widened(runs, stretch []*run) []*run {
+	limit := min(p.retained/runCapDivisor, uint64(p.diskIDs))
+	for p.mode == settling && len(runs) < min(len(stretch), maxCompactionInputs) {
+		more := stretch[:len(runs)+1]
+		if more[len(runs)].oftenCheckedIDs() == 0 || sizeOf(more, 0) > limit {
+			break
+		}
+		runs = more
+	}
+	return runs
 }
 
 // nextGroup returns the fewest leading runs of a stretch that are large enough to split, or else as
