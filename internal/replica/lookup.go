@@ -128,7 +128,7 @@ func (s *reader) searchTogether(parts []partResult) {
 func (s *reader) markForgotten(a *Answer, space ledger.Party, ids []ledger.ID, since ledger.Position) {
 	forgotten := s.machine.Forgotten()
 	for i, id := range ids {
-		if a.Operations[i] == nil && forgotten.MayInclude(ledger.ScopedID{ID: id, Party: space}, since) {
+		if a.Operations[i] == nil && forgotten.DoubtsAbsence(ledger.ScopedID{ID: id, Party: space}, since) {
 			a.replaceRecord(i, &ledger.Record{Outcome: ledger.IDInDoubt, Op: ledger.Op{ID: id, Party: space}})
 		}
 	}

@@ -13,7 +13,7 @@ The latest such date alone would be smaller, but one wrong clock would then make
 Such an id looks absent during the year before its date.
 
 **At version 8.** A log that has thinned or lost any history under an earlier version takes a UUIDv7 for new only if it is dated within an hour of the log's time. Any other unknown id needs `after`, for a write and for a look-up.
-So such a retry is safe except within an hour of its id's date, and an id whose date had passed by the upgrade is safe an hour later. `upgrade finalize` asks first.
+So such a retry is safe except within an hour of its id's date, and an id whose date had passed by the upgrade is safe an hour later. `upgrade finalize` asks first. A call that has its first `after` is safe at any time, [a look-up too](lookup-with-first-after-denies-a-forgotten-payment.md).
 The state of version 7 does not show whether an earlier version had thinned, so the rule also covers a log that began at version 7, once it forgets ids.
 
 **What remains, and why.** Take two logs that differ only in the id of one forgotten payment: in the first that id is X, dated at a future time D. Their states are the same, but for hashes.

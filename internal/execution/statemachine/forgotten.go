@@ -46,6 +46,8 @@ type Forgotten struct {
 	ahead                     closedSeconds
 	far                       secondsCover
 	ofParties                 partyDates // for a party's ids, in place of ahead and far
+	// hasUnnotedDates says that an earlier version may have forgotten an id of any date, so the times above are only a presumption.
+	hasUnnotedDates bool
 }
 
 // AnySince reports whether any id that ran at or after a position has left no trace.
@@ -62,6 +64,12 @@ func (f Forgotten) MayInclude(scoped ledger.ScopedID, since ledger.Position) boo
 		return !isLater || f.ofParties.covers(scoped.Party, secondOf(id))
 	}
 	return !isLater || f.ahead.covers(id) || f.far.covers(secondOf(id))
+}
+
+// DoubtsAbsence is [Forgotten.MayInclude] for a look-up. If a caller's "after" is too old, no presumption about dates
+// stands in for it, just as that caller's write would be refused.
+func (f Forgotten) DoubtsAbsence(id ledger.ScopedID, since ledger.Position) bool {
+	return f.hasUnnotedDates && since != 0 && f.AnySince(since) || f.MayInclude(id, since)
 }
 
 // Forgotten covers every look-up that has ended before the call.
@@ -84,6 +92,7 @@ func (s *spentIDs) forgotten(rules *Rules, now int64) Forgotten {
 		lostMillis := s.lostThroughMillis + maxIDLead.Milliseconds() // the upgrade from version 4 may have allowed for less of a lead
 		f.afterMillis = max(f.afterMillis, lostMillis, time.Unix(0, now).Add(-PunctualWithin).UnixMilli())
 		f.beforeMillis = time.Unix(0, now).Add(PunctualWithin).UnixMilli()
+		f.hasUnnotedDates = true
 	}
 	return f
 }

@@ -189,6 +189,24 @@ func TestAnUnnotedIDDoesNotRunAgainAtItsOwnDate(t *testing.T) {
 	}
 }
 
+func TestALookUpWithItsFirstAfterDeniesNoUnnotedID(t *testing.T) {
+	for version, lead := range unnotedLeads {
+		l, early := forgetFromAFastClock(t, version, 8, lead)
+		l.waitUntil(DateOf(early.ID))
+		f, fresh := l.Forgotten(), ledger.ScopedID{ID: l.transfers(1)[0].ID}
+		if !f.DoubtsAbsence(ledger.ScopedID{ID: early.ID}, 1) {
+			t.Errorf("version %d: at its date, the payment looks absent", version)
+		}
+		if f.DoubtsAbsence(fresh, 0) || f.DoubtsAbsence(fresh, l.Last()+1) {
+			t.Errorf("version %d: a new id is in doubt without after, or with a recent one", version)
+		}
+	}
+	l, _ := forgetFromAFastClock(t, 8, 8, time.Second)
+	if l.Forgotten().DoubtsAbsence(ledger.ScopedID{ID: l.transfers(1)[0].ID}, 1) {
+		t.Error("a log that has noted every date doubts a new id")
+	}
+}
+
 // The upgrade follows the expiry at once, so it closes no later date.
 func TestAnIDThatVersion4LostMayBeFiveSecondsAhead(t *testing.T) {
 	l := newDatedLog(t, 4, Settings{RetainAge: time.Second})

@@ -440,7 +440,11 @@ func TestNoCopysSegmentIsServedForHistoryThatWasPrunedBeforeTheUpgrade(t *testin
 		live.must(live.finalise())
 		live.snapshotNow()
 		live.overwriteSegments(other)
-		if id, err := live.idAt(3, oldreads.NewCache()); !errors.Is(err, archive.ErrInGap) && !errors.Is(err, archive.ErrNoHashYet) {
+		want := archive.ErrInGap
+		if restored {
+			want = archive.ErrNoHashYet // the gap is the predecessor's, and no backfill looks within such a gap
+		}
+		if id, err := live.idAt(3, oldreads.NewCache()); !errors.Is(err, want) {
 			t.Errorf("restored %v: position 3 has %v, with %v, and the log's was %v", restored, id, err, ids[2])
 		}
 		if !restored {

@@ -9,6 +9,7 @@ func init() {
 	add("forgotten-id-runs-again", "testing/sim", "PaymentSeeds", patch{"execution/statemachine/retries.go", `spent.forgottenThrough != 0`, `false`})
 	add("version-6-refuses-ids-in-doubt", machine, "Version6RefusesNo", patch{"execution/statemachine/release.go", `executor: frozen}`, `executor: planned}`})
 	add("old-after-proves-an-id-new", machine, "AForgottenIDDoesNotRunAgain", patch{"execution/statemachine/forgotten.go", `f.through >= max(since, 1)`, `f.through != 0 && since == 0`})
+	add("date-stands-in-for-an-old-after", machine, "WithItsFirstAfter", patch{"execution/statemachine/forgotten.go", `f.hasUnnotedDates = true`, ``})
 	add("copy-in-doubt-answers-a-proven-copy", machine, trial, patch{"execution/statemachine/retries.go", `x.answer(i, since, receipt)`, `x.answer(i, 0, receipt)`})
 	add("second-proven-copy-runs-too", machine, trial, patch{"execution/statemachine/retries.go", `if receipt.Outcome == 0 {
 		x.answerFromOpenSegment`, `if receipt.Outcome == 0 && !x.refuser.doubts {
