@@ -78,7 +78,7 @@ func (s Sight) RedactHold(hold, end *Record) (shownHold, shownEnd *Record) {
 		return shownHold, nil
 	case s.sees(end):
 		shownEnd = new(*end)
-	case shownHold != nil:
+	case shownHold != nil || slices.ContainsFunc(end.endedLegs(), s.touches):
 		shownEnd = new(*end)
 		shownEnd.Op.Memo = nil
 	default:

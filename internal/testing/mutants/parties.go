@@ -29,7 +29,7 @@ func init() {
 	served("party-looks-up-any-id", "front/api/parties.go", `*space != caller && !holds`, `*space != caller && !holds && false`)
 	archived("party-sees-any-archived-hold", "front/api/archived_hold.go", `found.hold, found.end = sight.RedactHold(found.hold, found.end)`, ``)
 	spent, reassigned := judgedBy("./internal/server", "-run=APartyIsToldTheState"), judgedBy("./internal/server", "-run=AnAssignmentEndsTheFeeds")
-	spent("party-reads-an-ended-hold-as-open", "execution/ledger/sight.go", `case shownHold != nil:`, `case shownHold != nil && false:`)
+	spent("party-reads-an-ended-hold-as-open", "execution/ledger/sight.go", `case shownHold != nil || slices.ContainsFunc(end.endedLegs(), s.touches):`, `case false:`)
 	spent("party-reads-an-open-hold-as-ended", "execution/ledger/sight.go", `own.Partial = all.Partial || `, `own.Partial = all.Partial && `)
 	reassigned("former-owner-is-not-told", "execution/ledger/owners.go", `c.reassignments.add(from, o)`, ``)
 	judgedBy("./internal/front/api", "-run=GivesAPartyNoPage")("party-follows-by-outdated-owners", "front/api/pages.go", `!q.follow || t.party != 0`, `!q.follow`)
