@@ -20,9 +20,10 @@ const understands = 8
 // A reader makes every kind of read as one caller, while the log stands still, and compares each answer with the model's.
 type reader struct {
 	*caller
-	sight  sight
-	logID  string
-	random *rand.Rand
+	sight   sight
+	logID   string
+	random  *rand.Rand
+	expires bool // history has had a limit
 	// lostThrough is the last position that may have expired with no archive, or zero.
 	lostThrough uint64
 }
@@ -224,7 +225,7 @@ func (r *reader) statement(account string, start, end *pb.Point) {
 			return
 		} else if page == nil {
 			r.fatalf("%T{%[1]v} should begin with the retained history", request)
-		} else if start == nil && request.Page == nil {
+		} else if start == nil && request.Page == nil && r.expires {
 			from = page.From // the oldest position that the replica retains
 		}
 		opening, closing := r.sight.accountAt(account, from-1), r.sight.accountAt(account, through)

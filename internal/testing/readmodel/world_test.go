@@ -146,7 +146,7 @@ func (w *world) check(stage string) {
 	var readers sync.WaitGroup
 	for _, as := range roles {
 		for _, atFront := range []bool{false, true} {
-			r := &reader{w.caller(as, atFront), sight{w.model, as.party}, w.logID, w.fork(), w.lostThrough}
+			r := &reader{w.caller(as, atFront), sight{w.model, as.party}, w.logID, w.fork(), w.expires, w.lostThrough}
 			r.stop = runtime.Goexit
 			feed := cmp.Or(w.feeds[place{as, atFront}], &pb.ReadLogRequest{From: 1, LogId: w.logID, Understands: understands})
 			w.feeds[place{as, atFront}] = feed
