@@ -175,7 +175,8 @@ func (c *cluster) betweenCheckpoints(after, before uint64) uint64 {
 }
 
 // forgetAfter drops from the record what may rest on a position after the target, none of which was known before a time.
-// The rule `phantom` then finds an undone write that is still in the log. It returns the writes whose receipts must last.
+// The rule `phantom` then finds an undone write that is still in the log. It returns writes whose receipts must last.
+// Those leave out the parties' writes, since a party's id is a new id to any other caller.
 func (l *load) forgetAfter(target uint64, began time.Duration) (kept []Op) {
 	l.Calls = slices.DeleteFunc(l.Calls, func(c Call) bool {
 		mayHaveCommitted := (c.Kind == write || c.Kind == rival || c.Kind == conflict) && c.Answer == unknown && c.Error != pb.Reason_REASON_ID_CONFLICT.String()
@@ -192,7 +193,7 @@ func (l *load) forgetAfter(target uint64, began time.Duration) (kept []Op) {
 		}
 	}
 	for _, c := range l.Calls {
-		if c.Kind == write && c.Answer == answered && c.Op.Debit != "" {
+		if c.Kind == write && c.Answer == answered && c.Op.Debit != "" && !isBank(c.Caller) {
 			kept = append(kept, c.Op)
 		}
 	}

@@ -20,6 +20,8 @@ const banks = 2
 
 func bankName(party uint32) string { return fmt.Sprint("bank-", party) }
 
+func isBank(caller string) bool { return strings.HasPrefix(caller, "bank-") }
+
 // dialBanks makes the parties' certificates, and connects with each.
 func (c *cluster) dialBanks(addresses []string) (endpoints [banks][]endpoint) {
 	for i := range uint32(banks) {

@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 	"sort"
-	"strings"
 
 	"github.com/ledgerlog/ledgerlog/blackbox/books"
 	"github.com/ledgerlog/ledgerlog/blackbox/pb"
@@ -85,7 +84,7 @@ func (k *checker) enter(b *books.Books, e Entry, version int) *books.Record {
 	}
 	k.addLines(b, r, e)
 	k.tested["writer"]++
-	if e.Party != 0 && !e.Op.byCluster() && e.Writer != bankName(e.Party) || e.Party == 0 && strings.HasPrefix(e.Writer, "bank-") {
+	if e.Party != 0 && !e.Op.byCluster() && e.Writer != bankName(e.Party) || e.Party == 0 && isBank(e.Writer) {
 		k.fail("writer", "%+v is not in its writer's space of ids", e)
 	}
 	writers := []string{""}
