@@ -50,7 +50,8 @@ func nextToken(page *ledger.CutPage) []byte {
 
 func (q *cutQuery) parseToken() (offset uint64, ownership ledger.Ownership, ok bool) {
 	in := wire.NewReader(q.token[min(tokenDigestBytes, len(q.token)):])
-	if offset = in.Uvarint(); in.Len() > 0 {
+	offset = in.Uvarint()
+	if in.Len() > 0 {
 		ownership = ledger.Ownership(in.Uvarint())
 	}
 	return offset, ownership, len(q.token) == 0 || offset > 0 && in.Finish() == nil && q.account == ledger.ID{}
