@@ -19,6 +19,10 @@ func init() {
 		request("corrupt-write-leaves-the-precheck", patch{"replica/gateway/divide.go", `r.checksum ^= syndrome`, `_ = syndrome`}),
 		request("corrupt-write-joins-a-batch", patch{"replica/gateway/forward.go", ` ^ req.checksum.Syndrome(req.ops)`, ``}),
 		mutant{
+			name: "corrupt-advice-is-accepted", tests: []string{"./internal/front/streamcodec", "-run=CoverEveryField"},
+			patches: []patch{{"front/streamcodec/checksum.go", `advice.GetNext(), `, ``}},
+		},
+		mutant{
 			name: "corrupt-result-is-sent", tests: []string{"./internal/front/api", "-run=FlippedBitInPassing"},
 			patches: []patch{{"front/api/session_reply.go", `if !r.intact() {`, `if false {`}},
 		},
