@@ -35,7 +35,7 @@ So the recorder got writes that are never retried, longer deadlines and longer c
 |---|---|---|
 | 71001, 71010, and one seed in each batch of the simulator | A cold start waited for a replaced disk | [An open bug](../bugs/stall-snapshot-from-before-a-wipe.md) |
 | 71002 | A record was dated 154 ms before it was sent | The primary ran 862f73da, and had heard nobody for over a second. 613ebccc mends that. |
-| 71010 | `served`: 12 of 525 calls failed beside two thin links, two of them at fronts | Not traced. The load average was 118, and p50 was about 200 ms. It resembles [a known issue](../../docs/known-issues.md). Alone, without fronts and at a load of about 70, that episode passed 14 times of 14, both at 108f31a5 and at 0b742ac9. |
+| 71010 | `served`: 12 of 525 calls failed beside two thin links, two of them at fronts | Not traced. The load average was 118, and p50 was about 200 ms. It resembles [a known issue](../../README.md#known-issues). Alone, without fronts and at a load of about 70, that episode passed 14 times of 14, both at 108f31a5 and at 0b742ac9. |
 | The first upgrade at 108f31a5, and the first run with `retain-ids` | 1,473 `INVALID`, and answers "id in doubt" | The recorder's own mistakes: it sent 862f73da a JSON field of version 7, and did not know that outcome. |
 
 ## Verdicts

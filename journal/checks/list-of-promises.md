@@ -8,7 +8,7 @@ and `README.md`, `docs/`, `deploy/README.md`, the schema's comments, the Go clie
 
 Each promise has two verdicts: one from before [the fixes](../bugs/README.md), at bb8dd17, and the latest. A name in backticks is a test, or a rule or an episode of [the outside checker](../../blackbox/README.md).
 The latest verdicts rest on [runs at e16a48e6](verdicts-on-the-promises.md) and [at a03a63f2](power-cuts-and-io-errors.md). They were brought up to 672e5852 from the bugs' pages and tests, and not by another run.
-[The known issues](../../docs/known-issues.md) follow any later fix.
+[The known issues](../../README.md#known-issues) follow any later fix.
 
 **Of the 106 promises, 56 are still broken, 49 are kept as far as they were tested, and 1 was never tested.**
 

@@ -52,7 +52,7 @@ The old command said when each replica was safe to stop. One replica was rolled 
 | 824f54e7 | 3 MB | 222,940 | 0 | 0 | 74 ms |
 | 3915bf5d | 15 s | 213,550 | 0 | 0 | 487 ms |
 
-Every balance matched a replay of the log. Retries of ids that expired after the finalising moved no money. Ids that had expired before it were not retried, since that is [a known issue](../../docs/known-issues.md).
+Every balance matched a replay of the log. Retries of ids that expired after the finalising moved no money. Ids that had expired before it were not retried, since that is [a known issue](../../README.md#known-issues).
 
 ## Programs written for 21020fdc
 

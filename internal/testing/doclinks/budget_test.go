@@ -2,6 +2,7 @@ package doclinks
 
 import (
 	"regexp"
+	"strings"
 	"testing"
 )
 
@@ -9,10 +10,11 @@ import (
 var word = regexp.MustCompile(`\S*[\pL\pN]\S*`)
 
 func TestTheManualStaysShort(t *testing.T) {
-	for root, budget := range map[string]int{"README.md": 1000, "docs": 32_000} {
+	for root, budget := range map[string]int{"README.md": 1000, "docs": 30_700} {
 		words := 0
 		for _, page := range files(t, root, ".md") {
-			words += len(word.FindAllString(read(t, page), -1))
+			manual, _, _ := strings.Cut(read(t, page), "\n## Known issues\n") // no bug may go unlisted for lack of room
+			words += len(word.FindAllString(manual, -1))
 		}
 		t.Logf("%s has %d words", root, words)
 		if words >= budget {

@@ -22,7 +22,7 @@ func TestMarksPagesAndKnownIssuesAgree(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	knownIssues, worst := read(t, "docs/known-issues.md"), read(t, "README.md")
+	_, knownIssues, _ := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
 	index := read(t, "journal/bugs/README.md")
 	pages, _ := fs.Glob(repository, "journal/bugs/*-*.md")
 	for _, mark := range marks {
@@ -45,13 +45,11 @@ func TestMarksPagesAndKnownIssuesAgree(t *testing.T) {
 		case match[1] == "limit" && !strings.Contains(text, "(../../docs/guarantees.md#"):
 			t.Errorf("%s does not link to its limit in docs/guarantees.md", page)
 		case match[1] == "limit" && strings.Contains(knownIssues, page):
-			t.Errorf("%s is a limit, but docs/known-issues.md lists it", bug)
+			t.Errorf("%s is a limit, but the known issues in README.md list it", bug)
 		case match[1] == "open" && !marked:
 			t.Errorf("%s is open, but no test is marked with it", bug)
 		case match[1] != "fixed" && match[1] != "limit" && !strings.Contains(knownIssues, page):
-			t.Errorf("docs/known-issues.md does not link to %s", page)
-		case strings.Contains(worst, page) && !strings.Contains(knownIssues, page):
-			t.Errorf("README.md lists %s, which is no known issue", bug)
+			t.Errorf("the known issues in README.md do not link to %s", page)
 		}
 	}
 }
