@@ -76,14 +76,9 @@ func (v *moveVerb) carryWatermark(ctx context.Context, label datadir.Label, to v
 	if err := errors.Join(oldErr, nextErr); err != nil {
 		return err
 	}
-	oldFile, mark, err := watermark.Open(oldParent, filepath.Base(old), owner)
+	_, mark, err := watermark.Open(oldParent, filepath.Base(old), owner)
 	if mark == nil || err != nil {
 		return err
-	}
-	if oldFile.Overwritten() { // which the new watermark would not show
-		if err := wal.Retire(to); err != nil {
-			return err
-		}
 	}
 	file, found, err := watermark.Open(nextParent, filepath.Base(next), owner)
 	if err != nil || found != nil && found.Log == mark.Log && found.Stored.Beats(mark.Stored) {

@@ -5,15 +5,21 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/base/work"
 	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
 	"github.com/ledgerlog/ledgerlog/internal/storage/watermark"
 )
 
 // A watermarkWriter stores the protocol's watermarks, on a lane of its own. The protocol decides
 // when. A failed write does not stop the replica, since the data disk is not affected.
+// With each watermark it renews the data directory's stamp, on another lane, so that neither device holds up the other.
 type watermarkWriter struct {
 	*shared
 	file    *watermark.File // nil if the replica keeps no watermark
 	failing bool            // the last write failed, and that has been logged
+
+	stampDue     bool // a watermark has been begun since the last stamp was
+	stamping     bool // a stamp is being written
+	stampFailing bool // the last stamp failed, and that has been logged
 
 	wentBackAt time.Time // see [status.ColdStart.WentBackAt]
 }
@@ -53,14 +59,33 @@ func (w *watermarkWriter) logStart() {
 	}
 }
 
-// step begins a write if one is due.
+// step begins the writes that are due.
 func (w *watermarkWriter) step() {
-	mark := w.protocol.NextWatermark()
-	if mark == nil {
-		return
+	if mark := w.protocol.NextWatermark(); mark != nil {
+		w.store(*mark)
+		w.stampDue = true
 	}
+	if w.stampDue && !w.stamping {
+		w.stamp()
+	}
+}
+
+func (w *watermarkWriter) stamp() {
+	w.stampDue, w.stamping = false, true
+	w.env.Go(work.Stamp, func() func() {
+		err := wal.Stamp(w.config.FS)
+		return func() {
+			if err != nil && !w.stampFailing {
+				w.logger.Warn("cannot renew the log's stamp, so a recent backup that is written over the data directory could pass for the original; check the data disk", "error", err)
+			}
+			w.stamping, w.stampFailing = false, err != nil
+		}
+	})
+}
+
+func (w *watermarkWriter) store(mark vsr.Watermark) {
 	w.env.Go(work.Watermark, func() func() {
-		err := w.file.Store(*mark)
+		err := w.file.Store(mark)
 		return func() {
 			w.readClock()
 			w.noteResult(err)

@@ -35,6 +35,7 @@ const (
 	Fetch      // reads chunks from the archive, for a rebuild or a repair
 	Thin       // turns expired segments into kept receipts
 	Deferred   // reads the disk for the ids that a prefetch could not decide in memory
+	Stamp      // makes the data directory's stamp anew
 
 	Lanes // the number of lanes
 )

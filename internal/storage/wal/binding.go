@@ -55,14 +55,20 @@ func differ[T int64 | uint64](a, b T) bool { return a != 0 && b != 0 && a != b }
 
 // exposeCopy takes the history from the state that has been read, if the files are copies. It writes nothing.
 func (c *controlFile) exposeCopy() error {
-	if c.copies == 0 {
-		return nil
-	}
-	present, err := bindingOf(c.disk, controlName, c.state.newestFile)
-	if err == nil && c.binding.isCopy(present) {
+	copied, err := c.isCopy()
+	if err == nil && copied {
 		c.state.hardState = AsCopy(c.state.hardState)
 	}
 	return err
+}
+
+// isCopy reports whether the state that has been read was stored in other files, or has been written back over these.
+func (c *controlFile) isCopy() (_ bool, err error) {
+	if c.overwritten, err = Overwritten(c.disk); err != nil || c.copies == 0 {
+		return false, err
+	}
+	present, err := bindingOf(c.disk, controlName, c.state.newestFile)
+	return c.overwritten || c.binding.isCopy(present), err
 }
 
 // ErrLinked reports a copy that was made with hard links.
@@ -97,9 +103,18 @@ func AsCopy(state vsr.HardState) vsr.HardState {
 	return state
 }
 
-// renew durably binds the state to the present files, in a new control file. An earlier copy is then exposed even
-// if it is written over these files, which keeps their birth times. A full disk keeps its control file.
-func (c *controlFile) renew() (err error) {
+// renew durably binds the state to the present files. The state then shows whether the disk is a copy, so the stamp need not.
+func (c *controlFile) renew() error {
+	if err := c.bindAnew(); err != nil || !c.overwritten {
+		return err
+	}
+	c.overwritten = false
+	return removeStamp(c.disk)
+}
+
+// bindAnew stores the state in a new control file. An earlier copy is then exposed even if it is
+// written over these files, which keeps their birth times. A full disk keeps its control file.
+func (c *controlFile) bindAnew() (err error) {
 	if c.copies == 0 { // nothing is stored yet
 		if c.file != nil {
 			c.binding, err = bindingOf(c.disk, controlName, 0)
@@ -194,8 +209,8 @@ func IsCopy(disk vfs.FS) (bool, error) {
 	if err != nil || c.file == nil {
 		return false, err
 	}
-	present, err := bindingOf(disk, controlName, c.state.newestFile)
-	return c.binding.isCopy(present), errors.Join(err, c.close())
+	copied, err := c.isCopy()
+	return copied, errors.Join(err, c.close())
 }
 
 // IsOriginal reports whether a directory is known to be the very one in which a replica has stored its history.

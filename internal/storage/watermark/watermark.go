@@ -3,8 +3,8 @@
 //
 // The file is double-buffered, like the control file of package wal. It has four blocks. Odd
 // versions go to blocks 1 and 3, and even versions to blocks 0 and 2. So a torn write leaves the
-// previous version, and one corrupt block leaves the other copy of the latest. A write is in place.
-// An empty file beside it exposes a backup that is written over it: see counter.go.
+// previous version, and one corrupt block leaves the other copy of the latest. A write is in place,
+// and changes none of the file system's metadata.
 //
 // A watermark only adds safety, so a file that cannot be read is not an error. It counts as missing.
 package watermark
@@ -29,7 +29,7 @@ const (
 
 	// A block begins with a checksum of the rest of its first recordBytes, and then a format number.
 	// In this format those are followed by the version, the owner and the watermark.
-	// The generation and the two births come last, where earlier releases wrote zeros.
+	// The generation comes last, where earlier releases wrote zeros.
 	recordBytes = 512
 	format      = 1
 )
@@ -45,7 +45,6 @@ type record struct {
 	version uint64 // each store adds one
 	owner   Owner
 	mark    vsr.Watermark
-	births  births
 }
 
 // A File is a watermark's file. It allows one caller at a time. It keeps no handle open, so that
@@ -55,15 +54,12 @@ type File struct {
 	name    string
 	owner   Owner
 	version uint64 // the latest version that is known to be durable; 0 if there is none
-
-	counter     counter
-	overwritten bool
 }
 
 // Open reads a watermark, which is nil if the file is missing or damaged. It writes nothing. It
 // fails only if the file belongs to another replica.
 func Open(disk vfs.FS, name string, owner Owner) (*File, *vsr.Watermark, error) {
-	latest, newest := readLatest(disk, name)
+	latest := readLatest(disk, name)
 	f := &File{fs: disk, name: name, owner: owner, version: latest.version}
 	if latest.version == 0 {
 		return f, nil, nil
@@ -72,7 +68,6 @@ func Open(disk vfs.FS, name string, owner Owner) (*File, *vsr.Watermark, error) 
 		return nil, nil, fmt.Errorf("the watermark %s belongs to slot %d of cluster %q; "+
 			"give each replica a watermark of its own, or delete this one if its replica is gone", name, latest.owner.Slot, latest.owner.Cluster)
 	}
-	f.findCounter(latest.births, newest)
 	return f, &latest.mark, nil
 }
 
@@ -83,29 +78,22 @@ func Unread(disk vfs.FS, name string, owner Owner) *File {
 
 // readLatest returns the intact record with the highest version. It returns the zero record if
 // any block is unreadable, since that block may hold a higher version than the others.
-// It also returns the newest version that the file may have held, which is the next if both other blocks are corrupt.
-func readLatest(disk vfs.FS, name string) (latest record, newest uint64) {
+func readLatest(disk vfs.FS, name string) (latest record) {
 	file, err := disk.Open(name, vfs.Direct|vfs.Recovering)
 	if err != nil {
-		return record{}, 0
+		return record{}
 	}
 	defer file.Close()
 	data := vfs.Aligned(blocks * vfs.BlockSize)
 	if _, err := file.ReadAt(data, 0); err != nil && !errors.Is(err, io.EOF) {
-		return record{}, 0
+		return record{}
 	}
-	var intact [2]bool // by the parity of the version
 	for i := range blocks {
-		r, ok := decode(data[i*vfs.BlockSize:])
-		intact[i%2] = intact[i%2] || ok
-		if r.version > latest.version {
+		if r, ok := decode(data[i*vfs.BlockSize:]); ok && r.version > latest.version {
 			latest = r
 		}
 	}
-	if !intact[0] || !intact[1] {
-		return latest, latest.version + 1
-	}
-	return latest, latest.version
+	return latest
 }
 
 // Store makes a watermark durable. After a failure it may be called again.
@@ -115,10 +103,7 @@ func (f *File) Store(mark vsr.Watermark) error {
 		return err
 	}
 	defer file.Close()
-	if f.version == 0 || f.counter == (counter{}) {
-		f.counter = f.replaceCounters()
-	}
-	next := record{version: f.version + 1, owner: f.owner, mark: mark, births: f.counter.births}
+	next := record{version: f.version + 1, owner: f.owner, mark: mark}
 	block := vfs.Aligned(vfs.BlockSize)
 	next.encode(block)
 	for i := int64(next.version % 2); i < blocks; i += 2 {
@@ -130,7 +115,6 @@ func (f *File) Store(mark vsr.Watermark) error {
 		return err
 	}
 	f.version = next.version
-	f.advanceCounter()
 	return nil
 }
 
@@ -162,9 +146,7 @@ func (r record) encode(block []byte) {
 	}
 	b = append(b, r.mark.Stored.Hash[:]...)
 	b = append(b, r.mark.Log[:]...)
-	for i, field := range [...]uint64{uint64(r.mark.Generation), uint64(r.births.file), uint64(r.births.counter)} {
-		binary.LittleEndian.PutUint64(block[len(b)+8*i:], field)
-	}
+	binary.LittleEndian.PutUint64(block[len(b):], uint64(r.mark.Generation))
 	binary.LittleEndian.PutUint64(block, xxh3.Hash(block[8:recordBytes]))
 }
 
@@ -181,6 +163,5 @@ func decode(block []byte) (r record, ok bool) {
 	in.Fill(r.mark.Stored.Hash[:])
 	in.Fill(r.mark.Log[:])
 	r.mark.Generation = lineage.Generation(in.Uint64())
-	r.births = births{file: int64(in.Uint64()), counter: int64(in.Uint64())}
 	return r, in.Err() == nil
 }

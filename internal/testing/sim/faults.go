@@ -317,12 +317,15 @@ func (w *world) twinSlot(t *task, m *machine) {
 func (w *world) someLanes() (lanes []work.Lane) {
 	all := w.chance(0.4)
 	for lane := range work.Lanes {
-		if used := !usesBucket(lane) || w.plan.bucket != nil; used && lane != work.Thin && (all || w.chance(0.3)) {
+		if used := !usesBucket(lane) || w.plan.bucket != nil; used && lane != work.Thin && lane != work.Stamp && (all || w.chance(0.3)) {
 			lanes = append(lanes, lane)
 		}
 	}
 	if slices.Contains(lanes, work.Compact) { // the two kinds of compaction share their faults
 		lanes = append(lanes, work.Thin)
+	}
+	if slices.Contains(lanes, work.Log) { // and so do the two writers of the log's directory
+		lanes = append(lanes, work.Stamp)
 	}
 	return lanes
 }
