@@ -1,0 +1,86 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
+)
+
+// beginBackup acts as rsync on one directory. It lists the files now, and finish copies those that are still there.
+// restore writes the copies over the files, and deletes the others.
+func beginBackup(t *testing.T, disk *memfs.FS, dir string) (finish, restore func()) {
+	check := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	list := func() []string {
+		names, err := disk.List(dir)
+		check(err)
+		return names
+	}
+	listed, copies := list(), map[string][]byte{}
+	finish = func() {
+		for _, name := range listed {
+			if data, err := vfs.ReadFile(disk, dir+"/"+name); err == nil {
+				copies[name] = data
+			}
+		}
+	}
+	return finish, func() {
+		for _, name := range list() {
+			if !slices.Contains(listed, name) {
+				check(disk.Remove(dir + "/" + name))
+			}
+		}
+		for name, data := range copies {
+			if disk.Overwrite(dir+"/"+name, data) != nil {
+				check(vfs.WriteFileAtomic(disk, dir+"/"+name, data))
+			}
+		}
+	}
+}
+
+// payAndRecord commits a write, and waits until the watermarks name it.
+func (c *restartable) payAndRecord() {
+	c.pay(1)
+	c.runFor(2 * time.Second)
+}
+
+func TestASlowBackupThatIsRestoredInPlaceCountsAsACopy(t *testing.T) {
+	t.Parallel()
+	c := newRestartable(t)
+	watermarkLast(c)
+	c.payAndRecord()
+	finishLog, restoreLog := beginBackup(t, c.disks[4], "wal")
+	finishMark, restoreMark := beginBackup(t, c.watermarks[4].(*memfs.FS), ".")
+	c.payAndRecord()
+	finishLog()
+	finishMark()
+	c.payAndRecord()
+	restoreLog()
+	restoreMark()
+	c.start(4, c.disks[4].Clone())
+	if state := c.machines[4].replica.protocol.DiskState(); state != vsr.Copied {
+		t.Errorf("the disk is %v", state)
+	}
+}
+
+func TestAWatermarkThatIsRestoredAloneCostsNoHistory(t *testing.T) {
+	t.Parallel()
+	c := newRestartable(t)
+	watermarkLast(c)
+	c.payAndRecord()
+	finish, restore := beginBackup(t, c.watermarks[4].(*memfs.FS), ".")
+	finish()
+	c.payAndRecord()
+	restore()
+	c.start(4, c.disks[4].Clone())
+	if state := c.machines[4].replica.protocol.DiskState(); state != vsr.Unvouched {
+		t.Errorf("the disk is %v", state)
+	}
+}
