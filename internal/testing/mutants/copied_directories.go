@@ -3,7 +3,7 @@ package main
 // A copy of a data directory has no history, and only a move keeps it.
 func init() {
 	mutants = append(mutants, []mutant{
-		{name: "copy-keeps-its-history", tests: []string{"./internal/testing/sim", "-run=NothingExposes"}, patches: []patch{{"storage/wal/binding.go", `err == nil && c.binding.isCopy(present) {`, `err == nil && c.binding.isCopy(present) && false {`}}},
+		{name: "copy-keeps-its-history", tests: []string{"./internal/testing/sim", "-run=NothingExposes"}, patches: []patch{{"storage/wal/binding.go", `err == nil && copied {`, `err == nil && copied && false {`}}},
 		copyMutant("copy-by-hard-links-passes", "ACopyOfAnyBoundFile", patch{"storage/wal/binding.go", `otherControl || otherDir ||`, `otherControl || otherDir && false ||`}),
 		copyMutant("copy-writes-through-hard-links", "ACopyByHardLinks", patch{"storage/wal/binding.go", `if id.Linked {`, `if id.Linked && false {`}),
 		copyMutant("copy-of-the-newest-file-passes", "ACopyOfAnyBoundFile", patch{"storage/wal/binding.go", ` || differ(b.newestBorn, present.newestBorn)`, ``}),
