@@ -1,6 +1,6 @@
 # A file's name exposes a backup that is written in place
 
-**Status: current.**
+**Status: superseded.** [A stamp in the data directory](a-stamp-in-the-data-directory.md) has replaced the counter. The section on snapshots still holds.
 
 ## The problem
 

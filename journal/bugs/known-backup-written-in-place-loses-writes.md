@@ -8,8 +8,8 @@
 
 **Cause.** A write in place keeps a file's birth time, the control file was renewed only after a minute, and the default watermark went back with the data.
 
-**Fix.** An empty file beside the watermark has the watermark's version in its name. A replica that finds the watermark behind that name, or the file made anew, counts as a copy. `verify` and `salvage` report it, and `move` passes it on. [The design](../a-name-outlasts-a-restore.md) has the other options.
+**Fix.** [A stamp in the data directory](../a-stamp-in-the-data-directory.md) is made anew each second, and holds its own birth time. A replica that finds another stamp's contents there counts as a copy. `verify` and `salvage` report it, and `move` passes it on. [The first fix](../a-name-outlasts-a-restore.md), a counter beside the watermark, had three faults.
 
-**Test.** The script `backup-in-place`, `TestABackupThatIsWrittenOverTheFileIsExposed` and `TestNoFaultButARestoreMakesAFileLookOverwritten`.
+**Test.** The script `backup-in-place`, `TestAnOverwrittenStampMakesACopyThroughAnyCrash` and `TestNoCrashDuringAStampTakesTheHistory`.
 
-**Cost.** A rename and a sync of the directory each second, off the commit path: a watermark's write went from 0.44–0.53 ms to 1.03–1.30 ms on a busy machine. A backup of a running replica's watermark may find that the file has been renamed meanwhile. Like any watermark, this misses the writes of the last second.
+**Cost.** Two syncs a second, off the commit path. Like a watermark, the stamp misses the writes of the last second.
