@@ -42,10 +42,12 @@ The model follows the schema and the manual. On these points neither says anythi
 ## What it catches
 
 Its first run found that `ListHolds` at a front dropped `Remainder.partial`, so a party read an open hold as ended. Another check had just found that too.
-It also shows [a bug that is still open](bugs/party-feed-lacks-endings-of-version-7.md).
+Seed 2 found [an ending that `GetHold` hid](bugs/party-misses-the-end-of-an-expired-hold.md). The test also shows [a bug that is still open](bugs/party-feed-lacks-endings-of-version-7.md).
 
 Ten bugs were put back in turn, as eleven mutants, and seed 1 caught each. CI keeps the first eight as the mutants `model-*`.
 For that, the mutants' runner now passes its overlay to any `go build` that a test runs.
+
+Two of the first mutants were caught for the wrong reason: one crashed the replicas, and one also broke the log's filter. Both are narrower now. So read why a new mutant fails.
 
 | Bug | Caught |
 |---|---|
@@ -53,3 +55,8 @@ For that, the mutants' runner now passes its overlay to any `go build` that a te
 | [Assignments in statements](bugs/money-statement-omits-assignments.md) | after the import |
 | [An ended hold reads as open](bugs/parties-ended-hold-reads-as-open.md), [and the reverse](bugs/money-party-is-told-that-an-open-hold-has-ended.md), [a feed through an assignment](bugs/leads-party-feed-is-wrong-after-an-assignment.md), [declines in a filter](bugs/record-account-filter-misses-declines.md) | after trade |
 | [An imported day is cut](bugs/operator-imported-day-is-cut-at-a-segment.md), in a statement and in a restore; [no rewind after a second restore](bugs/clients-second-restore-gives-no-rewind.md) | in later stages, for 65 to 110 core-seconds each |
+
+## Cost
+
+On overbooked cores a seed takes 40 to 80 s, with the two stories side by side, and about 140 core-seconds. Some 10 s of each expiry is a wait, since young history never expires.
+The eight mutants take 5 to 35 core-seconds each, and share one run without a mutant.

@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
 	"testing"
 	"time"
 
@@ -29,6 +32,7 @@ type caller struct {
 	role
 	front string // the name of the server, if that is a front
 	t     *testing.T
+	dir   string // has the servers' logs
 	stage string // of the test, for messages
 	stop  func() // ends the caller's goroutine after a failure
 }
@@ -46,18 +50,30 @@ func (c *caller) fatalf(format string, args ...any) {
 // await tries something until it has no error.
 func (c *caller) await(what any, try func(context.Context) error) {
 	c.t.Helper()
-	began, logged := time.Now(), false
+	began, noted := time.Now(), time.Now()
 	for ; ; time.Sleep(20 * time.Millisecond) {
 		ctx, cancel := context.WithTimeout(c.t.Context(), time.Minute)
 		err := try(ctx)
 		cancel()
 		if err == nil {
 			return
-		} else if waited := time.Since(began); waited > patience {
+		} else if time.Since(began) > patience {
 			c.fatalf("gave up after %v: %v", err, what)
-		} else if waited > patience/60 && !logged {
-			logged = true
+		} else if time.Since(noted) > 10*time.Second {
+			noted = time.Now()
+			c.failIfCrashed()
 			c.t.Logf("%s, %s is waiting: %v", c.stage, c.name, err)
+		}
+	}
+}
+
+// failIfCrashed ends a wait for a server whose log has a panic.
+func (c *caller) failIfCrashed() {
+	logs, _ := filepath.Glob(filepath.Join(c.dir, "*.log"))
+	for _, path := range logs {
+		text, _ := os.ReadFile(path)
+		if crash := regexp.MustCompile(`(?ms)^(panic|fatal error): .*`).Find(text); crash != nil {
+			c.fatalf("%s ends with:\n%.3000s", filepath.Base(path), crash)
 		}
 	}
 }

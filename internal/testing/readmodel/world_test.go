@@ -89,7 +89,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 }
 
 func (w *world) caller(as role, atFront bool) *caller {
-	c, address := &caller{role: as, t: w.t, stage: w.stage, stop: w.t.FailNow}, w.Config.Replicas[w.replica].Client
+	c, address := &caller{role: as, t: w.t, dir: w.Dir, stage: w.stage, stop: w.t.FailNow}, w.Config.Replicas[w.replica].Client
 	if atFront {
 		c.front, address = w.Config.Fronts[0].Name, w.Config.Fronts[0].Client
 	}
