@@ -77,3 +77,25 @@ func TestAWriteWhoseSurchargeDoesNotFitTheDisksIsRefused(t *testing.T) {
 		t.Errorf("the machine has counted %d bytes of work", work)
 	}
 }
+
+func TestAWriteThatDoesNotFitTheDisksJoinsNoOtherWritesEntry(t *testing.T) {
+	t.Parallel()
+	c, _ := newClusterWithWideHold(t)
+	primary := c.primary()
+	var large []error
+	for round := range byte(20) {
+		for _, m := range c.machines { // each gateway sends a batch of its own, and all arrive together
+			op := ledger.Op{Kind: ledger.Transfer, ID: ledger.ID{99, round, byte(m.slot)}, Debit: ledger.ID{1}, Credit: ledger.ID{2}, Amount: 1}
+			prepared, done := m.replica.Prepare(Write{Ops: op.Append(nil), Count: 1}), func([]ledger.Receipt, error) {}
+			if m.slot == 4 {
+				prepared.Surcharge.DiskBytes = int(primary.replica.space.Report().FreeBytes)
+				done = func(_ []ledger.Receipt, err error) { large = append(large, err) }
+			}
+			m.after(0, func() { m.replica.Submit(prepared, done) })
+		}
+		c.runFor(100 * ms)
+	}
+	if len(large) != 20 || slices.ContainsFunc(large, func(err error) bool { return !errors.Is(err, ErrNoSpace) }) {
+		t.Errorf("the writes that do not fit end with %v", large)
+	}
+}
