@@ -38,18 +38,15 @@ The seeds do not reach this path, so `TestNoWriteIsLostIfTwoReplicasDiscardAndTw
 **A third fix.** A replica that pulls the log now [frees space while it catches up](storage-catching-up-frees-no-space.md). `TestAFullReplicaCatchesUpOnADiskThatStaysLow` passes.
 In steps of a sixteenth of the headroom, the full replica serves from 12 sixteenths beyond the history, and a blank one from 8.
 
-**A fourth fix.** A replica also discards a whole state, if three things hold. A quorum of its peers has the checkpoint that it is copying, and no entries lead there. The copy had room, and then ran out.
-And the copy would fit if the replica's own log were gone. `TestAFullReplicaCatchesUpWhereABlankOneBarelyFits` passes, and the full replica now serves from 9 sixteenths.
+**A fourth fix, which was undone.** A replica also discarded a whole state if a quorum of its peers had the checkpoint that it was copying, the copy had run out of room, and it would fit without the replica's own log.
+The full replica then served from 9 sixteenths. But an independent check enlarged a real disk from 150 to 174 MiB, and in four runs of six the replica discarded its state, stayed full, and could no longer be salvaged.
+With one more margin of slack in the estimate, the marked test failed again. More space cures the old bug, and nothing cures the new one. So the fix is [a patch](known-full-replica-never-votes-again.patch), which applies to 1716c014.
+`TestAFullReplicaKeepsItsStateIfNoCopyWouldFit` remains.
 
-The second condition answers the objection below. A disk that the log itself has filled keeps its state, so a disk that is simply too small does not lose what `salvage` could use.
-The estimate errs toward keeping the state: see `TestAFullReplicaKeepsItsStateIfNoCopyWouldFit`. A version that also counted the checkpoints, the open segment and the index's garbage as freed
-discarded in vain, at 8 sixteenths and on a disk that nobody had enlarged.
+**What remains.** Between 8 and 12 sixteenths a blank replica serves, and the full one does not. `TestAFullReplicaCatchesUpWhereABlankOneBarelyFits` is expected to fail.
+Nor does a replica discard while its disk has not even four blocks free.
 
-**What remains.** At 8 sixteenths a blank replica serves, and the full one does not, even if it is made to discard. Its index was 25 kB larger, with one segment left to copy.
-`TestAFullReplicaCatchesUpAtTheVeryLimitOfABlankOne` is expected to fail. Nor does a replica discard while its disk has not even four blocks free.
-And if history grows, a disk that fits so narrowly is soon full again, perhaps before the copy has ended.
-
-**What was tried before the fourth fix.** A prototype also discarded if the missing segments and the floor would fit in the space that its log and bookmarks held. It passed the test, but was not kept, because the estimate
+**What was tried before.** A prototype also discarded if the missing segments and the floor would fit in the space that its log and bookmarks held. It passed the test, but was not kept, because the estimate
 holds only while nobody writes. With no expiry, a disk that fits so narrowly is full again after a few checkpoints. The prototype ran on seven sizes of disk at each of four rates, for 20 s each.
 In the 13 loaded runs in which it discarded, the replica then served for 5 s at most, and ended full. One of them ended with nothing that `salvage` could use. At 2 TB the replica would first index for an hour,
 while the log grows by far more than was freed. A few seconds of votes are not worth a copy of the ledger.

@@ -13,3 +13,5 @@
 **Test.** `TestAPartyFollowsAWideHold` in `internal/server`.
 
 **Cost.** An extension stores as much as at version 7.
+
+A party whose legs are all spent still sees no extension in its log, since that touches none of its accounts. The manual promises it only the ending, and `GetHold` has the deadline.

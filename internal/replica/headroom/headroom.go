@@ -222,15 +222,6 @@ func (g *Gauge) MayFlush(extraBytes int64) bool {
 	return g.space.FreeBytes >= g.needs.UnwrittenBytes+extraBytes+g.needs.MarginBytes/4 && g.space.HasInodes(floorInodes)
 }
 
-// CopyWouldFit reports whether a copy that has yet to store missingBytes could end, if the
-// replica gave up its own state and a log of logBytes. Only that log counts as freed, so the answer errs toward no.
-func (g *Gauge) CopyWouldFit(missingBytes, logBytes int64) bool {
-	blank := g.needs
-	blank.SegmentBytes = 0                                         // it would have no open segment
-	blank.UnwrittenBytes = max(blank.UnwrittenBytes, missingBytes) // those already include a few missing segments
-	return g.space.UsableBytes()+logBytes >= blank.floorBytes()
-}
-
 // StateHeadroomBytes returns the part of the headroom that is for checkpoints.
 func (g *Gauge) StateHeadroomBytes() int64 {
 	state := statemachine.Footprint{CheckpointBytes: g.needs.CheckpointBytes, SparseBytes: g.needs.SparseBytes, CutBytes: g.needs.CutBytes}

@@ -41,8 +41,6 @@ type Copier interface {
 	CopyingAtSpeed() bool
 	KeepLogAfter() vsr.Index
 	StateIsUseless() bool
-	StateIsSuperseded() bool
-	MissingBytes() int64
 	StoredBytes() int64
 	Allow(storedBytes, roomBytes int64)
 	AllowEntries(entries, bytes int64)

@@ -299,16 +299,6 @@ func (l *Log) Trim(through vsr.Index) error {
 	return nil
 }
 
-// Bytes returns the size of the files that hold the log's entries.
-func (l *Log) Bytes() (bytes int64) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, file := range l.files {
-		bytes += file.size
-	}
-	return bytes
-}
-
 // Shrinkable reports whether [Log.Shrink] has a file to delete.
 func (l *Log) Shrinkable() bool {
 	l.mu.Lock()

@@ -8,6 +8,5 @@ func init() {
 	add("move-spends-the-only-label", "./internal/storage/move", "CompletelyFull", "storage/datadir/move.go", `spare = labelNames[0]`, `spare = labelNames[1]`)
 	add("cut-has-no-surcharge", simulator, "ACutThatDoesNotFit", "execution/ledger/cost.go", `s.DiskBytes += cutBytes`, `s.DiskBytes += 0 * cutBytes`)
 	add("checkpoint-begins-without-room", simulator, "WaitsWithACut", "replica/upkeep/maintenance.go", `MayFlush(stored.NextStateBytes)`, `MayFlush(0)`)
-	add("full-replica-discards-in-vain", simulator, "KeepsItsStateIfNoCopy", "replica/headroom/headroom.go", `logBytes >= blank.floorBytes()`, `logBytes >= 0`)
 	add("renamed-log-is-written", "./internal/storage/wal", "RenamedWhileOpen", "storage/wal/wal.go", `if l.misplaced(file) {`, `if l.misplaced(file) && false {`)
 }
