@@ -35,12 +35,15 @@ func (c receiptsRace) requireVote(t *testing.T, limit time.Duration) {
 }
 
 // newHoldsRace is like newReceiptsRace. Its load is holds of 16 legs, each posted some seconds later.
-func newHoldsRace(t *testing.T, timesTheLog float64, retainAge time.Duration) receiptsRace {
+func newHoldsRace(t *testing.T, timesTheLog float64, retainAge time.Duration, changes ...func(*plan)) receiptsRace {
 	const accountCount, legCount, openHolds, measuredSpan = 100, 16, 200, 12 * time.Second
 	c := receiptsRace{perSecond: 100, overloadCluster: newOverloadCluster(t, func(p *plan) {
 		p.settings = statemachine.Settings{SegmentBytes: 32 << 10, CheckpointBytes: 128 << 10, ChunkBytes: 4 << 10, RetainAge: retainAge}
 		p.replica = replica.Config{Cluster: "sim", Sites: p.replica.Sites}
 		p.replica.Log.FileBytes, p.replica.Protocol.WindowBytes = 32<<10, 32<<10
+		for _, change := range changes {
+			change(p)
+		}
 	})}
 	var accounts, holds []ledger.ID
 	for i := range accountCount {

@@ -3,6 +3,9 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/ledgerlog/ledgerlog/internal/replica/flow"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // requireVoteWithSlowedWrites demands that the rebuild slows the writes, that it ends, and that no donor's disk runs short meanwhile.
@@ -29,9 +32,8 @@ func (c receiptsRace) requireVoteWithSlowedWrites(t *testing.T, limit time.Durat
 	}
 }
 
-func TestARebuildEndsAlthoughDonorsHaveNoRoomForExpiredSegments(t *testing.T) {
-	t.Parallel()
-	c := newHoldsRace(t, 1.25, 15*time.Second)
+// leaveDonorsNoRoom shrinks the donors' disks until they can keep no expired segment.
+func (c receiptsRace) leaveDonorsNoRoom() {
 	c.everFinite = true
 	for _, donor := range c.machines[:3] {
 		if donor != c.wiped {
@@ -39,7 +41,22 @@ func TestARebuildEndsAlthoughDonorsHaveNoRoomForExpiredSegments(t *testing.T) {
 			donor.disk.fs.SetCapacity(disk.TotalBytes - disk.FreeBytes + disk.HeadroomBytes*3/2)
 		}
 	}
+}
+
+func TestARebuildEndsAlthoughDonorsHaveNoRoomForExpiredSegments(t *testing.T) {
+	t.Parallel()
+	c := newHoldsRace(t, 1.25, 15*time.Second)
+	c.leaveDonorsNoRoom()
 	c.requireVoteWithSlowedWrites(t, 300*time.Second)
+}
+
+func TestARebuildEndsAlthoughDonorsHaveNoRoomAndWritesCannotBeSlowed(t *testing.T) {
+	knownbug.Open(t, "storage-rebuild-without-room-never-ends")
+	c := newHoldsRace(t, 1.25, 15*time.Second, func(p *plan) { p.replica.Flow.MaxFollowerLag = flow.NoLagBound })
+	c.leaveDonorsNoRoom()
+	if !c.payUntil(600*time.Second, func() bool { return c.seated(c.wiped.slot) }) {
+		t.Errorf("the replica has no vote: %+v", c.copyReport())
+	}
 }
 
 func TestARebuildEndsAlthoughItsDiskHasNoRoomForTheLogAtItsFullRate(t *testing.T) {
