@@ -38,4 +38,4 @@ Several fixes need to change those, and were made side by side. One version for 
 | The list of generations | The last generation also notes the seats that are given between cold starts. | The version of the entry's roster |
 | The hard state | It keeps the old end of a log with a hole, in bytes that a5bef346 ignores and stores as zero. | None |
 | The directory of replicas | A moved replica's location has the address that it left. | `Layout.AddressLeft` |
-| A rebuild's messages and files | [Polls say what a pinned copy lacks](pin-when-following-stalls.md), an inventory says that a lease lacks room, and a beacon may limit the log. An empty file `checkpoints/leased-…` records the lease. | None: a5bef346 ignores them all |
+| A rebuild's messages and files | [Polls say what a pinned copy lacks](pin-when-following-stalls.md), an inventory says that a lease lacks room and how much the donor has gained since, and a beacon may limit the log. An empty file `checkpoints/leased-…` records the lease. | None: a5bef346 ignores them all |

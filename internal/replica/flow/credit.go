@@ -36,6 +36,9 @@ const (
 	// no follower can stop writes altogether.
 	burstTime = 50 * time.Millisecond
 	maxDebt   = time.Second
+	// maxCopyDebt replaces maxDebt under a copy's limit. A debt that is forgiven lets large batches outrun the copy,
+	// so this one lasts as long as it can without stopping writes for the five seconds that count as an outage.
+	maxCopyDebt = 4 * time.Second
 )
 
 // These are values of [Tuning.MaxFollowerLag].
@@ -82,7 +85,23 @@ type Limit struct {
 	BytesPerSecond float64
 	Slot           int  // the follower
 	Returning      bool // the follower is catching up after an absence; otherwise it is the spare
-	headerBytes    int  // what each entry costs besides its body
+	forCopy        bool // the rate is a [Follower.MaxLogRate]
+}
+
+// cost returns the time that it takes to earn the credit for an entry with a body of the given size.
+func (l Limit) cost(bodyBytes int) time.Duration {
+	if l.forCopy {
+		bodyBytes += entryHeaderBytes
+	}
+	return timeFor(int64(bodyBytes), l.BytesPerSecond)
+}
+
+// longestDebt returns the longest time for which one entry may hold back the next.
+func (l Limit) longestDebt() time.Duration {
+	if l.forCopy {
+		return maxCopyDebt
+	}
+	return maxDebt
 }
 
 // A Follower is the latest news of one replica. It is zero for a replica that must not slow the primary.
@@ -118,8 +137,7 @@ func (c *Credit) Spend(now time.Duration, bytes int) {
 	if c.limit.BytesPerSecond == 0 {
 		return
 	}
-	cost := timeFor(int64(bytes+c.limit.headerBytes), c.limit.BytesPerSecond)
-	c.paidUntil = min(max(c.paidUntil, now-burstTime)+cost, now+maxDebt)
+	c.paidUntil = min(max(c.paidUntil, now-burstTime)+c.limit.cost(bytes), now+c.limit.longestDebt())
 	if c.paidUntil >= now {
 		c.spentAt = now
 	}
@@ -132,9 +150,9 @@ func (c *Credit) Executed(bytes int) { c.executor.recentBytes += float64(bytes) 
 func (c *Credit) RecentRate() float64 { return c.executor.recentBytes / capacitySpan.Seconds() }
 
 // Binding returns the limit that is holding writes back, if followers' credit has run out in the
-// last second. Otherwise it returns no limit.
+// last second, or is still in debt. Otherwise it returns no limit.
 func (c *Credit) Binding(now time.Duration) Limit {
-	if c.spentAt == 0 || now-c.spentAt > time.Second {
+	if c.spentAt == 0 || now-c.spentAt > time.Second && now >= c.paidUntil {
 		return Limit{}
 	}
 	return c.limit
@@ -161,7 +179,7 @@ func (c *Credit) Tick(now time.Duration, activity Activity, quorum int, follower
 			tightest = Limit{BytesPerSecond: rate, Slot: slot, Returning: true}
 		}
 		if f.MaxLogRate > 0 && f.MaxLogRate < tightest.BytesPerSecond && c.maxLag != NoLagBound {
-			tightest = Limit{BytesPerSecond: f.MaxLogRate, Slot: slot, Returning: true, headerBytes: entryHeaderBytes}
+			tightest = Limit{BytesPerSecond: f.MaxLogRate, Slot: slot, Returning: true, forCopy: true}
 		}
 	}
 	if limit := c.returningSpareLimit(quorum, followers); limit.BytesPerSecond < tightest.BytesPerSecond {
@@ -172,6 +190,7 @@ func (c *Credit) Tick(now time.Duration, activity Activity, quorum int, follower
 	if !math.IsInf(tightest.BytesPerSecond, 1) {
 		c.limit = tightest
 	}
+	c.paidUntil = min(c.paidUntil, now+c.limit.longestDebt())
 }
 
 // measureFreeRate updates the moving average of the log's growth, unless a follower is limiting it.

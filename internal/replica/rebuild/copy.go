@@ -96,7 +96,7 @@ func (r *Receiver) nextCopyStep() {
 	if replacement := r.replacementForLostTarget(newest); replacement != noCheckpoint {
 		r.host.Probe("rebuild: the target became unavailable")
 		c.lostTarget, c.everLostTarget = true, true
-		c.donorsLackRoom = c.donorsLackRoom || r.peers.anyLacksRoomFor(r.now, c.target)
+		c.tightDonors |= r.peers.lackingRoomFor(r.now, c.target)
 		r.setTarget(replacement, false)
 		return
 	}
@@ -104,9 +104,10 @@ func (r *Receiver) nextCopyStep() {
 	newer := newest.Base.Index > c.target.Base.Index
 	switch c.phase {
 	case copyingSegments:
+		r.recheckTightDonors()
 		mayPin := c.hasSegments() && !r.awaitsCompaction()
 		if newer {
-			r.setTarget(newest, mayPin && !c.donorsLackRoom)
+			r.setTarget(newest, mayPin && !c.donorsLackRoom())
 		} else if mayPin {
 			r.pinPlanned()
 		}
@@ -230,7 +231,7 @@ func (r *Receiver) requestCheckpoint() checkpointRequest {
 	if blockedWithoutTarget && r.peers.allPolled(r.now) && r.needsCheckpoint() {
 		return checkpointNeeded
 	}
-	if c.requestedAt == 0 && c.hasPlan() && !c.pinnedEarly && !c.donorsLackRoom && r.copyNearlyDone() {
+	if c.requestedAt == 0 && c.hasPlan() && !c.pinnedEarly && !c.donorsLackRoom() && r.copyNearlyDone() {
 		c.requestedAt = r.now
 		c.requestedAfter = c.planned.Base.Index
 	}
@@ -293,7 +294,7 @@ func (r *Receiver) onPlanned(plan copyPlan, err error) {
 		// Pin the target if the only missing segments are those that are new since the last plan.
 		// Following the latest checkpoint can get no closer than that, and sometimes not so close: see [trail].
 		// If donors keep no segments, the copy must first have them all.
-		nearest := trailing || r.holdsAll(plan.overdue) && !c.donorsLackRoom
+		nearest := trailing || r.holdsAll(plan.overdue) && !c.donorsLackRoom()
 		c.pinned = c.pinned || nearest && !r.awaitsCompaction()
 	}
 	c.plan = plan

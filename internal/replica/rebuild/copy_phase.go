@@ -94,7 +94,8 @@ type checkpointCopy struct {
 
 	lostTarget     bool // a target has become unavailable since the plan was made
 	everLostTarget bool // that has happened during this copy, so even a target that isn't pinned is leased
-	donorsLackRoom bool // a pinned target was lost because a donor had no room for its segments
+
+	tightDonors vsr.SlotSet // the donors that had no room for a lost target's segments; emptied once one of them has room
 
 	// A replica that installs an old checkpoint then has much log to execute. So shortly before
 	// the copy pins its target, it asks the primary, once, for a new checkpoint.
@@ -125,6 +126,9 @@ func (c *checkpointCopy) reset() {
 }
 
 func (c *checkpointCopy) active() bool { return c.phase != idle }
+
+// donorsLackRoom reports whether a pin would be lost again, because the donors would not keep its segments.
+func (c *checkpointCopy) donorsLackRoom() bool { return c.tightDonors != 0 }
 
 // awaitsPlan reports whether the target's manifest has yet to be read.
 func (c *checkpointCopy) awaitsPlan() bool { return c.phase == fetchingManifest || c.phase == planning }

@@ -47,6 +47,7 @@ type Donor struct {
 	lease            lease
 	mayHaveInherited bool          // the store may still keep the last process's lease
 	startedAt        time.Duration // the time of the first tick or message
+	tightFreeBytes   int64         // the free space when the disk was last tight
 
 	compressor   compressor
 	diskLimit    rate.DiskLimit
@@ -110,6 +111,9 @@ func (d *Donor) update(now time.Duration, local Local) {
 	d.startedAt = cmp.Or(d.startedAt, now)
 	d.now = now
 	d.local = local
+	if local.DiskTight {
+		d.tightFreeBytes = local.DiskFreeBytes
+	}
 }
 
 // tick samples the donor's condition, and expires the lease. copyingAtSpeed says whether any
@@ -163,6 +167,7 @@ func (d *Donor) onPoll(from vsr.Slot, m inventoryRequest, copying bool) {
 	offer := inventory{
 		First: first, Last: last, Checkpoint: d.local.Store.Checkpoint, Membership: d.local.Membership,
 		Leased: d.lease.checkpoint, LeaseLacksRoom: d.lease.lacksRoom,
+		SpareBytes: max(d.local.DiskFreeBytes-d.tightFreeBytes, 0),
 		Report: rate.Report{
 			Sent:          m.Sent,
 			LogRate:       d.logRate.bytesPerSecond,

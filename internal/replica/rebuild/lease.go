@@ -21,7 +21,7 @@ const (
 // It keeps the segments that receivers say they lack, but only while the disk has room to spare.
 //
 // The store keeps a lease across a restart. The new process offers that checkpoint to nobody
-// until a receiver names it, and gives it up if none does in time.
+// until a receiver names it, and gives it up if none does in time, or if the disk is tight.
 type lease struct {
 	checkpoint storage.Checkpoint // or noCheckpoint
 	segments   int                // as last given to the store
@@ -82,7 +82,7 @@ func (d *Donor) beginLease(wanted storage.Checkpoint) bool {
 func (d *Donor) updateLease() {
 	l := &d.lease
 	if l.checkpoint == noCheckpoint {
-		if d.mayHaveInherited && (d.now-d.startedAt > leaseTimeouts*d.config.Timeout || d.local.DiskShort) {
+		if d.mayHaveInherited && (d.now-d.startedAt > leaseTimeouts*d.config.Timeout || d.local.DiskTight) {
 			d.endLease()
 		}
 		return

@@ -78,3 +78,16 @@ func TestADonorKeepsALackedEntryOnlyForAWhileAndOnlyOnADiskWithRoom(t *testing.T
 		}
 	}
 }
+
+func TestARestartedDonorGivesUpItsOldLeaseOnceTheDiskIsTight(t *testing.T) {
+	w := newWorld(t, 1, usual, 5)
+	donor := w.nodes[1]
+	inherited := donor.checkpoint
+	donor.restart()
+	donor.behind, donor.diskTight = false, true
+	donor.Lend(inherited, storage.AllSegments)
+	donor.runFor(time.Second)
+	if donor.pinned != noCheckpoint {
+		t.Errorf("the store keeps %v", donor.pinned.Base.Point)
+	}
+}

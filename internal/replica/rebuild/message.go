@@ -43,6 +43,8 @@ type inventory struct {
 	Membership  vsr.Membership     // as the donor's log shows it
 	// LeaseLacksRoom says that the donor has given up the segments of Leased, to spare its disk.
 	LeaseLacksRoom bool
+	// SpareBytes is the free space that the donor has gained since its disk was last tight.
+	SpareBytes int64
 	rate.Report
 }
 
@@ -145,6 +147,7 @@ func (m inventory) walk(c *wire.Codec) message {
 	c.Bool(11, &m.CommitsSlow)
 	c.Bool(12, &m.OutsideQuorum)
 	c.Bool(13, &m.LeaseLacksRoom)
+	number(c, 14, &m.SpareBytes)
 	c.End()
 	return m
 }

@@ -3,6 +3,7 @@ package rebuild
 import (
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 )
 
@@ -49,7 +50,8 @@ func (g *backlogGrowth) observe(now time.Duration, workBytes int64, logBytes flo
 			return
 		}
 		const weight = 1 - 1.0/growthSamples
-		g.addedBytes = weight*g.addedBytes + float64(workBytes-g.workBefore)
+		// History cannot go on shrinking, so a fall in the backlog says nothing about the future.
+		g.addedBytes = max(weight*g.addedBytes+float64(workBytes-g.workBefore), 0)
 		g.logBytes = weight*g.logBytes + logBytes - g.logBefore
 	}
 	g.sampledAt, g.workBefore, g.logBefore = now, workBytes, logBytes
@@ -84,7 +86,7 @@ func (r *Receiver) followingStalls() bool {
 // shouldPinEarly reports whether to pin the planned target, although many of its segments are missing.
 // If writes must be slowed either way, the copy takes the way that slows them less.
 func (r *Receiver) shouldPinEarly() bool {
-	if r.copy.donorsLackRoom || r.awaitsCompaction() || !r.followingStalls() {
+	if r.copy.donorsLackRoom() || r.awaitsCompaction() || !r.followingStalls() {
 		return false
 	}
 	return r.logRateToPin() >= min(r.progress.throughput.FreeLogRate(), r.logRateToFollow())
@@ -93,7 +95,7 @@ func (r *Receiver) shouldPinEarly() bool {
 // logRateToFollow returns the log's rate at which new history would take growthShare of the link.
 func (r *Receiver) logRateToFollow() float64 {
 	copyRate, _ := r.progress.throughput.MeanRates()
-	return growthShare * copyRate / max(r.copy.growth.amplification(), 0)
+	return growthShare * copyRate / r.copy.growth.amplification()
 }
 
 // stagingRoom returns the disk space that the planned checkpoint leaves for staged log, including what is already staged.
@@ -124,7 +126,7 @@ func (r *Receiver) neededLogRate() int64 {
 	if c.pinned {
 		limit = min(limit, r.logRateToPin())
 	}
-	if c.donorsLackRoom || r.followingStalls() && !r.awaitsCompaction() && !r.shouldPinEarly() {
+	if c.donorsLackRoom() || r.followingStalls() && !r.awaitsCompaction() && !r.shouldPinEarly() {
 		limit = min(limit, r.logRateToFollow())
 	}
 	// Fewer writes do not help a disk that is too small for the checkpoint itself.
@@ -134,7 +136,24 @@ func (r *Receiver) neededLogRate() int64 {
 	return int64(max(limit, leastWriteShare*freeRate))
 }
 
-// anyLacksRoomFor reports whether a donor has given up a leased checkpoint's segments, to spare its disk.
-func (s *peerSet) anyLacksRoomFor(now time.Duration, c storage.Checkpoint) bool {
-	return s.any(now, func(p *peer) bool { return p.inventory.Leased == c && p.inventory.LeaseLacksRoom })
+// recheckTightDonors lets the copy pin again, once a donor that lacked room could keep all that the copy lacks.
+// It is not enough that the donor is no longer tight, since giving up the lease's segments can bring that about.
+func (r *Receiver) recheckTightDonors() {
+	c := &r.copy
+	hasRoom := func(p *peer) bool {
+		return c.tightDonors.Has(p.slot) && p.inventory.SpareBytes > r.checkpointBytesLeft()
+	}
+	if r.peers.any(r.now, hasRoom) {
+		c.tightDonors = 0
+	}
+}
+
+// lackingRoomFor returns the donors that have given up a leased checkpoint's segments, to spare their disks.
+func (s *peerSet) lackingRoomFor(now time.Duration, c storage.Checkpoint) (donors vsr.SlotSet) {
+	for _, p := range s.all {
+		if p.flow.Fresh(now) && p.inventory.Leased == c && p.inventory.LeaseLacksRoom {
+			donors |= vsr.SetOf(p.slot)
+		}
+	}
+	return donors
 }
