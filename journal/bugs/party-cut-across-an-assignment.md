@@ -10,6 +10,6 @@
 
 **Fix.** A party's page token carries its ownership, and the check that ends a feed also fails the page, with `REASSIGNED`. An account that was opened after the cut does not count.
 
-**Test.** `TestAPartysCutFailsIfAnAssignmentComesBetweenItsPages` in `internal/server`.
+**Test.** `TestAPartysCutFailsIfAnAssignmentComesBetweenItsPages` in `internal/server`. The check's script now stops at that failure, which it did not expect.
 
 **Cost.** A replica of a5bef346 refuses such a token, so during the upgrade a party may have to begin a cut again.

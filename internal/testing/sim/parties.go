@@ -131,7 +131,10 @@ func (w *world) checkSight(p *process, query *replica.Query, id ledger.ScopedID,
 		if shown.Remainder != nil {
 			legs = append(legs, shown.Remainder.Legs...)
 		}
-		if len(legs) == 0 || len(books.VisibleLegs(legs, viewer, reference.books.Owner)) < len(legs) || shown.Writer != "" || shown.Conditions != nil || shown.Sweep != nil {
+		// The ending of a hold in which the party's legs were spent has no legs, and must then have no memo either.
+		hold, _ := reference.hold(keyOf(id), at)
+		bareEnding := r == gotEnd && len(shown.Memo) == 0 && hold != nil && books.VisibleLegs(booked(hold).Legs, viewer, reference.books.Owner) != nil
+		if len(legs) == 0 && !bareEnding || len(books.VisibleLegs(legs, viewer, reference.books.Owner)) < len(legs) || shown.Writer != "" || shown.Conditions != nil || shown.Sweep != nil {
 			violate(soundness, "%v shows party %d the record %+v", p, viewer, shown)
 		}
 	}
