@@ -60,6 +60,9 @@ func try(mark knownbug.Mark) error {
 	outcome := "still shows"
 	if err == nil {
 		outcome = "DID NOT SHOW; if it is fixed, remove its mark"
+		if bytes.Contains(output, []byte("--- SKIP")) {
+			outcome = "was skipped; -v says what it needs"
+		}
 	}
 	if !*verbose {
 		output = nil
