@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 )
 
@@ -81,6 +83,29 @@ func TestAWatermarkThatIsRestoredAloneCostsNoHistory(t *testing.T) {
 	restore()
 	c.start(4, c.disks[4].Clone())
 	if state := c.machines[4].replica.protocol.DiskState(); state != vsr.Unvouched {
+		t.Errorf("the disk is %v", state)
+	}
+}
+
+// As tar does on XFS, the backup reads the stamp last. The replica is idle from then on.
+func TestABackupThatReadsTheStampAfterTheLastWriteCountsAsACopy(t *testing.T) {
+	knownbug.Open(t, "slow-backup-in-place-passes")
+	c := newRestartable(t)
+	watermarkLast(c)
+	c.payAndRecord()
+	finishLog, restoreLog := beginBackup(t, c.disks[4], "wal")
+	finishMark, restoreMark := beginBackup(t, c.watermarks[4].(*memfs.FS), ".")
+	finishMark()
+	finishLog()
+	c.payAndRecord()
+	stamp, err := vfs.ReadFile(c.disks[4], "wal/stamp")
+	restoreLog()
+	restoreMark()
+	if err := errors.Join(err, c.disks[4].Overwrite("wal/stamp", stamp)); err != nil {
+		t.Fatal(err)
+	}
+	c.start(4, c.disks[4].Clone())
+	if state := c.machines[4].replica.protocol.DiskState(); state != vsr.Copied {
 		t.Errorf("the disk is %v", state)
 	}
 }

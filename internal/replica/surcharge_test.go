@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/base/status"
 	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica/headroom"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // newClusterWithWideHold returns a cluster with an open hold of the most legs, and a write that releases a little of that hold.
@@ -97,5 +98,25 @@ func TestAWriteThatDoesNotFitTheDisksJoinsNoOtherWritesEntry(t *testing.T) {
 	}
 	if len(large) != 20 || slices.ContainsFunc(large, func(err error) bool { return !errors.Is(err, ErrNoSpace) }) {
 		t.Errorf("the writes that do not fit end with %v", large)
+	}
+}
+
+func TestAWriteThatDoesNotFitTheDisksTakesNoOtherWriteOfItsGatewayWithIt(t *testing.T) {
+	knownbug.Open(t, "refused-cut-takes-payments-with-it")
+	c, _ := newClusterWithWideHold(t)
+	m, got := c.machines[4], make([]error, 5)
+	m.after(0, func() {
+		for i := range got {
+			op := ledger.Op{Kind: ledger.Transfer, ID: ledger.ID{99, byte(i)}, Debit: ledger.ID{1}, Credit: ledger.ID{2}, Amount: 1}
+			prepared := m.replica.Prepare(Write{Ops: op.Append(nil), Count: 1})
+			if i == 3 {
+				prepared.Surcharge.DiskBytes = int(c.primary().replica.space.Report().FreeBytes)
+			}
+			m.replica.Submit(prepared, func(_ []ledger.Receipt, err error) { got[i] = err })
+		}
+	})
+	c.runFor(time.Second)
+	if err := errors.Join(slices.Delete(got, 3, 4)...); err != nil {
+		t.Errorf("the writes that fit end with %v", err)
 	}
 }

@@ -132,8 +132,9 @@ func (w *world) checkSight(p *process, query *replica.Query, id ledger.ScopedID,
 			legs = append(legs, shown.Remainder.Legs...)
 		}
 		// The ending of a hold in which the party's legs were spent has no legs, and must then have no memo either.
-		hold, _ := reference.hold(keyOf(id), at)
-		bareEnding := r == gotEnd && len(shown.Memo) == 0 && hold != nil && books.VisibleLegs(booked(hold).Legs, viewer, reference.books.Owner) != nil
+		hold, end := reference.hold(keyOf(id), at)
+		allSpent := hold != nil && end != nil && books.VisibleLegs(booked(end).HoldLegs, viewer, reference.books.Owner) == nil
+		bareEnding := r == gotEnd && len(shown.Memo) == 0 && allSpent && books.VisibleLegs(booked(hold).Legs, viewer, reference.books.Owner) != nil
 		if len(legs) == 0 && !bareEnding || len(books.VisibleLegs(legs, viewer, reference.books.Owner)) < len(legs) || shown.Writer != "" || shown.Conditions != nil || shown.Sweep != nil {
 			violate(soundness, "%v shows party %d the record %+v", p, viewer, shown)
 		}
