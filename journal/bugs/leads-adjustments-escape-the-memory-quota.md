@@ -11,5 +11,6 @@
 **Fix.** The quota counts every list in an operation. A body is read in chunks, which are freed as they are decoded.
 
 **Test.** `TestEveryListInAnOperationCountsAgainstTheMemoryQuota` covers the counting, and only the script covers the garbage. Its heap now reaches 228 to 236 MiB.
+The script passed six runs of seven. In the other, on a busy machine, the heap grew by 345 MiB where the script allows 320. That was not traced.
 
 **Cost.** A full batch of wide adjustments takes 30 MB of the quota.
