@@ -82,10 +82,11 @@ func TestOlderEntriesUnderASealedControlFileCostTheHistory(t *testing.T) {
 	}
 }
 
-func TestAStopBindsNoCopyThatWasPutInPlaceOfTheDirectory(t *testing.T) {
+func TestARenewalOrAStopBindsNoCopyThatWasPutInPlaceOfTheDirectory(t *testing.T) {
 	disk, l := seatedDisk(t)
 	swapped := disk.Copy()
 	l.fs, l.control.disk = swapped, swapped
+	check(t, l.renewIfDue(&vsr.Entry{Age: renewalPeriod}))
 	check(t, l.Seal())
 	requireState(t, swapped, copied)
 }

@@ -12,7 +12,7 @@ func init() {
 		copyMutant("copy-over-a-retired-disk-passes", "WrittenOverTheOriginal", patch{"storage/wal/binding.go", `return c.renew()`, `return c.rebind()`}),
 		copyMutant("copy-in-place-passes-until-a-stop", "ExposedAfterAMinute", patch{"storage/wal/renewal.go", `return l.control.renew()`, `return nil`}),
 		copyMutant("copy-of-older-entries-passes", "UnderASealedControlFile", patch{"storage/wal/renewal.go", `last >= 0 {`, `last >= 0 && false {`}),
-		copyMutant("copy-is-bound-by-a-stop", "AStopBindsNoCopy", patch{"storage/wal/renewal.go", ` && id.Born == c.binding.controlBorn`, ` && id.Born != 0`}),
+		copyMutant("copy-is-bound-by-a-renewal", "AStopBindsNoCopy", patch{"storage/wal/renewal.go", ` && id.Born == c.binding.controlBorn`, ` && id.Born != 0`}),
 		{name: "copy-is-founded", tests: []string{"./internal/testing/sim", "-run=NoFoundingOnACopy"}, patches: []patch{{"consensus/vsr/founding.go", `if report.Copied {`, `if report.Copied && false {`}}},
 		moveMutant("move-gives-a-copy-history", patch{"storage/move/move.go", `copied || err != nil {`, `copied && false || err != nil {`}),
 		moveMutant("move-finishes-any-attempt", patch{"storage/move/move.go", `if begun == decided {`, `if begun != "" {`}),

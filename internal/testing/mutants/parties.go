@@ -8,7 +8,7 @@ func init() {
 		}
 	}
 	served, simulated := judgedBy("./internal/server", "-run=APartyMoves"), judgedBy(simulator, "-run=TestPaymentSeeds")
-	archived := judgedBy("./internal/server", "-run=APartySees")
+	archived, wide := judgedBy("./internal/server", "-run=APartySees"), judgedBy("./internal/server", "-run=APartyFollowsAWideHold")
 	served("party-debits-any-account", "execution/ledger/party.go", `a.ownerOf(o) == c.Writer.party`, `o != 0`)
 	served("party-transfers-from-any-row", "execution/ledger/transfer.go", `debit.extra() != uint32(c.Writer.party)`, `debit.extra() > maxParty`)
 	simulated("restart-loses-the-owners-in-rows", "execution/ledger/restore.go", `row.setOwner(a.directory.owner(o))`, `row.setOwner(0)`)
@@ -20,11 +20,11 @@ func init() {
 	served("party-sees-a-decline", "execution/ledger/sight.go", `case r.Outcome != Applied,`, `case r.Outcome == 0,`)
 	last := &mutants[len(mutants)-1] // the prefilter would hide the record too
 	last.patches = append(last.patches, patch{"execution/ledger/filter.go", `r.Outcome == Applied && (finder`, `(finder`})
-	served("party-misses-the-end-of-a-spent-hold", "execution/ledger/ending.go", `c.Holds.NamesSpentLegs && `, `c == nil && `)
-	served("party-misses-a-wide-extension", "execution/ledger/adjust_rules.go", ` && !extends)`, `)`)
-	served("party-gets-a-hidden-legs-index", "execution/ledger/sight.go", `c.Leg = len(changedLegs)`, ``)
-	served("listed-hold-is-never-partial", "front/api/lists_calls.go", `max(understands, streamcodec.AdjustVersion)`, `min(understands, streamcodec.AdjustVersion)`)
-	served("party-cut-spans-an-assignment", "front/api/cut.go", `if page.Ownership != 0 {`, `if page.Ownership == 1 {`)
+	judgedBy("./internal/server", "-run=APartyIsToldTheState")("party-misses-the-end-of-a-spent-hold", "execution/ledger/ending.go", `c.Holds.NamesSpentLegs && `, `c == nil && `)
+	wide("party-misses-a-wide-extension", "execution/ledger/adjust_rules.go", ` && !extends)`, `)`)
+	wide("party-gets-a-hidden-legs-index", "execution/ledger/sight.go", `c.Leg = len(changedLegs)`, ``)
+	wide("listed-hold-is-never-partial", "front/api/lists_calls.go", `max(understands, streamcodec.AdjustVersion)`, `min(understands, streamcodec.AdjustVersion)`)
+	judgedBy("./internal/server", "-run=APartysCutFails")("party-cut-spans-an-assignment", "front/api/cut.go", `if page.Ownership != 0 {`, `if page.Ownership == 1 {`)
 	served("party-sees-any-balance", "replica/answer.go", `account.Party != q.Viewer`, `false`)
 	served("party-looks-up-any-id", "front/api/parties.go", `*space != caller && !holds`, `*space != caller && !holds && false`)
 	archived("party-sees-any-archived-hold", "front/api/archived_hold.go", `found.hold, found.end = sight.RedactHold(found.hold, found.end)`, ``)
