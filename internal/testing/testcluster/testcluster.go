@@ -5,6 +5,7 @@ package testcluster
 import (
 	"context"
 	"fmt"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -138,10 +139,13 @@ func (c *Cluster) StartFront(front config.Front) (stop func()) {
 	_, err := c.Client(client.Options{}).AllowFront(c.Within(time.Minute), client.Front{Name: front.Name, Writers: []string{"*", "party/*"}})
 	c.Must(err)
 	p := c.start(filepath.Join(c.Dir, front.Name+".log"), "front", "--config", c.ConfigPath(), "--name", front.Name)
-	stop = func() { kill(p) }
+	stop = func() { kill(p, front.Client) }
 	c.Cleanup(stop)
 	return stop
 }
+
+// shownLogBytes is how much of each process's log a failed test shows.
+const shownLogBytes = 2 << 10
 
 func (c *Cluster) start(logPath string, arguments ...string) *exec.Cmd {
 	c.Helper()
@@ -153,12 +157,23 @@ func (c *Cluster) start(logPath string, arguments ...string) *exec.Cmd {
 	_, err = p.StdinPipe()
 	c.Must(err)
 	c.Must(p.Start())
+	c.Cleanup(func() {
+		if text, err := os.ReadFile(logPath); err == nil && c.Failed() {
+			c.Logf("the end of %s:\n%s", filepath.Base(logPath), text[max(0, len(text)-shownLogBytes):])
+		}
+	})
 	return p
 }
 
-func kill(p *exec.Cmd) {
+// kill ends a process, and reserves its ports, so that no other test gets them before the process starts again.
+func kill(p *exec.Cmd, addresses ...string) {
 	_ = p.Process.Kill()
 	_ = p.Wait()
+	for _, address := range addresses {
+		if parsed, err := netip.ParseAddrPort(address); err == nil {
+			_, _ = loopback.Reserve(int(parsed.Port()), 1) // fails if a proxy or a later process of this test has the port
+		}
+	}
 }
 
 // Signal sends a signal to a running replica.
@@ -167,7 +182,7 @@ func (c *Cluster) Signal(slot int, s syscall.Signal) { _ = c.processes[slot].Pro
 // Kill ends a replica's process at once, if there is one.
 func (c *Cluster) Kill(slot int) {
 	if p := c.processes[slot]; p != nil {
-		kill(p)
+		kill(p, c.Config.Replicas[slot].Client, c.Config.Replicas[slot].Peer)
 		delete(c.processes, slot)
 	}
 }
