@@ -32,6 +32,8 @@ func Reserve(first, count int) (addresses []string, err error) {
 	return addresses, nil
 }
 
+// leaveInTimeWait makes a connection, and ends the listener's side of it first, because that side enters TIME_WAIT.
+// Closing is not enough for that: a process that is being started holds a copy of each socket.
 func leaveInTimeWait(listener net.Listener) error {
 	dialled, err := net.Dial("tcp", listener.Addr().String())
 	if err != nil {
@@ -39,7 +41,7 @@ func leaveInTimeWait(listener net.Listener) error {
 	}
 	accepted, err := listener.Accept()
 	if err == nil {
-		err = accepted.Close() // the end that closes first enters TIME_WAIT
+		err = errors.Join(accepted.(*net.TCPConn).CloseWrite(), accepted.Close())
 	}
 	return errors.Join(err, dialled.Close())
 }

@@ -1,8 +1,11 @@
 package loopback
 
 import (
+	"context"
 	"net"
+	"os/exec"
 	"slices"
+	"sync"
 	"testing"
 )
 
@@ -28,5 +31,31 @@ func TestReservedPortGoesOnlyToWhoeverNamesIt(t *testing.T) {
 	}
 	for _, address := range reserved {
 		listen(address)
+	}
+}
+
+// Until it has started its program, a child holds a copy of every socket. So closing a socket may do nothing yet.
+func TestAPortStaysReservedWhileOtherProcessesStart(t *testing.T) {
+	ctx, stop := context.WithCancel(t.Context())
+	var starting sync.WaitGroup
+	for range 4 {
+		starting.Go(func() {
+			for ctx.Err() == nil {
+				_ = exec.Command("true").Run()
+			}
+		})
+	}
+	defer starting.Wait()
+	defer stop()
+	reserved := map[string]bool{}
+	for range 1500 {
+		addresses, err := Reserve(0, 1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if reserved[addresses[0]] {
+			t.Fatalf("%s was reserved twice", addresses[0])
+		}
+		reserved[addresses[0]] = true
 	}
 }
