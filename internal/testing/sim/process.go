@@ -258,8 +258,8 @@ func (p *process) SendUrgent(to vsr.Slot, parts ...[]byte) {
 func (p *process) SendBulk(to vsr.Slot, parts ...[]byte) {
 	if line := &p.bulk[to]; len(line.queue) < bulkFrames {
 		frame := bytes.Join(parts, nil)
-		if p.machine.corruptsBulk && p.w.chance(0.5) {
-			frame[len(frame)-1-p.w.rand.IntN(len(parts[len(parts)-1]))] ^= 1 << p.w.rand.IntN(8)
+		if data := parts[len(parts)-1]; p.machine.corruptsBulk && p.w.chance(0.5) && len(data) > 0 { // a probe may have only a header
+			frame[len(frame)-1-p.w.rand.IntN(len(data))] ^= 1 << p.w.rand.IntN(8)
 		}
 		line.queue = append(line.queue, frame)
 		if len(line.queue) == 1 {
