@@ -151,3 +151,13 @@ The starved fronts had sent connections away, and grpc-go dialled the same front
 | 480,000, the thin client | 60 | 1.3 | 424 | 1.3% there; more where a generator sent late |
 
 So sixty fronts cost the replicas no more than twenty, and a front holds 16,000 connections in 0.45 GB. A million sessions, and 450,000 single reads a second, were not tried.
+
+## The fourth question for separate machines
+
+Single runs of a5bef346 had a p99 of 89 to 231 ms from 40,000 grpc-go sessions, against 25 to 49 ms on 42 connections, and a rebuild under payments took 1.4 times what its link needs.
+On one machine of 32 cores, real grpc-go, ten fronts and five replicas take each other's processors, so their shares of the tail cannot be told apart. So:
+
+1. **With no shared cores, how much of that tail is the generator's, the fronts' and the cluster's, steady and in a rebuild?**
+2. **What holds a rebuild below its link's speed there?**
+
+That needs five machines for the replicas, five for generators and five for the ten fronts.
