@@ -27,11 +27,29 @@ Only the last was built. The others were weighed on paper.
 
 The stamp extends the control file's binding to the last second, without a sync before any commit. It is read where that binding is, so a start, `verify` and `move` agree, and a hole is judged afterwards.
 
+## The order in which a backup reads
+
+The first stamp held only birth times, and [a backup that read it last passed](bugs/slow-backup-in-place-passes.md). It now holds the watermark too.
+
+| After the restore, the stamp | What exposes the backup |
+|---|---|
+| Is an earlier one than the last | Its birth time |
+| Is the last, read late or skipped by the restore, beside an older log or checkpoint | Its commit |
+| Is the last, beside an older hard state | Its view |
+| Is the last, beside a log that was read during writes and so has a hole | Its commit, against the old end to which the hole would be mended |
+| Was deleted, because the backup's listing lacked it | Nothing. So a replica makes a stamp as it starts, even before it has a watermark. |
+
+Stamps no longer follow the watermark's writes. A hung watermark device had stopped them, and an idle replica never repeated one that had failed.
+
+Renewing the stamp while idle was the other option. It costs two syncs a second for ever, and still misses a backup that ends just before a power cut.
+
 ## False alarms
 
 - The contents are synced before the rename, so no crash makes them differ from the file. A corrupt stamp fails its checksum, and proves nothing.
-- The stamp also holds the birth time of `wal/`, and counts only there. `move` copies it like any file, also in a5bef346.
-- A start removes an overwritten stamp once the control file says that the disk is a copy.
+- The stamp also holds the birth time of `wal/`, and its own counts only there. `move` copies it like any file, also in a5bef346.
+- The view and the commit are durable before the stamp names them, as for a watermark. They hold after a move too. The stamp of another log, as after a salvage, proves nothing.
+- A log with proof of damage has lost its history anyway. It is not called a copy, and can be mended if its old end reaches the stamp.
+- A start removes a stamp that is overwritten or not reached, once the control file says what follows from that.
 - a5bef346 ignores the file, which stays true. Only a directory that was restored in place under a5bef346 counts as a copy, once, at its next upgrade.
 
 Five replicas went from a5bef346 to this design, back (three of them through a5bef346's `move`), forward again and through a power cut. None counted as a copy.

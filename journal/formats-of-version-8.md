@@ -27,7 +27,7 @@ Several fixes need to change those, and were made side by side. One version for 
 | Posting lists | [Assignments and conditions have postings](what-a-party-sees.md). The stamp and the archive's directories carry the format. | None: each build ignores the other's lists |
 | Pages of the log | A party's page and request have `ownership`, outside `fields_checksum`. A failure has `reassigned`, inside it. | None: a5bef346 ignores the first, and so never gets the second |
 | Settings | The list of earlier logs may go on, after a zero entry, with the logs that a restore or a salvage has replaced. `Health.forks` and a front's policy repeat it. | `vsr.Version8`, when the log begins; `understands` of 8 in a ping |
-| `wal/stamp` | A new file, which holds its own birth time and that of `wal/`. | None: a5bef346 ignores it |
+| `wal/stamp` | A new file, which holds its own birth time, that of `wal/`, and the view and commit that the disk has reached. | None: a5bef346 ignores it |
 | An adjustment's record | [It may list only the changed legs](what-an-operation-costs.md). A flag beside `captured` says so, also in the API. | `HoldRules.ListsChangedLegs`; `understands` of 8 |
 | An adjusted hold's row and records | A flag says that spent legs still count. | `HoldRules.KeepsSpentLegs` |
 | The record of a resolve or an expiry | [It also has the hold's spent legs](bugs/party-feed-never-ends-a-hold.md), after a zero byte. No reader gets those. | `HoldRules.NamesSpentLegs` |

@@ -19,15 +19,19 @@ type watermarkFlag struct {
 	Watermark string `placeholder:"FILE" help:"The replica's watermark, if it is started with --watermark. By default DIR.CLUSTER-SLOT.watermark."`
 }
 
-// shortfall describes the committed entries that a directory's watermark records and its log lacks. It returns "" if there
+// shortfall describes the committed entries that a directory's watermark or stamp records and its log lacks. It returns "" if there
 // are none. It prints a note if the default watermark is absent, and fails if a named one is.
 func (f watermarkFlag) shortfall(ctx context.Context, dataDir string, label datadir.Label, log *vsr.Disk) (string, error) {
 	data, err := vfs.ReadOnly(dataDir)
 	if err != nil {
 		return "", err
 	}
+	var inStamp string
 	if overwritten, _ := wal.Overwritten(data); overwritten { // a stamp that cannot be read proves nothing
 		return fmt.Sprintf("a backup has been written over %s, so the log may lack any commit since that backup", dataDir), nil
+	}
+	if stamped, _ := wal.Stamped(data); log.LacksCommitsOf(stamped) {
+		inStamp = fmt.Sprintf("the log ends at entry %d, and lacks the committed entry %d that its stamp records", log.Head().Index, stamped.Stored.Index)
 	}
 	path := cmp.Or(f.Watermark, server.DefaultWatermark(dataDir, label.Cluster, label.Slot))
 	parent, err := vfs.ReadOnly(filepath.Dir(path))
@@ -50,5 +54,5 @@ func (f watermarkFlag) shortfall(ctx context.Context, dataDir string, label data
 	case log.LacksCommitsOf(*mark):
 		return fmt.Sprintf("the log ends at entry %d, and lacks the committed entry %d that %s records", log.Head().Index, mark.Stored.Index, path), nil
 	}
-	return "", nil
+	return inStamp, nil
 }

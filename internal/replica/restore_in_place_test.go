@@ -3,12 +3,14 @@ package replica
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/execution/statemachine"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
+	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 )
 
@@ -89,7 +91,7 @@ func TestAWatermarkThatIsRestoredAloneCostsNoHistory(t *testing.T) {
 
 // As tar does on XFS, the backup reads the stamp last. The replica is idle from then on.
 func TestABackupThatReadsTheStampAfterTheLastWriteCountsAsACopy(t *testing.T) {
-	knownbug.Open(t, "slow-backup-in-place-passes")
+	t.Parallel()
 	c := newRestartable(t)
 	watermarkLast(c)
 	c.payAndRecord()
@@ -107,5 +109,56 @@ func TestABackupThatReadsTheStampAfterTheLastWriteCountsAsACopy(t *testing.T) {
 	c.start(4, c.disks[4].Clone())
 	if state := c.machines[4].replica.protocol.DiskState(); state != vsr.Copied {
 		t.Errorf("the disk is %v", state)
+	}
+}
+
+// The backup reads each kind of file before, between or after two payments. The replica is idle from then on.
+func TestABackupInPlaceIsExposedWheneverItReadsEachFile(t *testing.T) {
+	t.Parallel()
+	const moments = 3
+	kinds := []string{"stamp", "promise", ".log"}
+	c := newRestartable(t)
+	watermarkLast(c)
+	var read [moments]*memfs.FS
+	for i := range read {
+		c.payAndRecord()
+		read[i] = c.disks[4].Clone()
+	}
+	names, err := c.disks[4].List("wal")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for order := range moments * moments * moments {
+		readAt := []int{order % moments, order / moments % moments, order / moments / moments}
+		disk := c.disks[4].Clone()
+		for _, name := range names {
+			if kind := slices.IndexFunc(kinds, func(kind string) bool { return strings.HasSuffix(name, kind) }); kind >= 0 {
+				data, err := vfs.ReadFile(read[readAt[kind]], "wal/"+name)
+				if err := errors.Join(err, disk.Overwrite("wal/"+name, data)); err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+		stored, storeErr := statemachine.Inspect(disk)
+		log, err := wal.Inspect(disk, stored.Checkpoint.Base)
+		if err := errors.Join(storeErr, err); err != nil {
+			t.Fatal(err)
+		}
+		if current := readAt[0] == moments-1 && readAt[2] == moments-1; log.Disk.EverSeated != current {
+			t.Errorf("with %v read at %v, the disk has %+v", kinds, readAt, log.Disk.HardState)
+		}
+	}
+}
+
+// A restore that deletes what its backup had not listed would otherwise delete the first stamp.
+func TestAReplicaHasAStampBeforeItHasAWatermark(t *testing.T) {
+	t.Parallel()
+	c := newRestartable(t)
+	watermarkLast(c)
+	c.cutOff = vsr.SetOf(4)
+	c.start(4, memfs.New())
+	c.runFor(time.Second)
+	if _, err := vfs.ReadFile(c.disks[4], "wal/stamp"); err != nil {
+		t.Error(err)
 	}
 }

@@ -11,15 +11,16 @@ import (
 
 // A watermarkWriter stores the protocol's watermarks, on a lane of its own. The protocol decides
 // when. A failed write does not stop the replica, since the data disk is not affected.
-// With each watermark it renews the data directory's stamp, on another lane, so that neither device holds up the other.
+// It puts the same marks in the data directory's stamp, on another lane, so that neither device holds up the other.
 type watermarkWriter struct {
 	*shared
 	file    *watermark.File // nil if the replica keeps no watermark
 	failing bool            // the last write failed, and that has been logged
 
-	stampDue     bool // a watermark has been begun since the last stamp was
-	stamping     bool // a stamp is being written
-	stampFailing bool // the last stamp failed, and that has been logged
+	stamped      *vsr.Watermark // what this process has last put in the stamp, or nil
+	nextStampAt  time.Duration  // when the next stamp may begin
+	stamping     bool           // a stamp is being written
+	stampFailing bool           // the last stamp failed, and that has been logged
 
 	wentBackAt time.Time // see [status.ColdStart.WentBackAt]
 }
@@ -63,20 +64,27 @@ func (w *watermarkWriter) logStart() {
 func (w *watermarkWriter) step() {
 	if mark := w.protocol.NextWatermark(); mark != nil {
 		w.store(*mark)
-		w.stampDue = true
 	}
-	if w.stampDue && !w.stamping {
-		w.stamp()
+	if w.file == nil || w.stamping || w.now < w.nextStampAt {
+		return
+	}
+	// The mark is zero until the protocol has one. That stamp only makes sure that the file exists.
+	if mark, _ := w.protocol.Watermark(); w.stamped == nil || mark != *w.stamped && mark != (vsr.Watermark{}) {
+		w.stamp(mark)
 	}
 }
 
-func (w *watermarkWriter) stamp() {
-	w.stampDue, w.stamping = false, true
+// stamp begins to renew the stamp. After a failure, step tries again.
+func (w *watermarkWriter) stamp(mark vsr.Watermark) {
+	w.stamping, w.nextStampAt = true, w.now+w.tuning.Watermark
 	w.env.Go(work.Stamp, func() func() {
-		err := wal.Stamp(w.config.FS)
+		err := wal.Stamp(w.config.FS, mark)
 		return func() {
 			if err != nil && !w.stampFailing {
 				w.logger.Warn("cannot renew the log's stamp, so a recent backup that is written over the data directory could pass for the original; check the data disk", "error", err)
+			}
+			if err == nil {
+				w.stamped = &mark
 			}
 			w.stamping, w.stampFailing = false, err != nil
 		}

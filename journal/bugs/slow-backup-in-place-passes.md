@@ -1,6 +1,6 @@
 # A backup that reads the stamp after the last write passes, although its log is older
 
-**Status: open.** No fix has been tried yet.
+**Status: fixed.**
 
 **Found by** an independent check of [the stamp](../a-stamp-in-the-data-directory.md).
 
@@ -9,6 +9,9 @@ Restored in place on all five, it served under the same log id without 30 of 40 
 
 **Cause.** The stamp proves only that its own file was not put back, and an idle replica never renews it.
 
-**Fix to try.** Store the committed point in the stamp, and count the disk as a copy if its log lacks that point.
+**Fix.** The stamp also holds the view and the commit that the disk has reached. A disk that falls short of either counts as a copy. So [every order of reading](../a-stamp-in-the-data-directory.md#the-order-in-which-a-backup-reads) is exposed.
+The finder's script now ends with five `copied` disks, which serve nothing.
 
-**Test.** `TestABackupThatReadsTheStampAfterTheLastWriteCountsAsACopy` in `internal/replica` is expected to fail.
+**Tests.** `TestABackupThatReadsTheStampAfterTheLastWriteCountsAsACopy` and `TestABackupInPlaceIsExposedWheneverItReadsEachFile` in `internal/replica`, and `stamp_test.go` in `internal/storage/wal`.
+
+**Cost.** One more stamp at each start, off the commit path. A log whose last write is damaged after it was stamped counts as a copy, where without a watermark that damage passed for a power cut.

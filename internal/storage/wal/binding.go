@@ -64,11 +64,11 @@ func (c *controlFile) exposeCopy() error {
 
 // isCopy reports whether the state that has been read was stored in other files, or has been written back over these.
 func (c *controlFile) isCopy() (_ bool, err error) {
-	if c.overwritten, err = Overwritten(c.disk); err != nil || c.copies == 0 {
+	if c.stampIsSpent, err = Overwritten(c.disk); err != nil || c.copies == 0 {
 		return false, err
 	}
 	present, err := bindingOf(c.disk, controlName, c.state.newestFile)
-	return c.overwritten || c.binding.isCopy(present), err
+	return c.stampIsSpent || c.binding.isCopy(present), err
 }
 
 // ErrLinked reports a copy that was made with hard links.
@@ -105,10 +105,10 @@ func AsCopy(state vsr.HardState) vsr.HardState {
 
 // renew durably binds the state to the present files. The state then shows whether the disk is a copy, so the stamp need not.
 func (c *controlFile) renew() error {
-	if err := c.bindAnew(); err != nil || !c.overwritten {
+	if err := c.bindAnew(); err != nil || !c.stampIsSpent {
 		return err
 	}
-	c.overwritten = false
+	c.stampIsSpent = false
 	return removeStamp(c.disk)
 }
 

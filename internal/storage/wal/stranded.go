@@ -124,10 +124,13 @@ func WithoutHistory(state vsr.HardState) vsr.HardState {
 	return state
 }
 
+// holeAfterLoss returns the hole of a disk that has forgotten. A disk with an earlier hole has acknowledged nothing since.
+func (l *Log) holeAfterLoss(found *replay) vsr.Hole { return cmp.Or(l.hole(found), found.disk.Hole) }
+
 // admitLoss stores that the disk has no history, and then keeps the stranded entries, which may be the only copies.
 // It must precede makeConsistent, which removes the evidence.
 func (l *Log) admitLoss(found *replay) error {
-	hole := cmp.Or(l.hole(found), found.disk.Hole) // a disk with an earlier hole has acknowledged nothing since
+	hole := l.holeAfterLoss(found)
 	found.disk.HardState = WithoutHistory(found.disk.HardState)
 	found.disk.Hole = hole
 	state := l.control.state
