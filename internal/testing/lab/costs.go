@@ -77,6 +77,13 @@ func readSchedulerTime(pid int) (sum schedulerTime) {
 // machineTicks are the kernel's counts of time, over the cores on which the lab may run.
 type machineTicks struct{ all, idle, stolen int64 }
 
+// sharesSince returns the shares of the time in which programs used the cores, and in which a hypervisor took them.
+func (t machineTicks) sharesSince(earlier machineTicks) (busy, stolen float64) {
+	all := float64(t.all - earlier.all)
+	stolen = ratio(float64(t.stolen-earlier.stolen), all)
+	return ratio(all-float64(t.idle-earlier.idle), all) - stolen, stolen
+}
+
 func readMachineTicks() (sum machineTicks) {
 	var allowed unix.CPUSet
 	text, err := os.ReadFile("/proc/stat")
@@ -178,9 +185,7 @@ func (p *Phase) summarizeCosts(slots int, minSleep time.Duration) {
 	p.Generator = InstrumentCost{cost(from.generator, to.generator), p.LatenessP99Ms > tolerableMs}
 	p.EmulatorLateShare = ratio(float64(to.links.LateWrites-from.links.LateWrites), float64(to.links.Writes-from.links.Writes))
 	p.Emulator = InstrumentCost{cost(from.emulator, to.emulator), p.EmulatorLateShare > 0.01}
-	ticks := float64(to.machine.all - from.machine.all)
-	p.MachineStolen = ratio(float64(to.machine.stolen-from.machine.stolen), ticks)
-	p.MachineBusy = ratio(ticks-float64(to.machine.idle-from.machine.idle), ticks) - p.MachineStolen
+	p.MachineBusy, p.MachineStolen = to.machine.sharesSince(from.machine)
 }
 
 // ratio is zero where the quotient is not a number, which JSON could not hold.

@@ -5,8 +5,6 @@ package lab
 import (
 	"fmt"
 	"math"
-	"os"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -46,12 +44,8 @@ func freeBytes(dir string) int64 {
 }
 
 func availableMemory() int64 {
-	text, _ := os.ReadFile("/proc/meminfo")
-	for line := range strings.Lines(string(text)) {
-		var kibibytes int64
-		if _, err := fmt.Sscanf(line, "MemAvailable: %d", &kibibytes); err == nil {
-			return kibibytes << 10
-		}
+	if bytes, found := memoryFigure("MemAvailable"); found {
+		return bytes
 	}
 	return math.MaxInt64
 }

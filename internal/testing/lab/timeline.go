@@ -29,6 +29,7 @@ type sample struct {
 	replicas []replicaSample // by slot
 	voterLag uint64          // operations between the first voter and the last
 	unlisted uint64          // the most records that a voter has in no posting list
+	machine  machineSample
 }
 
 type replicaSample struct {
@@ -39,8 +40,11 @@ type replicaSample struct {
 	lag    uint64  // entries that it knows to be committed, and has not executed
 	copied float64 // the share of its rebuild that is done
 
-	diskTotals diskSample
-	copy       status.Rebuild
+	diskTotals  diskSample
+	copy        status.Rebuild
+	servedBytes int64 // as a donor
+	index       status.Index
+	background  []status.BackgroundIO
 }
 
 // keepTimeline samples the replicas until ctx ends, and prints the progress.
@@ -58,7 +62,7 @@ func (l *lab) keepTimeline(ctx context.Context) {
 }
 
 func (l *lab) takeSample() sample {
-	now := sample{replicas: make([]replicaSample, len(l.members))}
+	now := sample{replicas: make([]replicaSample, len(l.members)), machine: sampleMachine(l.workspace.dir)}
 	for slot, m := range l.members {
 		var dir string
 		l.locked(func() { dir = m.dir })
@@ -75,7 +79,7 @@ func (l *lab) takeSample() sample {
 		g := &now.replicas[slot]
 		if s := &m.instance.status; m.running() {
 			g.lag = s.Commit - min(s.Applied, s.Commit)
-			g.diskTotals = sampleDisk(s)
+			g.diskTotals, g.servedBytes, g.index, g.background = sampleDisk(s), s.Rebuild.BytesServed, s.Index, s.BackgroundIO
 		}
 		g.role = m.role()
 		if m.instance.rebuilding() {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -97,11 +98,16 @@ func (fs *FS) open(name string, mode vfs.Mode, open func(string, vfs.Mode) (vfs.
 
 // Rename implements [vfs.FS].
 func (fs *FS) Rename(from, to string) error {
-	err := fs.FS.Rename(from, to)
-	if _, generated := fs.numbers[to]; err == nil && !generated && path.Dir(to) == "blobs" {
+	if err := fs.FS.Rename(from, to); err != nil || path.Dir(to) != "blobs" {
+		return err
+	}
+	if temporary := path.Ext(to) != ""; temporary { // the replica means to overwrite the file
+		return detach(filepath.Join(fs.dir, to))
+	}
+	if _, generated := fs.numbers[to]; !generated {
 		go fs.Pool.shareOrWarn(fs.dir, to)
 	}
-	return err
+	return nil
 }
 
 // Space describes a disk that has room for the history twice.

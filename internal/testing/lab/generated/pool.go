@@ -57,6 +57,14 @@ func (p Pool) share(dir, name string) error {
 	return errors.Join(os.Rename(link, own), outside.Remove(filepath.Base(link)+".old"))
 }
 
+// detach puts an empty file in the place of a link to the pool. It leaves any other file as it is.
+func detach(path string) error {
+	if info, err := os.Lstat(path); err != nil || info.Mode().IsRegular() {
+		return err
+	}
+	return errors.Join(os.Remove(path), os.WriteFile(path, nil, 0o600))
+}
+
 // copyAtomically never replaces a file, because a reader of that file would keep its space in use.
 func copyAtomically(from, to string) error {
 	source, err := os.Open(from)
