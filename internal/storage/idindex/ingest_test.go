@@ -88,3 +88,31 @@ func TestASettlingIndexSplitsItsBacklogInFewParts(t *testing.T) {
 	}
 	check(t, findAll(t, x, 1, ids))
 }
+
+// A copy leaves as many runs of time-ordered ids as may be open. No new id checks those, so merging them would save nothing.
+func TestNewIDsDoNotCauseMergesOfRunsThatTheyNeverCheck(t *testing.T) {
+	const segmentIDs, oldSegments, newSegments = 500, 3000, 300
+	const history = segmentIDs * oldSegments
+	rng := newRand()
+	old := generate(history, func(i int) [16]byte { return v7(rng, testEpoch-10*history+uint64(4*i)) })
+	written := func(old [][16]byte, ids [][16]byte) int64 {
+		x := open(t, memfs.New(), Options{MemoryBytes: 16 << 20, BlockBytes: 256, StepBytes: 1 << 10})
+		ingest(t, x, old, func() {})
+		before := x.Stats().WrittenBytes
+		feed(t, x, uint64(len(old)+1), ids, segmentIDs)
+		if x.runs.count > maxUnpartitionedRuns+maxCompactionInputs {
+			t.Errorf("%d runs are open", x.runs.count)
+		}
+		return (x.Stats().WrittenBytes - before) / int64(len(ids))
+	}
+	for name, ids := range map[string][][16]byte{
+		"mixed":        mixedIDs(rng, newSegments*segmentIDs),
+		"time-ordered": generate(newSegments*segmentIDs, func(i int) [16]byte { return v7(rng, testEpoch+uint64(4*i)) }),
+	} {
+		alone, afterHistory := written(nil, ids), written(old, ids)
+		t.Logf("%s: %d bytes for each new id, and %d after a long history", name, alone, afterHistory)
+		if afterHistory > alone+20 {
+			t.Error("the history has cost each new id more than one further write")
+		}
+	}
+}

@@ -161,7 +161,7 @@ func (p *planner) assess() {
 	tooManyFiles := len(young) > maxUnpartitionedRuns+maxCompactionInputs
 	overdue := n.overdueBytes > 0 && (reads > urgentReads || p.mode == settling)
 	// Shared times make nothing urgent while the index serves, since one batch of late ids can mark every run.
-	tooManyChecks := presentWeightOf(young)+partitionWeight > urgentChecks ||
+	tooManyChecks := sumOver(young, (*run).presentWeight)+partitionWeight > urgentChecks ||
 		p.mode == settling && weightOf(young)+partitionWeight > urgentChecksSettling
 	// Each run takes some blocks however few its ids. A compaction frees those, but only while it still has the space to run.
 	wastesSpace := int64(len(young)*blocksPerRun*p.disk.blockBytes)/diskBytesPerID > p.diskIDs
@@ -241,33 +241,45 @@ func (p *planner) complete(plan *compactionPlan, into partition) *compactionPlan
 func spanOf(runs []*run) span { return span{runs[0].span.first, runs[len(runs)-1].span.end} }
 
 // tiered plans a tiered compaction in the first list that has too many runs.
+//
+// Checks and files have a limit each. A run that no new id checks counts only as a file, and so is never merged to save checks.
 func (p *planner) tiered() *compactionPlan {
+	maxFiles := maxUnpartitionedRuns
+	if p.mode == ingesting {
+		maxFiles -= (maxParallelism - 1) * maxCompactionInputs // one compaction alone is slower than a fast copy
+	}
 	for number, list := range slices.Backward(p.runs.lists[:]) {
 		into := partition(number)
 		if into != unpartitioned && p.mode == settling && p.need.overdueBytes > 0 {
 			break // full compactions are about to write these runs again
 		}
-		if weightOf(list) <= p.maxChecks(into) && len(list) <= maxUnpartitionedRuns {
-			continue
-		}
-		// The runs of unfinished compactions will soon be gone, so they don't count.
-		var best tier
-		weight, count := 0.0, 0
-		for _, stretch := range p.stretches(list) {
-			best = p.cheapestTier(stretch, best)
-			weight, count = weight+weightOf(stretch), count+len(stretch)
-		}
-		if p.mode == ingesting {
-			count += (maxParallelism - 1) * maxCompactionInputs // one compaction alone is slower than a fast copy
-		}
-		if best.runs == nil || weight <= p.maxChecks(into) && count <= maxUnpartitionedRuns {
-			continue
-		}
-		if plan := p.plan(best.runs, into); plan != nil {
+		if plan := p.reduce(list, (*run).weight, p.maxChecks(into)); plan != nil {
 			return plan
+		}
+		if len(list) > maxUnpartitionedRuns {
+			if plan := p.reduce(list, func(*run) float64 { return 1 }, float64(maxFiles)); plan != nil {
+				return plan
+			}
 		}
 	}
 	return nil
+}
+
+// reduce plans the tiered compaction that lowers the weight of a list most cheaply, if that weight is above a limit.
+func (p *planner) reduce(list []*run, weigh func(*run) float64, limit float64) *compactionPlan {
+	if sumOver(list, weigh) <= limit {
+		return nil
+	}
+	// The runs of unfinished compactions will soon be gone, so they don't count.
+	var best tier
+	var weight float64
+	for _, stretch := range p.stretches(list) {
+		best, weight = p.cheapestTier(stretch, weigh, best), weight+sumOver(stretch, weigh)
+	}
+	if best.runs == nil || weight <= limit {
+		return nil
+	}
+	return p.plan(best.runs, list[0].partition)
 }
 
 // maxChecks returns the weight above which a list needs a tiered compaction.
@@ -298,7 +310,7 @@ type tier struct {
 // segments while execution adds new ones. A compaction is worth doing if its output is at least 3.5
 // times its largest input, which makes the write amplification logarithmic. An output of more than
 // half the cap need only be 1.5 times its largest input, since more is seldom possible.
-func (p *planner) cheapestTier(stretch []*run, best tier) tier {
+func (p *planner) cheapestTier(stretch []*run, weigh func(*run) float64, best tier) tier {
 	into := stretch[0].partition
 	limit := min(p.retained/runCapDivisor, into.maxSpan())
 	for i, first := range stretch {
@@ -315,10 +327,10 @@ func (p *planner) cheapestTier(stretch []*run, best tier) tier {
 				break
 			}
 			largest = max(largest, stretch[j].size())
-			weight, heaviest = weight+stretch[j].weight(), max(heaviest, stretch[j].weight())
+			weight, heaviest = weight+weigh(stretch[j]), max(heaviest, weigh(stretch[j]))
 			nearCap := 2*total > limit
 			growsEnough := 2*total >= 7*largest || nearCap && 2*total >= 3*largest
-			if cost := float64(total) / (weight - heaviest); growsEnough && (best.runs == nil || cost < best.cost) {
+			if cost := float64(total) / (weight - heaviest); growsEnough && weight > heaviest && (best.runs == nil || cost < best.cost) {
 				best = tier{stretch[i : j+1], cost}
 			}
 		}

@@ -94,19 +94,14 @@ func (r *run) presentWeight() float64 {
 	if r.sections[random].ids > 0 {
 		return max(r.checks(), minRandomChecks)
 	}
-	return max(r.checks(), oftenChecked)
+	return r.checks()
 }
 
-func weightOf(runs []*run) (weight float64) {
-	for _, r := range runs {
-		weight += r.weight()
-	}
-	return weight
-}
+func weightOf(runs []*run) float64 { return sumOver(runs, (*run).weight) }
 
-func presentWeightOf(runs []*run) (weight float64) {
+func sumOver(runs []*run, value func(*run) float64) (sum float64) {
 	for _, r := range runs {
-		weight += r.presentWeight()
+		sum += value(r)
 	}
-	return weight
+	return sum
 }
