@@ -77,6 +77,7 @@ func (r *run) corrupt() bool { return !r.sound() }
 // sum returns the check word of the lists, and of the derived fields that a search uses.
 func (set *runSet) sum() uint64 {
 	sum := set.partitioned.first + set.partitioned.end + uint64(len(set.covered)+len(set.shares))
+	sum += address(set.withRandom) + uint64(len(set.withRandom))
 	for _, s := range set.shares {
 		sum += addressOf(s.filter)
 		if s.partitioned {
@@ -115,12 +116,12 @@ func (s *search) trusts(runs *runSet, within span) bool {
 	if runs.check != runs.sum() {
 		return false
 	}
-	young := runs.lists[unpartitioned]
-	first, end := overlappingRange(young, within)
-	if first > 0 && !young[first-1].soundFor(random) || end < len(young) && !young[end].soundFor(random) {
-		return false
-	}
 	for c := range classes {
+		young := runs.unpartitionedWith(c)
+		first, end := overlappingRange(young, within)
+		if first > 0 && !young[first-1].soundFor(random) || end < len(young) && !young[end].soundFor(random) {
+			return false
+		}
 		if first < end && len(s.lookupsOf(c)) > 0 && !s.trustsList(young[first:end], c) {
 			return false
 		}

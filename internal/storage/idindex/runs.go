@@ -25,6 +25,7 @@ type runSet struct {
 	covered     coverage      // the positions that are indexed for every hash
 	partitioned span          // the least span that includes all partitioned runs
 	shares      []filterShare // one for each shared filter of a run with random ids, and one for no filter
+	withRandom  []*run        // the unpartitioned runs that have random ids; there may be hundreds of others
 	count       int
 	bytes       int64
 	ids         [classes]int64 // including expired ids that no compaction has dropped yet
@@ -41,8 +42,19 @@ func (set *runSet) uses(sf *sharedFilter) bool {
 	return slices.ContainsFunc(set.shares, func(s filterShare) bool { return s.filter == sf })
 }
 
-func (set *runSet) noteShare(r *run) {
-	if r.sections[random].ids > 0 && !set.uses(r.shared) {
+// unpartitionedWith returns a list that includes every unpartitioned run with ids of a class.
+func (set *runSet) unpartitionedWith(c class) []*run {
+	if c == random {
+		return set.withRandom
+	}
+	return set.lists[unpartitioned]
+}
+
+func (set *runSet) noteRandomIDs(r *run) {
+	if r.partition == unpartitioned {
+		set.withRandom = append(set.withRandom, r)
+	}
+	if !set.uses(r.shared) {
 		set.shares = append(set.shares, filterShare{r.shared, r.partition != unpartitioned}) // partitioned runs come first
 	}
 }
@@ -117,6 +129,7 @@ func (set *runSet) prune(firstWanted uint64) {
 // summarize updates the totals, and each run's latest time.
 func (set *runSet) summarize() {
 	set.generation++
+	set.withRandom = nil
 	set.partitioned, set.shares, set.count, set.bytes, set.ids = span{}, set.shares[:0], 0, 0, [classes]int64{}
 	for p := range set.lists {
 		var latest timeBucket
@@ -128,7 +141,9 @@ func (set *runSet) summarize() {
 			if r.partition != unpartitioned {
 				set.partitioned = cmp.Or(set.partitioned, r.span).union(r.span)
 			}
-			set.noteShare(r)
+			if r.sections[random].ids > 0 {
+				set.noteRandomIDs(r)
+			}
 			set.count++
 			set.bytes += r.blocks() * int64(r.blockBytes)
 			for c := range classes {
