@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/base/status"
+	"github.com/ledgerlog/ledgerlog/internal/load"
 )
 
 const (
@@ -161,6 +162,15 @@ func (l *lab) beginPhase(ctx context.Context, name string) {
 		for _, f := range l.fronts {
 			l.profiles.Go(func() { l.profile(ctx, f.Name, f.pprof, name) })
 		}
+	}
+}
+
+// announcePhases prints each phase's main figures, which the report repeats once the run has been checked.
+func (l *lab) announcePhases(stats *load.Stats) {
+	for _, p := range l.phases {
+		s := stats.Summary(boundary(p.from), boundary(p.to), "")
+		l.progress("%s: %.0f s, p50 %.2f ms, p99 %.2f ms, p99.9 %.2f ms, %d failed calls",
+			p.name, s.Seconds, s.P50Ms, s.P99Ms, s.P999Ms, s.Refused+s.Unknown+s.FailedReads)
 	}
 }
 
