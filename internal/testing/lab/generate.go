@@ -55,8 +55,8 @@ func (s *Scenario) checkGenerated() error {
 		return errors.New("preload.generated.memo_bytes must be between 0 and 1024")
 	case int64(s.Preload.Size)/int64(minRecordBytes+g.MemoBytes) > maxGeneratedIDs:
 		return errors.New("preload.generated holds at most 12 billion transfers: raise its memo_bytes")
-	case s.Preload.Size == 0 || s.Preload.SegmentSize != 0 || s.Load.Accounts < recording.MinFillerAccounts:
-		return errors.New("preload.generated needs preload.size, no preload.segment_size, and at least 4 accounts")
+	case s.Preload.Size == 0 || s.Load.Accounts < recording.MinFillerAccounts:
+		return errors.New("preload.generated needs preload.size, and at least 4 accounts")
 	case s.Load.Script().HasPayments() || s.needs(volatileDisk):
 		return errors.New("preload.generated works neither with load.payments nor with a loss of power")
 	}
@@ -79,7 +79,7 @@ func (l *lab) generate(ctx context.Context, dirs []string) (p Preloaded, err err
 	}
 	l.progress("opening %d accounts, and generating %s of history", s.Load.Accounts, formatBytes(int64(s.Preload.Size)))
 	data, openings := l.workspace.path("generated"), s.preloadSpec()
-	openings.Bytes = 0
+	openings.Bytes, openings.SegmentBytes = 0, 0
 	if p, err = openings.make(ctx, data); err != nil {
 		return p, fmt.Errorf("preloading: %w", err)
 	}
@@ -93,7 +93,7 @@ func (l *lab) generate(ctx context.Context, dirs []string) (p Preloaded, err err
 	}
 	history, err := generated.Build(ctx, data, generated.Options{
 		Shape: s.Load.Shape, MemoBytes: g.MemoBytes, TimeOrdered: g.TimeOrdered, Bytes: int64(s.Preload.Size),
-		IndexMemory: openings.IndexMemory, Stored: g.Stored,
+		SegmentBytes: int64(s.Preload.SegmentSize), IndexMemory: openings.IndexMemory, Stored: g.Stored,
 	})
 	if err != nil {
 		return p, fmt.Errorf("generating history: %w", err)

@@ -1,6 +1,7 @@
 package generated
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -25,12 +26,13 @@ import (
 
 // Options say what history [Build] makes.
 type Options struct {
-	Shape       recording.Shape // of the operations that the directory holds already
-	MemoBytes   int
-	TimeOrdered bool  // see [recording.Filler]
-	Bytes       int64 // of all history, including those operations
-	IndexMemory int64 // bytes
-	Stored      bool  // write ordinary files, which need no [FS]
+	Shape        recording.Shape // of the operations that the directory holds already
+	MemoBytes    int
+	TimeOrdered  bool  // see [recording.Filler]
+	Bytes        int64 // of all history, including those operations
+	SegmentBytes int64 // of each generated segment; zero for the log's own setting
+	IndexMemory  int64 // bytes
+	Stored       bool  // write ordinary files, which need no [FS]
 }
 
 // Build appends generated segments to the newest checkpoint of a data directory, and adds their ids to its id index.
@@ -62,7 +64,7 @@ func Build(ctx context.Context, dir string, o Options) (*History, error) {
 		o.Bytes -= s.Size
 	}
 	o.Shape.Filler = recording.Filler{First: uint64(manifest.End()) - 1, MemoBytes: o.MemoBytes, TimeOrdered: o.TimeOrdered}
-	h, chunkBytes := newHistory(o.Shape, manifest.Base.Time, settings.SegmentBytes, o.Bytes), int(settings.ChunkBytes)
+	h, chunkBytes := newHistory(o.Shape, manifest.Base.Time, cmp.Or(o.SegmentBytes, settings.SegmentBytes), o.Bytes), int(settings.ChunkBytes)
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return h.hashSegments(ctx, dir, chunkBytes, o.Stored) })
