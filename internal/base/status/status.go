@@ -227,6 +227,10 @@ type Rebuild struct {
 	BackingOff       bool          `json:"backing_off"`    // the copy is slowing for commits, or for its own disk or index
 	BytesServed      int64         `json:"bytes_served"`   // bytes sent as a donor, since the process started
 	Repaired         int64         `json:"repaired"`       // files repaired from peers, since the process started
+
+	// CommitsSlow says that this replica asks copies to slow down, because its commits have been taking longer than TolerableLatency.
+	CommitsSlow      bool          `json:"commits_slow"`
+	TolerableLatency time.Duration `json:"tolerable_latency_ns"`
 }
 
 // Active reports whether something is being copied.

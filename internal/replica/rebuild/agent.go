@@ -115,6 +115,7 @@ func (a *Agent) AllowEntries(entries, bytes int64) {
 func (a *Agent) Progress() status.Rebuild {
 	report := a.receiver.report()
 	report.BytesServed = a.donor.servedBytes
+	report.CommitsSlow, report.TolerableLatency = a.donor.commitsSlow(), a.donor.latencyGuard.Limit()
 	return report
 }
 

@@ -41,11 +41,11 @@ type replicaSample struct {
 	lag    uint64  // entries that it knows to be committed, and has not executed
 	copied float64 // the share of its rebuild that is done
 
-	diskTotals  diskSample
-	copy        status.Rebuild
-	servedBytes int64 // as a donor
-	index       status.Index
-	background  []status.BackgroundIO
+	diskTotals diskSample
+	copy       status.Rebuild
+	donor      status.Rebuild // whatever the replica's role
+	index      status.Index
+	background []status.BackgroundIO
 }
 
 // keepTimeline samples the replicas until ctx ends, and prints the progress.
@@ -80,7 +80,7 @@ func (l *lab) takeSample() sample {
 		g := &now.replicas[slot]
 		if s := &m.instance.status; m.running() {
 			g.lag = s.Commit - min(s.Applied, s.Commit)
-			g.diskTotals, g.servedBytes, g.index, g.background = sampleDisk(s), s.Rebuild.BytesServed, s.Index, s.BackgroundIO
+			g.diskTotals, g.donor, g.index, g.background = sampleDisk(s), s.Rebuild, s.Index, s.BackgroundIO
 		}
 		g.role = m.role()
 		if m.instance.rebuilding() {

@@ -48,6 +48,9 @@ type LatencyGuard struct {
 // Tripped reports whether copies should slow down.
 func (g *LatencyGuard) Tripped() bool { return g.slowRun >= slowPeriods }
 
+// Limit returns the latency above which a period is too slow.
+func (g *LatencyGuard) Limit() time.Duration { return g.baseline + g.allowance() }
+
 // Observe takes the worst commit latency of one tick, or zero if nothing committed.
 func (g *LatencyGuard) Observe(latency time.Duration, copyingAtSpeed bool) {
 	if g.atSpeed && !copyingAtSpeed {
@@ -114,7 +117,7 @@ func (g *LatencyGuard) updateBaseline(median time.Duration) {
 
 // judge counts a period that was too slow.
 func (g *LatencyGuard) judge(median time.Duration) {
-	limit := g.baseline + g.allowance()
+	limit := g.Limit()
 	if !g.atSpeed {
 		g.slowRun = 0
 		return
