@@ -161,3 +161,37 @@ On one machine of 32 cores, real grpc-go, ten fronts and five replicas take each
 2. **What holds a rebuild below its link's speed there?**
 
 That needs five machines for the replicas, five for generators and five for the ten fronts.
+
+## At 77cc9c97, before the work on full size
+
+Replicas and generators had eight cores each, and each of five machines of six cores ran two fronts. The method is that of the first table, with 11 to 15 GB of history, all unchecked and one run each.
+Each run's generators had a million busy accounts, beside ten million idle ones. These hosts mostly stole under a core. One generator lost up to 2.9, and is left out of the latencies.
+A latency is for the three other generators of the two near sites, in ms.
+
+| | The limit | 40 connections | 40,000 grpc-go sessions | The same, generators not collecting | 40,000 thin sessions | `day`'s payments, 40 connections |
+|---|---|---|---|---|---|---|
+| **Steady:** p50 | 3 | 7.4 to 8.0 | 11 to 16 | 12 to 17 | 11 to 13 | 8.6 to 9.6 |
+| **p99** | | **12** | **70, 75, 238** | **27, 28, 33** | **17, 25, 26** | 16 to 19 |
+| The generator's lateness at p99 | 0 | 0.3 to 0.5 | 9 to 74 | 2 to 5 | 0.8 to 1.1 | |
+| **In a rebuild:** p99 | | | 75 and 146 in the west; **the east collapsed** | | | 25 to 31 |
+| **From the blank start to the vote,** s | | | 131, against 102 for 12.7 GB | | | 141, against 118 for 14.8 GB |
+| Of that: finding the view / the copy / the seat | | | 0.04 / 131.4 / 0.04 | | | 0.05 / 140.9 / 0.17 |
+| *The third / the last replica, in ms from the append: p50 (p99)* | | Steady | In the rebuild | Steady | Steady | In the rebuild |
+| Received | 1 / 6 | 1.4 (2.3) / 6.8 (8.9) | 2.4 (4.8) / 7.5 (11) | 1.5 (2.0) / 6.6 (8.9) | 1.5 (2.2) / 6.9 (9.6) | 2.9 (6.0) / 8.4 (16) |
+| On disk | 1.5 / 6.5 | 1.8 (2.9) / 7.5 (10) | 3.0 (6.2) / 8.1 (12) | 1.8 (2.6) / 7.0 (10) | 1.8 (2.5) / 7.5 (11) | 3.5 (7.9) / 9.7 (22) |
+| Executed | 2.5 / 7.5 | 3.2 (4.6) / 8.9 (13) | 4.6 (8.9) / 9.4 (15) | 3.1 (4.1) / 8.6 (12) | 3.0 (3.8) / 8.4 (12) | 6.3 (13) / 12 (23) |
+| *A voter, in seconds a second:* computing | 0.02 | 0.8 to 1.0 | 0.9 to 1.3 | | 0.8 to 1.1 | 1.4 to 1.6 |
+| In the kernel, mostly sending | | 0.5 | 0.4 to 0.7 | | 0.4 to 0.5 | 0.5 to 0.7 |
+| Waiting for a processor | 0 | 0.2 to 0.3 | 0.1 to 0.6 | | 0.1 to 0.2 | 0.4 to 1.0 |
+| Its disk was busy | | 0.2 to 0.3 | 0.2 to 0.3 | | 0.2 to 0.3 | 0.3 |
+| *A generator:* computing and kernel / waiting for a processor | | 1.2 / 0.1 | 3.5 to 4.2 / 2.4 to 4.2 | 4.3 to 4.9 / 4.2 to 5.1 | 1.2 to 1.4 / 0.1 | |
+| *A front:* the same | | | 0.5 to 0.6 / 0.1 | | 0.5 / 0.1 | |
+
+**Why the last were last.**
+
+- *In a commit,* the last is the far replica, 98% of the time or more. The cluster's part does not change with the number of sessions.
+- *The spikes are the generator's collector.* They come every 7 s, with marks of 120 to 170 ms over the 370 MB that 4,000 channels keep alive. Real sessions share no heap. Without collections they vanish.
+- *Fronts add 3 to 5 ms to the median, and 5 to 13 to p99,* which the thin sessions show. A front collects every 10 to 15 s, and no spike followed that.
+- *The east collapsed 20 s into the rebuild, and did not recover in 100 s.* Hosts began to steal 2 to 3 of the 6 cores of both of its fronts' machines, and 5 to 15% of the packets were resent.
+  Connections were made anew, both generators filled their cores and sent 10 s late, and 3 million writes ended unknown. The cluster executed entries within 9 ms throughout.
+- *The rebuilder's link carried 97 to 103 MB/s of its 125,* with 5.6 of its cores idle and its disk a fifth busy. The rate control allowed 94 to 114 MB/s. The time is 1.2 to 1.3 times the limit, and the 163 s did not repeat.
