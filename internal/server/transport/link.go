@@ -26,9 +26,9 @@ const (
 	lastingReviews = 6
 	// lossMemory is about how long the reported share of lost packets looks back.
 	lossMemory = 10 * time.Second
-	// minResentBytes is what one lost packet has decayed to after lossMemory. A window that was
+	// minLostBytes is what one lost packet has decayed to after lossMemory. A window that was
 	// halved for that packet can take as long to recover.
-	minResentBytes = 500
+	minLostBytes = 500
 )
 
 // A tcpSample is what the kernel says about one socket, or the sum for a connection's sockets.
@@ -41,6 +41,7 @@ type tcpSample struct {
 
 	// These are totals since the sockets were opened.
 	sentBytes, resentBytes int64
+	spuriousBytes          int64         // the part of resentBytes that the peer has reported as duplicates, and so was late and not lost
 	bufferLimited          time.Duration // time spent with a full send buffer, and nothing left to send
 }
 
@@ -55,8 +56,13 @@ func (s *tcpSample) add(other tcpSample) {
 	s.minRoundTrip = min(s.minRoundTrip, other.minRoundTrip)
 	s.sentBytes += other.sentBytes
 	s.resentBytes += other.resentBytes
+	s.spuriousBytes += other.spuriousBytes
 	s.bufferLimited += other.bufferLimited
 }
+
+// lostBytes leaves out what TCP has resent only because a busy host delayed or reordered packets. More sockets would not cure that,
+// and striping costs half as much processor time again for each byte.
+func (s tcpSample) lostBytes() int64 { return s.resentBytes - s.spuriousBytes }
 
 // queued reports whether the round trip shows a queue on the path. The allowance is for delayed
 // acknowledgements and busy processors.
@@ -80,7 +86,7 @@ type linkMeter struct {
 	wantsStripes bool    // the last review called for more sockets
 	triedAtBytes float64 // delivered in the period of the last review that did
 
-	recentSent, recentResent float64 // bytes, decaying over lossMemory
+	recentSent, recentLost float64 // bytes, decaying over lossMemory
 }
 
 // observe takes one sample, and reports whether it completed a review.
@@ -98,13 +104,13 @@ func (m *linkMeter) observe(s tcpSample) (reviewed bool) {
 	const period = reviewSamples * sampleInterval
 	kept := 1 - period.Seconds()/lossMemory.Seconds()
 	m.recentSent = kept*m.recentSent + float64(s.sentBytes-m.reviewed.sentBytes)
-	m.recentResent = kept*m.recentResent + float64(s.resentBytes-m.reviewed.resentBytes)
+	m.recentLost = kept*m.recentLost + float64(s.lostBytes()-m.reviewed.lostBytes())
 	delivered := float64(s.sentBytes - s.resentBytes - (m.reviewed.sentBytes - m.reviewed.resentBytes))
 
 	switch {
 	case s.bufferLimited-m.reviewed.bufferLimited > time.Duration(s.sockets)*period/2:
 		m.limit = status.LimitedByBuffers
-	case m.waiting >= waitingSamples && m.recentResent >= minResentBytes:
+	case m.waiting >= waitingSamples && m.recentLost >= minLostBytes:
 		m.limit = status.LimitedByLoss
 	default:
 		m.limit = status.NoLimit
@@ -131,7 +137,7 @@ func (m *linkMeter) observe(s tcpSample) (reviewed bool) {
 func (m *linkMeter) report() status.Link {
 	link := status.Link{
 		Sockets: m.reviewed.sockets, SentBytes: m.reviewed.sentBytes, ResentBytes: m.reviewed.resentBytes,
-		Loss: m.recentResent / max(m.recentSent, 1),
+		Loss: max(m.recentLost, 0) / max(m.recentSent, 1),
 	}
 	if m.limitedRun >= lastingReviews {
 		link.LimitedBy = m.limit

@@ -38,6 +38,16 @@ const (
 
 var errBadFragment = errors.New("a fragment is too large, or has a number that was already used")
 
+// A fragmentBuffer has room for any fragment. Without their reuse, a striped copy made twice the garbage at both ends.
+type fragmentBuffer [fragmentHeaderBytes + maxFragmentBytes]byte
+
+var fragmentBuffers = sync.Pool{New: func() any { return new(fragmentBuffer) }}
+
+// newFragment returns an empty slice, which its last user should pass to freeFragment.
+func newFragment() []byte { return fragmentBuffers.Get().(*fragmentBuffer)[:0] }
+
+func freeFragment(b []byte) { fragmentBuffers.Put((*fragmentBuffer)(b[:cap(b)])) }
+
 // A stripe is one of the TCP connections that carry a striped stream.
 type stripe struct {
 	socket *socket
@@ -67,7 +77,7 @@ func (s *splitter) end() error { return s.emit(nil) }
 
 func (s *splitter) emit(data []byte) error {
 	s.lastNumber++
-	fragment := binary.LittleEndian.AppendUint64(make([]byte, 0, fragmentHeaderBytes+len(data)), s.lastNumber)
+	fragment := binary.LittleEndian.AppendUint64(newFragment(), s.lastNumber)
 	fragment = binary.LittleEndian.AppendUint16(fragment, uint16(len(data)))
 	select {
 	case s.fragments <- append(fragment, data...):
@@ -93,13 +103,14 @@ func (s *splitter) sendOn(to stripe) error {
 		case fragment = <-s.fragments:
 			heartbeat.Reset(heartbeatInterval)
 		case <-heartbeat.C:
-			fragment = make([]byte, fragmentHeaderBytes)
+			fragment = append(newFragment(), make([]byte, fragmentHeaderBytes)...)
 		case <-s.closed:
 			return net.ErrClosed
 		}
 		if _, err := to.secure.Write(fragment); err != nil {
 			return err
 		}
+		freeFragment(fragment)
 	}
 }
 
@@ -115,7 +126,8 @@ type joiner struct {
 	nextNumber uint64
 	stopped    bool
 
-	unread []byte // the rest of the fragment that is being read; used only by the reader
+	// Only the reader uses these.
+	current, unread []byte // the fragment that is being read, and the rest of it
 }
 
 func newJoiner() *joiner {
@@ -135,11 +147,12 @@ func (j *joiner) receiveFrom(from io.Reader) error {
 		if size > maxFragmentBytes {
 			return errBadFragment
 		}
-		data := make([]byte, size)
+		data := newFragment()[:size]
 		if _, err := io.ReadFull(from, data); err != nil {
 			return err
 		}
 		if number == 0 {
+			freeFragment(data)
 			continue
 		}
 		if err := j.add(number, data); err != nil {
@@ -169,13 +182,17 @@ func (j *joiner) add(number uint64, data []byte) error {
 // Read returns the stream's bytes in order. After stop, it returns those that have no gap before them.
 func (j *joiner) Read(p []byte) (int, error) {
 	if len(j.unread) == 0 {
-		j.unread = j.takeNext()
+		j.current = j.takeNext()
+		j.unread = j.current
 	}
 	if len(j.unread) == 0 {
 		return 0, io.EOF
 	}
 	n := copy(p, j.unread)
 	j.unread = j.unread[n:]
+	if len(j.unread) == 0 {
+		freeFragment(j.current)
+	}
 	return n, nil
 }
 

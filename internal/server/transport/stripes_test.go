@@ -180,3 +180,17 @@ func TestOnAQueuedPathStripesAreAddedOnlyWhileTheyHelp(t *testing.T) {
 		expect(t, fmt.Sprintf("sockets on a link of %d MB/s", capacity), sample.sockets, want)
 	}
 }
+
+// A busy host delays packets, so TCP resends some that then arrive twice. Data also waits, for the receiver's processor.
+func TestPacketsThatWereOnlyLateAddNoStripes(t *testing.T) {
+	var meter linkMeter
+	sample := tcpSample{sockets: 1, waiting: 1, roundTrip: 200 * time.Microsecond, minRoundTrip: 20 * time.Microsecond}
+	for range lastingReviews * reviewSamples {
+		sample.sentBytes += 40e6
+		sample.resentBytes += 20e3
+		sample.spuriousBytes += 20e3
+		meter.observe(sample)
+		expect(t, "wants stripes", meter.wantsStripes, false)
+	}
+	expect(t, "the loss", meter.report().Loss, 0)
+}

@@ -41,6 +41,9 @@ func (s *socket) sample() (tcpSample, bool) {
 		resentBytes:   int64(info.Bytes_retrans),
 		bufferLimited: time.Duration(info.Sndbuf_limited) * time.Microsecond,
 	}
+	if info.Total_retrans > 0 { // the kernel counts duplicates in segments, by D-SACK
+		sample.spuriousBytes = int64(float64(sample.resentBytes) * min(float64(info.Dsack_dups)/float64(info.Total_retrans), 1))
+	}
 	inFlight := int64(info.Unacked) - int64(info.Sacked) - int64(info.Lost) + int64(info.Retrans)
 	roomBytes := (int64(info.Snd_cwnd) - inFlight) * int64(info.Snd_mss)
 	if int64(info.Notsent_bytes) > max(roomBytes, 0) {
