@@ -11,13 +11,18 @@ import (
 //
 // Thinning a run is the compaction that removes garbage. An entry does not say whether its id was kept. So the
 // compaction leaves out all time-ordered entries of the thinned positions, and adds the ids that were kept.
+//
+// That compaction must write the random ids again, so it takes many adjacent runs at once, and saves their tiered compaction.
 
 const (
-	// A run is thinned once garbage is this share of its entries. That bounds both the space of
-	// garbage, and the entries that are written again for each entry that is freed.
+	// A run may be thinned once garbage is this share of its entries. That bounds the entries that are written again for each entry that is freed.
 	garbageShare = 1.0 / 4
-	// A thinned run takes in the runs before it while they have no more ids than it has, plus smallRunIDs.
-	// So the remains of many runs become a few, as the digits of a binary counter do.
+	// Such runs wait for one another until their garbage is this share of the entries of their list, or of the disk's free space.
+	waitingGarbageShare = 1.0 / 8
+	// A thinning costs little if it writes at most this many entries for each that it frees. It then need not wait.
+	cheapThinning = 1.0 / 4
+	// A thinning takes in the runs before its inputs while each has no more ids than the output so far, plus smallRunIDs, and
+	// the thinning stays cheap. So the small remains of many runs become a few, as the digits of a binary counter do.
 	smallRunIDs = 1024
 	// thinningBudgetDivisor gives the share of the memory that holds the kept ids of one thinning.
 	thinningBudgetDivisor = 16
@@ -111,19 +116,24 @@ func (p *planner) dirty(r *run) span {
 	return span{r.span.first, end}.from(max(r.cleanEnd, p.firstWanted()))
 }
 
-// wasteful reports whether so much of a run is garbage that it is worth thinning.
-func (p *planner) wasteful(r *run) bool {
-	dirty, least := p.dirty(r), garbageShare*float64(r.ids())
-	if dirty.size() == 0 || float64(r.sections[timeOrdered].ids) <= least {
-		return false
+// garbage estimates how many of a run's entries are garbage.
+func (p *planner) garbage(r *run) float64 {
+	dirty := p.dirty(r)
+	if dirty.size() == 0 {
+		return 0
 	}
 	kept, _ := p.thinned.count(dirty)
-	return (float64(dirty.size())-kept)*r.partition.share() > least
+	return min((float64(dirty.size())-kept)*r.partition.share(), float64(r.sections[timeOrdered].ids))
 }
 
-// A thinning is the preparation for thinning one run: it collects the time-ordered ids that were kept.
+// wasteful reports whether so much of a run is garbage that it is worth thinning.
+func (p *planner) wasteful(r *run) bool { return p.garbage(r) > garbageShare*float64(r.ids()) }
+
+func idsOf(r *run) float64 { return float64(r.ids()) }
+
+// A thinning is the preparation for thinning some adjacent runs: it collects the time-ordered ids that were kept.
 type thinning struct {
-	run     *run
+	run     *run // the first of them
 	from    Thinned
 	dirty   span
 	next    uint64 // the position up to which kept has the ids
@@ -131,7 +141,7 @@ type thinning struct {
 	maxKept int
 }
 
-// thin takes one step toward starting the compaction that thins a run.
+// thin takes one step toward starting the compaction that thins some runs.
 func (x *Index) thin() (more bool, err error) {
 	bg := &x.background
 	t := bg.thinning
@@ -183,13 +193,42 @@ func (x *Index) chooseThinning() *thinning {
 		return nil
 	}
 	bg.lastThinning = now
-	for r := range x.runs.all() {
-		// The rest of an unpartitioned run will soon follow, and then little of the run is left to write.
-		canWait := r.partition == unpartitioned && r.span.end > x.thinned.end()
-		if !canWait && r.sections[random].ids <= p.diskIDs && p.wasteful(r) && p.available(r) {
-			dirty := p.dirty(r)
-			return &thinning{run: r, from: x.thinned, dirty: dirty, next: dirty.first, maxKept: max(int(x.budget)/thinningBudgetDivisor/16, 1)}
+	for _, list := range x.runs.lists {
+		if runs := p.dueForThinning(list); len(runs) > 0 {
+			dirty := p.dirty(runs[0]).union(p.dirty(runs[len(runs)-1]))
+			return &thinning{run: runs[0], from: x.thinned, dirty: dirty, next: dirty.first, maxKept: max(int(x.budget)/thinningBudgetDivisor/16, 1)}
 		}
+	}
+	return nil
+}
+
+// dueForThinning returns adjacent runs of a list that should be thinned now, or none.
+func (p *planner) dueForThinning(list []*run) []*run {
+	ready := func(r *run) bool {
+		// The rest of an unpartitioned run will soon follow, and then little of the run is left to write.
+		canWait := r.partition == unpartitioned && r.span.end > p.thinned.end()
+		return !canWait && r.sections[random].ids <= p.diskIDs && p.wasteful(r) && p.available(r)
+	}
+	first := slices.IndexFunc(list, ready)
+	if first < 0 {
+		return nil
+	}
+	// Beyond these limits, the output's filters or the disk's space might not allow the compaction.
+	roomIDs := float64(min(p.diskIDs, p.splitIDs))
+	runs := list[first : first+1]
+	for end := first + 1; end < len(list) && ready(list[end]) && p.joinable(list[end-1], list[end]); end++ {
+		more := list[first : end+1]
+		if len(more) > maxCompactionInputs || sumOver(more, idsOf)-sumOver(more, p.garbage) > roomIDs {
+			return runs
+		}
+		runs = more
+	}
+	garbage, end := sumOver(runs, p.garbage), first+len(runs)
+	cheap := sumOver(runs, idsOf)-garbage <= cheapThinning*garbage+smallRunIDs
+	noMoreCanJoin := end < len(list) && list[end].span.end <= p.thinned.end()
+	takesSpace := garbage > waitingGarbageShare*min(sumOver(list, idsOf), float64(p.diskIDs))
+	if cheap || noMoreCanJoin || takesSpace {
+		return runs
 	}
 	return nil
 }
@@ -199,31 +238,61 @@ func (x *Index) planThinning(t *thinning) *compactionPlan {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
 	p := planner{Index: x, need: x.background.need, maxIDs: x.compactableIDs()}
-	r, list := t.run, x.runs.lists[t.run.partition]
-	last := slices.Index(list, r)
-	if last < 0 || r.span.end < t.dirty.end || len(x.background.compactions) == maxCompactions {
+	list := x.runs.lists[t.run.partition]
+	first := slices.Index(list, t.run)
+	if first < 0 || len(x.background.compactions) == maxCompactions {
 		return nil
 	}
-	_, keptBefore := t.from.count(span{r.span.first, t.dirty.first})
-	others := float64(keptBefore+int64(r.span.end-t.dirty.end)) * r.partition.share()
-	timeOrderedIDs := min(int64(len(t.kept.entries[timeOrdered]))+int64(others), r.sections[timeOrdered].ids)
+	end := first + 1 // the list may have changed since the thinning was chosen
+	for end < len(list) && list[end-1].span.end < t.dirty.end && p.available(list[end]) && p.joinable(list[end-1], list[end]) {
+		end++
+	}
+	t.dirty = t.dirty.within(spanOf(list[first:end])).from(p.firstWanted())
+	first -= p.smallRunsBefore(list[:end], first)
 
-	first, ids := last, timeOrderedIDs+r.sections[random].ids
-	for ; first > 0 && last-first < maxCompactionInputs-1; first-- {
-		earlier := list[first-1]
-		overlaps := earlier.span.end > t.dirty.first
-		if earlier.ids() > ids+smallRunIDs || overlaps || p.wasteful(earlier) || !p.available(earlier) || !p.joinable(earlier, list[first]) {
+	plan := p.inputsFor(list[first:end])
+	plan.thinning, plan.ids = t, expectedIDs(plan.inputs, t.run.partition)
+	timeOrderedIDs := float64(len(t.kept.entries[timeOrdered]))
+	for i := range plan.inputs {
+		in := &plan.inputs[i]
+		in.skipped = t.dirty.within(in.positions)
+		timeOrderedIDs += t.unskippedIDs(in)
+	}
+	plan.ids[timeOrdered] = min(plan.ids[timeOrdered], int64(timeOrderedIDs))
+	return p.complete(plan, t.run.partition)
+}
+
+// smallRunsBefore returns how many earlier runs to take in, when a list is thinned from an index to its end.
+func (p *planner) smallRunsBefore(list []*run, first int) (count int) {
+	garbage := sumOver(list[first:], p.garbage)
+	ids := sumOver(list[first:], idsOf) - garbage
+	for i := first - 1; i >= 0 && len(list)-i <= maxCompactionInputs; i-- {
+		earlier := list[i]
+		small := idsOf(earlier) <= min(ids, cheapThinning*garbage)+smallRunIDs
+		if !small || p.wasteful(earlier) || !p.available(earlier) || !p.joinable(earlier, list[i+1]) {
 			break
 		}
-		ids += earlier.ids()
+		ids, count = ids+idsOf(earlier), count+1
 	}
-	plan := p.inputsFor(list[first : last+1])
-	t.dirty = t.dirty.from(p.firstWanted())
-	plan.thinning, plan.inputs[last-first].skipped = t, t.dirty
-	plan.ids = expectedIDs(plan.inputs[:last-first], r.partition)
-	plan.ids[random] += expectedIDs(plan.inputs[last-first:], r.partition)[random]
-	plan.ids[timeOrdered] += timeOrderedIDs
-	return p.complete(plan, r.partition)
+	return count
+}
+
+// unskippedIDs returns about how many time-ordered ids an input has at the positions that are not skipped.
+func (t *thinning) unskippedIDs(in *input) float64 {
+	all := float64(in.run.sections[timeOrdered].ids)
+	if in.skipped.size() == 0 {
+		return all
+	}
+	_, keptBefore := t.from.count(span{in.positions.first, in.skipped.first})
+	return min(float64(keptBefore+int64(in.positions.end-in.skipped.end))*in.run.partition.share(), all)
+}
+
+// within returns the part of s that is in another span, or else the zero span.
+func (s span) within(other span) span {
+	if both := (span{max(s.first, other.first), min(s.end, other.end)}); both.first < both.end {
+		return both
+	}
+	return span{}
 }
 
 // source returns the kept ids as an input of the compaction, and the sum of their checksums.

@@ -184,6 +184,17 @@ func TestThinningFreesWhatWasNotKept(t *testing.T) {
 	}
 }
 
+// Each run was once thinned alone, and merged with the earlier ones as the digits of a binary counter are.
+func TestAKeptIDIsSeldomWrittenAgain(t *testing.T) {
+	t.Parallel()
+	l := &thinnedLog{segmentIDs: 4000, retainedSegments: 30, randomShare: 0.5, options: Options{BlockBytes: 256, StepBytes: 2048}}
+	firstWrite := l.start(t, 1).run(30).index.Stats().WrittenBytes / 30
+	l.run(120).requireAllFound()
+	if times := float64(l.index.Stats().WrittenBytes) / float64(150*firstWrite); times > 1.6 {
+		t.Errorf("the index wrote %.2f times as much as its flushes did", times)
+	}
+}
+
 // A second index for kept receipts would double the reads when memory is short.
 func TestKeptIDsCostANewRandomIDNoMoreReadsThanRetainedIDs(t *testing.T) {
 	t.Parallel()
