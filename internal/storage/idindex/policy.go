@@ -49,6 +49,9 @@ const (
 	tolerableReads = 0.01
 	// urgentReads is the reads for each new id above which overdue compactions need no credit.
 	urgentReads = 0.1
+	// maxReads is the reads for each new id above which no compaction needs credit. A compacted index costs about one read
+	// however little memory it has, so only runs that were left by a process with more memory cost so many.
+	maxReads = 4
 	// A full compaction may begin once the other runs of a partition are dueShare of the size of its
 	// largest run. The pacer normally lets it begin at about twice that share.
 	dueShare     = 1.0 / 24
@@ -76,7 +79,7 @@ type compactionPlan struct {
 	ids      [classes]int64
 	output   *run
 	split    *split    // if the compaction is part of a split, what is then left of that split
-	thinning *thinning // if the compaction thins its last input
+	thinning *thinning // if the compaction thins some of its inputs
 }
 
 // A planner chooses the next compaction. It lives for one decision, during which Index.mu is held.
@@ -121,6 +124,7 @@ func (x *Index) planCompaction() (plan *compactionPlan, _ need) {
 // choose sets p.need, and returns the compaction to begin, or nil.
 func (p *planner) choose() *compactionPlan {
 	p.runs.updateLookupShares()
+	p.noteWidening()
 	for _, s := range p.runs.covered {
 		p.retained += s.from(p.firstWanted()).size()
 	}
@@ -165,7 +169,7 @@ func (p *planner) assess() {
 		p.mode == settling && weightOf(young)+partitionWeight > urgentChecksSettling
 	// Each run takes some blocks however few its ids. A compaction frees those, but only while it still has the space to run.
 	wastesSpace := int64(len(young)*blocksPerRun*p.disk.blockBytes)/diskBytesPerID > p.diskIDs
-	tooManyRuns := tooManyChecks || tooManyFiles || wastesSpace || p.runs.count > maxRuns
+	tooManyRuns := tooManyChecks || reads > maxReads || tooManyFiles || wastesSpace || p.runs.count > maxRuns
 	n.urgent = p.mode == ingesting || tooManyRuns || overdue
 	n.crowded = tooManyFiles || weightOf(young) > 2*maxUnpartitionedChecksIngesting || partitionWeight > 1.2*maxPartitionChecksIngesting
 	p.need = n

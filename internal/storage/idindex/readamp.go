@@ -91,6 +91,9 @@ func (r *run) presentWeight() float64 {
 	if r.partition != unpartitioned {
 		return 1
 	}
+	if r.sections[random].ids > 0 && r.widens {
+		return max(r.lookupShare.byClass[timeOrdered], minRandomChecks)
+	}
 	if r.sections[random].ids > 0 {
 		return max(r.checks(), minRandomChecks)
 	}

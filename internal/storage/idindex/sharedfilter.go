@@ -139,7 +139,7 @@ func (sf *sharedFilter) keepMatches(passed, lookups []lookup) (_ []lookup, corru
 }
 
 // sharedPassRate returns the fraction of new random ids that get past the run's shared filter.
-// Compactions and the other filters are planned as if there were no widening, since a restart or a shortage of memory undoes it.
+// Splits and the other filters are planned as if there were no widening, since a restart or a shortage of memory undoes it.
 func (r *run) sharedPassRate() float64 {
 	if !r.flushedShared {
 		return 1

@@ -79,12 +79,28 @@ func (x *Index) widen() (more bool, err error) {
 	return true, nil
 }
 
+// worthWidening reports whether enough new ids are random. The caller holds x.mu.
+func (x *Index) worthWidening() bool { return x.runs.randomShare() >= minWideningShare }
+
+// canGrowFilter reports whether memory allows a wide filter with room for twice the random ids. The caller holds x.mu.
+func (x *Index) canGrowFilter() bool { return 2*x.runs.ids[random] <= x.budget.wideIDs() }
+
+// noteWidening tells each unpartitioned run whether widening takes care of its checks. Widening reads only the random ids, and
+// writes nothing, so a tiered compaction for the same purpose would cost five times the bytes. But widening waits for
+// new ids, and the runs of a copy must be cheap to check before those come. The caller holds x.mu.
+func (x *Index) noteWidening() {
+	soon := x.worthWidening() && x.canGrowFilter()
+	for _, r := range x.runs.lists[unpartitioned] {
+		r.widens = r.shared != nil || soon && (x.mode == serving || !r.ingested)
+	}
+}
+
 // chooseWidening returns the next widening, or nil.
 func (x *Index) chooseWidening() *widening {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
 	filters := x.background.sharedFilters
-	if len(filters) == 0 || x.mode != serving || x.runs.randomShare() < minWideningShare {
+	if len(filters) == 0 || x.mode != serving || !x.worthWidening() {
 		return nil
 	}
 	newest, all := filters[len(filters)-1], x.runs.ids[random]
@@ -95,8 +111,9 @@ func (x *Index) chooseWidening() *widening {
 			last, lacking = r, lacking+ids
 		}
 	}
+	// A filter that the runs would nearly fill must grow before they are read, or they would soon be read again.
 	switch {
-	case newest.room-lacking < newest.capacity/4 && 2*all <= x.budget.wideIDs():
+	case newest.room-lacking < max(newest.capacity/4, lacking) && x.canGrowFilter():
 		capacity := wideGrowth * all
 		if 2*capacity > x.budget.wideIDs() { // no larger filter could follow
 			capacity = x.budget.wideIDs()

@@ -1,8 +1,10 @@
 package idindex
 
 import (
+	"math/rand/v2"
 	"testing"
 
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 )
 
@@ -33,6 +35,28 @@ func TestWithAmpleMemoryANewIDChecksAboutOneFilter(t *testing.T) {
 	}
 	if after, _ := costOfAbsent(t, x, 2*count, absent); before < 4 || after > 1.5 {
 		t.Errorf("a new id made %.1f checks at the start, and makes %.1f now", before, after)
+	}
+}
+
+func TestARestartReadsEachRandomIDOnceAndMergesNothing(t *testing.T) {
+	const segmentIDs, newSegments = 4000, 12
+	for _, segments := range []int{20, 27, 34} {
+		count, fs, options := segments*segmentIDs, memfs.New(), Options{BlockBytes: 256, StepBytes: 2048}
+		ids, first := mixedIDs(newRand(), count+newSegments*segmentIDs), open(t, fs, options)
+		feed(t, first, 1, ids[:count-segmentIDs], segmentIDs)
+		var meter vfs.Meter
+		x := open(t, meter.Wrap(fs.Clone()), options)
+		finishWork(t, x)
+		opened := meter.ReadBytes.Load()
+		check(t, x.AddSegment(uint64(count-segmentIDs+1), ids[count-segmentIDs:count])) // its memtable was lost
+		x.Settle()
+		finishWork(t, x)
+		feed(t, x, uint64(count+1), ids[count:], segmentIDs)
+		reads := float64(meter.ReadBytes.Load()-opened) / float64(count/2*entryBytes)
+		writes := float64(x.Stats().WrittenBytes) / float64(first.Stats().WrittenBytes/int64(segments-1)*(newSegments+1))
+		if checks, _ := costOfAbsent(t, x, uint64(len(ids)), randomIDs(rand.New(rand.NewPCG(7, 7)), 1000)); reads > 1.3 || writes > 1.05 || checks > 1.5 {
+			t.Errorf("%d segments: the old ids were read %.2f times, the new ids were written %.2f times, and an id makes %.1f checks", segments, reads, writes, checks)
+		}
 	}
 }
 
