@@ -33,22 +33,31 @@ type WithIDs struct{ *View }
 
 // Collect implements [postings.Source].
 func (v WithIDs) Collect(c *postings.Collector, r postings.Range) error {
-	group, posted, latest := r.First, map[postings.Key]bool{}, postings.Key(0)
-	return v.collect(c, r, func(first ledger.Position, records []ledger.SkimmedRecord) {
-		for i := range records {
-			if at := first + ledger.Position(i); at == group+groupRecords {
-				group, latest = at, 0
-				clear(posted)
-			}
-			if id := records[i].ID; statemachine.Dated(id) && dateKey(id) != latest {
-				latest = dateKey(id)
-				if !posted[latest] {
-					c.Add(latest, group, postings.Sums{})
-				}
-				posted[latest] = true
-			}
+	dates := []dateAdder{{group: r.First, posted: map[postings.Key]bool{}}, {group: r.First, posted: map[postings.Key]bool{}}}
+	return v.collect(&postingAdder{to: c, dates: dates}, r)
+}
+
+// A dateAdder turns consecutive records into the postings of their ids' dates.
+type dateAdder struct {
+	group  ledger.Position // the first of the present group
+	posted map[postings.Key]bool
+	latest postings.Key // of the group's last dated id
+}
+
+func (a *dateAdder) add(c *postings.Collector, first ledger.Position, records []ledger.SkimmedRecord) {
+	for i := range records {
+		if at := first + ledger.Position(i); at == a.group+groupRecords {
+			a.group, a.latest = at, 0
+			clear(a.posted)
 		}
-	})
+		if id := records[i].ID; statemachine.Dated(id) && dateKey(id) != a.latest {
+			a.latest = dateKey(id)
+			if !a.posted[a.latest] {
+				c.Add(a.latest, a.group, postings.Sums{})
+			}
+			a.posted[a.latest] = true
+		}
+	}
 }
 
 // A Lookup completes the answer to a look-up from the archive, in steps like those of a [Statement].

@@ -135,8 +135,11 @@ func TestStatementsAgreeWithAPlainScan(t *testing.T) {
 // A shiftedSource makes lists that pass their checksums, and give each posting to the next account.
 type shiftedSource struct{ *View }
 
-func (s shiftedSource) Collect(c *postings.Collector, r postings.Range) error {
-	return s.scan(r, accountReader{View: s.View, account: 1}.matching(func(r *ledger.StoredRecord, sums postings.Sums) { c.Add(2, r.Position, sums) }))
+func (s shiftedSource) Collect(c *postings.Collector, r postings.Range) (err error) {
+	c.Decode(r, func() {
+		err = s.scan(r, accountReader{View: s.View, account: 1}.matching(func(r *ledger.StoredRecord, sums postings.Sums) { c.Add(2, r.Position, sums) }))
+	})
+	return err
 }
 
 func TestAListThatContradictsItsRecordsGivesNoStatement(t *testing.T) {

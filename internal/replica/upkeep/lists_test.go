@@ -40,7 +40,7 @@ func (v *listingVoter) ConfirmedPosition() order.Position    { return v.stored.P
 func (*listingVoter) Stamp(p order.Position) (uint64, error) { return uint64(p), nil }
 
 func (*listingVoter) Collect(c *postings.Collector, r postings.Range) error {
-	c.Add(1, r.First, postings.Sums{1})
+	c.Decode(r, func() { c.Add(1, r.First, postings.Sums{1}) })
 	return nil
 }
 

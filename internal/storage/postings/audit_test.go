@@ -14,9 +14,7 @@ type flippingSource struct {
 }
 
 func (s flippingSource) Collect(c *Collector, r Range) error {
-	if c.digested {
-		defer s.flip(c)
-	}
+	defer s.flip(c)
 	return s.drawnSource.Collect(c, r)
 }
 
@@ -73,7 +71,7 @@ func TestAMergeInWhichABitFlipsIsDoneAgain(t *testing.T) {
 	}
 }
 
-// A misreadingSource decodes one record wrongly in one of its calls.
+// A misreadingSource decodes one record wrongly in one of its decodings.
 type misreadingSource struct {
 	drawnSource
 	callsLeft int // before that call
@@ -81,14 +79,16 @@ type misreadingSource struct {
 }
 
 func (s *misreadingSource) Collect(c *Collector, r Range) error {
-	for p := r.First; p <= r.Last; p++ {
-		keys, sums := s.at(p)
-		if s.callsLeft == 0 && p == r.Last/2 {
-			s.flip(&keys[1], &sums)
+	c.Decode(r, func() {
+		for p := r.First; p <= r.Last; p++ {
+			keys, sums := s.at(p)
+			if s.callsLeft == 0 && p == r.Last/2 {
+				s.flip(&keys[1], &sums)
+			}
+			c.Add(keys[1], p, sums)
 		}
-		c.Add(keys[1], p, sums)
-	}
-	s.callsLeft--
+		s.callsLeft--
+	})
 	return nil
 }
 
@@ -102,6 +102,20 @@ func TestABitThatFlipsInADecodedRecordGivesNoList(t *testing.T) {
 			if _, err := new(Collector).Make(source, Range{1, 256}); !errors.Is(err, ErrCorrupted) {
 				t.Errorf("a wrong %s in reading %d gave %v", field, call, err)
 			}
+		}
+	}
+}
+
+func TestABitThatFlipsInACollectorsPlaceGivesNoList(t *testing.T) {
+	for bit := range 14 {
+		c, whole := Collector{StepPostings: 1}, Range{1, 4 * SlicePositions}
+		_, err := c.Make(drawnSource{6, 50}, whole)
+		c.next ^= 1 << bit
+		for errors.Is(err, ErrUnfinished) {
+			_, err = c.Make(drawnSource{6, 50}, whole)
+		}
+		if !errors.Is(err, ErrCorrupted) {
+			t.Errorf("a flip of bit %d gave %v", bit, err)
 		}
 	}
 }

@@ -39,17 +39,17 @@ func (r Range) maxBytesInMemory() int { return heldListBytes*int(r.Width()) + Pa
 // A Collector makes a list from postings that come in the order of their positions. It is a multi-pass sort in
 // bounded memory: each pass reads the whole range, and writes as many of the next keys as fit. Most ranges need one such pass.
 //
-// No checksum covers a record between its block and its postings. So an extra pass comes first, and takes the
-// digest to which the [audit] holds the later passes. The working memory is reused from one list to the next.
+// No checksum covers a record between its block and its postings. So the first pass decodes each record twice, and the extra
+// decoding gives the digest to which the [audit] holds the list. The working memory is reused from one list to the next.
 type Collector struct {
 	// Source is what the list is made from. The caller may replace it between calls, by a source of the same history.
 	Source Source
 	// StepPostings, unless it is zero, is about how many postings one step reads or writes. Otherwise a step is up to a whole pass.
 	StepPostings int
 
-	w        writer
-	digested bool // the first pass has ended
-	finished bool // w has written its last page
+	w         writer
+	digesting bool // the source is decoding records for the digest alone
+	finished  bool // w has written its last page
 
 	// These describe the present pass.
 	next            order.Position // the first that has not been read
@@ -57,7 +57,7 @@ type Collector struct {
 	postings        []posting
 	rare            [][2]int64 // the second and third sums of the postings that have any
 	keyBits         Key        // the union of the keys' bits
-	digest          Digest     // of the postings as they came, in the first pass
+	digest          Digest     // of the ranges and postings as they came, in the first pass
 
 	unwritten []uint64 // the sorted postings that are left, once the pass has read them all
 
@@ -117,7 +117,7 @@ func (c *Collector) Descriptor() Descriptor { return c.w.Descriptor }
 // Rewind implements [Producer].
 func (c *Collector) Rewind() {
 	c.w = writer{Descriptor: Descriptor{Range: c.w.Range, Stamp: c.w.Stamp}, out: c.w.out[:0]}
-	c.digested, c.finished = false, false
+	c.digesting, c.finished = false, false
 	c.capacity = heldPostings * int(c.w.Width())
 	c.beginPass(0)
 }
@@ -154,7 +154,7 @@ func (c *Collector) beginPass(from Key) {
 	c.keyBits, c.digest = 0, 0
 }
 
-// readSlice reads the next positions. If those end a pass, it begins the next pass, or else sorts the postings.
+// readSlice reads the next positions. If those end a pass, it sorts the postings.
 func (c *Collector) readSlice() error {
 	slice := Range{c.next, min(c.next+SlicePositions-1, c.w.Last)}
 	if err := c.Source.Collect(c, slice); err != nil {
@@ -162,16 +162,27 @@ func (c *Collector) readSlice() error {
 		return err
 	}
 	c.next = slice.Last + 1
-	switch {
-	case slice.Last < c.w.Last:
-	case !c.digested:
-		c.w.Digest, c.digested = c.digest+c.w.digest(), true
-		c.beginPass(0)
-	default:
-		c.unwritten = c.sort()
-		c.offered += len(c.postings)
+	if slice.Last < c.w.Last {
+		return nil
 	}
+	if c.fromKey == 0 {
+		c.w.Digest = c.digest
+	}
+	c.unwritten = c.sort()
+	c.offered += len(c.postings)
 	return nil
+}
+
+// Decode calls decode, which must decode the records of a range and add their postings. In the first pass it calls decode twice.
+// A source should then check that the records' bytes are still intact, since both calls would agree on a bit that flipped before them.
+func (c *Collector) Decode(r Range, decode func()) {
+	if c.fromKey == 0 {
+		c.digest += r.digest()
+		c.digesting = true
+		decode()
+		c.digesting = false
+	}
+	decode()
 }
 
 // writeSlice writes the next of the sorted postings. If those end a pass, it begins the next pass, or else finishes the list.
@@ -208,7 +219,7 @@ func (c *Collector) writeSlice() error {
 	return nil
 }
 
-// Add takes a posting. A key may have only one at each position.
+// Add takes a posting, within a call of [Collector.Decode]. A key may have only one at each position.
 func (c *Collector) Add(key Key, at order.Position, sums Sums) {
 	c.add(key, at, amounts{sums[0], sums[1], sums[2]})
 }
@@ -216,7 +227,7 @@ func (c *Collector) Add(key Key, at order.Position, sums Sums) {
 // AddMove is a faster [Collector.Add] for two postings, between whose first sums an amount moves.
 func (c *Collector) AddMove(from, to Key, at order.Position, amount int64) {
 	switch count := len(c.postings); {
-	case !c.digested:
+	case c.digesting:
 		fromWeight, toWeight := weightOf(from), weightOf(to)
 		c.digest += digestOfSums(toWeight-fromWeight, amounts{first: amount}) + digestOfPosition(fromWeight, at) + digestOfPosition(toWeight, at)
 		c.offered += 2
@@ -234,7 +245,7 @@ func (c *Collector) AddMove(from, to Key, at order.Position, amount int64) {
 
 func (c *Collector) add(key Key, at order.Position, sums amounts) {
 	c.offered++
-	if !c.digested {
+	if c.digesting {
 		weight := weightOf(key)
 		c.digest += digestOfSums(weight, sums) + digestOfPosition(weight, at)
 		return

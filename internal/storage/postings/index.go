@@ -14,7 +14,7 @@ import (
 
 // A Source is the history that lists are made from.
 type Source interface {
-	// Collect adds the postings of a range.
+	// Collect adds the postings of a range, in calls of [Collector.Decode] that cover each position once.
 	Collect(*Collector, Range) error
 	// Stamp identifies the record at a position, among the records that any history could have there.
 	Stamp(order.Position) (uint64, error)

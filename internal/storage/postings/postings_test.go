@@ -27,11 +27,13 @@ func (s drawnSource) at(p order.Position) (keys [2]Key, sums Sums) {
 }
 
 func (s drawnSource) Collect(c *Collector, r Range) error {
-	for p := r.First; p <= r.Last; p++ {
-		keys, sums := s.at(p)
-		c.Add(keys[0], p, sums)
-		c.Add(keys[1], p, sums)
-	}
+	c.Decode(r, func() {
+		for p := r.First; p <= r.Last; p++ {
+			keys, sums := s.at(p)
+			c.Add(keys[0], p, sums)
+			c.Add(keys[1], p, sums)
+		}
+	})
 	return nil
 }
 
@@ -220,15 +222,17 @@ type movingSource struct {
 }
 
 func (s movingSource) Collect(c *Collector, r Range) error {
-	for p := r.First; p <= r.Last; p++ {
-		keys, sums := s.at(p)
-		if s.asPairs {
-			c.AddMove(keys[0], keys[1], p, sums[0])
-		} else {
-			c.Add(keys[0], p, Sums{-sums[0]})
-			c.Add(keys[1], p, Sums{sums[0]})
+	c.Decode(r, func() {
+		for p := r.First; p <= r.Last; p++ {
+			keys, sums := s.at(p)
+			if s.asPairs {
+				c.AddMove(keys[0], keys[1], p, sums[0])
+			} else {
+				c.Add(keys[0], p, Sums{-sums[0]})
+				c.Add(keys[1], p, Sums{sums[0]})
+			}
 		}
-	}
+	})
 	return nil
 }
 

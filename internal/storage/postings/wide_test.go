@@ -20,11 +20,13 @@ type wideSource struct {
 func wideSums(key Key, p order.Position) Sums { return Sums{int64(p) << 40, int64(key % 3 * Key(p))} }
 
 func (s *wideSource) Collect(c *Collector, r Range) error {
-	for p := r.First; p <= r.Last; p++ {
-		for key := range Key(wideKeys) {
-			c.Add(key+1, p, wideSums(key+1, p))
+	c.Decode(r, func() {
+		for p := r.First; p <= r.Last; p++ {
+			for key := range Key(wideKeys) {
+				c.Add(key+1, p, wideSums(key+1, p))
+			}
 		}
-	}
+	})
 	s.read += r.Width()
 	if s.afterRead != nil {
 		s.afterRead()

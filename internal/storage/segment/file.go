@@ -44,7 +44,7 @@ func (f File) Read(from order.Position, limit, maxBytes int, decode Decoder) err
 		if checksum(f.firstIn(first+i), data[:size]) != binary.LittleEndian.Uint32(data[size:]) {
 			return ErrDamaged
 		}
-		if _, ok := decode(f.wanted(first+i, data[:size], from, to)); !ok {
+		if _, ok := decode(f.wanted(first+i, data[:size], binary.LittleEndian.Uint32(data[size:]), from, to)); !ok {
 			// The block has passed its checksum, so a copy from a peer would be no different.
 			return fmt.Errorf("the records from position %d on: %w", f.firstIn(first+i), wire.ErrUnknownFormat)
 		}

@@ -72,13 +72,20 @@ type Block struct {
 	First order.Position // of the block's first record
 	Skip  int            // how many records precede the wanted ones
 	Count int            // how many records are wanted
+
+	size int    // of the block's records in Data, if a [Reader] has given the block
+	sum  uint32 // their stored checksum
 }
 
+// Intact reports whether a block from a [Reader] matches its checksum. The reader has checked that,
+// so a decoder calls Intact only to learn that no bit has flipped since.
+func (b *Block) Intact() bool { return checksum(b.First, b.Data[:b.size]) == b.sum }
+
 // wanted returns the request for the records of a block that lie in [from, to).
-func (s Span) wanted(block int, data []byte, from, to order.Position) Block {
+func (s Span) wanted(block int, data []byte, sum uint32, from, to order.Position) Block {
 	first := s.firstIn(block)
 	from, to = max(from, first), min(to, first+BlockRecords)
-	return Block{Data: data, First: first, Skip: int(from - first), Count: int(to - from)}
+	return Block{Data: data, First: first, Skip: int(from - first), Count: int(to - from), size: len(data), sum: sum}
 }
 
 // A Decoder decodes the wanted records of a block, and keeps them for its caller. It returns the

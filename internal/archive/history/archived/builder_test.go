@@ -15,9 +15,11 @@ import (
 type flatSource int64
 
 func (s flatSource) Collect(c *postings.Collector, r postings.Range) error {
-	for p := r.First; p <= r.Last; p++ {
-		c.Add(postings.Key(p), p, postings.Sums{int64(s)})
-	}
+	c.Decode(r, func() {
+		for p := r.First; p <= r.Last; p++ {
+			c.Add(postings.Key(p), p, postings.Sums{int64(s)})
+		}
+	})
 	return nil
 }
 

@@ -18,11 +18,13 @@ type wideSource struct {
 }
 
 func (s *wideSource) Collect(c *postings.Collector, r postings.Range) error {
-	for p := r.First; p <= r.Last; p++ {
-		for key := range postings.Key(512) {
-			c.Add(key+1, p, postings.Sums{1})
+	c.Decode(r, func() {
+		for p := r.First; p <= r.Last; p++ {
+			for key := range postings.Key(512) {
+				c.Add(key+1, p, postings.Sums{1})
+			}
 		}
-	}
+	})
 	s.reads++
 	if s.reads%10 == 0 {
 		return errUnreachable
