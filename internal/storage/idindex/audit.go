@@ -1,31 +1,33 @@
 package idindex
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
 )
 
 // A Sampler returns the ids of some consecutive records, of which the last is just before end.
-// It returns none if they cannot be read.
+// It returns none if they cannot be read. Several calls may run at once.
 type Sampler func(end uint64) (ids [][16]byte, err error)
 
 // Matches reports whether the index describes a history that holds the positions from first up to end. It
 // looks up one id for each run, from as late in that run as it can: two histories that have parted do not meet again.
 func (x *Index) Matches(first, end uint64, sample Sampler) (bool, error) {
 	partitionsAt := x.runEnds(span{first, end})
-	for _, end := range slices.Sorted(maps.Keys(partitionsAt)) {
-		ids, err := sample(end)
-		if err != nil {
-			return false, err
-		}
-		for _, p := range partitionsAt[end] {
-			if lacks, err := x.lacksLast(ids, end, p); lacks || err != nil {
-				return false, err
+	ends := slices.Sorted(maps.Keys(partitionsAt))
+	lacks, errs := make([]bool, len(ends)), make([]error, len(ends))
+	x.scheduler.Parallel("sampling of runs", readersFor(len(ends)), len(ends), func(_, i int) {
+		var ids [][16]byte
+		ids, errs[i] = sample(ends[i])
+		for _, p := range partitionsAt[ends[i]] {
+			if !lacks[i] && errs[i] == nil {
+				lacks[i], errs[i] = x.lacksLast(ids, ends[i], p)
 			}
 		}
-	}
-	return true, nil
+	})
+	err := cmp.Or(errs...)
+	return err == nil && !slices.Contains(lacks, true), err
 }
 
 // Distrust drops the runs that should have an id at a position, because a search has not found it there.

@@ -25,7 +25,7 @@ type Options struct {
 	BlockBytes int
 	// StepBytes is how much one call of Work writes. Default 256 KiB.
 	StepBytes int
-	// OpenFilterBytes is how much of the filters Open loads, the most useful first. Work loads the
+	// OpenFilterBytes is the most that Open loads of the filters that new ids need, the most useful first. Work loads the
 	// rest, so that a restart takes no longer with more memory. Default 2 GiB.
 	OpenFilterBytes int64
 	// SplitIDs is the number of often checked ids from which runs are split into partitions. By
@@ -90,7 +90,7 @@ func Open(fs vfs.FS, key [16]byte, options Options) (*Index, error) {
 	return x, nil
 }
 
-// recover finds the runs, and loads up to about filterBytes of their filters. A crash during a
+// recover finds the runs, and loads up to about filterBytes of the filters that new ids need. A crash during a
 // compaction leaves either a temporary file, which is deleted, or inputs that lie within the
 // output, which are retired.
 func (x *Index) recover(filterBytes int64) error {
@@ -98,31 +98,40 @@ func (x *Index) recover(filterBytes int64) error {
 		return err
 	}
 	names, err := x.disk.fs.List(directory)
-	for i := 0; i < len(names) && err == nil; i++ {
-		err = x.adopt(names[i])
-		if errors.Is(err, ErrDamaged) {
-			if path.Ext(names[i]) == runSuffix { // not a temporary file
-				x.disk.repairs.Record(directory+"/"+names[i], dropRemedy)
+	if err != nil {
+		return err
+	}
+	runs, errs := make([]*run, len(names)), make([]error, len(names))
+	x.scheduler.Parallel("opening of runs", readersFor(len(names)), len(names), func(_, i int) { runs[i], errs[i] = x.disk.openRun(names[i]) })
+	for i, name := range names {
+		if errs[i] == nil {
+			errs[i] = x.adopt(runs[i])
+		}
+		if errors.Is(errs[i], ErrDamaged) {
+			if path.Ext(name) == runSuffix { // not a temporary file
+				x.disk.repairs.Record(directory+"/"+name, dropRemedy)
 			}
-			err = x.disk.fs.Remove(directory + "/" + names[i])
+			errs[i] = x.disk.fs.Remove(directory + "/" + name)
 		}
 	}
 	x.prune()
+	err = cmp.Or(errs...)
+	// Work loads the next filters while the cluster elects a primary.
 	cache := &x.background.filters
 	cache.cold = true
-	for more := true; more && err == nil && cache.loadedBytes < filterBytes; {
-		more, err = x.balanceFilters()
+	x.chooseFilters()
+	for err == nil && cache.loadedBytes < filterBytes && cache.unloadedSaving() > max(tolerableReads, cache.reads) {
+		_, err = x.balanceFilters()
 	}
 	return err
 }
 
-// adopt opens a run and puts it into use. The first run decides the seed for hashing ids. A run
+// readersFor returns how many concurrent readers a start uses for a read or two in each of so many runs.
+func readersFor(runs int) int { return min(1+runs/8, maxReaders) }
+
+// adopt puts a run into use. The first run decides the seed for hashing ids. A run
 // with another seed was copied from another replica, and is treated as corrupt.
-func (x *Index) adopt(name string) error {
-	r, err := x.disk.openRun(name)
-	if err != nil {
-		return err
-	}
+func (x *Index) adopt(r *run) error {
 	if x.sequence.Load() > 0 && r.seed != x.disk.hasher.seed() {
 		return cmp.Or(r.close(), ErrDamaged)
 	}
