@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -12,8 +13,8 @@ import (
 
 // A bookmark records how far history had come at some entry between two checkpoints. A restart
 // can then replay the records up to the bookmark, which is much quicker than executing their
-// entries again. Correctness never depends on a bookmark: the log is kept, and checked, from the
-// checkpoint on, and is executed from there if anything is wrong.
+// entries again. Correctness never depends on a bookmark: the log is kept from the checkpoint on,
+// and is checked and executed from there if anything is wrong.
 
 // A pendingBookmark is a bookmark that Flush has yet to write.
 type pendingBookmark struct {
@@ -49,10 +50,11 @@ func (s *Store) writeBookmark(pending *pendingBookmark) error {
 	return s.replaceBookmark(b)
 }
 
+// replaceBookmark spares the bookmark that a restart would use. None that follows an unconfirmed checkpoint is of use yet.
 func (s *Store) replaceBookmark(b *checkpoint.Bookmark) error {
-	last := s.flusher.bookmark
+	spared := cmp.Or(s.flusher.fallback, s.flusher.bookmark)
 	s.flusher.bookmark = b
-	return b.WriteAfter(last, s.fs)
+	return b.WriteAfter(spared, s.fs)
 }
 
 // redirectBookmark runs just before a segment's draft file is renamed to its final name. If the

@@ -59,6 +59,7 @@ func (s *Store) commitCheckpoint(open *OpenCheckpoint) error {
 	}
 	set.needsGC = true
 	s.mu.Unlock()
+	s.flusher.fallback = nil
 	if s.flusher.bookmark != nil { // the bookmark is newer than this checkpoint, so it stays
 		return s.settleIndex(open)
 	}

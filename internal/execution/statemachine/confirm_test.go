@@ -97,3 +97,37 @@ func TestOnlyConfirmedAccountsAreShortened(t *testing.T) {
 		t.Error("a transfer was shortened with an ordinal that no peer has confirmed")
 	}
 }
+
+// The first replica to write a checkpoint waits for a second, and goes on writing bookmarks meanwhile.
+func TestARestartBeforeAConfirmationStillHasABookmark(t *testing.T) {
+	for earlier := range uint64(4) {
+		for later := range uint64(4) {
+			var log chain
+			fs := memfs.New()
+			s := open(t, fs, confirming())
+			applyAll(t, s, log.next(vsr.KindFounding, smallSegments()), log.operations(opening(0), opening(1)))
+			bookmark := func(first, count uint64) {
+				for n := range count {
+					s.Bookmark()
+					applyAll(t, s, log.operations(transfer(first+n, 0, 1)))
+					settle(t, s)
+				}
+			}
+			requireRestartAt := func(want vsr.Index) {
+				restarted := open(t, fs.Clone(), confirming())
+				check(t, restarted.SkipToBookmark(func(vsr.Point) bool { return true }))
+				if got := restarted.State().Applied.Index; got != want {
+					t.Errorf("with %d and %d bookmarks, a restart resumed from entry %d, not %d", 1+earlier, later, got, want)
+				}
+			}
+			bookmark(100, 1+earlier)
+			checkpointed := log.next(vsr.KindCheckpoint, nil)
+			applyAll(t, s, checkpointed)
+			bookmark(200, later)
+			requireRestartAt(checkpointed.Index - 1)
+			s.Confirm(checkpointed.Index)
+			settle(t, s)
+			requireRestartAt(log.head.Index)
+		}
+	}
+}
