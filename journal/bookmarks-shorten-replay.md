@@ -1,7 +1,7 @@
 # Bookmarks let a restart skip most of the log's replay
 
 **Status: partly superseded.** Bookmarks are now written after a set amount of [busy time](bound-replay-by-busy-time.md), and not
-of bytes.
+of bytes. A start now [leaves some of the log before the bookmark unread](a-start-reads-what-it-needs.md).
 
 A restart executed its whole log since the last checkpoint, which could take longer than the ten seconds allowed. A replica now
 often writes a *bookmark*, a small file that says how far it had executed. A restart redoes the work up to the bookmark from the

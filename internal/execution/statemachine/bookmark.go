@@ -18,8 +18,15 @@ import (
 // Bookmark asks for a bookmark after the next entry that is executed. It never blocks.
 func (m *Machine) Bookmark() { m.bookmarkWanted.Store(true) }
 
-func (s *replicatedState) beginBookmark() {
+// SetSettled gives later bookmarks their [checkpoint.Bookmark.Settled]. It never blocks.
+func (m *Machine) SetSettled(settled vsr.Base) { m.settled.Store(&settled) }
+
+// beginBookmark is given the latest entry of [Machine.SetSettled], or nil.
+func (s *replicatedState) beginBookmark(settled *vsr.Base) {
 	b := checkpoint.Bookmark{Manifest: s.manifest(), CheckpointAge: s.checkpointAge, EntryBytes: s.entryBytes}
+	if settled != nil && settled.Roster.Version >= vsr.Version8 && settled.Index <= s.applied.Index {
+		b.Settled = *settled
+	}
 	s.history.StageBookmark(b, s.chunkBytes())
 }
 

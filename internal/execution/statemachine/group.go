@@ -258,7 +258,7 @@ func (g *group) executeEach(run func(n int, e *plannedEntry) (extraBytes int)) (
 		finish := s.release.At(versionAfter(e.Entry, s.applied.Roster.Version)).finish
 		m.hashes = append(m.hashes, finish(s, &e.groupEntry, checkpointed))
 		if !checkpointed && m.bookmarkWanted.Load() && m.bookmarkWanted.Swap(false) && s.accounts.Directory().Corruption() == nil {
-			s.beginBookmark() // a restart trusts the outcomes up to a bookmark
+			s.beginBookmark(m.settled.Load()) // a restart trusts the outcomes up to a bookmark
 		}
 		e.recycle()
 	}

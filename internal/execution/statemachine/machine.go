@@ -68,7 +68,8 @@ type Machine struct {
 	cutCursors cutCursors
 
 	bookmarkWanted    atomic.Bool
-	confirmedAccounts atomic.Int64 // see [Machine.ConfirmAccounts]
+	settled           atomic.Pointer[vsr.Base] // see [Machine.SetSettled]
+	confirmedAccounts atomic.Int64             // see [Machine.ConfirmAccounts]
 	// copiedRevocations come from the target of an install, and may be newer than the state's.
 	// See [Machine.Revocations].
 	copiedRevocations atomic.Pointer[KnownRevocations]

@@ -40,6 +40,8 @@ type Scrubber struct {
 	steppedAt time.Duration // when the last step began; after a round, when the pause ends
 	savedAt   time.Duration // when the place was last stored
 
+	skippedDueAt time.Duration // when corruption in the part of the log that the start has skipped is reported again
+
 	markerQueued bool // a job of scrubMarker has not ended
 
 	// The next and the last log entry to check. They are zero while the round is in the store.
@@ -111,6 +113,8 @@ func (s *Scrubber) Tick(checkpoint vsr.Index) {
 	s.steppedAt = s.host.Now()
 	stepBytes := int64(min(dueBytes, scrubStepBytes+rate*(4*loop.TickInterval).Seconds()))
 	switch {
+	case s.log.Skips(checkpoint) && s.host.Now() >= s.skippedDueAt:
+		s.scrubSkipped(stepBytes)
 	case s.inLists:
 		s.scrubLists(stepBytes)
 	case s.nextEntry == 0:
@@ -177,8 +181,32 @@ func (s *Scrubber) scrubHardState() {
 	})
 }
 
-// scrubLog does not repair a corrupt entry. It asks the cluster for a checkpoint, after which
-// nobody needs that entry.
+// scrubSkipped verifies the part of the log that the start has left unread. That comes before the round.
+func (s *Scrubber) scrubSkipped(stepBytes int64) {
+	s.running = true
+	s.host.Background().Go(background.Scrub, work.Scrub, func() func() {
+		err := s.log.ScanSkipped(stepBytes)
+		corrupt := errors.Is(err, wal.ErrDamaged)
+		if corrupt {
+			err = nil
+		}
+		return s.host.Then("scrub the log", err, func() {
+			s.running = false
+			if corrupt {
+				s.skippedDueAt = s.host.Now() + s.config.Pause
+				s.supersede("an entry that the start did not need")
+			}
+		})
+	})
+}
+
+// supersede does not repair a corrupt entry. It asks the cluster for a checkpoint, after which nobody needs that entry.
+func (s *Scrubber) supersede(entry string) {
+	s.host.Probe("corrupt log entry prompts a checkpoint")
+	s.config.Repairs.Record("wal", entry+" is corrupt; the next checkpoint will supersede it")
+	s.host.AskForCheckpoint()
+}
+
 func (s *Scrubber) scrubLog(checkpoint vsr.Index) {
 	from, through := max(s.nextEntry, checkpoint+1), min(s.lastEntry, s.host.State().ReadableThrough)
 	if from > through {
@@ -196,9 +224,7 @@ func (s *Scrubber) scrubLog(checkpoint vsr.Index) {
 			s.running = false
 			s.nextEntry = from + vsr.Index(len(entries))
 			if corrupt {
-				s.host.Probe("corrupt log entry prompts a checkpoint")
-				s.config.Repairs.Record("wal", fmt.Sprintf("entry %d is corrupt; the next checkpoint will supersede it", from))
-				s.host.AskForCheckpoint()
+				s.supersede(fmt.Sprint("entry ", from))
 			}
 			if len(entries) == 0 || s.nextEntry > through {
 				s.endLog()

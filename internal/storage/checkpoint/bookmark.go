@@ -13,6 +13,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/base/order"
 	"github.com/ledgerlog/ledgerlog/internal/base/wire"
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
 	"github.com/ledgerlog/ledgerlog/internal/storage/repair"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
@@ -30,6 +31,9 @@ type Bookmark struct {
 	CheckpointAge time.Duration // the log's age at that checkpoint
 	EntryBytes    int64         // of the entries since that checkpoint
 	Open          OpenSegment
+	// Settled is an entry, no later than the bookmark's, through which every member had stored and executed the log. It may be zero.
+	// A start need not read the log before that entry.
+	Settled vsr.Base
 
 	Slot int // which of the two files it is in
 }
@@ -56,6 +60,9 @@ func (b *Bookmark) encode() []byte {
 		out = binary.AppendVarint(out, field)
 	}
 	out = wire.AppendBytes(b.Open.Ended.Append(out), b.Open.Rest)
+	if b.Settled.Index > 0 {
+		out = b.Settled.Append(out)
+	}
 	binary.LittleEndian.PutUint64(out, xxh3.Hash(out[8:]))
 	return out
 }
@@ -72,6 +79,9 @@ func decodeBookmark(data []byte) (b *Bookmark, ok bool) {
 	}
 	b.Manifest, b.CheckpointAge, b.EntryBytes = *manifest, time.Duration(r.Varint()), r.Varint()
 	b.Open = OpenSegment{Count: int(r.Varint()), LastAge: time.Duration(r.Varint()), Stored: r.Varint(), Ended: blob.ReadRef(r), Rest: r.Bytes()}
+	if r.Len() > 0 {
+		b.Settled = vsr.ReadBase(r)
+	}
 	r.Require(b.Open.Count >= 0 && b.Open.Count <= math.MaxInt32 && b.Open.Stored >= 0)
 	return b, r.Finish() == nil
 }

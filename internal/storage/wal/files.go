@@ -282,6 +282,9 @@ func (l *Log) nextFileBytes() int64 {
 func (l *Log) Trim(through vsr.Index) error {
 	l.mu.Lock()
 	through = min(through, l.next()-1)
+	if through+1 >= l.first {
+		l.skipped = nil
+	}
 	if through >= l.first {
 		n := through + 1 - l.first
 		l.first, l.before = through+1, l.locations[n-1].hash
@@ -289,12 +292,23 @@ func (l *Log) Trim(through vsr.Index) error {
 	}
 	// The last file stays even if all its entries are trimmed, because Write may be appending to
 	// it.
-	for len(l.files) > 1 && (len(l.locations) == 0 || l.locations[0].file != l.files[0]) {
+	for len(l.files) > 1 && l.files[0] != l.oldestNeededFile() {
 		l.retired, l.files = append(l.retired, l.files[0]), l.files[1:]
 	}
 	l.mu.Unlock()
 	if err := l.release(); err != nil {
 		return fmt.Errorf("wal: trimming: %w", err)
+	}
+	return nil
+}
+
+// oldestNeededFile returns the file of the first entry held, or nil. The caller holds l.mu.
+func (l *Log) oldestNeededFile() *logFile {
+	switch {
+	case l.skipped != nil:
+		return l.skipped.files[0]
+	case len(l.locations) > 0:
+		return l.locations[0].file
 	}
 	return nil
 }

@@ -23,6 +23,9 @@ const (
 // that far, and more while they fit in maxBytes. It stops before a damaged entry, and returns
 // [ErrDamaged] only if the first entry is damaged.
 func (l *Log) Read(from vsr.Index, maxBytes int) ([]*vsr.Entry, error) {
+	if err := l.scanSkippedFor(from); err != nil {
+		return nil, err
+	}
 	locations, err := l.locate(from, maxBytes)
 	if len(locations) == 0 {
 		return nil, err

@@ -16,7 +16,7 @@
 // damage to the entries.
 //
 // Start reading at wal.go for writes and open.go for recovery. frame.go and control.go define the
-// formats, and files.go recycles the files.
+// formats, and files.go recycles the files. skipped.go lets a start leave older files for later.
 package wal
 
 import (
@@ -88,18 +88,19 @@ type Log struct {
 
 	// mu guards the remaining fields. It is never held during I/O.
 	mu             sync.Mutex
-	first          vsr.Index  // the index of the entry at locations[0]
-	before         vsr.Hash   // the hash of the entry before first
-	locations      []location // one for each entry held
-	files          []*logFile // the files in use, oldest first
-	retired        []*logFile // files out of use that have not been renamed or deleted yet
-	free           []string   // names of files that wait to be recycled
-	strandedFiles  []string   // names of files that are kept until the disk is seated again, or is full
-	spare          *logFile   // a file that is ready to become current, or nil
-	highestNumber  uint64     // the highest number that any file has had
-	zeroedBytes    int64      // the size of the file that is being made into the spare; zero if there is none
-	usedShare      float64    // the part of the newest file in use that has been written
-	meanWriteBytes int64      // a moving average of the size of a write
+	first          vsr.Index    // the index of the entry at locations[0]
+	before         vsr.Hash     // the hash of the entry before first
+	locations      []location   // one for each entry held
+	skipped        *skippedPart // the part of the log before first that a start has not read, or nil
+	files          []*logFile   // the files in use, oldest first
+	retired        []*logFile   // files out of use that have not been renamed or deleted yet
+	free           []string     // names of files that wait to be recycled
+	strandedFiles  []string     // names of files that are kept until the disk is seated again, or is full
+	spare          *logFile     // a file that is ready to become current, or nil
+	highestNumber  uint64       // the highest number that any file has had
+	zeroedBytes    int64        // the size of the file that is being made into the spare; zero if there is none
+	usedShare      float64      // the part of the newest file in use that has been written
+	meanWriteBytes int64        // a moving average of the size of a write
 }
 
 // A location says where one entry's frame is stored.
@@ -117,6 +118,9 @@ func (p location) end() int64 { return p.offset + int64(frameBytes(p.size)) }
 func (l *Log) First() vsr.Index {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.skipped != nil && !l.skipped.damaged {
+		return l.skipped.after.Index + 1
+	}
 	return l.first
 }
 
@@ -127,7 +131,7 @@ func (l *Log) Last() vsr.Index {
 	return l.next() - 1
 }
 
-// After returns the number of entries held after an index, and their total size.
+// After returns the number of entries held after an index, and their total size. It leaves out a [skippedPart].
 func (l *Log) After(i vsr.Index) (entries, bytes int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -147,7 +151,7 @@ func (l *Log) addLocation(p location) {
 	l.locations = append(l.locations, p)
 }
 
-// Has reports whether the log holds an entry with p's index and hash.
+// Has reports whether the log holds an entry with p's index and hash. It leaves out a [skippedPart].
 func (l *Log) Has(p vsr.Point) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -217,7 +221,7 @@ func (l *Log) reset(after vsr.Point) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.first, l.before = after.Index+1, after.Hash
-	l.locations = nil
+	l.locations, l.skipped = nil, nil
 	l.retired = append(l.retired, l.files...)
 	l.files = nil
 }
@@ -311,7 +315,7 @@ func (l *Log) publish(entries []*vsr.Entry, file *logFile, offset int64) {
 	l.usedShare = float64(l.offset) / float64(file.size)
 	l.meanWriteBytes += (l.offset - offset - l.meanWriteBytes) / 64
 	if e := entries[0]; e.Index <= l.first {
-		l.first, l.before = e.Index, e.Parent
+		l.first, l.before, l.skipped = e.Index, e.Parent, nil
 	}
 	l.locations = l.locations[:entries[0].Index-l.first]
 	for _, e := range entries {
