@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/base/work"
 	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
@@ -16,12 +15,12 @@ import (
 
 // A search is the state of a read's look-up of its operations.
 type search struct {
-	searching bool // the search or the check of its absences has yet to end
-	queuedAt  time.Duration
-	covers    vsr.Index           // an entry that was executed before the search began; zero if there has been no search
-	expiry    statemachine.Expiry // at that time
-	idsLeft   int                 // that have yet to be searched for
-	skewed    bool                // the parts were read at different positions, and the answer names the earliest
+	searching  bool                // the search or the check of its absences has yet to end
+	mayUseDisk bool                // the disk's queue has admitted a part, and so admits the others
+	covers     vsr.Index           // an entry that was executed before the search began; zero if there has been no search
+	expiry     statemachine.Expiry // at that time
+	idsLeft    int                 // that have yet to be searched for
+	skewed     bool                // the parts were read at different positions, and the answer names the earliest
 }
 
 // plain reports whether a read asks only for records. A retained record never changes, so such a read's
@@ -33,22 +32,43 @@ func (q *read) plain() bool {
 // beginSearch queues a read that has operations.
 func (s *reader) beginSearch(q *read) {
 	count := len(q.Operations)
-	q.search = search{searching: true, queuedAt: s.now, covers: s.applied(), expiry: s.machine.Expiry(), idsLeft: count}
+	q.search = search{searching: true, covers: s.applied(), expiry: s.machine.Expiry(), idsLeft: count}
 	q.state = s.stateID()
 	if q.plain() {
 		q.answer = Answer{Operations: make([]*ledger.Record, count), OperationsAt: math.MaxUint64, digests: make([]uint64, count)}
 	}
-	s.queue.push(q)
+	if q.plain() {
+		s.memory.push(q.whole(), s.now)
+	} else {
+		s.queueForDisk(q.whole())
+	}
 }
 
-// startSearches begins the jobs that the queue and the scheduler allow.
+// queueForDisk queues a part for the disk's lane, or refuses its read. So a busy disk delays and fails no read that memory can answer.
+func (s *reader) queueForDisk(part lookupPart) {
+	part.mayUseDisk = part.mayUseDisk || s.disk.admits(part.Tenant, s.now)
+	if !part.mayUseDisk {
+		s.finish(part.read, ErrOverloaded)
+	} else if !part.finished {
+		s.disk.push(part, s.now)
+	}
+}
+
+// startSearches begins the jobs that the queues and the scheduler allow.
 func (s *reader) startSearches() {
-	for len(s.queue.ids) > 0 && s.background.Allows(background.Lookup) {
-		job := s.queue.next(s.now)
+	maxHeavy := heavyJobs
+	if s.background.Overloaded() {
+		maxHeavy = 1 // as for balances
+	}
+	for job := s.memory.next(s.now, maxHeavy); job != nil; job = s.memory.next(s.now, maxHeavy) {
+		s.env.Go(work.Lookup, s.searchJob(&s.memory, job))
+	}
+	for len(s.disk.ids) > 0 && s.background.Allows(background.Lookup) {
+		job := s.disk.next(s.now, heavyJobs)
 		if job == nil {
 			return
 		}
-		s.background.Go(background.Lookup, work.Lookup, s.searchJob(job))
+		s.background.Go(background.Lookup, work.DiskLookup, s.searchJob(&s.disk, job))
 	}
 }
 
@@ -59,7 +79,7 @@ type partResult struct {
 	err   error
 }
 
-func (s *reader) searchJob(job *lookupJob) work.Job {
+func (s *reader) searchJob(queue *lookupQueue, job *lookupJob) work.Job {
 	var plain, others []partResult
 	for _, part := range job.parts {
 		s.endIfLate(part.read)
@@ -73,10 +93,14 @@ func (s *reader) searchJob(job *lookupJob) work.Job {
 	}
 	return func() func() {
 		began := s.env.Now()
+		var onDisk []lookupPart
+		if queue == &s.memory {
+			plain, onDisk = s.divideByDisk(plain, job.ids)
+		}
 		slices.SortStableFunc(plain, func(x, y partResult) int { return cmp.Compare(x.Space, y.Space) })
 		for from, to := 0, 1; to <= len(plain); to++ {
 			if to == len(plain) || plain[to].Space != plain[from].Space {
-				s.searchTogether(plain[from:to])
+				s.searchTogether(plain[from:to], job.depth)
 				from = to
 			}
 		}
@@ -86,7 +110,10 @@ func (s *reader) searchJob(job *lookupJob) work.Job {
 		through, took := s.machine.State().Applied.Point, s.env.Now()-began
 		return func() {
 			s.readClock()
-			s.queue.done(job, s.now, took)
+			queue.done(job, s.now, took)
+			for _, part := range onDisk {
+				s.queueForDisk(part)
+			}
 			for _, result := range append(plain, others...) {
 				s.onSearched(&result, through)
 			}
@@ -94,9 +121,32 @@ func (s *reader) searchJob(job *lookupJob) work.Job {
 	}
 }
 
+// divideByDisk separates the parts that memory can answer from those that need the disk. It runs in a job.
+func (s *reader) divideByDisk(parts []partResult, maxIDs int) (inMemory []partResult, onDisk []lookupPart) {
+	ids := make([]ledger.ScopedID, 0, maxIDs)
+	for _, part := range parts {
+		for _, id := range part.Operations[part.from:part.to] {
+			ids = append(ids, ledger.ScopedID{ID: id, Party: part.Space})
+		}
+	}
+	indexes, end := s.machine.OnDisk(ids), 0
+	inMemory = parts[:0]
+	for _, part := range parts {
+		end += part.to - part.from
+		part.ids, _ = slices.BinarySearch(indexes, end)
+		indexes = indexes[part.ids:]
+		if part.ids == 0 {
+			inMemory = append(inMemory, part)
+		} else {
+			onDisk = append(onDisk, part.lookupPart)
+		}
+	}
+	return inMemory, onDisk
+}
+
 // searchTogether makes one search for the parts of plain reads in one space, so that their reads of the disk overlap.
 // If that fails, each part is searched for by itself, so that a damaged block fails only the reads that need it.
-func (s *reader) searchTogether(parts []partResult) {
+func (s *reader) searchTogether(parts []partResult, depth int) {
 	if len(parts) == 0 {
 		return
 	}
@@ -105,7 +155,7 @@ func (s *reader) searchTogether(parts []partResult) {
 		ids = append(ids, part.Operations[part.from:part.to]...)
 	}
 	forgottenBefore := s.machine.LastUntraced()
-	all, err := s.readWhole(&Query{Operations: ids, Space: parts[0].Space, Since: math.MaxUint64}) // each part has its own Since
+	all, err := s.readWhole(&Query{Operations: ids, Space: parts[0].Space, Since: math.MaxUint64, depth: depth}) // each part has its own Since
 	for i := range parts {
 		part := &parts[i]
 		switch count := part.to - part.from; {
@@ -114,10 +164,10 @@ func (s *reader) searchTogether(parts []partResult) {
 			all.Operations, all.digests = all.Operations[count:], all.digests[count:]
 			s.markForgotten(&part.found, part.Space, part.Operations[part.from:part.to], part.Since)
 			if s.forgotMeanwhile(forgottenBefore, part.Since) {
-				s.searchTogether(parts[i : i+1])
+				s.searchTogether(parts[i:i+1], depth)
 			}
 		case len(parts) > 1:
-			s.searchTogether(parts[i : i+1])
+			s.searchTogether(parts[i:i+1], depth)
 		default:
 			part.err = err
 		}
@@ -154,7 +204,7 @@ func (s *reader) readWhole(q *Query) (a Answer, err error) {
 	case q.Holds:
 		a.Operations, a.Endings, a.OperationsAt, err = s.machine.Holds(q.Space.Scoped(q.Operations...))
 	default:
-		a.Operations, a.OperationsAt, err = s.machine.LookupScoped(q.Space.Scoped(q.Operations...))
+		a.Operations, a.OperationsAt, err = s.machine.LookupAtDepth(q.Space.Scoped(q.Operations...), q.depth)
 	}
 	a.Seal()
 	if err == nil {

@@ -63,7 +63,7 @@ func TestNoIDIsInDoubtAsOfAPositionBeforeAnyWasForgotten(t *testing.T) {
 		"alone": func(s *reader) (Answer, error) { return s.readWhole(&query) },
 		"together": func(s *reader) (Answer, error) {
 			parts := []partResult{{lookupPart: lookupPart{read: &read{Query: query}, to: len(query.Operations)}}}
-			s.searchTogether(parts)
+			s.searchTogether(parts, 0)
 			return parts[0].found, parts[0].err
 		},
 	} {

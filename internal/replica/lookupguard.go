@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/replica/flow"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 )
 
 const (
@@ -21,14 +22,18 @@ const (
 
 // A lookupGuard is AIMD congestion control for storms of look-ups, with commit latency as its signal. Flow queueing
 // shares the look-ups' lane fairly, but the log needs the same disk and processors, and is in no such queue.
+//
+// Its window is a share, counted in jobs that have [vfs.ReadAheadDepth] reads in flight. A share above heavyJobs makes the jobs deeper.
 // The zero value allows every job.
 type lookupGuard struct {
+	extraShare float64 // how far the share may exceed heavyJobs
+
 	// baseline is the moving average of the periods' latencies without a storm. If something else slows
 	// commits, the share falls to its least, which is no storm. The baseline then rises, and the share with it.
 	baseline time.Duration
 	wasSlow  bool // the last period was over the limit
 
-	cut      float64       // how many of the heavyJobs are withheld, on average
+	cut      float64       // how far the share is below its most
 	resumeAt time.Duration // with a share below one job, when the pause after the last job ends
 
 	periodBegan time.Duration
@@ -44,14 +49,23 @@ type commitSource interface {
 	AnyWriter(now time.Duration, matches func(flow.Tenant) bool) bool
 }
 
-func (g *lookupGuard) share() float64 { return heavyJobs - g.cut }
+// newDiskGuard returns the guard of the disk's lane.
+func newDiskGuard() lookupGuard { return lookupGuard{extraShare: deepShare - heavyJobs} }
+
+func (g *lookupGuard) share() float64 { return heavyJobs + g.extraShare - g.cut }
+
+// depthFactor returns the share that one running job takes.
+func (g *lookupGuard) depthFactor() float64 { return max(g.share()/heavyJobs, 1) }
+
+// depth returns how many reads a job may have the disk work on.
+func (g *lookupGuard) depth() int { return int(vfs.ReadAheadDepth * g.depthFactor()) }
 
 // jobs returns how many heavy jobs may be running now.
 func (g *lookupGuard) jobs(now time.Duration) int {
 	if now < g.resumeAt {
 		return 0
 	}
-	return max(int(g.share()), 1)
+	return min(max(int(g.share()), 1), heavyJobs)
 }
 
 // done notes the end of a heavy job.
@@ -85,7 +99,7 @@ func (g *lookupGuard) tick(now time.Duration, commits commitSource) {
 	case len(g.heavyAt) == 0 || !commits.AnyWriter(now, func(t flow.Tenant) bool { return g.heavyAt[t] == 0 }):
 		g.cut = 0
 	case slow:
-		g.cut = heavyJobs - max(min(g.share(), used)/(1+excess), minHeavyShare)
+		g.cut = heavyJobs + g.extraShare - max(min(g.share(), used*g.depthFactor())/(1+excess), minHeavyShare)
 	default:
 		g.cut = max(g.cut-shareStep, 0)
 	}

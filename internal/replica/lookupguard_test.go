@@ -6,9 +6,10 @@ import (
 	"time"
 
 	"github.com/ledgerlog/ledgerlog/internal/replica/flow"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 )
 
-// A sharedDisk is a model in which each running job of look-ups adds to the latency of commits.
+// A sharedDisk is a model in which each running job of look-ups, at the least depth, adds to the latency of commits.
 type sharedDisk struct {
 	base, perJob time.Duration
 	running      int
@@ -26,18 +27,18 @@ const stormTenant flow.Tenant = 7
 // storm runs jobs of one tick, as many as the guard allows, from second 2 on. It returns the median
 // latency and the mean number of jobs from second 10 to 40. In second 5 the disk's base latency rises by slower.
 func (d *sharedDisk) storm(slower time.Duration) (median time.Duration, jobs float64) {
-	var guard lookupGuard
+	guard := newDiskGuard()
 	var latencies []time.Duration
 	for now := time.Duration(0); now < 40*time.Second; now += TickInterval {
 		if now == 5*time.Second {
 			d.base += slower
 		}
-		for range d.running {
+		for range min(d.running, heavyJobs) {
 			guard.done(stormTenant, now, TickInterval)
 		}
 		guard.tick(now, d)
 		if now >= 2*time.Second {
-			d.running = guard.jobs(now)
+			d.running = guard.jobs(now) * guard.depth() / vfs.ReadAheadDepth
 		}
 		if now >= 10*time.Second {
 			latencies, jobs = append(latencies, d.WorstLatency()), jobs+float64(d.running)
@@ -55,8 +56,8 @@ func TestAStormOfLookUpsYieldsOnlyToOthersWhomItDelays(t *testing.T) {
 		minJobs    float64
 	}{
 		"it delays another tenant":     {sharedDisk{base: 5 * ms, perJob: 15 * ms, writer: 1}, 0, 10 * ms, minHeavyShare},
-		"it delays only itself":        {sharedDisk{base: 5 * ms, perJob: 15 * ms, writer: stormTenant}, 0, 50 * ms, heavyJobs},
-		"it delays nobody":             {sharedDisk{base: 5 * ms, writer: 1}, 0, 5 * ms, heavyJobs},
+		"it delays only itself":        {sharedDisk{base: 5 * ms, perJob: 15 * ms, writer: stormTenant}, 0, 5*ms + deepShare*15*ms, deepShare},
+		"it delays nobody":             {sharedDisk{base: 5 * ms, writer: 1}, 0, 5 * ms, deepShare},
 		"something else slows commits": {sharedDisk{base: 5 * ms, writer: 1}, 10 * ms, 15 * ms, heavyJobs * 0.7},
 	} {
 		if latency, jobs := test.disk.storm(test.slower); latency > test.maxLatency || jobs < test.minJobs {

@@ -78,17 +78,18 @@ func TestAStormOfLookUpsDelaysNoLightTenantAndSharesWithAHeavyOne(t *testing.T) 
 	const storm, heavy, light flow.Tenant = 1, 2, 3
 	var queue lookupQueue
 	push := func(tenant flow.Tenant, ids int) {
-		queue.push(&read{Query: Query{Tenant: tenant, Operations: make([]ledger.ID, ids)}})
+		q := &read{Query: Query{Tenant: tenant, Operations: make([]ledger.ID, ids)}}
+		queue.push(q.whole(), 0)
 	}
 	for range 8 {
 		push(storm, 1000)
 	}
-	running := []*lookupJob{queue.next(0), queue.next(0), queue.next(0)}
-	if queue.next(0) != nil {
+	running := []*lookupJob{queue.next(0, heavyJobs), queue.next(0, heavyJobs), queue.next(0, heavyJobs)}
+	if queue.next(0, heavyJobs) != nil {
 		t.Fatal("the storm has more than three jobs")
 	}
 	push(light, 1)
-	job := queue.next(0)
+	job := queue.next(0, heavyJobs)
 	if job == nil || job.ids != 1 {
 		t.Fatalf("the light tenant's job is %+v", job)
 	}
@@ -102,7 +103,7 @@ func TestAStormOfLookUpsDelaysNoLightTenantAndSharesWithAHeavyOne(t *testing.T) 
 			t.Fatalf("the tenants have had %v ids", served)
 		}
 		queue.done(running[0], 0, jobTime)
-		if job := queue.next(time.Second); job != nil {
+		if job := queue.next(time.Second, heavyJobs); job != nil {
 			running = append(running, job)
 		}
 	}

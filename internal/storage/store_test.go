@@ -105,7 +105,7 @@ func TestRecordsAndStateOfAnyFormatSurviveARestart(t *testing.T) {
 	var found Position
 	want := fixedRecord{70, 16: 70}
 	check(t, s.FindCandidates(&history, func(index *idindex.Index, last uint64) error {
-		return index.FindCached(1, last, [][16]byte{{70}}, func(_ int, p uint64) { found = Position(p) })
+		return index.FindCached(1, last, [][16]byte{{70}}, 1, func(_ int, p uint64) { found = Position(p) })
 	}, func() {}))
 	if found != 70 {
 		t.Fatalf("the index gave position %d", found)

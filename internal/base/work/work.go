@@ -19,7 +19,7 @@ const (
 	Prefetch              // looks up the ids of entries before those entries commit
 	Precheck              // checks on disk whether new requests are duplicates of old operations
 	Read                  // answers balance reads
-	Lookup                // answers look-ups by id, which may touch the disk
+	Lookup                // answers look-ups by id from memory
 	Flush                 // writes segments, bookmarks and manifests
 	Compact               // flushes and compacts the id index
 	Scrub                 // rereads stored data to find corruption
@@ -36,6 +36,7 @@ const (
 	Thin       // turns expired segments into kept receipts
 	Deferred   // reads the disk for the ids that a prefetch could not decide in memory
 	Stamp      // makes the data directory's stamp anew
+	DiskLookup // answers the look-ups that need the disk
 
 	Lanes // the number of lanes
 )
@@ -43,7 +44,7 @@ const (
 // Width returns how many of a lane's jobs may run at once. The jobs of a lane that is wider than one
 // may end in any order.
 func (l Lane) Width() int {
-	if l == Lookup {
+	if l == Lookup || l == DiskLookup {
 		return 6 // two for light tenants, three for heavy ones, and one for peers
 	}
 	if l == Precheck {

@@ -20,7 +20,7 @@ func (m *Machine) Locate(accounts []ledger.ID, operations []ledger.ScopedID) (or
 		}
 	}
 	if len(operations) > 0 {
-		found, _, err := m.lookup(operations, false)
+		found, _, err := m.lookup(operations, false, 0)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -97,7 +97,7 @@ func (m *Machine) MissedRecord(id ledger.ScopedID, hint ledger.Position) (*ledge
 		return nil, nil
 	}
 	m.options.Probe("store: a peer found what a look-up had missed")
-	if found, _, err := m.lookup([]ledger.ScopedID{id}, false); err == nil && found[0] == nil {
+	if found, _, err := m.lookup([]ledger.ScopedID{id}, false, 0); err == nil && found[0] == nil {
 		m.store.Index().Distrust(id.Key(), uint64(hint))
 	}
 	if len(records) == 0 { // only a kept receipt is left, which the mended index will find

@@ -149,7 +149,7 @@ func (m *Machine) whyNoCut(snap *snapshot, id ledger.ID) error {
 	if evicted == 0 {
 		return ErrNeverCut // every cut is still kept
 	}
-	uses, searched, err := m.lookup([]ledger.ScopedID{{ID: id}}, false)
+	uses, searched, err := m.lookup([]ledger.ScopedID{{ID: id}}, false, 0)
 	switch {
 	case err != nil:
 		return err

@@ -144,7 +144,7 @@ func (m *Machine) LookupReceipts(ops []*ledger.Op) ([]ledger.Receipt, error) {
 	for i, op := range ops {
 		ids[i] = op.Scoped()
 	}
-	uses, snap, err := m.lookup(ids, false) // execution searches again for the ids that are not found
+	uses, snap, err := m.lookup(ids, false, 0) // execution searches again for the ids that are not found
 	receipts := make([]ledger.Receipt, len(ops))
 	for i, first := range uses {
 		if first != nil {

@@ -84,7 +84,7 @@ func (m *Machine) readResolves(snap *snapshot, records []*ledger.Record) error {
 // Holds is [Machine.Lookup] for holds. An open hold has its remainder. It also returns the record that has ended each hold, while that is retained.
 func (m *Machine) Holds(ids []ledger.ScopedID) (holds, endings []*ledger.Record, at ledger.Position, err error) {
 	var open []*ledger.Record // as of snap
-	uses, snap, err := m.lookupIn(ids, true, func() (snap *snapshot, _ []*ledger.Record, err error) {
+	uses, snap, err := m.lookupIn(ids, true, 0, func() (snap *snapshot, _ []*ledger.Record, err error) {
 		snap, open, err = m.snapshotWithHolds(ids)
 		return snap, open, err
 	})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
+	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 )
 
 // Accounts returns some accounts, all as they were at one position. An account that was never
@@ -72,7 +73,12 @@ func (m *Machine) Lookup(ids []ledger.ID) ([]*ledger.Record, ledger.Position, er
 
 // LookupScoped is [Machine.Lookup] for ids that may be parties'.
 func (m *Machine) LookupScoped(ids []ledger.ScopedID) ([]*ledger.Record, ledger.Position, error) {
-	uses, snap, err := m.lookup(ids, true)
+	return m.LookupAtDepth(ids, vfs.ReadAheadDepth)
+}
+
+// LookupAtDepth is [Machine.LookupScoped], and has the disk work on up to depth reads at a time.
+func (m *Machine) LookupAtDepth(ids []ledger.ScopedID, depth int) ([]*ledger.Record, ledger.Position, error) {
+	uses, snap, err := m.lookup(ids, true, depth)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -98,20 +104,22 @@ func recordsOf(ids []ledger.ScopedID, uses []*foundUse, snap *snapshot) []*ledge
 //
 // An open hold may have outlived its record. But reading the open holds waits for execution, and then holds it up.
 // So lookup reads them only if history may have lost the record of some id.
-func (m *Machine) lookup(ids []ledger.ScopedID, verifyAbsence bool) ([]*foundUse, *snapshot, error) {
+func (m *Machine) lookup(ids []ledger.ScopedID, verifyAbsence bool, depth int) ([]*foundUse, *snapshot, error) {
 	if !m.snapshot.Load().mayNeedOpenHolds(ids, nil) {
-		found, snap, err := m.lookupIn(ids, verifyAbsence, func() (*snapshot, []*ledger.Record, error) { return m.snapshot.Load(), nil, nil })
+		found, snap, err := m.lookupIn(ids, verifyAbsence, depth, func() (*snapshot, []*ledger.Record, error) { return m.snapshot.Load(), nil, nil })
 		if err != nil || !snap.mayNeedOpenHolds(ids, found) {
 			return found, snap, err
 		}
 	}
-	return m.lookupIn(ids, verifyAbsence, func() (*snapshot, []*ledger.Record, error) { return m.snapshotWithHolds(ids) })
+	return m.lookupIn(ids, verifyAbsence, depth, func() (*snapshot, []*ledger.Record, error) { return m.snapshotWithHolds(ids) })
 }
 
 // lookupIn is lookup, given what takes a snapshot and finds the open holds among the ids.
-func (m *Machine) lookupIn(ids []ledger.ScopedID, verifyAbsence bool, take func() (*snapshot, []*ledger.Record, error)) ([]*foundUse, *snapshot, error) {
+func (m *Machine) lookupIn(ids []ledger.ScopedID, verifyAbsence bool, depth int, take func() (*snapshot, []*ledger.Record, error)) ([]*foundUse, *snapshot, error) {
 	memory := searches.Get().(*search)
 	defer searches.Put(memory)
+	memory.depth = depth
+	defer func() { memory.depth = 0 }()
 	keys := memory.seek(ids)
 	for {
 		snap, holds, err := take()

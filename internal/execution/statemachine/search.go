@@ -25,6 +25,7 @@ const (
 // A search is the working memory for finding operations by id.
 type search struct {
 	cached   bool // the search is for a look-up, and overlaps its reads through the page cache
+	depth    int  // how many reads such a search has the disk work on, if above [vfs.ReadAheadDepth]
 	inMemory bool // the search reads no disk, and proves nothing about the ids that it lists in undecided
 
 	undecided  []undecidedID // in any order, and perhaps more than once
@@ -196,6 +197,8 @@ func (m *search) report(candidates []candidate, snap *snapshot, ids sought, foun
 	return nil
 }
 
+func (m *search) readAhead() int { return max(m.depth, vfs.ReadAheadDepth) }
+
 func (m *search) release() {
 	clear(m.candidates)
 	m.candidates, m.ahead, m.slow = m.candidates[:0], m.ahead[:0], m.slow[:0]
@@ -214,7 +217,7 @@ func (m *Machine) findCandidates(memory *search, snap *snapshot, from ledger.Pos
 		case memory.inMemory:
 			return index.FindInMemory(uint64(from), last, ids, found, undecided)
 		case memory.cached:
-			return index.FindCached(uint64(from), last, ids, found)
+			return index.FindCached(uint64(from), last, ids, memory.readAhead(), found)
 		}
 		return index.Find(uint64(from), last, ids, found)
 	}, memory.release)
@@ -240,10 +243,10 @@ func (m *Machine) readCandidates(memory *search, candidates []candidate, snap *s
 		}
 	}
 	if coalesce {
-		m.readByNeighbours(snap, memory.ahead, ids)
+		m.readByNeighbours(snap, memory.ahead, memory.readAhead(), ids)
 	} else {
 		position := func(i int) ledger.Position { return memory.ahead[i].position }
-		m.store.ReadEach(&snap.history, len(memory.ahead), vfs.ReadAheadDepth, position, func(i int) { m.readCandidate(snap, memory.ahead[i], ids) })
+		m.store.ReadEach(&snap.history, len(memory.ahead), memory.readAhead(), position, func(i int) { m.readCandidate(snap, memory.ahead[i], ids) })
 	}
 	if len(memory.slow) > 0 {
 		m.options.Scheduler.Parallel("reads of records", maxReaders, len(memory.slow), func(_, i int) { m.readCandidate(snap, memory.slow[i], ids) })
@@ -251,7 +254,7 @@ func (m *Machine) readCandidates(memory *search, candidates []candidate, snap *s
 }
 
 // readByNeighbours coalesces the reads of a large look-up, which would otherwise read a block once for each of its records.
-func (m *Machine) readByNeighbours(snap *snapshot, candidates []*candidate, ids [][16]byte) {
+func (m *Machine) readByNeighbours(snap *snapshot, candidates []*candidate, depth int, ids [][16]byte) {
 	slices.SortFunc(candidates, func(a, b *candidate) int { return cmp.Compare(a.position, b.position) })
 	var groups [][]*candidate
 	for len(candidates) > 0 {
@@ -262,7 +265,7 @@ func (m *Machine) readByNeighbours(snap *snapshot, candidates []*candidate, ids 
 		groups, candidates = append(groups, candidates[:count]), candidates[count:]
 	}
 	position := func(i int) ledger.Position { return groups[i][0].position }
-	m.store.ReadEach(&snap.history, len(groups), vfs.ReadAheadDepth, position, func(i int) { m.readNeighbours(snap, groups[i], ids) })
+	m.store.ReadEach(&snap.history, len(groups), depth, position, func(i int) { m.readNeighbours(snap, groups[i], ids) })
 }
 
 // readNeighbours makes one read for candidates that are sorted by position. A candidate which that read

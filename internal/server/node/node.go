@@ -180,7 +180,7 @@ func (n *Node) startThreads(logger *slog.Logger) (err error) {
 	for _, name := range []work.Lane{work.Apply, work.Prefetch, work.Read} {
 		n.lanes[name].onThread = n.thread.Go
 	}
-	for _, name := range []work.Lane{work.Apply, work.Prefetch, work.Read, work.Precheck, work.Lookup} {
+	for _, name := range []work.Lane{work.Apply, work.Prefetch, work.Read, work.Precheck, work.Lookup, work.DiskLookup} {
 		n.lanes[name].onWorker = n.helper.Go
 	}
 	n.lanes[work.Log].onWorker = n.logThread.Go

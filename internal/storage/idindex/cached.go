@@ -17,9 +17,9 @@ const (
 	recentReadBytes = 32 << 10
 )
 
-// FindCached is [Index.Find] for look-ups. It overlaps its reads without further goroutines.
-func (x *Index) FindCached(first, last uint64, ids [][16]byte, visit func(i int, position uint64)) error {
-	return x.find(through(first, last), ids, visit, func(s *search) { x.readCached(s, last) })
+// FindCached is [Index.Find] for look-ups. It has the disk work on depth reads at a time, without further goroutines.
+func (x *Index) FindCached(first, last uint64, ids [][16]byte, depth int, visit func(i int, position uint64)) error {
+	return x.find(through(first, last), ids, visit, func(s *search) { x.readCached(s, last, depth) })
 }
 
 // A cachedFile is a second handle on a run's file, which the first look-up opens.
@@ -35,8 +35,8 @@ func (c *cachedFile) close() {
 }
 
 // readCached does a search's reads through the page cache.
-func (x *Index) readCached(s *search, last uint64) {
-	vfs.ReadAhead(len(s.reads), vfs.ReadAheadDepth, func(i int) {
+func (x *Index) readCached(s *search, last uint64, depth int) {
+	vfs.ReadAhead(len(s.reads), depth, func(i int) {
 		r, k := s.reads[i].run, s.reads[i].key
 		r.cached.once.Do(func() { r.cached.file, _ = x.disk.fs.Open(r.path(), vfs.Cached) })
 		if r.cached.file != nil {

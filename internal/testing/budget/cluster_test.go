@@ -175,7 +175,7 @@ func (m *machine) Go(lane work.Lane, job work.Job) {
 			counted.executionReads += reads
 		case work.Deferred:
 			counted.hedgedReads += reads
-		case work.Precheck, work.Read, work.Lookup:
+		case work.Precheck, work.Read, work.Lookup, work.DiskLookup:
 			counted.callReads += reads
 		default:
 		}

@@ -317,7 +317,8 @@ func (w *world) twinSlot(t *task, m *machine) {
 func (w *world) someLanes() (lanes []work.Lane) {
 	all := w.chance(0.4)
 	for lane := range work.Lanes {
-		if used := !usesBucket(lane) || w.plan.bucket != nil; used && lane != work.Thin && lane != work.Stamp && (all || w.chance(0.3)) {
+		followsAnother := lane == work.Thin || lane == work.Stamp || lane == work.DiskLookup
+		if used := !usesBucket(lane) || w.plan.bucket != nil; used && !followsAnother && (all || w.chance(0.3)) {
 			lanes = append(lanes, lane)
 		}
 	}
@@ -326,6 +327,9 @@ func (w *world) someLanes() (lanes []work.Lane) {
 	}
 	if slices.Contains(lanes, work.Log) { // and so do the two writers of the log's directory
 		lanes = append(lanes, work.Stamp)
+	}
+	if slices.Contains(lanes, work.Lookup) { // and the two kinds of look-up
+		lanes = append(lanes, work.DiskLookup)
 	}
 	return lanes
 }
