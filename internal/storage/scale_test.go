@@ -1,9 +1,11 @@
 package storage
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -241,24 +243,42 @@ func TestScrubbingResumesWithinTheIndex(t *testing.T) {
 	t.Error("the round has not ended")
 }
 
-func TestSmallCopiedSegmentsAreIndexedInGroups(t *testing.T) {
+func TestSmallCopiedSegmentsAreIndexedInGroups(t *testing.T) { copySmallSegments(t, false) }
+
+func TestASegmentThatWaitsForItsGroupIsNotReadBack(t *testing.T) { copySmallSegments(t, true) }
+
+func TestWaitingIDsWithAFlippedBitAreNotUsed(t *testing.T) {
+	var w waitingIDs
+	ids := make([]byte, 2*idBytes)
+	w.put(blob.Ref{Size: 1}, checkedIDs{ids, crc32.ChecksumIEEE(ids)})
+	ids[20] ^= 1
+	if taken := w.take(blob.Ref{Size: 1}); taken != nil {
+		t.Errorf("got %x", taken)
+	}
+}
+
+func copySmallSegments(t *testing.T, fromMemory bool) {
 	const segments = 8 * leastGaps
 	donor, receiver := newLongHistory(t, segments), newLongHistory(t, 0)
 	target := donor.Newest()
-	fetch := func(ref blob.Ref) {
+	fetch := func(ref blob.Ref) InMemorySegments {
 		data, err := donor.blobs.ReadAll(ref)
 		donor.must(err)
 		verified, err := blob.Verify(ref, data)
 		donor.must(errors.Join(err, receiver.blobs.PutAll([]blob.Verified{verified}, nil)))
+		if !fromMemory || ref == target.Manifest {
+			return nil
+		}
+		receiver.must(receiver.fs.Remove(ref.Path())) // so that reading it back fails
+		return InMemorySegments{ref: bytes.NewReader(data)}
 	}
 	fetch(target.Manifest)
 	plan, err := receiver.BeginInstall(target.Checkpoint, func(*checkpoint.Manifest) error { return nil })
 	receiver.must(err)
 	steps := 0
 	for _, ref := range plan.Segments {
-		fetch(ref)
-		for waiting := 1; waiting > 0; steps += waiting {
-			waiting, err = receiver.IndexCopied(nil)
+		for waiting, fresh := 1, fetch(ref); waiting > 0; steps, fresh = steps+waiting, nil {
+			waiting, err = receiver.IndexCopied(fresh)
 			receiver.must(err)
 		}
 	}
