@@ -60,10 +60,6 @@ func (s *tcpSample) add(other tcpSample) {
 	s.bufferLimited += other.bufferLimited
 }
 
-// lostBytes leaves out what TCP has resent only because a busy host delayed or reordered packets. More sockets would not cure that,
-// and striping costs half as much processor time again for each byte.
-func (s tcpSample) lostBytes() int64 { return s.resentBytes - s.spuriousBytes }
-
 // queued reports whether the round trip shows a queue on the path. The allowance is for delayed
 // acknowledgements and busy processors.
 func (s tcpSample) queued() bool {
@@ -86,12 +82,24 @@ type linkMeter struct {
 	wantsStripes bool    // the last review called for more sockets
 	triedAtBytes float64 // delivered in the period of the last review that did
 
+	resentBytes int64 // the total at the latest sample
+	lostBytes   int64 // the total that has counted as lost
+
 	recentSent, recentLost float64 // bytes, decaying over lossMemory
+}
+
+// countLoss adds to recentLost. It leaves out what TCP has resent only because a busy host delayed or reordered packets. More
+// sockets would not cure that, and they cost processor time until the connection ends. The peer has until the next sample to report a duplicate.
+func (m *linkMeter) countLoss(s tcpSample) {
+	lost := max(m.resentBytes-s.spuriousBytes, m.lostBytes)
+	m.recentLost += float64(lost - m.lostBytes)
+	m.resentBytes, m.lostBytes = s.resentBytes, lost
 }
 
 // observe takes one sample, and reports whether it completed a review.
 func (m *linkMeter) observe(s tcpSample) (reviewed bool) {
 	m.samples++
+	m.countLoss(s)
 	if 2*s.waiting >= s.sockets {
 		m.waiting++
 	}
@@ -103,8 +111,8 @@ func (m *linkMeter) observe(s tcpSample) (reviewed bool) {
 	}
 	const period = reviewSamples * sampleInterval
 	kept := 1 - period.Seconds()/lossMemory.Seconds()
-	m.recentSent = kept*m.recentSent + float64(s.sentBytes-m.reviewed.sentBytes)
-	m.recentLost = kept*m.recentLost + float64(s.lostBytes()-m.reviewed.lostBytes())
+	m.recentSent = kept * (m.recentSent + float64(s.sentBytes-m.reviewed.sentBytes))
+	m.recentLost *= kept
 	delivered := float64(s.sentBytes - s.resentBytes - (m.reviewed.sentBytes - m.reviewed.resentBytes))
 
 	switch {
@@ -137,7 +145,7 @@ func (m *linkMeter) observe(s tcpSample) (reviewed bool) {
 func (m *linkMeter) report() status.Link {
 	link := status.Link{
 		Sockets: m.reviewed.sockets, SentBytes: m.reviewed.sentBytes, ResentBytes: m.reviewed.resentBytes,
-		Loss: max(m.recentLost, 0) / max(m.recentSent, 1),
+		Loss: m.recentLost / max(m.recentSent, 1),
 	}
 	if m.limitedRun >= lastingReviews {
 		link.LimitedBy = m.limit

@@ -187,8 +187,8 @@ func TestPacketsThatWereOnlyLateAddNoStripes(t *testing.T) {
 	sample := tcpSample{sockets: 1, waiting: 1, roundTrip: 200 * time.Microsecond, minRoundTrip: 20 * time.Microsecond}
 	for range lastingReviews * reviewSamples {
 		sample.sentBytes += 40e6
+		sample.spuriousBytes = sample.resentBytes // the peer reports each duplicate a moment later
 		sample.resentBytes += 20e3
-		sample.spuriousBytes += 20e3
 		meter.observe(sample)
 		expect(t, "wants stripes", meter.wantsStripes, false)
 	}
