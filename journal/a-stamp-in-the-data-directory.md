@@ -38,6 +38,10 @@ The first stamp held only birth times, and [a backup that read it last passed](b
 | Is the last, beside an older hard state | Its view |
 | Is the last, beside a log that was read during writes and so has a hole | Its commit, against the old end to which the hole would be mended |
 | Was deleted, because the backup's listing lacked it | Nothing. So a replica makes a stamp as it starts, even before it has a watermark. |
+| Came with a move, and so has another directory's birth time | Nothing. So that first stamp replaces it, and keeps its view and commit. |
+| Is an earlier file itself, which a hard link had kept | Its birth time: a replaced stamp that still has a name is overwritten with the next one. |
+
+An independent check found the last two cases, which lost 100 of 115 and 40 of 55 payments. It also found that an original with hard links and a damaged last write was called a copy, and so refused to start. Such a disk now only loses its history.
 
 Stamps no longer follow the watermark's writes. A hung watermark device had stopped them, and an idle replica never repeated one that had failed.
 

@@ -68,7 +68,7 @@ func (w *watermarkWriter) step() {
 	if w.file == nil || w.stamping || w.now < w.nextStampAt {
 		return
 	}
-	// The mark is zero until the protocol has one. That stamp only makes sure that the file exists.
+	// The mark is zero until the protocol has one. That stamp makes sure that the file exists, and was made in this directory.
 	if mark, _ := w.protocol.Watermark(); w.stamped == nil || mark != *w.stamped && mark != (vsr.Watermark{}) {
 		w.stamp(mark)
 	}

@@ -47,6 +47,39 @@ func TestACopyByHardLinksOpensOnlyOnceItsOriginalIsGone(t *testing.T) {
 	requireState(t, linked, copied)
 }
 
+// withLinkedStamp returns a seated disk, and the paths of its stamp and of a backup's hard link to that stamp.
+func withLinkedStamp(t *testing.T, mark vsr.Watermark) (_ vfs.FS, stampPath, linkPath string) {
+	root := t.TempDir()
+	disk, err := vfs.OS(root)
+	check(t, err)
+	l, err := writeInPairs(disk, chain(vsr.Point{View: 1}, 8, 100))
+	check(t, errors.Join(err, l.Close(), Stamp(disk, mark)))
+	if !l.ExposesCopies() {
+		t.Skip("this file system shows no birth times")
+	}
+	stampPath, linkPath = filepath.Join(root, stampName), filepath.Join(root, "link")
+	check(t, os.Link(stampPath, linkPath))
+	return disk, stampPath, linkPath
+}
+
+func TestAStampThatIsLinkedBackMakesACopy(t *testing.T) {
+	disk, stampPath, linkPath := withLinkedStamp(t, anyMark)
+	linked, err := stampOf(disk, stampName)
+	check(t, err)
+	for probe := linked; probe == linked; { // birth times advance only with the kernel's tick
+		check(t, vfs.WriteFileAtomic(disk, "probe", nil))
+		probe, err = stampOf(disk, "probe")
+		check(t, err)
+	}
+	check(t, errors.Join(Stamp(disk, anyMark), os.Rename(linkPath, stampPath)))
+	requireState(t, disk, copied)
+}
+
+func TestAnOriginalWithHardLinksOpensAlthoughItFallsShortOfItsStamp(t *testing.T) {
+	disk, _, _ := withLinkedStamp(t, vsr.Watermark{View: 1, Stored: vsr.Point{Index: 9, View: 1}})
+	requireState(t, disk, WithoutHistory(seated))
+}
+
 // filesOfLog returns the contents of a log's files, by name.
 func filesOfLog(t *testing.T, disk vfs.FS) map[string][]byte {
 	names, err := disk.List(dir)

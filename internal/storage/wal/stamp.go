@@ -35,13 +35,15 @@ const (
 )
 
 // Stamp durably replaces a directory's stamp, and so exposes every backup that is later written over that directory
-// and lacks what the mark names. The zero mark, of a replica that has none yet, replaces no intact stamp.
+// and lacks what the mark names. The zero mark, of a replica that has none yet, stands for the last stamp's.
 // Stamp may run concurrently with an open log's methods, but not with itself.
 func Stamp(disk vfs.FS, mark vsr.Watermark) error {
 	if mark == (vsr.Watermark{}) {
-		if _, intact, err := readStamp(disk); intact || err != nil {
+		last, err := Stamped(disk)
+		if err != nil {
 			return err
 		}
+		mark = last
 	}
 	file, err := disk.Create(nextStampName, vfs.Cached)
 	if err != nil {
@@ -58,10 +60,26 @@ func Stamp(disk vfs.FS, mark vsr.Watermark) error {
 	if err := errors.Join(err, file.Close()); err != nil {
 		return err
 	}
+	return replaceStamp(disk, next)
+}
+
+// replaceStamp durably gives the next stamp its name. A backup that has a hard link to the last stamp would keep that
+// file true, and could link it back. So such a file gets the next stamp's contents, which do not match its birth time.
+func replaceStamp(disk vfs.FS, next stamp) error {
+	last, openErr := disk.Open(stampName, vfs.Cached)
+	if openErr == nil {
+		defer last.Close()
+	}
 	if err := disk.Rename(nextStampName, stampName); err != nil {
 		return err
 	}
-	return disk.SyncDir(dir)
+	if err := disk.SyncDir(dir); err != nil || openErr != nil || last.Deleted() {
+		return err
+	}
+	if _, err := last.WriteAt(next.encode(), 0); err != nil {
+		return err
+	}
+	return last.Sync()
 }
 
 // Overwritten reports whether a backup's stamp has been written over a later one, since a replica last ran on a directory.
@@ -101,10 +119,14 @@ func (l *Log) compareWithStamp(found *replay) error {
 	}
 	// A disk without history may next be seated in an earlier view, or in a log that has lost those commits.
 	l.control.stampIsSpent = true
-	if hole != (vsr.Hole{}) || disk.HadHistory() && !l.forgot {
-		l.control.state.hardState = AsCopy(l.control.state.hardState)
-		disk.HardState = AsCopy(disk.HardState)
+	if hole == (vsr.Hole{}) && (!disk.HadHistory() || l.forgot) {
+		return nil
 	}
+	state := AsCopy(disk.HardState)
+	if CheckUnlinked(l.fs, state) != nil { // it may be a damaged original, which must start whatever links it has
+		state = WithoutHistory(disk.HardState)
+	}
+	l.control.state.hardState, disk.HardState = state, state
 	return nil
 }
 

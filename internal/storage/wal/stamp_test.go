@@ -173,3 +173,14 @@ func TestNoCrashAmongWritesResetsAndStampsMakesACopy(t *testing.T) {
 		}
 	})
 }
+
+func TestABackupFromBetweenAMoveAndTheFirstMarkIsExposed(t *testing.T) {
+	disk, _ := seatedDisk(t)
+	check(t, Stamp(disk, anyMark))
+	moved := disk.Copy()
+	check(t, errors.Join(Rebind(moved), Stamp(moved, vsr.Watermark{})))
+	restore := backUp(t, moved, stampName)
+	check(t, Stamp(moved, anyMark))
+	restore()
+	requireState(t, moved, copied)
+}
