@@ -9,7 +9,7 @@
 **Cause.** An ending had only the legs that remained, so it named none of that party's accounts.
 
 **Fix.** From version 8 an ending also stores the spent legs. Their owners see the record in the log, without its memo or any leg. It is no line of their statements. An adjustment that ends its hold already had every leg.
-The resolves and expiries of version 7 stay hidden in the log, and `GetHold` shows them.
+The resolves and expiries of version 7 [need a look-up of their hold](party-feed-lacks-endings-of-version-7.md).
 
 **Test.** `TestAPartyIsToldTheStateOfAHoldInWhichItsLegIsSpent` in `internal/server`, which had demanded that the endings be absent, and its twin for the archive.
 

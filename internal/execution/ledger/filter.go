@@ -52,6 +52,25 @@ func (r *Record) endedLegs() []Leg {
 	return nil
 }
 
+// EndsHoldWithoutSpentLegs returns the hold that an applied [Resolve] or an [Expiry] has ended, if the record names no spent leg.
+// Before [HoldRules.NamesSpentLegs], that hold may have had some.
+func (r *StoredRecord) EndsHoldWithoutSpentLegs() (hold ScopedID, _ bool) {
+	switch {
+	case r.Op.Kind != Resolve && r.Op.Kind != Expiry, r.Outcome != Applied, r.spentLegs() != nil:
+		return hold, false
+	case r.Op.Kind == Expiry:
+		return r.Op.Scoped(), true
+	}
+	return r.Op.Hold(), true
+}
+
+// NameLegsOf makes up for the spent legs that such a record lacks, given the expanded record of its hold.
+func (r *StoredRecord) NameLegsOf(hold *Record) {
+	if legs := hold.touchedLegs(); len(legs) > 1 { // a hold's last leg is never spent
+		r.spent = &legs
+	}
+}
+
 func (leg Leg) remains() bool { return leg.Amount > 0 }
 
 // conditions returns those of a [Guarded], and nothing for any other kind.
@@ -139,7 +158,7 @@ func (f *EffectFinder) mayEndHoldOf(r *StoredRecord, wanted func(Ordinal) bool) 
 	}
 	spent := r.spentLegs()
 	if spent == nil {
-		return false
+		return r.spent != nil
 	}
 	f.legs = decodeShortLegs(f.legs[:0], spent, MaxLegs)
 	return slices.ContainsFunc(f.legs, func(leg shortLeg) bool { return wanted(leg.Debit) || wanted(leg.Credit) })

@@ -1,9 +1,11 @@
 package statemachine
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 )
 
@@ -56,4 +58,28 @@ func BenchmarkCards(b *testing.B) {
 		t.Legs = nil
 		return ledger.Guard{Sweep: ledger.Sweep{Debit: leg.Debit, Credit: leg.Credit, Keep: -1000}}
 	}))
+}
+
+// BenchmarkPartyFeed scans, for a party, others' holds and their posts. At version 7 each post costs a look-up of its hold.
+func BenchmarkPartyFeed(b *testing.B) {
+	for _, version := range []vsr.Version{7, 8} {
+		b.Run(fmt.Sprint("version-", version), func(b *testing.B) {
+			n := newBenchAt(b, version)
+			from, open := n.Last()+1, make([]ledger.ID, 10_000)
+			n.measure(b, 500_000, 1, func(body []byte) []byte {
+				hold, chosen := n.transaction(1, int64(time.Hour)+int64(n.count)*4000), &open[n.rng.IntN(len(open))]
+				if body = hold.Append(body); *chosen != (ledger.ID{}) {
+					body = new(must(ledger.NewResolve(n.newID(), ledger.ResolveTerms{Hold: *chosen, Action: ledger.Post}))).Append(body)
+				}
+				*chosen = hold.ID
+				return body
+			})
+			for b.Loop() {
+				for next, err := from, error(nil); next <= n.Last(); check(b, err) {
+					_, next, err = n.RecordsOf(ledger.Selection{Viewer: 7}, next, n.Last(), 1<<20)
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N)/float64(n.Last()-from), "ns/record")
+		})
+	}
 }

@@ -110,21 +110,48 @@ func (w *world) openLastRelease() {
 	w.catchUp(func(r *pb.Record) *pb.Record { return &pb.Record{Operation: r.Operation, Writer: r.Writer} })
 }
 
-func TestAPartysLogHasAnEndingOfVersion7(t *testing.T) {
-	knownbug.Open(t, "party-feed-lacks-endings-of-version-7")
+// spendLegAtVersion7 makes a hold, and captures all of the leg that pays party 1.
+func spendLegAtVersion7(t *testing.T) *world {
 	w := newWorld(t, 1)
 	w.openLastRelease()
-	batch := new(pb.SubmitRequest)
-	w.Must(protojson.Unmarshal([]byte(`{"operations": [
-		{"openAccount": {"id": "shop", "currency": "EUR"}}, {"assign": {"id": "to-1", "account": "shop", "party": 1}},
+	w.writeJSON(`{"openAccount": {"id": "shop", "currency": "EUR"}}, {"assign": {"id": "to-1", "account": "shop", "party": 1}},
 		{"transaction": {"id": "order", "hold": {"expires": "2200-01-01T00:00:00Z"},
 			"legs": [{"debit": "bank", "credit": "shop", "amount": 5}, {"debit": "bank", "credit": "alice", "amount": 1}]}},
-		{"adjust": {"id": "goods", "hold": {"id": "order"}, "changes": [{"capture": 5}]}},
-		{"resolve": {"id": "void", "hold": {"id": "order"}, "action": "ACTION_VOID"}}]}`), batch))
+		{"adjust": {"id": "goods", "hold": {"id": "order"}, "changes": [{"capture": 5}]}}`)
+	return w
+}
+
+func (w *world) writeJSON(operations string) {
+	batch := new(pb.SubmitRequest)
+	w.Must(protojson.Unmarshal([]byte(`{"operations": [`+operations+`]}`), batch))
 	w.write(w.caller(admin, false), batch.Operations)
+}
+
+func (w *world) voidHold() {
+	w.writeJSON(`{"resolve": {"id": "void", "hold": {"id": "order"}, "action": "ACTION_VOID"}}`)
+}
+
+func (w *world) requirePartySeesEnding(at uint64) {
 	c := w.caller(roles[3], false)
-	records := mustCall(c, c.ReadLog, &pb.ReadLogRequest{From: w.model.holds[0].Position, Understands: understands}).Records
-	if records[len(records)-1].Operation.GetResolve() == nil {
-		t.Errorf("the party's log leaves the hold open: %v", records)
+	records := mustCall(c, c.ReadLog, &pb.ReadLogRequest{From: at, Understands: understands}).Records
+	if len(records) != 1 || records[0].Operation.GetResolve() == nil {
+		w.t.Errorf("the party's log leaves the hold open: %v", records)
 	}
+}
+
+func TestAPartysLogHasAnEndingOfVersion7(t *testing.T) {
+	w := spendLegAtVersion7(t)
+	w.voidHold()
+	w.requirePartySeesEnding(w.model.end())
+	w.check("after the ending")
+}
+
+func TestAPartysLogHasAnEndingOfVersion7AfterItsHoldHasExpired(t *testing.T) {
+	knownbug.Open(t, "party-feed-lacks-endings-of-version-7")
+	w := spendLegAtVersion7(t)
+	w.setArchive(w.archiveURL())
+	w.voidHold()
+	ending := w.model.end()
+	w.expire(16<<10, ending)
+	w.requirePartySeesEnding(ending)
 }
