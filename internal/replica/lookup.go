@@ -199,6 +199,8 @@ func (s *reader) readWhole(q *Query) (a Answer, err error) {
 	}
 	switch {
 	case err != nil:
+	case q.imported:
+		a.receipts, err = s.machine.ImportedReceipts(q.retries)
 	case q.retries != nil:
 		a.receipts, err = s.machine.LookupReceipts(q.retries)
 	case q.Holds:

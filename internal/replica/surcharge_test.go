@@ -9,7 +9,6 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/base/status"
 	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica/headroom"
-	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // newClusterWithWideHold returns a cluster with an open hold of the most legs, and a write that releases a little of that hold.
@@ -102,9 +101,9 @@ func TestAWriteThatDoesNotFitTheDisksJoinsNoOtherWritesEntry(t *testing.T) {
 }
 
 func TestAWriteThatDoesNotFitTheDisksTakesNoOtherWriteOfItsGatewayWithIt(t *testing.T) {
-	knownbug.Open(t, "refused-cut-takes-payments-with-it")
+	t.Parallel()
 	c, _ := newClusterWithWideHold(t)
-	m, got := c.machines[4], make([]error, 5)
+	m, got := c.machines[4], slices.Repeat([]error{ErrUnknown}, 5)
 	m.after(0, func() {
 		for i := range got {
 			op := ledger.Op{Kind: ledger.Transfer, ID: ledger.ID{99, byte(i)}, Debit: ledger.ID{1}, Credit: ledger.ID{2}, Amount: 1}
@@ -116,6 +115,9 @@ func TestAWriteThatDoesNotFitTheDisksTakesNoOtherWriteOfItsGatewayWithIt(t *test
 		}
 	})
 	c.runFor(time.Second)
+	if !errors.Is(got[3], ErrNoSpace) {
+		t.Errorf("the write that does not fit ends with %v", got[3])
+	}
 	if err := errors.Join(slices.Delete(got, 3, 4)...); err != nil {
 		t.Errorf("the writes that fit end with %v", err)
 	}

@@ -27,4 +27,4 @@ That was not built: near the limit every checkpoint would then dip below the flo
 `TestACutThatDoesNotFitIsRefusedWhilePaymentsGoOn` and `TestAFollowerWaitsWithACutThatOnlyItsPeersHaveRoomFor` cover the cuts.
 `TestLessHistoryIsAdvisedOnlyIfItMakesRoomBesideWideHolds` now has a smaller disk, and demands that writes stop.
 
-**Cost.** Payments that a gateway has batched with a refused cut are refused with it. After another program has filled a disk, the ballast covers one checkpoint of the holds, and a second waits for space.
+**Cost.** Payments that a gateway has batched with a refused cut are [sent again](refused-cut-takes-payments-with-it.md). After another program has filled a disk, the ballast covers one checkpoint of the holds, and a second waits for space.

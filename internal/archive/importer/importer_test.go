@@ -290,15 +290,32 @@ func TestImportedHistoryIsNoTraffic(t *testing.T) {
 }
 
 // The last release put every id in space 0, as this import does.
-func TestAPartyCanRetryAPaymentThatWasImportedForTheOperator(t *testing.T) {
-	knownbug.Open(t, "outside-party-pays-an-imported-payment-again")
+// importRentForOperator imports a payment from an account of party 7 into space 0, as a5bef346 did.
+func importRentForOperator(t *testing.T) (*statemachine.Machine, ledger.Record) {
 	disk, o := newDisk(t), optionsFor(partyAccounts, header+"2020-02-01,rent,ann,bank,9\n")
 	o.SentBy = SentByOperator
 	records := importedRecords(t, disk, o)
 	machine := reopen(t, disk)
-	defer machine.Close()
-	if receipt := executeAfter(t, machine, time.Hour, ledger.Writer{Name: "bank", Party: 7}, records[len(records)-1].Op); !receipt.Duplicate {
-		t.Errorf("the retry has run at position %d", receipt.Position)
+	t.Cleanup(func() { machine.Close() })
+	return machine, records[len(records)-1]
+}
+
+func TestAPartyLooksUpAPaymentThatWasImportedForTheOperator(t *testing.T) {
+	knownbug.Open(t, "outside-party-pays-an-imported-payment-again")
+	machine, rent := importRentForOperator(t)
+	if found, _, err := machine.LookupScoped(ledger.Party(7).Scoped(rent.Op.ID)); err != nil || found[0] == nil {
+		t.Errorf("the look-up finds %v and %v", found, err)
+	}
+}
+
+func TestAGatewayFindsAPartysPaymentThatWasImportedForTheOperator(t *testing.T) {
+	machine, rent := importRentForOperator(t)
+	rent.Op.Party = 7
+	request := ledger.RequestOf(rent.Op.Append(nil), 0)
+	request.Party = 7
+	receipts, err := machine.ImportedReceipts([]*ledger.Op{&rent.Op})
+	if places := machine.MayRepeatImported(&request); len(places) != 1 || err != nil || receipts[0].Position != rent.Position {
+		t.Errorf("the gateway looks up %v, and finds %+v and %v", places, receipts, err)
 	}
 }
 

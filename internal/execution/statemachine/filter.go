@@ -68,7 +68,7 @@ func (m *Machine) nameSpentLegs(records []ledger.StoredRecord, through func() le
 	if len(holds) == 0 {
 		return 0, nil
 	}
-	uses, _, err := m.lookupIn(holds, false, func() (*snapshot, []*ledger.Record, error) { return m.snapshot.Load(), nil, nil })
+	uses, _, err := m.lookupIn(holds, false, 0, func() (*snapshot, []*ledger.Record, error) { return m.snapshot.Load(), nil, nil })
 	for i, first := range uses {
 		if first != nil && first.Position < endings[i].Position && first.Op.IsHold() { // a forgotten id may have been used again
 			endings[i].NameLegsOf(&first.Record)

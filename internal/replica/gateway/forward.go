@@ -223,6 +223,8 @@ func (g *Gateway) OnResult(now time.Duration, state *vsr.State, m Result) {
 		b.inFlight = false // the batch waits for the next view
 	case m.Latest != 0 && !b.inDoubt:
 		g.refusePosts(i, m.Latest)
+	case m.Verdict == NoSpace && b.surcharge.DiskBytes > 0 && len(b.requests) > 1 && !b.inDoubt:
+		g.separateSurcharges(i)
 	case m.Verdict == Stale && !b.inDoubt:
 		g.remove(i)
 		g.refuseStale(now, b)
@@ -235,6 +237,33 @@ func (g *Gateway) OnResult(now time.Duration, state *vsr.State, m Result) {
 		g.remove(i)
 		g.fail(b, m.refusal())
 	}
+}
+
+// separateSurcharges replaces batch i, which did not fit the disks and has certainly not run. Each request with a
+// surcharge for the disk is sent again alone, so that no request is refused for another's. The requests keep their order.
+func (g *Gateway) separateSurcharges(i int) {
+	g.host.Probe("batch that does not fit is divided")
+	g.replace(i, func(b *batch) {
+		for n, req := range b.requests {
+			if n > 0 && (req.surcharge.DiskBytes > 0 || b.requests[n-1].surcharge.DiskBytes > 0) {
+				g.batches[len(g.batches)-1].closed = true
+			}
+			g.enqueue(b.kind, req)
+		}
+	})
+}
+
+// replace removes batch i, and puts in its place the batches that enqueueRest makes of its requests. Nothing joins those later.
+func (g *Gateway) replace(i int, enqueueRest func(*batch)) {
+	b := g.batches[i]
+	g.remove(i)
+	others := g.batches
+	g.batches = nil
+	enqueueRest(b)
+	for _, rest := range g.batches {
+		rest.closed = true
+	}
+	g.batches = slices.Insert(others, i, g.batches...)
 }
 
 // refuseStale deals with a stale batch that has certainly not run. It refuses the requests that

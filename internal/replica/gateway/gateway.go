@@ -161,6 +161,10 @@ type PreparedWrite struct {
 	ArrivedAt time.Duration
 	// PossibleDuplicates are the operations that may be retries of old operations, in order.
 	PossibleDuplicates []statemachine.PossibleDuplicate
+	// MayRepeatImported has the places of a party's operations that the replica must look up in imported history, before it submits the write.
+	MayRepeatImported []int
+	// Answered, if set, has a receipt for each operation. One that is not zero is final, and its operation stays out of the log.
+	Answered []ledger.Receipt
 	// Surcharge is what the operations may cost beyond their size.
 	Surcharge ledger.Surcharge
 	// HasPost says that one of the operations posts a hold.
@@ -190,6 +194,26 @@ type request struct {
 
 // weight returns the bytes that the request counts for in flow control.
 func (r *request) weight() int { return len(r.ops) + r.surcharge.WorkBytes }
+
+// without returns the rest of a request, given a receipt for each operation, which is zero unless that operation has its answer.
+// The rest's receipts fill those zeros.
+func (r request) without(answered []ledger.Receipt) request {
+	isOpen := func(place int) bool { return answered[place] == ledger.Receipt{} }
+	rest := r.filter(isOpen)
+	rest.done = func(receipts []ledger.Receipt, err error) {
+		if err != nil {
+			r.done(nil, err)
+			return
+		}
+		for place := range answered {
+			if isOpen(place) {
+				answered[place], receipts = receipts[0], receipts[1:]
+			}
+		}
+		r.done(answered, nil)
+	}
+	return rest
+}
 
 func (g *Gateway) newRequest(w PreparedWrite, done func([]ledger.Receipt, error)) request {
 	return request{
@@ -234,6 +258,8 @@ func (g *Gateway) Submit(now time.Duration, w PreparedWrite, done func([]ledger.
 	switch refusal := g.admit(now, &req); {
 	case refusal != nil:
 		g.refuse(now, req, refusal)
+	case w.Answered != nil:
+		g.enqueueWrite(req.without(w.Answered))
 	case len(w.PossibleDuplicates) == 0:
 		g.enqueueWrite(req)
 	default:

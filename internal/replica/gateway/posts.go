@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"slices"
-
 	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 )
 
@@ -51,21 +49,16 @@ func (b *batch) postsBy() int64 {
 // refusePosts deals with a batch that has certainly not run, because the time may be as late as latest. It refuses the
 // requests whose posts may be overdue by then, and sends the others again. No newer request joins those, or it could get them refused again.
 func (g *Gateway) refusePosts(i int, latest int64) {
-	b, later := g.batches[i], slices.Clone(g.batches[i+1:])
-	g.remove(i)
-	g.batches = g.batches[:i]
 	var refused []request
-	for _, req := range b.requests {
-		if req.postsBy <= latest {
-			refused = append(refused, req)
-		} else {
-			g.enqueue(b.kind, req)
+	g.replace(i, func(b *batch) {
+		for _, req := range b.requests {
+			if req.postsBy <= latest {
+				refused = append(refused, req)
+			} else {
+				g.enqueue(b.kind, req)
+			}
 		}
-	}
-	for _, rest := range g.batches[i:] {
-		rest.closed = true
-	}
-	g.batches = append(g.batches, later...)
+	})
 	for _, req := range refused {
 		req.done(nil, ErrTimeInDoubt)
 	}

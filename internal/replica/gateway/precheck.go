@@ -241,7 +241,14 @@ func (q *checkedRequest) answered(place int) bool {
 
 // enqueueUnanswered sends on the operations that the look-ups have not answered.
 func (g *Gateway) enqueueUnanswered(q *checkedRequest) {
-	rest := q.filter(func(place int) bool { return !q.answered(place) })
+	for place := range q.receipts {
+		if !q.answered(place) {
+			q.receipts[place] = ledger.Receipt{}
+		}
+	}
+	explained := q.request
+	explained.done = func(receipts []ledger.Receipt, err error) { q.done(receipts, q.explain(err)) }
+	rest := explained.without(q.receipts)
 	if q.note != nil && rest.count > 0 {
 		g.host.Probe("request carries a note")
 		noted := slices.Concat(q.note, rest.ops)
@@ -251,18 +258,6 @@ func (g *Gateway) enqueueUnanswered(q *checkedRequest) {
 		if q.since == 0 && q.answered(place) {
 			rest.since, rest.whole = min(cmp.Or(rest.since, receipt.Position), receipt.Position), &q.request
 		}
-	}
-	rest.done = func(receipts []ledger.Receipt, err error) {
-		if err != nil {
-			q.done(nil, q.explain(err))
-			return
-		}
-		for place := range q.receipts {
-			if !q.answered(place) {
-				q.receipts[place], receipts = receipts[0], receipts[1:]
-			}
-		}
-		q.done(q.receipts, nil)
 	}
 	if rest.count == 0 && q.division != nil {
 		q.division.settle(q.receipts, func() { g.enqueueWrite(rest) })

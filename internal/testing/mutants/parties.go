@@ -9,6 +9,10 @@ func init() {
 	}
 	served, simulated := judgedBy("./internal/server", "-run=APartyMoves"), judgedBy(simulator, "-run=TestPaymentSeeds")
 	archived, wide := judgedBy("./internal/server", "-run=APartySees"), judgedBy("./internal/server", "-run=APartyFollowsAWideHold")
+	imported := judgedBy("./internal/replica", "-run=WasImported")
+	imported("party-pays-an-imported-payment-again", "replica/write.go", `len(w.MayRepeatImported) > 0`, `false`)
+	imported("party-tests-guesses-at-imported-payments", "execution/statemachine/imported.go", ` && snap.ownsDebits(ops[i])`, ``)
+	imported("party-shares-the-operators-ids", "execution/statemachine/imported.go", ` || first.Position > snap.imported()`, ``)
 	served("party-debits-any-account", "execution/ledger/party.go", `a.ownerOf(o) == c.Writer.party`, `o != 0`)
 	served("party-transfers-from-any-row", "execution/ledger/transfer.go", `debit.extra() != uint32(c.Writer.party)`, `debit.extra() > maxParty`)
 	simulated("restart-loses-the-owners-in-rows", "execution/ledger/restore.go", `row.setOwner(a.directory.owner(o))`, `row.setOwner(0)`)
@@ -21,6 +25,7 @@ func init() {
 	last := &mutants[len(mutants)-1] // the prefilter would hide the record too
 	last.patches = append(last.patches, patch{"execution/ledger/filter.go", `r.Outcome == Applied && (finder`, `(finder`})
 	judgedBy("./internal/server", "-run=APartyIsToldTheState")("party-misses-the-end-of-a-spent-hold", "execution/ledger/ending.go", `c.Holds.NamesSpentLegs && `, `c == nil && `)
+	judgedBy("./internal/testing/readmodel", "-run=AnEndingOfVersion7$")("party-misses-an-ending-of-version-7", "execution/ledger/filter.go", `return r.spent != nil`, `return false`)
 	wide("party-misses-a-wide-extension", "execution/ledger/adjust_rules.go", ` && !extends)`, `)`)
 	wide("party-gets-a-hidden-legs-index", "execution/ledger/sight.go", `c.Leg = len(changedLegs)`, ``)
 	wide("listed-hold-is-never-partial", "front/api/lists_calls.go", `max(understands, streamcodec.AdjustVersion)`, `min(understands, streamcodec.AdjustVersion)`)
