@@ -69,4 +69,4 @@ Three alternate runs of 300 writes, on a very busy machine:
 | A stamp | 2.33, 2.53, 2.88 |
 
 There is one stamp a second, on a lane of its own. Its two syncs are on the data disk, even if the watermark is elsewhere. Their effect on the latency of commits was not measured.
-A disk that is too full for a stamp logs a warning, and keeps its last one.
+A disk that is too full for another stamp first deletes its last one. If that does not help, it logs a warning.

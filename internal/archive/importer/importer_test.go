@@ -269,6 +269,21 @@ func TestATimeIsKeptOrRefused(t *testing.T) {
 	}
 }
 
+func TestTheHourThatComesTwice(t *testing.T) {
+	const rows = "2020-10-25 02:30%s,,bank,ann,1\n2020-10-25 02:10%s,,bank,ann,1\n2020-10-25 02:40%[2]s,,bank,ann,1\n"
+	o := optionsFor(someAccounts, header+fmt.Sprintf(rows, "", ""))
+	o.Zone, _ = time.LoadLocation("Europe/Berlin")
+	if _, err := Run(t.Context(), newDisk(t), o); !strings.Contains(fmt.Sprint(err), "line 2: time") {
+		t.Errorf("without offsets, the import gives %v", err)
+	}
+	o.History = optionsFor("", header+fmt.Sprintf(rows, "+02:00", "+01:00")).History
+	o.Accounts = optionsFor(someAccounts, "").Accounts
+	got := imported(t, newDisk(t), o)[4:]
+	if got[0][11:16]+got[1][10:16]+got[2][10:16] != "00:30 01:10 01:40" {
+		t.Errorf("the records are %q", got)
+	}
+}
+
 func TestAnAccountWithOnlyADateIsOpenForAllOfThatLocalDay(t *testing.T) {
 	o := optionsFor("id,currency,overdraft,opened\nann,EUR,5,2020-02-01\nbob,EUR,0,2020-02-01 00:10\n", header+"2020-02-01 00:30,,ann,bob,1\n")
 	o.Zone, _ = time.LoadLocation("Europe/Berlin")
@@ -289,7 +304,6 @@ func TestImportedHistoryIsNoTraffic(t *testing.T) {
 	}
 }
 
-// The last release put every id in space 0, as this import does.
 // importRentForOperator imports a payment from an account of party 7 into space 0, as a5bef346 did.
 func importRentForOperator(t *testing.T) (*statemachine.Machine, ledger.Record) {
 	disk, o := newDisk(t), optionsFor(partyAccounts, header+"2020-02-01,rent,ann,bank,9\n")

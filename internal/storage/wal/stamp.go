@@ -45,6 +45,16 @@ func Stamp(disk vfs.FS, mark vsr.Watermark) error {
 		}
 		mark = last
 	}
+	err := makeStamp(disk, mark)
+	// The log recycles its files, and so may go on without a free inode. A stamp that stayed would then
+	// pass when it is written back, whereas a restore gives a missing one another birth time.
+	if vfs.IsNoSpace(err) && removeStamp(disk) == nil {
+		return makeStamp(disk, mark)
+	}
+	return err
+}
+
+func makeStamp(disk vfs.FS, mark vsr.Watermark) error {
 	file, err := disk.Create(nextStampName, vfs.Cached)
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"errors"
+	"syscall"
 	"testing"
 
 	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
@@ -183,4 +184,23 @@ func TestABackupFromBetweenAMoveAndTheFirstMarkIsExposed(t *testing.T) {
 	check(t, Stamp(moved, anyMark))
 	restore()
 	requireState(t, moved, copied)
+}
+
+// A lastInodeFS has no inode for a file beside the stamp.
+type lastInodeFS struct{ vfs.FS }
+
+func (d lastInodeFS) Create(name string, mode vfs.Mode) (vfs.File, error) {
+	if _, err := d.Identify(stampName); err == nil {
+		return nil, syscall.ENOSPC
+	}
+	return d.FS.Create(name, mode)
+}
+
+func TestAStampIsRenewedWithoutAFreeInode(t *testing.T) {
+	disk, _ := seatedDisk(t)
+	check(t, Stamp(disk, anyMark))
+	restore := backUp(t, disk, stampName)
+	check(t, Stamp(lastInodeFS{disk}, anyMark))
+	restore()
+	requireState(t, disk, copied)
 }

@@ -127,8 +127,11 @@ func (w *world) writeJSON(operations string) {
 	w.write(w.caller(admin, false), batch.Operations)
 }
 
-func (w *world) voidHold() {
+// voidHold returns the position of its resolve.
+func (w *world) voidHold() uint64 {
+	position := w.model.end() + 1
 	w.writeJSON(`{"resolve": {"id": "void", "hold": {"id": "order"}, "action": "ACTION_VOID"}}`)
+	return position
 }
 
 func (w *world) requirePartySeesEnding(at uint64) {
@@ -141,8 +144,7 @@ func (w *world) requirePartySeesEnding(at uint64) {
 
 func TestAPartysLogHasAnEndingOfVersion7(t *testing.T) {
 	w := spendLegAtVersion7(t)
-	w.voidHold()
-	w.requirePartySeesEnding(w.model.end())
+	w.requirePartySeesEnding(w.voidHold())
 	w.check("after the ending")
 }
 
@@ -150,8 +152,7 @@ func TestAPartysLogHasAnEndingOfVersion7AfterItsHoldHasExpired(t *testing.T) {
 	knownbug.Open(t, "party-feed-lacks-endings-of-version-7")
 	w := spendLegAtVersion7(t)
 	w.setArchive(w.archiveURL())
-	w.voidHold()
-	ending := w.model.end()
+	ending := w.voidHold()
 	w.expire(16<<10, ending)
 	w.requirePartySeesEnding(ending)
 }
