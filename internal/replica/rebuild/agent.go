@@ -61,6 +61,8 @@ func (a *Agent) Receive(now time.Duration, local Local, sender vsr.Sender, paylo
 		a.donor.onPieceRequest(from, m)
 	case logRequest:
 		a.donor.onLogRequest(from, m)
+	case listRequest:
+		a.donor.onListRequest(from, m)
 	default:
 		a.receiver.onReply(p, sender, m)
 	}

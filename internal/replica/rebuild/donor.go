@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/replica/rebuild/rate"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/storage/postings"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
 )
 
@@ -167,6 +168,7 @@ func (d *Donor) onPoll(from vsr.Slot, m inventoryRequest, copying bool) {
 	offer := inventory{
 		First: first, Last: last, Checkpoint: d.local.Store.Checkpoint, Membership: d.local.Membership,
 		Leased: d.lease.checkpoint, LeaseLacksRoom: d.lease.lacksRoom,
+		List:       d.host.Lists().Offer(m.ListedPosition),
 		SpareBytes: max(d.local.DiskFreeBytes-d.tightFreeBytes, 0),
 		Report: rate.Report{
 			Sent:          m.Sent,
@@ -289,7 +291,7 @@ func (d *Donor) serve(to vsr.Slot, request requestHeader, read func() (header, d
 
 // isUnavailable reports whether a read failed only because this donor has no good copy of the data.
 func isUnavailable(err error) bool {
-	return isDamage(err) || errors.Is(err, wal.ErrTrimmed) || errors.Is(err, wal.ErrDamaged)
+	return isDamage(err) || errors.Is(err, wal.ErrTrimmed) || errors.Is(err, wal.ErrDamaged) || errors.Is(err, postings.ErrDamaged)
 }
 
 func (d *Donor) onPieceRequest(from vsr.Slot, m pieceRequest) {

@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/storage/postings"
 	"github.com/ledgerlog/ledgerlog/internal/storage/repair"
 )
 
@@ -33,6 +34,8 @@ type Host interface {
 	Install(c storage.Checkpoint, done func(error))
 	// Checkpoint asks the cluster to make a checkpoint. It is called only on a primary.
 	Checkpoint()
+	// Lists returns the replica's posting lists.
+	Lists() *postings.Index
 	// Fail stops the process.
 	Fail(error)
 	// Probe notes that a rare path was reached.

@@ -2,6 +2,7 @@ package rebuild
 
 import (
 	"fmt"
+	"math"
 	"reflect"
 	"slices"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/replica/rebuild/rate"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/storage/postings"
 )
 
 // An inventoryRequest asks a peer for its inventory, and measures the round-trip time.
@@ -24,6 +26,8 @@ type inventoryRequest struct {
 	LackedSegments int
 	// LackedEntry is the first entry that the receiver has yet to fetch after a pinned or installed checkpoint, or zero.
 	LackedEntry vsr.Index
+	// ListedPosition is a position whose posting list the receiver wants, or zero.
+	ListedPosition storage.Position
 }
 
 // A checkpointRequest says how much a receiver wants the cluster to make a new checkpoint.
@@ -45,6 +49,8 @@ type inventory struct {
 	LeaseLacksRoom bool
 	// SpareBytes is the free space that the donor has gained since its disk was last tight.
 	SpareBytes int64
+	// List is the donor's posting list for the poll's ListedPosition, if it has one. An older build offers none, and so gets no [listRequest].
+	List postings.Descriptor
 	rate.Report
 }
 
@@ -86,11 +92,33 @@ type logReply struct {
 	Entries         []byte // encoded, starting with First; empty if the donor lacks that entry
 }
 
+// A listRequest asks for one piece of a posting list.
+type listRequest struct {
+	requestHeader
+	List  postings.Descriptor
+	Piece int
+}
+
+type listReply struct {
+	listRequest
+	Data []byte // empty if the donor has no good copy of the piece
+}
+
 // number rejects numbers of 2^62 or more, so that adding two numbers can't overflow.
 func number[N ~int64 | ~uint64](c *wire.Codec, field int, n *N) { wire.Bounded(c, field, n, 1<<62-1) }
 
 func walkCheckpoint(c *wire.Codec, field int, checkpoint *storage.Checkpoint) {
 	wire.Stored(c, field, checkpoint, storage.Checkpoint.Append, storage.ReadCheckpoint)
+}
+
+func walkList(c *wire.Codec, field int, list *postings.Descriptor) {
+	c.Record(field, func() {
+		number(c, 1, &list.First)
+		number(c, 2, &list.Last)
+		wire.Number(c, 3, &list.Stamp)
+		wire.Number(c, 4, &list.Digest)
+		wire.Bounded(c, 5, &list.RowPages, math.MaxInt32)
+	})
 }
 
 // A message walks its fields with a codec, and returns itself as it then is. Data is not a
@@ -100,10 +128,10 @@ type message interface{ walk(c *wire.Codec) message }
 // messages lists every type of message. A type's index is its first byte on the wire, so add
 // new types only at the end.
 //
-// A receiver sends three kinds of request, and each has its own kind of reply. Only replies
+// A receiver sends four kinds of request, and each has its own kind of reply. Only replies
 // with data travel on the bulk connection. So a poll waits in the link's queue, which it is
 // meant to measure, but not in the donor's queue of data.
-var messages = []message{inventoryRequest{}, inventory{}, pieceRequest{}, pieceReply{}, logRequest{}, logReply{}}
+var messages = []message{inventoryRequest{}, inventory{}, pieceRequest{}, pieceReply{}, logRequest{}, logReply{}, listRequest{}, listReply{}}
 
 func encode(m message) []byte {
 	kind := slices.IndexFunc(messages, func(o message) bool { return reflect.TypeOf(o) == reflect.TypeOf(m) })
@@ -129,6 +157,7 @@ func (m inventoryRequest) walk(c *wire.Codec) message {
 	walkCheckpoint(c, 5, &m.Lease)
 	wire.Bounded(c, 6, &m.LackedSegments, storage.AllSegments)
 	number(c, 7, &m.LackedEntry)
+	number(c, 8, &m.ListedPosition)
 	c.End()
 	return m
 }
@@ -148,6 +177,7 @@ func (m inventory) walk(c *wire.Codec) message {
 	c.Bool(12, &m.OutsideQuorum)
 	c.Bool(13, &m.LeaseLacksRoom)
 	number(c, 14, &m.SpareBytes)
+	walkList(c, 15, &m.List)
 	c.End()
 	return m
 }
@@ -205,6 +235,29 @@ func (m logReply) walk(c *wire.Codec) message {
 	return m
 }
 
+func (m *listRequest) fields(c *wire.Codec) {
+	c.Record(1, func() { m.requestHeader.fields(c) })
+	walkList(c, 2, &m.List)
+	wire.Number(c, 3, &m.Piece)
+}
+
+func (m listRequest) valid() bool { return m.Piece >= 0 && m.Piece < m.List.Pieces() }
+
+func (m listRequest) walk(c *wire.Codec) message {
+	m.fields(c)
+	c.End()
+	c.Require(m.valid())
+	return m
+}
+
+func (m listReply) walk(c *wire.Codec) message {
+	c.Record(1, func() { m.fields(c) })
+	c.End()
+	m.Data = c.Rest()
+	c.Require(m.valid())
+	return m
+}
+
 // Describe renders a message for a trace.
 func Describe(payload []byte) string {
 	m, err := decode(payload)
@@ -221,6 +274,10 @@ func Describe(payload []byte) string {
 		return fmt.Sprintf("request for entries %d to %d", m.First, m.Last)
 	case logReply:
 		return fmt.Sprintf("entries from %d, %d bytes", m.First, len(m.Entries))
+	case listRequest:
+		return fmt.Sprintf("request for piece %d of the list of %v", m.Piece, m.List.Range)
+	case listReply:
+		return fmt.Sprintf("piece %d of the list of %v, %d bytes", m.Piece, m.List.Range, len(m.Data))
 	}
 	return fmt.Sprint(err)
 }

@@ -38,6 +38,7 @@ type Receiver struct {
 	copy    checkpointCopy // the checkpoint that is being copied, if any
 	repairs repairList     // the replica's own blobs that are corrupt or missing
 	pull    logPull        // the entries that are being fetched
+	lists   listCopy       // the posting list that is being fetched, if any
 
 	downloads    downloadQueue // the blobs that the copy and the repairs still need
 	small        smallBlobs    // the small blobs that have arrived, and are not yet on the disk
@@ -110,6 +111,8 @@ func (r *Receiver) onReply(from *peer, sender vsr.Sender, m any) {
 		}
 	case pieceReply:
 		r.onPiece(from, m)
+	case listReply:
+		r.onListPiece(from, m)
 	case logReply:
 		if !r.host.RelyOn(sender) {
 			return
@@ -122,7 +125,8 @@ func (r *Receiver) onReply(from *peer, sender vsr.Sender, m any) {
 
 // advance takes every step that the present state allows.
 func (r *Receiver) advance() {
-	r.peers.setPolling(r.now, r.lacksData() && r.local.Log != vsr.LogID{})
+	r.advanceLists()
+	r.peers.setPolling(r.now, (r.lacksData() || r.lists.wanted != 0) && r.local.Log != vsr.LogID{})
 	r.advanceCopy()
 	r.pull.advance(r.now, &r.local, r.checkpointToStageAfter(), r.storingBytes)
 	r.progress.setPhase(r.now, r.reportedPhase())
@@ -141,7 +145,7 @@ func (r *Receiver) checkpointToStageAfter() vsr.Index {
 	return 0
 }
 
-// lacksData reports whether there is anything to fetch.
+// lacksData reports whether there is anything to fetch, other than posting lists.
 func (r *Receiver) lacksData() bool {
 	return r.local.MustPull || r.local.Blocked || r.copy.active() || !r.repairs.empty()
 }
@@ -149,7 +153,7 @@ func (r *Receiver) lacksData() bool {
 // sendPolls polls each peer that is due. A donor with requests outstanding is polled at every
 // tick, because its congestion controller needs the round-trip times.
 func (r *Receiver) sendPolls() {
-	m := inventoryRequest{Sent: r.now, AtSpeed: r.atSpeed(), Lease: r.copy.lease()}
+	m := inventoryRequest{Sent: r.now, AtSpeed: r.atSpeed(), Lease: r.copy.lease(), ListedPosition: r.lists.wanted}
 	m.NewCheckpoint = r.requestCheckpoint()
 	// A copy that has stopped, as on a hung disk, must not keep expired segments on the donors.
 	if r.copy.final() && r.now-r.progress.receivedAt < leaseTimeouts*r.config.Timeout {
@@ -186,7 +190,7 @@ func (r *Receiver) fillWindows() {
 		asked = false
 		for _, p := range r.peers.all {
 			mayAsk := p.flow.Fresh(r.now) && p.flow.HasRoom() && r.diskHasRoom()
-			asked = mayAsk && (first(p) || second(p)) || asked
+			asked = mayAsk && (first(p) || second(p) || r.requestListPiece(p)) || asked
 		}
 	}
 	r.askArchive()
@@ -237,6 +241,9 @@ func (r *Receiver) atSpeed() bool { return r.peers.polling && r.scheduler.AtSpee
 func (r *Receiver) unwrittenBytes() int { return r.storingBytes + r.pull.staging.spillingBytes }
 
 func (r *Receiver) close() {
+	if r.lists.download != nil {
+		r.lists.download.Abort()
+	}
 	for _, d := range r.downloads.list {
 		d.close()
 	}

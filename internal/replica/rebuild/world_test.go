@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/blob"
+	"github.com/ledgerlog/ledgerlog/internal/storage/postings"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
 	"github.com/ledgerlog/ledgerlog/internal/testing/memfs"
 )
@@ -190,6 +191,7 @@ type node struct {
 	agent *Agent
 	fs    *memfs.FS
 	blobs *blob.Store
+	lists *postings.Index
 	life  int
 
 	leading, down, behind, blocked bool
@@ -225,7 +227,7 @@ func (n *node) restart() {
 	n.blobs, err = blob.Open(n.fs)
 	n.must(err)
 	n.life, n.down, n.behind, n.pinned = n.life+1, false, true, noCheckpoint
-	n.lent = noCheckpoint
+	n.lent, n.lists = noCheckpoint, postings.NewIndex(n.fs, listGeometry, nil)
 	n.agent = New(Config{Self: n.slot, Sites: n.sites, MinRate: 10 << 10, StageMemoryBytes: 16 << 10, ReadArchived: n.readArchived}, n, n, n)
 }
 

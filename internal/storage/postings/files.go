@@ -65,14 +65,10 @@ func (x *Index) open() error {
 
 // adopt uses the next file of an earlier process, or discards it.
 func (x *Index) adopt(source Source, wanted Range) error {
-	d, covering := x.found[0], x.Covering(x.found[0].Last)
-	useful := d.Last >= wanted.First && (covering == nil || covering.Width() < d.Width())
-	if useful {
-		stamp, err := source.Stamp(d.Last)
-		if err != nil {
-			return err
-		}
-		useful = stamp == d.Stamp
+	d := x.found[0]
+	useful, _, err := x.judge(source, d, wanted)
+	if err != nil {
+		return err
 	}
 	if useful {
 		x.add(x.listInFile(d, vfs.Cached))
@@ -81,6 +77,16 @@ func (x *Index) adopt(source Source, wanted Range) error {
 	}
 	x.found = x.found[1:]
 	return nil
+}
+
+// judge reports whether a list that this process has not made should be used, and whether it is of another history or geometry.
+func (x *Index) judge(source Source, d Descriptor, wanted Range) (useful, foreign bool, _ error) {
+	if covering := x.Covering(d.Last); d.Last < wanted.First || covering != nil && covering.Width() >= d.Width() {
+		return false, false, nil
+	}
+	stamp, err := source.Stamp(d.Last)
+	useful = stamp == d.Stamp && x.inFile(d)
+	return useful, !useful, err
 }
 
 func (x *Index) discard(name string) {
@@ -150,13 +156,17 @@ func (x *Index) beginMerge(inputs []*List) (*fileMerge, error) {
 func (x *Index) beginFile(list Producer, inputs []*List, bufferBytes int) (_ *fileMerge, err error) {
 	m := &fileMerge{Producer: list, inputs: inputs, buffer: vfs.Aligned(bufferBytes)}
 	m.name = m.Descriptor().String() + ".tmp"
-	if err := x.fs.MkdirAll(directory); err != nil {
-		return nil, err
-	}
-	if m.file, err = x.fs.Create(pathOf(m.name), vfs.Direct); err != nil {
+	if m.file, err = x.create(m.name); err != nil {
 		return nil, err
 	}
 	return m, nil
+}
+
+func (x *Index) create(name string) (vfs.File, error) {
+	if err := x.fs.MkdirAll(directory); err != nil {
+		return nil, err
+	}
+	return x.fs.Create(pathOf(name), vfs.Direct)
 }
 
 func (m *fileMerge) step(disk vfs.FS) (done bool, _ error) {

@@ -55,6 +55,11 @@ type Index struct {
 	merges    [Levels]*fileMerge // those under way, by the level of the result; that of level 0 stores the collector's list
 	steps     int
 
+	lack        atomic.Pointer[Lack]
+	download    atomic.Pointer[Download] // under way
+	downloaded  atomic.Pointer[Download] // committed, and not adopted yet
+	peersDiffer bool                     // a downloaded list was not of this history, so no more are wanted
+
 	scrubber scrubber
 }
 
@@ -68,7 +73,7 @@ func NewIndex(fs vfs.FS, geometry Geometry, repairs *repair.Recorder) *Index {
 // Geometry returns the ranges that lists may have.
 func (x *Index) Geometry() Geometry { return x.geometry }
 
-// Version changes whenever the lists do.
+// Version changes whenever the lists do, and when a download ends.
 func (x *Index) Version() uint64 { return x.version.Load() }
 
 // Lists returns the lists in order. The caller must not change the slice.
@@ -160,7 +165,7 @@ type Limits struct {
 	Wanted Range
 	// RoomBytes is the disk space that a merge may take. If it is not positive, the merges under way are abandoned.
 	RoomBytes int64
-	// Build allows new lists. Without it, Step only deletes lists, and adopts those of an earlier process.
+	// Build allows new lists. Without it, Step only deletes lists, and adopts those of an earlier process or of a peer.
 	Build bool
 }
 
@@ -185,9 +190,14 @@ func (x *Index) Step(source Source, limits Limits) (worked bool, err error) {
 	if worked, err = x.deleteOne(); worked {
 		return true, err
 	}
-	if len(x.found) > 0 && x.found[0].Last <= max(limits.Wanted.Last, limits.Wanted.First-1) {
+	judgeable := max(limits.Wanted.Last, limits.Wanted.First-1) // the last position whose stamp is known, or is not needed
+	if len(x.found) > 0 && x.found[0].Last <= judgeable {
 		return true, x.adopt(source, limits.Wanted)
 	}
+	if d := x.downloaded.Load(); d != nil && d.Last <= judgeable {
+		return true, x.adoptDownload(source, limits)
+	}
+	x.noteLack(limits)
 	if !limits.Build {
 		return false, nil
 	}
@@ -226,6 +236,9 @@ func (x *Index) addLeaf(source Source, limits Limits) (worked bool, _ error) {
 	}
 	r := x.collector.Unfinished()
 	if r == (Range{}) && x.mergeable(1) == nil {
+		if d := x.download.Load(); d != nil {
+			limits.Wanted.First = max(limits.Wanted.First, d.Last+1)
+		}
 		r = x.newestMissingLeaf(limits.Wanted)
 	}
 	if r == (Range{}) {

@@ -5,7 +5,7 @@
 // The narrowest lists come from a [Collector], and a [Merge] joins neighbours into a list of the next level.
 //
 // Lists only save time. A reader scans the records of any range that has none. So a list may be missing or
-// deleted at any moment, and one that fails a check is simply made again.
+// deleted at any moment, and one that fails a check is simply made again, or downloaded from a peer.
 //
 // Start with [Row] and [List.Rows], and then read [Index], which keeps a replica's lists.
 package postings
