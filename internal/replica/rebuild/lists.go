@@ -66,7 +66,8 @@ func (s *peerSet) agreedList(now time.Duration, position order.Position) posting
 	offers := map[postings.Descriptor]int{}
 	for _, p := range s.all {
 		if list := p.inventory.List; p.flow.Fresh(now) && list.First <= position && position <= list.Last {
-			if offers[list]++; offers[list] == minListOffers {
+			offers[list]++
+			if offers[list] == minListOffers {
 				return list
 			}
 		}

@@ -7,6 +7,8 @@ func init() {
 	}
 	mutants = append(mutants,
 		tested("list-of-another-history-is-adopted", "storage/postings", "ARestartAdopts", "storage/postings/files.go", `useful = stamp == d.Stamp`, `useful = stamp != 0`),
+		tested("one-peer-passes-a-list-on", "replica/rebuild", "PassOnAWrongList", "replica/rebuild/lists.go", `minListOffers = 2`, `minListOffers = 1`),
+		tested("downloaded-list-is-not-verified", "replica/rebuild", "ListsAreDownloaded", "storage/postings/download.go", `d.PieceSize(piece)/PageBytes); err != nil {`, `d.PieceSize(piece)/PageBytes); false && err != nil {`),
 		tested("list-is-not-verified", "storage/postings", "ADamagedList", "storage/postings/list.go", `; l.checksum(first+i, page) !=`, `; false && l.checksum(first+i, page) !=`),
 		tested("new-list-is-not-audited", "storage/postings", "Flips", "storage/postings/audit.go", `a.failed || a.digest+d.digest() != d.Digest`, `a.failed`),
 		tested("records-are-decoded-once", "storage/postings", "DecodedRecord", "storage/postings/collector.go", `c.offered++`, `c.offered++; if c.digesting { return }; c.digest += digestOfSums(weightOf(key), sums) + digestOfPosition(weightOf(key), at)`),
