@@ -13,8 +13,8 @@ import (
 
 var (
 	listGeometry = postings.Geometry{LeafWidth: 1024, FanOut: 4}
-	// listed has a list of level 3 with several pieces, and lists of level 2.
-	listed = postings.Range{First: 1, Last: 20 << 14}
+	// listed has lists of levels 1 to 3, of which the widest have several pieces.
+	listed = postings.Range{First: 1, Last: 5<<16 + 2<<14 + 3<<12}
 	// listShape has a fast link, and little history besides the lists.
 	listShape = shape{entryBytes: 400, segmentEntries: 100, retained: 2, stateParts: 2, linkRate: 20_000_000}
 )
@@ -104,7 +104,7 @@ func TestListsAreDownloadedAndNotMadeFromTheRecords(t *testing.T) {
 			t.Parallel()
 			w := newListedWorld(t, listShape, sound, sound, sound, sound)
 			n := w.nodes[4]
-			if share := n.makeLists(sound, func() { fault(w) }); share > 0.15 || w.nodes[0].servedTo[4] > 0 {
+			if share := n.makeLists(sound, func() { fault(w) }); share > 0.05 || w.nodes[0].servedTo[4] > 0 {
 				t.Errorf("%.0f%% of the records were read, and the primary sent %d bytes", 100*share, w.nodes[0].servedTo[4])
 			}
 			n.requireListsOf(w.nodes[0])
@@ -140,7 +140,7 @@ func TestAFullDiskOnlyPostponesADownload(t *testing.T) {
 	w.runUntil("rest", time.Second, func() bool { return n.agent.receiver.lists.restUntil > 0 })
 	n.fs.FailAfter(0, nil)
 	w.runFor(time.Minute)
-	if share := n.makeLists(sound, func() {}); share > 0.15 {
+	if share := n.makeLists(sound, func() {}); share > 0.05 {
 		t.Errorf("%.0f%% of the records were read", 100*share)
 	}
 }

@@ -41,13 +41,19 @@ func (x *Index) Lack() Lack {
 	return Lack{}
 }
 
-// noteLack runs at each step. A gap narrower than a list of level 2 is soon filled from the records, and statements can scan it meanwhile.
+// noteLack runs at each step. Downloads begin once the lists lack as much as one of level 2, and go on while a whole one of level 1 may
+// be missing. A narrower gap, as a short overload leaves on every replica, is soon filled from the records, and statements can scan it meanwhile.
 func (x *Index) noteLack(limits Limits) {
 	// Peers have files only for whole ranges of level 1.
 	filed := Range{limits.Wanted.First, x.geometry.Around(limits.Wanted.Last+1, 1).First - 1}
-	mayDownload := limits.Build && limits.RoomBytes > 0 && len(x.found) == 0 && !x.peersDiffer
+	unlisted := x.Unlisted(filed)
+	if len(x.found) > 0 || unlisted < x.geometry.Around(1, 1).Width() {
+		x.farBehind = false
+	} else if unlisted >= x.geometry.Around(1, 2).Width() {
+		x.farBehind = true
+	}
 	var lack *Lack
-	if mayDownload && x.Unlisted(filed) > x.geometry.Around(1, 2).Width() {
+	if x.farBehind && limits.Build && limits.RoomBytes > 0 && !x.peersDiffer {
 		lack = &Lack{x.geometry.Around(x.newestMissingLeaf(filed).Last, 1).Last, limits.RoomBytes}
 	}
 	x.lack.Store(lack)

@@ -58,6 +58,7 @@ type Index struct {
 	lack        atomic.Pointer[Lack]
 	download    atomic.Pointer[Download] // under way
 	downloaded  atomic.Pointer[Download] // committed, and not adopted yet
+	farBehind   bool                     // so many lists are missing that they should be downloaded
 	peersDiffer bool                     // a downloaded list was not of this history, so no more are wanted
 
 	scrubber scrubber
