@@ -90,8 +90,11 @@ func (x *Index) canGrowFilter() bool { return 2*x.runs.ids[random] <= x.budget.w
 // new ids, and the runs of a copy must be cheap to check before those come. The caller holds x.mu.
 func (x *Index) noteWidening() {
 	soon := x.worthWidening() && x.canGrowFilter()
-	for _, r := range x.runs.lists[unpartitioned] {
-		r.widens = r.shared != nil || soon && (x.mode == serving || !r.ingested)
+	list := x.runs.lists[unpartitioned]
+	// Tiny runs are mostly headers and padding, on disk and in their filters. To merge them costs little, and frees both.
+	tiny := sumOver(list, idsOf)*entryBytes < float64(len(list)*blocksPerRun*x.disk.blockBytes)
+	for _, r := range list {
+		r.widens = !tiny && (r.shared != nil || soon && (x.mode == serving || !r.ingested))
 	}
 }
 
