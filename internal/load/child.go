@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"os/exec"
 	"runtime"
@@ -54,16 +55,22 @@ func Child(in io.Reader, out io.Writer) error {
 	if stagetrace.On {
 		stagetrace.Open(stagetrace.Generator)
 	}
-	if first.Plan.Workload.Thin {
+	w := &first.Plan.Workload
+	rests := rotaFor(w, first.Parts).isUsed()
+	if w.Thin || rests {
 		hugepages.ForHeap(1) // as a front does
 	}
-	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), processorsFor(first.Plan.pacers(first.Parts))))
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), first.Plan.processors(first.Parts)))
 	g, err := newGenerator(context.Background(), *first.Plan, first.Part, first.Parts)
 	if err != nil {
 		return updates.Encode(update{Final: true, Error: err.Error()})
 	}
-	if first.Plan.Workload.Thin {
-		touchHeap()
+	switch {
+	case w.Thin:
+		touchHeap(0)
+	case rests:
+		debug.SetGCPercent(-1) // or the runtime would return that memory
+		touchHeap(uint64(w.Rate * w.calls() * rotaPeriod.Seconds() * stockGarbageBytes / float64(first.Parts)))
 	}
 	if err := updates.Encode(update{}); err != nil {
 		return g.close(err)
@@ -116,9 +123,17 @@ func serveRequests(g *generator, requests *gob.Decoder, last chan<- update) {
 	}
 }
 
-// processorsFor returns the number of processors that some pacers and their clients can use. With
+// stockCallsPerProcessor, each second, keep a processor about half busy with the gRPC library.
+const stockCallsPerProcessor = 5000
+
+// processors returns how many processors each process can use, if the load is divided into the given number of parts. With
 // more processors, a pacer spends its time waking threads, and its calls are a millisecond late.
-func processorsFor(pacers int) int { return 2 + 4*pacers }
+func (p *Plan) processors(parts int) int {
+	if rotaFor(&p.Workload, parts).isUsed() {
+		return int(math.Ceil(p.busiestRate() / float64(parts-1) / stockCallsPerProcessor)) // one process may rest
+	}
+	return 2 + 4*p.pacers(parts)
+}
 
 // CollectRarely makes garbage collection rare in a process that only generates load, until undo is
 // called. The live heap is so small that by default the process would collect many times a second,
@@ -145,13 +160,17 @@ func CollectRarely() (undo func()) {
 
 // touchHeap makes the kernel provide all the memory that the heap will use. On a virtual machine the first
 // touch of a huge page can take 3 ms, for which a generator would otherwise stop ten times a second.
-func touchHeap() {
+// The heap will grow by garbageBytes, or else to the collector's goal.
+func touchHeap(garbageBytes uint64) {
 	runtime.GC()
 	var stats runtime.MemStats
 	runtime.ReadMemStats(&stats)
 	const chunkBytes, pageBytes = 1 << 20, 4 << 10
 	var chunks [][]byte
-	for size := stats.HeapAlloc; size < stats.NextGC && os.Getenv("GOGC") == ""; size += chunkBytes {
+	if garbageBytes == 0 && os.Getenv("GOGC") == "" {
+		garbageBytes = stats.NextGC - min(stats.HeapAlloc, stats.NextGC)
+	}
+	for range garbageBytes / chunkBytes {
 		chunk := make([]byte, chunkBytes)
 		for i := 0; i < chunkBytes; i += pageBytes {
 			chunk[i] = 1

@@ -21,6 +21,7 @@ const (
 // calls advances the schedule for all the pacers.
 type dispatcher struct {
 	pacerOf []int // by connection; -1 where another process sends
+	rota    rota
 
 	mutex    sync.Mutex
 	schedule *schedule
@@ -50,6 +51,7 @@ func (d *dispatcher) take(pacer int, spent []scheduledCall, until time.Duration)
 	}
 	for s.due <= float64(until) && fullest < maxQueuedCalls {
 		due, connection := s.advance()
+		connection = d.rota.sender(connection, due, s.number)
 		for ; len(d.resolves) > 0 && d.resolves[0].due <= due; d.resolves = d.resolves[1:] {
 			to := d.pacerOf[d.resolves[0].connection]
 			d.queues[to] = append(d.queues[to], d.resolves[0])
