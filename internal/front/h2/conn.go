@@ -239,7 +239,6 @@ func (c *Conn) fail(err error) {
 	if c.linger != nil {
 		c.linger.Stop() // a timer would keep the closed connection in memory
 	}
-	c.answerProbe()
 	if c.backlog.resume != nil {
 		c.backlog.resume.Stop()
 	}
