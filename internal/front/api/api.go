@@ -208,6 +208,7 @@ func New(options Options) *Server {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	s := &Server{options: options, backend: options.Backend, mux: http.NewServeMux(), sessions: map[*session]struct{}{}}
 	s.state, s.source = options.Backend, local{s}
+	s.threads.size = cmp.Or(options.Threads, portProcessors())
 	if options.Upstream != nil {
 		s.state, s.source = options.Upstream, newRemote(s, options.Upstream)
 		s.threads.borrow(options.Upstream.Thread())
@@ -218,7 +219,6 @@ func New(options Options) *Server {
 		logger: options.Logger, tenants: map[flow.Tenant]*tenant{},
 	}
 	s.pages, s.archivePages, s.connections = newPageScheduler(), newArchiveScheduler(), newConnLimiter(options.MaxConnections)
-	s.threads.size = cmp.Or(options.Threads, portProcessors())
 	s.surge.processors = min(options.SpareProcessors/2, maxSurgeProcessors)
 	s.preauth = preauth.New(preauth.Limits{
 		Connections: maxUnauthenticated, Queued: maxQueued, Processors: portProcessors() + s.surge.processors, Lifetime: arrivalTimeout,

@@ -26,7 +26,8 @@ const (
 // A threadGroup is the threads that serve small calls. It fills one thread before it uses the next.
 // Once all are full, a connection goes to the thread that has the fewest.
 type threadGroup struct {
-	size int // the most threads that there may be
+	size   int  // the most threads that there may be
+	helped bool // each thread may use a second processor while it is behind
 
 	mu          sync.Mutex
 	threads     []*reactor.Thread
@@ -52,9 +53,16 @@ func (g *threadGroup) grow() bool {
 	}
 	thread, err := reactor.NewThread()
 	if err == nil {
-		g.threads, g.connections = append(g.threads, thread), append(g.connections, 0)
+		g.add(thread)
 	}
 	return err == nil
+}
+
+func (g *threadGroup) add(thread *reactor.Thread) {
+	if g.helped {
+		thread.AllowHelper()
+	}
+	g.threads, g.connections = append(g.threads, thread), append(g.connections, 0)
 }
 
 // threadFor returns the thread that is to serve a connection which has a watcher. The context must end when the connection is closed.
@@ -75,9 +83,11 @@ func (g *threadGroup) threadFor(open context.Context, perThread int) *reactor.Th
 	return g.threads[i]
 }
 
-// borrow makes another's thread the group's first. It must precede any connection.
+// borrow makes a front's own thread the group's first. It must follow the choice of size, and precede any connection.
+// A front has no log to keep up with, so the processors that have no thread may help those that have.
 func (g *threadGroup) borrow(thread *reactor.Thread) {
-	g.threads, g.connections, g.borrowed = []*reactor.Thread{thread}, []int{0}, 1
+	g.helped, g.borrowed = reactor.Processors() > g.size, 1
+	g.add(thread)
 }
 
 // rescue must be called regularly. It bounds the harm of a task that waits without having left its thread.

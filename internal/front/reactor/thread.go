@@ -30,11 +30,12 @@ type Thread struct {
 	mu        sync.Mutex
 	tasks     []func()
 	next      int       // the first of tasks that has not begun
-	roundEnd  int       // the first of tasks that waits for the sockets to be read
+	roundEnd  int       // the first of tasks that waits for the sockets to be read; zero between rounds
 	asleep    bool      // a new task must wake the goroutine
 	taskBegan time.Time // zero unless a task is running
 	runner    int       // counts the goroutines that have run the thread; all but the last must end
 	closed    bool
+	helper    helper
 
 	probe probe // see [Thread.Lag]
 }
@@ -110,6 +111,7 @@ func (t *Thread) leaveAfter(limit time.Duration) {
 		t.runner++
 		go t.run(t.runner)
 	}
+	t.helper.dismissAfter(limit)
 }
 
 // Close ends the thread once its tasks have run. Its sockets must have been closed.
@@ -118,6 +120,7 @@ func (t *Thread) Close() {
 	t.closed = true
 	t.mu.Unlock()
 	t.kernel.wake()
+	t.helper.goroutines.Close()
 	countSleepers(-1)
 }
 
@@ -148,8 +151,9 @@ func (t *Thread) run(runner int) {
 func (t *Thread) runTasks(runner int) (replaced, idle, closed bool) {
 	t.mu.Lock()
 	t.asleep = false
-	if t.next == 0 { // otherwise this goroutine takes over a round, which must not grow, or the sockets might never be read
+	if t.roundEnd == 0 { // otherwise this goroutine takes over a round, which must not grow, or the sockets might never be read
 		t.roundEnd = len(t.tasks)
+		t.callHelperIfBehind()
 	}
 	for t.next < t.roundEnd {
 		task := t.tasks[t.next]
@@ -164,7 +168,7 @@ func (t *Thread) runTasks(runner int) (replaced, idle, closed bool) {
 		}
 	}
 	defer t.mu.Unlock()
-	t.tasks, t.next = slices.Delete(t.tasks, 0, t.next), 0
+	t.tasks, t.next, t.roundEnd = slices.Delete(t.tasks, 0, t.next), 0, 0
 	t.taskBegan = time.Time{}
 	t.asleep = len(t.tasks) == 0
 	return false, t.asleep, t.closed
