@@ -55,12 +55,12 @@ func Child(in io.Reader, out io.Writer) error {
 	if stagetrace.On {
 		stagetrace.Open(stagetrace.Generator)
 	}
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), first.Plan.processors(first.Parts)))
 	w := &first.Plan.Workload
 	rests := rotaFor(w, first.Parts).isUsed()
 	if w.Thin || rests {
 		hugepages.ForHeap(1) // as a front does
 	}
-	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), first.Plan.processors(first.Parts)))
 	g, err := newGenerator(context.Background(), *first.Plan, first.Part, first.Parts)
 	if err != nil {
 		return updates.Encode(update{Final: true, Error: err.Error()})
