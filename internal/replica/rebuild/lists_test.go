@@ -144,3 +144,17 @@ func TestAFullDiskOnlyPostponesADownload(t *testing.T) {
 		t.Errorf("%.0f%% of the records were read", 100*share)
 	}
 }
+
+// A voter gets the live log besides. A copy's least rate, which must outrun the log, would overfill a link that has little to spare.
+func TestADownloadOfListsNeedNotOutrunTheLog(t *testing.T) {
+	busy := listShape
+	busy.entryBytes, busy.linkRate = 2000, 100_000
+	w := newListedWorld(t, busy, sound, sound, sound)
+	n, source := w.nodes[4], sound
+	n.stepLists(&source)
+	n.stepLists(&source)
+	w.runUntil("download", time.Second, func() bool { return n.agent.receiver.lists.download != nil })
+	if least := n.agent.receiver.scheduler.LogRate(w.now); least > 0 {
+		t.Errorf("the download must outrun %.0f bytes a second", least)
+	}
+}

@@ -126,6 +126,7 @@ func (r *Receiver) onReply(from *peer, sender vsr.Sender, m any) {
 // advance takes every step that the present state allows.
 func (r *Receiver) advance() {
 	r.advanceLists()
+	r.scheduler.FollowsLog = r.lists.wanted != 0 && !r.lacksData()
 	r.peers.setPolling(r.now, (r.lacksData() || r.lists.wanted != 0) && r.local.Log != vsr.LogID{})
 	r.advanceCopy()
 	r.pull.advance(r.now, &r.local, r.checkpointToStageAfter(), r.storingBytes)

@@ -48,7 +48,10 @@ type Limits struct {
 // the limit that its donor reports.
 type Scheduler struct {
 	// Limits may be changed at any time.
-	Limits  Limits
+	Limits Limits
+	// FollowsLog says that the receiver gets the live log by other means, so the copy need not outrun that log.
+	FollowsLog bool
+
 	Paced   Pacer         // for the archive
 	timeout time.Duration // the shortest wait before a request or a poll is taken for lost
 	flows   []*Flow
@@ -109,9 +112,12 @@ func (s *Scheduler) anyFresh(now time.Duration, match func(*Flow) bool) bool {
 	return slices.ContainsFunc(s.flows, func(f *Flow) bool { return f.Fresh(now) && match(f) })
 }
 
-// LogRate returns how fast the log grows. It takes the primary's figure if there is one, and
+// LogRate returns how fast the log that the copy must outrun grows. It takes the primary's figure if there is one, and
 // otherwise the lowest, because a replica that is catching up appends faster than the log grows.
 func (s *Scheduler) LogRate(now time.Duration) float64 {
+	if s.FollowsLog {
+		return 0
+	}
 	var lowest int64
 	for _, f := range s.flows {
 		switch {
