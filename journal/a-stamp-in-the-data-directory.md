@@ -41,7 +41,9 @@ The first stamp held only birth times, and [a backup that read it last passed](b
 | Came with a move, and so has another directory's birth time | Nothing. So that first stamp replaces it, and keeps its view and commit. |
 | Is an earlier file itself, which a hard link had kept | Its birth time: a replaced stamp that still has a name is overwritten with the next one. |
 
-An independent check found the last two cases, which lost 100 of 115 and 40 of 55 payments. It also found that an original with hard links and a damaged last write was called a copy, and so refused to start. Such a disk now only loses its history.
+An independent check found the last two cases, which lost 100 of 115 and 40 of 55 payments.
+
+We first called a disk that falls short of its stamp a copy. But a damaged last write looks the same. That check found such an original refusing to start because it had hard links, and the simulator's seed 950 found one that was reported as a copy. The disk now counts as gone back.
 
 Stamps no longer follow the watermark's writes. A hung watermark device had stopped them, and an idle replica never repeated one that had failed.
 
@@ -52,7 +54,7 @@ Renewing the stamp while idle was the other option. It costs two syncs a second 
 - The contents are synced before the rename, so no crash makes them differ from the file. A corrupt stamp fails its checksum, and proves nothing.
 - The stamp also holds the birth time of `wal/`, and its own counts only there. `move` copies it like any file, also in a5bef346.
 - The view and the commit are durable before the stamp names them, as for a watermark. They hold after a move too. The stamp of another log, as after a salvage, proves nothing.
-- A log with proof of damage has lost its history anyway. It is not called a copy, and can be mended if its old end reaches the stamp.
+- A log with proof of damage has lost its history anyway. It can be mended if its old end reaches the stamp.
 - A start removes a stamp that is overwritten or not reached, once the control file says what follows from that.
 - a5bef346 ignores the file, which stays true. Only a directory that was restored in place under a5bef346 counts as a copy, once, at its next upgrade.
 

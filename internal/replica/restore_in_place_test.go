@@ -90,7 +90,7 @@ func TestAWatermarkThatIsRestoredAloneCostsNoHistory(t *testing.T) {
 }
 
 // As tar does on XFS, the backup reads the stamp last. The replica is idle from then on.
-func TestABackupThatReadsTheStampAfterTheLastWriteCountsAsACopy(t *testing.T) {
+func TestABackupThatReadsTheStampAfterTheLastWriteHasGoneBack(t *testing.T) {
 	t.Parallel()
 	c := newRestartable(t)
 	watermarkLast(c)
@@ -107,7 +107,7 @@ func TestABackupThatReadsTheStampAfterTheLastWriteCountsAsACopy(t *testing.T) {
 		t.Fatal(err)
 	}
 	c.start(4, c.disks[4].Clone())
-	if state := c.machines[4].replica.protocol.DiskState(); state != vsr.Copied {
+	if state := c.machines[4].replica.protocol.DiskState(); state != vsr.GoneBack {
 		t.Errorf("the disk is %v", state)
 	}
 }

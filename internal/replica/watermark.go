@@ -55,7 +55,7 @@ func (w *watermarkWriter) logStart() {
 	}
 	if w.protocol.DiskState() == vsr.GoneBack {
 		w.wentBackAt = w.env.Wall()
-		w.logger.Warn("the data directory holds less than its watermark records: it was put back from an old image, or its log is damaged; " +
+		w.logger.Warn("the data directory holds less than its watermark or its stamp records: it was put back from an old image, or its log is damaged; " +
 			"it counts as blank until it has caught up")
 	}
 }

@@ -116,7 +116,7 @@ func makePlan(disk vfs.FS, read func(vfs.FS) (statemachine.Report, error)) (Plan
 	}
 	// A roster that seats nobody is the work of an earlier salvage, which discards the old log.
 	// But that salvage's log may have been founded since, by an entry that this disk has lost.
-	mayHaveRun := log.Disk.HadHistory() || log.Stranded > 0 || log.Forgot || log.LacksFiles()
+	mayHaveRun := log.Disk.HadHistory() || log.Disk.WentBack || log.Stranded > 0 || log.Forgot || log.LacksFiles()
 	if plan.End.Roster.Seated() == 0 && (interrupted || !mayHaveRun) {
 		plan.Old = stored.Settings.Predecessor.Log
 		plan.Abandoned = plan.Old.String()

@@ -60,6 +60,9 @@ type Disk struct {
 	// Unconfirmed is the log that the disk's data belongs to, if the host awaits [Replica.LogConfirmed].
 	Unconfirmed LogID
 
+	// WentBack says that the host has just taken the disk's history, because the disk's own files show that it has held more.
+	WentBack bool
+
 	// Watermark is what the other device holds. It is nil if the watermark is missing or damaged.
 	Watermark *Watermark
 }

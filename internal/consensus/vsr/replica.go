@@ -206,7 +206,7 @@ func New(config Config, disk Disk, now time.Duration) *Replica {
 	r.kin.taken = r.hardState.Standing
 	r.watermark.kept = config.KeepsWatermark
 	r.watermark.vouches = config.KeepsWatermark && !config.WatermarkCannotVouch
-	r.compareWithWatermark(disk.Watermark)
+	r.compareWithWatermark(disk.Watermark, disk.WentBack)
 	r.rememberHole(disk)
 	r.logID = cmp.Or(disk.Unconfirmed, r.logID)
 	r.admission = admission{pending: disk.Unconfirmed != LogID{}}

@@ -74,7 +74,7 @@ type DiskState uint8
 // The states of a disk.
 const (
 	NoHistory DiskState = iota // it has not been seated since it was last blank
-	GoneBack                   // it fell short of its watermark when the process started, and so has no history
+	GoneBack                   // it fell short of its watermark or its stamp when the process started, and so has no history
 	Copied                     // its files are copies of another disk's, so it has no history
 	Replaced                   // another replica's log names a later disk in its slot, so it counts as having no history
 	Unvouched                  // it has history, but no watermark shows that it is not an old image
@@ -115,10 +115,13 @@ type watermarkKeeper struct {
 
 // compareWithWatermark decides the state of the disk that a process starts on. Any change to the
 // hard state goes into the first write, and so is stored before anything else.
-func (r *Replica) compareWithWatermark(found *Watermark) {
+func (r *Replica) compareWithWatermark(found *Watermark, wentBack bool) {
 	state, keeper := &r.hardState, &r.watermark
 	ours := found != nil && found.Log == r.log.roster().Log
 	if ours && state.HadHistory() && !r.reaches(*found) {
+		wentBack = true
+	}
+	if wentBack {
 		// The disk has forgotten, so it counts as blank until it is seated again. Its data is
 		// still a true prefix of the log, which saves copying.
 		r.probe("disk has gone back")

@@ -108,8 +108,8 @@ func Stamped(disk vfs.FS) (vsr.Watermark, error) {
 	return stored.reached, err
 }
 
-// compareWithStamp makes the state that has been read a copy's, if the disk falls short of its stamp and would yet
-// claim history, now or once its hole is mended. It comes after the log's replay, and writes nothing.
+// compareWithStamp takes the history from a disk that falls short of its stamp, and any hole whose mending would give that back.
+// Such a disk need not be a copy, since its last write may be damaged. compareWithStamp follows the log's replay, and writes nothing.
 func (l *Log) compareWithStamp(found *replay) error {
 	mark, err := Stamped(l.fs)
 	disk := &found.disk
@@ -132,11 +132,8 @@ func (l *Log) compareWithStamp(found *replay) error {
 	if hole == (vsr.Hole{}) && (!disk.HadHistory() || l.forgot) {
 		return nil
 	}
-	state := AsCopy(disk.HardState)
-	if CheckUnlinked(l.fs, state) != nil { // it may be a damaged original, which must start whatever links it has
-		state = WithoutHistory(disk.HardState)
-	}
-	l.control.state.hardState, disk.HardState = state, state
+	disk.HardState, disk.WentBack = WithoutHistory(disk.HardState), true
+	l.control.state.hardState = disk.HardState
 	return nil
 }
 

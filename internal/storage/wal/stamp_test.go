@@ -94,7 +94,7 @@ func TestAStampThatHasComeWithAMoveProvesNothing(t *testing.T) {
 	requireState(t, moved, seated)
 }
 
-func TestADiskThatFallsShortOfItsStampIsACopyThroughAnyCrash(t *testing.T) {
+func TestADiskThatFallsShortOfItsStampLosesItsHistoryThroughAnyCrash(t *testing.T) {
 	entries := chain(vsr.Point{View: 1}, 9, 100)
 	for name, mark := range map[string]vsr.Watermark{
 		"an older log":        {View: 1, Stored: entries[8].Point},
@@ -106,8 +106,8 @@ func TestADiskThatFallsShortOfItsStampIsACopyThroughAnyCrash(t *testing.T) {
 			check(t, errors.Join(Stamp(disk, mark), Stamp(disk, vsr.Watermark{})))
 			moved := disk.Copy()
 			check(t, Rebind(moved))
-			requireState(t, moved, copied)
-			eachCut(disk, 20, reopen, func(disk vfs.FS) { requireState(t, disk, copied) })
+			requireState(t, moved, WithoutHistory(seated))
+			eachCut(disk, 20, reopen, func(disk vfs.FS) { requireState(t, disk, WithoutHistory(seated)) })
 
 			l, _ := open(t, disk, vsr.Base{}, 0)
 			check(t, l.Write(vsr.Write{HardState: seated}))
@@ -133,7 +133,7 @@ func TestAHoleCanBeMendedOnlyIfItsEndReachesTheStamp(t *testing.T) {
 			}
 			check(t, Stamp(disk, vsr.Watermark{View: 1, Stored: stamped.Point}))
 			_, found := open(t, disk, vsr.Base{}, 0)
-			if reached := stamped.Index == 12; found.Copied == reached || (found.Hole != vsr.Hole{}) != reached {
+			if reached := stamped.Index == 12; found.EverSeated || found.WentBack == reached || (found.Hole != vsr.Hole{}) != reached {
 				t.Errorf("restarted %v, stamped at %d: the disk has %+v", restarted, stamped.Index, found.HardState)
 			}
 		}
@@ -149,7 +149,7 @@ func TestAStampThatADiskWithoutHistoryFallsShortOfCostsNoLaterSeat(t *testing.T)
 	requireState(t, disk.Clone(), seated)
 }
 
-func TestNoCrashAmongWritesResetsAndStampsMakesACopy(t *testing.T) {
+func TestNoCrashAmongWritesResetsAndStampsTakesTheHistory(t *testing.T) {
 	entries := chain(vsr.Point{View: 1}, 20, 100)
 	disk, _ := seatedDisk(t)
 	installed := vsr.Base{} // the checkpoint, which is durable before the reset
