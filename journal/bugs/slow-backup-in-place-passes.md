@@ -10,7 +10,7 @@ Restored in place on all five, it served under the same log id without 30 of 40 
 **Cause.** The stamp proves only that its own file was not put back, and an idle replica never renews it.
 
 **Fix.** The stamp also holds the view and the commit that the disk has reached. A disk that falls short of either has gone back, and so counts as blank. So [every order of reading](../a-stamp-in-the-data-directory.md#the-order-in-which-a-backup-reads) is exposed.
-The finder's script now ends with five disks that are `gone back`, which serve nothing.
+With the stamp read last, the finder's script now ends with five disks that are `gone back`, which serve nothing.
 
 **Tests.** `TestABackupThatReadsTheStampAfterTheLastWriteHasGoneBack` and `TestABackupInPlaceIsExposedWheneverItReadsEachFile` in `internal/replica`, and `stamp_test.go` in `internal/storage/wal`.
 

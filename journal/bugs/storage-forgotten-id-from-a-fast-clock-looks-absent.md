@@ -20,6 +20,9 @@ The state of version 7 does not show whether an earlier version had thinned, so 
 At D a write with the id X arrives without `after`. In the first log it is a retry, and in the second a new payment from a right clock. Both get one answer.
 So the only full fix refuses every write without `after`, for ever. That would stop each plain client of a migrated ledger, and was rejected as worse than the bug. The dates cannot come from an archive in general, since version 4 had none.
 
+That refusal was then built: [the patch](storage-forgotten-id-from-a-fast-clock-looks-absent.patch) applies to 7f0d5752. The marked test passes with it. But every new UUIDv7 without `after` is then in doubt, and so is its look-up, so two other tests fail.
+It would stop the plain clients of every log that forgets ids and had expired any history before version 8, even one that began at version 7 and so is safe. It stays out.
+
 **Tests.** `TestAForgottenUUIDv7FromAFastClockNeitherLooksAbsentNorRunsAgain` and `TestAnIDWhoseLeadAnEarlierVersionDidNotNoteDoesNotRunAgain`, in `internal/execution/statemachine`. `TestAnUnnotedIDDoesNotRunAgainAtItsOwnDate` is expected to fail.
 
 **Cost.** Checkpoints hold one more set of seconds: nothing without fast clocks, and at most 4 MB a year. At version 8, a backlog of over an hour needs `after` in such a log. So does the look-up of a new id, if the log's time is over an hour old.
