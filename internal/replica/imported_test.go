@@ -23,7 +23,8 @@ func TestAPartyCanRetryAPaymentThatWasImportedForTheOperator(t *testing.T) {
 			}
 			m.replica.Submit(prepared, func(got []ledger.Receipt, failure error) { receipts, err = got, failure })
 		})
-		if c.runFor(100 * ms); err != nil {
+		c.runFor(100 * ms)
+		if err != nil {
 			t.Fatal(err)
 		}
 		return receipts

@@ -68,7 +68,8 @@ func BenchmarkPartyFeed(b *testing.B) {
 			from, open := n.Last()+1, make([]ledger.ID, 10_000)
 			n.measure(b, 500_000, 1, func(body []byte) []byte {
 				hold, chosen := n.transaction(1, int64(time.Hour)+int64(n.count)*4000), &open[n.rng.IntN(len(open))]
-				if body = hold.Append(body); *chosen != (ledger.ID{}) {
+				body = hold.Append(body)
+				if *chosen != (ledger.ID{}) {
 					body = new(must(ledger.NewResolve(n.newID(), ledger.ResolveTerms{Hold: *chosen, Action: ledger.Post}))).Append(body)
 				}
 				*chosen = hold.ID
