@@ -116,12 +116,21 @@ func (d *dump) recordEarlier(ctx context.Context, options DumpOptions) error {
 		return err
 	}
 	err = follow(ctx, d.client, d.script, 1, 1, w.page)
-	for position := options.Stride; position > 0 && position < options.From && err == nil; position += options.Stride {
-		d.watchdog.Reset(d.timeout)
-		sample := client.LogQuery{From: position, Through: position, Follow: true} // without Through, the replica would send megabytes
-		err = followQuery(ctx, d.client, d.script, sample, position, w.page)
+	if err == nil && options.Stride > 0 {
+		err = d.samples(ctx, options, func(page *recording.Page) { d.record(func() { w.page(page) }) })
 	}
 	return w.close(err)
+}
+
+// samples reads one record in every stride. A history of 2 TB has 30,000 samples, of 4 ms each.
+func (d *dump) samples(ctx context.Context, options DumpOptions, deliver func(*recording.Page)) error {
+	group, reading := errgroup.WithContext(ctx)
+	group.SetLimit(4 * dumpStreams)
+	for position := options.Stride; position < options.From && reading.Err() == nil; position += options.Stride {
+		sample := client.LogQuery{From: position, Through: position, Follow: true} // without Through, the replica would send megabytes
+		group.Go(func() error { return followQuery(reading, d.client, d.script, sample, sample.From, deliver) })
+	}
+	return cmp.Or(group.Wait(), context.Cause(ctx))
 }
 
 func (d *dump) record(write func()) {
