@@ -8,7 +8,7 @@ import (
 const (
 	// guardTicks is the number of ticks in one period of a LatencyGuard.
 	guardTicks = 12
-	// slowPeriods in a row trip the guard. A checkpoint or a garbage collection slows commits
+	// A lead of slowPeriods over the good periods trips the guard. A checkpoint or a garbage collection slows commits
 	// too, but passes by itself. With a guard that tripped after one period, other programs' noise
 	// took the copy to its minimum rate again and again (journal/delay-based-rebuild-rate-control.md).
 	slowPeriods = 8
@@ -40,7 +40,7 @@ type LatencyGuard struct {
 	slowLatency time.Duration // moving average of the medians that were too slow; zero once a pause has explained them
 
 	atSpeed  bool // as of the last tick
-	slowRun  int  // periods in a row that were too slow
+	slowRun  int  // periods that were too slow, less the good ones among them
 	copyRun  int  // periods in a row with a copy at speed; zero if the last period had none
 	quietRun int  // the length, in periods, of the latest run without a copy at speed
 }
@@ -101,12 +101,15 @@ func (g *LatencyGuard) updateBaseline(median time.Duration) {
 		}
 	case g.quietRun == 2 && median < g.baseline-g.allowance():
 		g.baseline, g.slowLatency = median+g.allowance()/2, 0
-	case g.slowLatency == 0:
+	case g.quietRun == 1: // the copy's queues are still draining
+	case g.slowLatency == 0 || median <= g.Limit():
+		// An ordinary sample moves the baseline either way. If each pause could only raise it, noise would excuse more and more of a long copy.
+		g.slowLatency = 0
 		// One stall must not excuse a copy that begins soon after it, so each sample is clamped.
 		median = min(median, g.baseline+2*g.allowance())
 		g.deviation += ((median - g.baseline).Abs() - g.deviation) / 42
 		g.baseline += (median - g.baseline) / 8
-	case g.quietRun > 1: // in a pause's first period the copy's queues drain
+	default: // commits are too slow even in a pause
 		// One period is a noisy sample. If it keeps most of the rise, the slow periods are the better measure.
 		if 3*(median-g.baseline) > 2*(g.slowLatency-g.baseline) {
 			median = g.slowLatency
@@ -123,7 +126,12 @@ func (g *LatencyGuard) judge(median time.Duration) {
 		return
 	}
 	if median <= limit {
-		g.slowRun, g.slowLatency = 0, 0
+		// One good period ends an alarm. Before an alarm it offsets only one slow period, because noise brings some even when most are too slow.
+		if g.Tripped() || g.slowRun <= 1 {
+			g.slowRun, g.slowLatency = 0, 0
+		} else {
+			g.slowRun--
+		}
 		return
 	}
 	if g.slowRun == 0 {

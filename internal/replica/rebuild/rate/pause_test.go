@@ -1,6 +1,7 @@
 package rate
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -105,5 +106,48 @@ func TestACopyThatSpeedsUpAfterAPauseIsTestedAgain(t *testing.T) {
 	p.run(10 * time.Second)
 	if rate := p.run(5*time.Second).use * p.capacity; rate > 2*gigabit {
 		t.Errorf("the copy runs at %.0f MB/s, and the baseline is %v", rate/1e6, p.guard.baseline)
+	}
+}
+
+// noisyLatency follows the commits on one machine of 32 cores, whose disk all replicas shared: the worst in each tick took 4.3 ms without a
+// copy, and two thirds more at 1,250 MB/s. The noise has a part that lasts about half a second, and one that differs at every tick.
+func noisyLatency(p *path) func(copyRate float64) time.Duration {
+	const memory, drift = 0.98, 0.05
+	var slow, rate float64
+	return func(copyRate float64) time.Duration {
+		rate += (copyRate - rate) / 4
+		slow = memory*slow + drift*math.Sqrt(1-memory*memory)*p.rng.NormFloat64()
+		rise := 1 + 2*math.Pow(rate/1250e6, 2)/3
+		return time.Duration(4.3e6 * rise * math.Exp(slow+0.2*p.rng.NormFloat64()))
+	}
+}
+
+// Without noise, the guard's limit would allow this copy 980 MB/s.
+func TestNoiseDoesNotExcuseMoreAndMoreOfALongCopy(t *testing.T) {
+	p := newPath(13*gigabit, 0, 1, 2)
+	p.logRate, p.scheduler.Limits.MinRate = 8e6, 4<<20
+	p.commitLatency = noisyLatency(p)
+	for range time.Minute / tick {
+		p.guard.Observe(p.commitLatency(0), false)
+	}
+	limit := p.guard.Limit()
+	p.run(4 * time.Minute)
+	rate := p.run(2*time.Minute).use * p.capacity
+	t.Logf("%.0f MB/s, and the limit went from %v to %v", rate/1e6, limit, p.guard.Limit())
+	if rate < 900e6 || rate > 1150e6 || p.guard.Limit() > limit+limit/10 {
+		t.Error("want about that rate, and the limit unchanged")
+	}
+}
+
+func TestAFewGoodPeriodsDoNotHideASlowCopy(t *testing.T) {
+	var g LatencyGuard
+	for i := range 100 * guardTicks {
+		g.Observe(3*time.Millisecond, i > 50*guardTicks)
+	}
+	for i := 0; !g.Tripped(); i++ {
+		if i == 4*slowPeriods*guardTicks {
+			t.Fatal("three periods in four were too slow, and the guard never tripped")
+		}
+		g.Observe([]time.Duration{3, 5, 5, 5}[i/guardTicks%4]*time.Millisecond, true)
 	}
 }
