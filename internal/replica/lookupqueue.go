@@ -19,7 +19,7 @@ const (
 	maxJobIDs = 1024
 	jobTime   = 2 * time.Millisecond
 	// Unless the guard objects, the disk works on all the reads of a job of minJobIDs at once. So the job takes about as long as
-	// one of its look-ups, whatever else keeps the disk busy.
+	// one of its look-ups, whatever else keeps the disk busy (journal/reads-beside-a-busy-disk.md).
 	deepShare = heavyJobs * minJobIDs / vfs.ReadAheadDepth
 	// While a job runs, another begins only if it is full, or has waited for jobDelay. That saves wake-ups.
 	jobDelay = 300 * time.Microsecond
