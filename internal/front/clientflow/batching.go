@@ -12,6 +12,9 @@ const (
 	minInFlight     = 8
 	maxInFlight     = 32
 	requestInterval = 600 * time.Microsecond
+	// A connection with a base latency under nearBase has fewer than minInFlight, in proportion, and at least half as many.
+	// With all eight, such clients filled the processors with requests. With two, a lone client waited (journal/reads-beside-a-busy-disk.md).
+	nearBase = 2500 * time.Microsecond
 
 	// smallBatch is the size, in items, below which a batch costs more to deliver than to execute.
 	smallBatch = 32
@@ -67,6 +70,9 @@ func ShouldSend(batch Batch, inFlight InFlight, latency *Latency, limit *Concurr
 // A batch that is not small gains nothing by waiting, and in an overload would take the queue twice.
 func targetInFlight(batch Batch, latency *Latency, now time.Duration) int {
 	target := min(max(int(latency.Base()/requestInterval), minInFlight), maxInFlight)
+	if base := latency.Base(); base > 0 && base < nearBase {
+		target = max(int(minInFlight*base/nearBase), minInFlight/2)
+	}
 	if batch.Items >= smallBatch || !latency.standingQueue(now) {
 		return target
 	}

@@ -15,7 +15,7 @@ func TestSmallBatchesWaitOnlyWhileAQueueStands(t *testing.T) {
 		"a queue of 10 ms":           {ms, []time.Duration{11 * ms}, 240 * ms, true},
 		"one response in four quick": {ms, []time.Duration{11 * ms, 11 * ms, 11 * ms, ms}, 240 * ms, true},
 		"one response in three slow": {ms, []time.Duration{2 * ms, 2 * ms, 40 * ms}, 240 * ms, false},
-		"a queue of 4 ms":            {ms, []time.Duration{5 * ms}, 240 * ms, false},
+		"a queue of 1 ms":            {ms / 2, []time.Duration{3 * ms / 2}, 240 * ms, false},
 		"a stall that is soon over":  {ms, []time.Duration{11 * ms}, 48 * ms, false},
 		"jitter on a long link":      {60 * ms, []time.Duration{90 * ms}, 240 * ms, false},
 	} {
@@ -42,7 +42,7 @@ func TestSmallBatchesWaitOnlyWhileAQueueStands(t *testing.T) {
 }
 
 func TestFewerRequestsAreInFlightTheLongerAQueueStands(t *testing.T) {
-	for took, want := range map[time.Duration]int{7 * ms: 8, 9 * ms: 5, 12 * ms: 4, 24 * ms: 2, 30 * ms: 1} {
+	for took, want := range map[time.Duration]int{6 * ms: 8, 9 * ms: 5, 12 * ms: 4, 24 * ms: 2, 30 * ms: 1} {
 		var latency Latency
 		latency.Observe(3*ms, start)
 		now := start

@@ -16,7 +16,8 @@ const (
 
 	// A response has queued if its latency is over twice the base, and at least queueTarget above it. Many
 	// clients together hold a busy cluster's median latency there (journal/small-requests-fill-the-cluster.md).
-	queueTarget = 5 * time.Millisecond
+	// It is above the jitter of an idle cluster. With 5 ms, the requests in flight swung between their most and their least.
+	queueTarget = 1500 * time.Microsecond
 	// maxQueued bounds [Latency.queued], so that a few responses can reverse the verdict.
 	maxQueued = 8
 	// queueInterval is how long responses must go on queueing before the queue counts as standing, as in CoDel.
