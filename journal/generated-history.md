@@ -1,6 +1,6 @@
 # A rebuild of 2 TB is tested on a generated history, with large memos and a whole real index
 
-**Status: current.**
+**Status: current.** [A later entry](bursts-in-a-long-copy.md) traces the suspects below.
 
 **A wiped replica copied 2 TB under the reference load, and voted after 38 minutes.** No write was lost, but [latency missed its aim](#the-run-of-2-tb). The command is:
 
