@@ -69,7 +69,8 @@ The six worst seconds had a p99 of 22 to 29 ms. Two met a checkpoint, two met st
 
 ## Wrong guesses
 
-- **What grows with the segments.** In profiles of 20 s, of a donor and of the rebuilder with 30,000 segments, `BeginInstall`, `Collect`, `InstallBytes` and the opening of files each took under 1.5%. Such a profile may miss a checkpoint. They were left alone.
+- **What grows with the segments.** With 30,000 segments, on a disk in memory and busy cores, a collection takes 56 ms of a processor, `BeginInstall` 83 ms and `InstallBytes` 3 ms. The first two run once for each checkpoint, on lanes that no commit waits for.
+  None of them, nor the opening of files, had 1.5% of a profile of a donor or of the rebuilder. They were left alone.
 - **The rebuilder's merges** took 6% of its time. They do not explain the first run's rise.
 - **The donors' collector.** A donor makes a chunk of garbage for each chunk that it sends. But on a quiet host no stage except `disk` grew by as much as a millisecond in the slowest 1%, so the buffers were not pooled.
 - **Fewer writes of the copy in the disk at once.** In a small program, four logs shared the disk with 1,100 MB/s of evenly paced writes. Their p50 was 0.28 to 0.35 ms at a depth of six, 0.25 to 0.34 at two, 0.29 to 0.41 at one, and 0.19 to 0.20 alone.
