@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/base/order"
 	"github.com/ledgerlog/ledgerlog/internal/base/work"
 	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/postings"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 )
@@ -25,8 +25,8 @@ const (
 // A listCopy downloads the posting lists that the replica lacks, one at a time. Only statements need
 // those, so it runs after the replica has its vote, and only while nothing else is being fetched.
 type listCopy struct {
-	wanted       order.Position // for which polls ask the peers' list; zero while no list is wanted
-	progressedAt time.Duration  // when the wanting began, or a piece was last stored
+	wanted       storage.Position // for which polls ask the peers' list; zero while no list is wanted
+	progressedAt time.Duration    // when the wanting began, or a piece was last stored
 	restUntil    time.Duration
 
 	download     *postings.Download // or nil
@@ -62,7 +62,7 @@ func (r *Receiver) advanceLists() {
 }
 
 // agreedList returns a list that covers a position, and that enough peers offer. If there is none, it returns the zero Descriptor.
-func (s *peerSet) agreedList(now time.Duration, position order.Position) postings.Descriptor {
+func (s *peerSet) agreedList(now time.Duration, position storage.Position) postings.Descriptor {
 	offers := map[postings.Descriptor]int{}
 	for _, p := range s.all {
 		if list := p.inventory.List; p.flow.Fresh(now) && list.First <= position && position <= list.Last {

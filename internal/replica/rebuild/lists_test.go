@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerlog/ledgerlog/internal/base/order"
+	"github.com/ledgerlog/ledgerlog/internal/storage"
 	"github.com/ledgerlog/ledgerlog/internal/storage/postings"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 )
@@ -25,7 +25,7 @@ func (n *node) Lists() *postings.Index { return n.lists }
 type countingSource struct {
 	amount int64
 	stamp  uint64
-	read   order.Position // how many positions have been asked for
+	read   storage.Position // how many positions have been asked for
 }
 
 func (s *countingSource) Collect(c *postings.Collector, r postings.Range) error {
@@ -38,7 +38,7 @@ func (s *countingSource) Collect(c *postings.Collector, r postings.Range) error 
 	return nil
 }
 
-func (s *countingSource) Stamp(p order.Position) (uint64, error) { return s.stamp + uint64(p), nil }
+func (s *countingSource) Stamp(p storage.Position) (uint64, error) { return s.stamp + uint64(p), nil }
 
 func (n *node) stepLists(source *countingSource) (worked bool) {
 	worked, err := n.lists.Step(source, postings.Limits{Wanted: listed, RoomBytes: 1 << 30, Build: true})
