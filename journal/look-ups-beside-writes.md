@@ -1,6 +1,6 @@
 # Look-ups beside writes
 
-**Status: current.**
+**Status: current.** Look-ups in memory [now have their own lane](reads-beside-a-busy-disk.md), and jobs on the disk are deeper.
 
 ## The problem
 

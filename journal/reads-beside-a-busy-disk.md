@@ -82,5 +82,33 @@ Whole runs differed by a factor of two with the host's load. So one run changed 
 | **From 1.5 ms, and at least four** | 4.8 / 13.8 | the same |
 
 The first row shows that no scheduler of background work could have gained anything. The lowest minimums cost a lone client, as five connections with 30,000 transfers a second showed:
-p99 was 2.75 ms unchanged, 4.0 with two, 3.0 with three and 2.75 with four. Without any threshold for the queue it rose from 2.5 to 4.25.
-In `floor`, with two million accounts, even the last of those variants left p50 at 4.25 ms, and p99 at 8.75 against 9.25.
+p99 was 2.75 ms unchanged, 4.0 with two, 3.0 with three and 2.75 with four. With two, and no threshold for the queue, it rose from 2.5 to 4.25.
+In `floor`, with two million accounts, even that last variant left p50 at 4.25 ms, and p99 at 8.75 against 9.25.
+
+**What we chose.** A queue counts from 1.5 ms. The minimum falls in proportion to the base latency below 2.5 ms, down to four. So a client on the reference links keeps its eight.
+A flat minimum of four added over a millisecond at p99 in the model of such a client. The chosen form was not timed in these alternating runs, but at a base of 1.2 ms it is the table's last row.
+In a model of 300 connections and one server, p50 / p99 fell from 12.2 / 18.2 ms to 5.1 / 9.4. `day` and the fronts were not timed with it.
+
+## At full size, on a machine that could not carry the load
+
+The next machine of 32 cores had a host that took 13 to 21% of them, and a disk on which a write of the log took up to 1.5 s. These runs are unchecked, in this order.
+
+| | ba83fa80 | 77cc9c97 | ba83fa80 |
+|---|---|---|---|
+| Commits a second in the rebuild | No report: a time limit ended the run | 451,000 | 442,000 |
+| Refused writes a second | | 107,000 | 120,000 |
+| Failed reads a second | | 82,000 | 53,000 |
+| p99, ms | | 2,425 | 4,555 |
+| Seconds until the vote | | 67 | 100, which is past the scenario's limit |
+
+They do not rank the two builds. But they show that [look-ups still fail](bugs/reads-old-look-ups-are-refused-in-an-overload.md) once the disk cannot carry the writes.
+Deeper look-ups take more of such a disk, which may be why the copy was slower.
+
+## What stands in the way
+
+- **The processors.** The generator and its clients take 8 of the 32 cores, and the replicas 17. A replica's profile is flat: system calls 26%, sessions 28%, look-ups 11% and execution 5%, which overlap.
+  In half a second of the kernel's trace, 38% of the threads that woke while three or more cores were idle were put on a busy core, and a tenth of those waited for 2 ms or more.
+- **The disk.** Without a copy, five replicas write 300 to 490 MB/s and read 200 to 450. A disk that throttles at 370 MB/s cannot carry that, whatever its scheduler does.
+- **The receiver's writes bound the copy,** and not the guard. In the first table's runs the receiver was backlogged in 40 to 80% of its ticks, and the guard was tripped in under 2%.
+  On the second machine the backlog was always unwritten chunks, and never indexing: six writes at once mostly took 8 to 50 ms each.
+  We suspected the lock that a write into a sparse file takes. But six writers stored 939, 1,097 and 1,028 MB/s in a sparse file, and 1,167, 851 and 969 in an allocated one, so nothing was changed.

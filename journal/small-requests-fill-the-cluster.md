@@ -1,6 +1,6 @@
 # A client holds small batches back as soon as a queue stands
 
-**Status: current.**
+**Status: current.** A queue [now counts from 1.5 ms](reads-beside-a-busy-disk.md#what-made-the-tail).
 
 ## The problem
 

@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/base/work"
 	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 	"github.com/ledgerlog/ledgerlog/internal/replica"
+	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
 
 // newClusterWithOldIDs returns a cluster whose look-ups take 40 ms on the disk, and 1,024 ids that are only there.
@@ -116,6 +117,21 @@ func TestLookupsAreBatchedWhileThrottled(t *testing.T) {
 	for i := range 100 {
 		reads = append(reads, c.read(c.primary(), replica.Query{Operations: old[i : i+1]}))
 		c.offer(3*linkCapacity, 20*ms)
+	}
+	c.offer(0, 2*time.Second)
+	mustAllBeAnswered(t, reads)
+}
+
+// A replica in the scenario "sale" seeks about 5,000 ids a second on its disk. This disk could find them all.
+func TestAPeaksLookUpsOnTheDiskOutlastAnOverload(t *testing.T) {
+	knownbug.Open(t, "reads-old-look-ups-are-refused-in-an-overload")
+	t.Parallel()
+	c, old := newClusterWithOldIDs(t)
+	c.offer(3*linkCapacity, time.Second)
+	var reads []*request
+	for range 200 {
+		reads = append(reads, c.read(c.primary(), replica.Query{Operations: old[:50]}))
+		c.offer(3*linkCapacity, 10*ms)
 	}
 	c.offer(0, 2*time.Second)
 	mustAllBeAnswered(t, reads)
