@@ -36,6 +36,7 @@ Several fixes need to change those, and were made side by side. One version for 
 | The dates of thinned ids | A last zero marks a log whose thinning has all been at version 8. Any other log [doubts unpunctual ids](bugs/storage-forgotten-id-from-a-fast-clock-looks-absent.md). A marked log [keeps each cut's receipt](bugs/api-expired-id-reads-as-an-expired-cut.md). | `Rules.DoubtsUnnotedDates` |
 | The dates of a party's thinned ids | [Near and far dates have a cover each](bugs/party-uuidv7s-in-doubt-for-ever.md), under the party's number plus 2^16 or 2^17. | `Rules.SplitsPartyDates` |
 | The list of generations | The last generation also notes the seats that are given between cold starts. | The version of the entry's roster |
+| The table of writers | [An import that names its senders](bugs/party-payment-taken-for-an-imported-one.md) writes as an admin. | None: only this build imports at version 8 |
 | A bookmark | It may end with [the entry through which every member has stored the log](a-start-reads-what-it-needs.md). | The version of that entry's roster |
 | The hard state | It keeps the old end of a log with a hole, in bytes that a5bef346 ignores and stores as zero. | None |
 | The directory of replicas | A moved replica's location has the address that it left. | `Layout.AddressLeft` |

@@ -24,7 +24,7 @@ On real processes, with a directory that a5bef346 had imported, the retry paid a
 A retry still pays at a replica of a5bef346, or if it overlaps the assignment that gives the party the debited account. So does one whose memo [that import had changed](leads-import-changes-line-ends-in-a-memo.md), since the bodies differ.
 
 **Tests.** `TestAPaymentIsStoredAsTheRequestThatWouldRepeatIt` in `internal/archive/importer`, the script `import` of the command, and `TestAPartyCanRetryAPaymentThatWasImportedForTheOperator` in `internal/replica`.
-`TestAPartyLooksUpAPaymentThatWasImportedForTheOperator` is expected to fail.
+`TestAPartyLooksUpAPaymentThatWasImportedForTheOperator`, also there, is expected to fail.
 
 **Cost.** An import with parties may need one more flag. Lines of different parties never share an entry.
 In an imported ledger, each id of a party is tested against the index's filters twice. A write with a false positive first waits for a linearizable read, as do all of a party's writes whose ids the index has no filters for.

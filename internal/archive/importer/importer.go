@@ -203,7 +203,7 @@ func (r *run) execute(b *batch) error {
 	entries := make([]*vsr.Entry, len(b.entries))
 	for i, e := range b.entries {
 		if i == 0 || e.party != b.entries[i-1].party {
-			signature = r.machine.Sign(ledger.Writer{Name: ledger.ImporterName, Party: e.party}, r.machine.Last())
+			signature = r.machine.Sign(ledger.Importer(e.party), r.machine.Last())
 		}
 		ops := b.ops[start:e.end]
 		short := r.machine.ShortenRequest(ledger.RequestOf(ops, ledger.ChecksumOf(ops)), signature)

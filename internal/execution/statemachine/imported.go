@@ -6,7 +6,7 @@ import (
 	"github.com/ledgerlog/ledgerlog/internal/execution/ledger"
 )
 
-// An import may have put a party's payment in space 0, where execution does not look for that party's retry. So a gateway looks there first.
+// An import that named no senders may have put a party's payment in space 0, where execution does not look for that party's retry. So a gateway looks there first.
 // Imported history precedes every write and never changes, so the gateway needs no help from the log, at any cluster version.
 
 // MayRepeatImported returns, in order, the places of the operations of a party's request whose ids may be imported in space 0.
@@ -63,8 +63,10 @@ func (m *Machine) ImportedReceipts(ops []*ledger.Op) ([]ledger.Receipt, error) {
 	return receipts, Past{snap: snap}.Check()
 }
 
-// imported returns the position of the last imported record, or zero.
-func (s *snapshot) imported() ledger.Position { return s.accounts.Imported(s.history.Last()) }
+// imported returns the position of the last record that was imported without its sender, or zero.
+func (s *snapshot) imported() ledger.Position {
+	return s.accounts.ImportedWithoutSenders(s.history.Last())
+}
 
 // ownsDebits reports whether an expanded operation is a payment that debits only accounts of its own party.
 func (s *snapshot) ownsDebits(op *ledger.Op) bool {
