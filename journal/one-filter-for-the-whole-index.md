@@ -1,6 +1,6 @@
 # One filter covers the whole id index while memory is ample
 
-**Status: current.**
+**Status: current.** Tiered compactions now [do count on the wide filter](where-the-bytes-go.md).
 
 ## The problem
 

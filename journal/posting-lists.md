@@ -1,6 +1,6 @@
 # Statements come from posting lists over fixed ranges of positions
 
-**Status: current.**
+**Status: current.** A range is now [read only once, and a rebuilt replica downloads its lists](where-the-bytes-go.md).
 
 ## The problem
 
