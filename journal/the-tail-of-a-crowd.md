@@ -10,3 +10,7 @@ With 40,000 grpc-go sessions through ten fronts, p99 was about four times that o
 
 **The question for separate machines.** One machine of 32 hardware threads cannot hold the full load, since the generator alone takes 16.
 With the generator's collections taken out, what is p99 over that of 40 connections, steady and in a rebuild, before and after?
+
+## A starved site
+
+Shedding more slowly failed fewer calls, in one run.
