@@ -16,11 +16,11 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
+	"github.com/ledgerlog/ledgerlog/internal/base/loopback"
 	"github.com/ledgerlog/ledgerlog/internal/consensus/vsr"
 	"github.com/ledgerlog/ledgerlog/internal/server/config"
 	"github.com/ledgerlog/ledgerlog/internal/storage/vfs"
 	"github.com/ledgerlog/ledgerlog/internal/storage/wal"
-	"github.com/ledgerlog/ledgerlog/internal/testing/apitest"
 	"github.com/ledgerlog/ledgerlog/internal/testing/image"
 	"github.com/ledgerlog/ledgerlog/internal/testing/knownbug"
 )
@@ -101,9 +101,10 @@ func exits(ts *testscript.TestScript, _ bool, args []string) {
 
 // ports FILE... sets $PORT0 to $PORT11 to free addresses, and expands them in the files.
 func ports(ts *testscript.TestScript, _ bool, files []string) {
-	for i := range 12 {
-		address, err := apitest.FreeAddress()
-		ts.Check(err)
+	held, release, err := loopback.Hold(0, 12)
+	ts.Defer(release)
+	ts.Check(err)
+	for i, address := range held {
 		ts.Setenv(fmt.Sprint("PORT", i), address)
 	}
 	for _, file := range files {

@@ -12,3 +12,6 @@ holds a copy of each socket, so the other end could close first. The port of a k
 **Fix.** `Reserve` shuts its end down before it closes it. A test's cluster reserves the ports of each process that it kills.
 
 **Test.** `TestAPortStaysReservedWhileOtherProcessesStart` depends on a race. Without the fix it failed one run of three. No test covers the killed server.
+
+**A second cause.** `TIME_WAIT` lasts a minute. The script `drill` took longer on a busy machine, and another test's replica got the port of one that the script had killed.
+A script now holds a connection on each of its ports until it ends. The test of the package shows that a held port is not assigned, but no test waits for the minute.

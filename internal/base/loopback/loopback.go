@@ -8,40 +8,51 @@ import (
 )
 
 // Reserve returns count free loopback addresses: consecutive ports from first on, or any ports if
-// first is 0.
+// first is 0. They are held as by [Hold], for a minute.
+func Reserve(first, count int) ([]string, error) {
+	addresses, release, err := Hold(first, count)
+	release()
+	return addresses, err
+}
+
+// Hold is [Reserve] until a minute after release, which may also be called after an error.
 //
-// A port that is merely found free may be given to another socket before the server starts. So
-// each port is left in TIME_WAIT. For a minute the kernel does not assign such a port
-// automatically, but a listener may still bind the port by number.
-func Reserve(first, count int) (addresses []string, err error) {
+// A port that is merely found free may be given to another socket while its server is not running. So each port keeps an
+// accepted connection, and then its TIME_WAIT. The kernel does not assign such a port automatically, but a listener may bind it by number.
+func Hold(first, count int) (addresses []string, release func(), err error) {
+	var accepted, dialled []net.Conn
+	release = func() {
+		for i := range accepted {
+			// The side that ends first enters TIME_WAIT. Closing is not enough: a process that is being started holds a copy of each socket.
+			_ = errors.Join(accepted[i].(*net.TCPConn).CloseWrite(), accepted[i].Close(), dialled[i].Close())
+		}
+	}
 	for i := range count {
 		port := 0
 		if first != 0 {
 			port = first + i
 		}
-		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
+		server, client, err := connect(port)
 		if err != nil {
-			return nil, err
+			return nil, release, err
 		}
-		defer listener.Close()
-		if err := leaveInTimeWait(listener); err != nil {
-			return nil, err
-		}
-		addresses = append(addresses, listener.Addr().String())
+		accepted, dialled, addresses = append(accepted, server), append(dialled, client), append(addresses, server.LocalAddr().String())
 	}
-	return addresses, nil
+	return addresses, release, nil
 }
 
-// leaveInTimeWait makes a connection, and ends the listener's side of it first, because that side enters TIME_WAIT.
-// Closing is not enough for that: a process that is being started holds a copy of each socket.
-func leaveInTimeWait(listener net.Listener) error {
-	dialled, err := net.Dial("tcp", listener.Addr().String())
+// connect returns both ends of a connection to a port, at which nothing listens afterwards.
+func connect(port int) (accepted, dialled net.Conn, err error) {
+	listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
-	accepted, err := listener.Accept()
-	if err == nil {
-		err = errors.Join(accepted.(*net.TCPConn).CloseWrite(), accepted.Close())
+	defer listener.Close()
+	if dialled, err = net.Dial("tcp", listener.Addr().String()); err != nil {
+		return nil, nil, err
 	}
-	return errors.Join(err, dialled.Close())
+	if accepted, err = listener.Accept(); err != nil {
+		return nil, nil, errors.Join(err, dialled.Close())
+	}
+	return accepted, dialled, nil
 }

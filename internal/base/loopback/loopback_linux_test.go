@@ -14,6 +14,12 @@ func TestReservedPortGoesOnlyToWhoeverNamesIt(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	held, release, err := Hold(0, 50)
+	defer release()
+	if err != nil {
+		t.Fatal(err)
+	}
+	reserved = append(reserved, held...)
 	listen := func(address string) string {
 		listener, err := net.Listen("tcp", address)
 		if err != nil {
