@@ -7,7 +7,7 @@
 Five replicas with 12 GB of history and ten million accounts were killed under the reference load, on volumes of 3,000 IOPS and 125 MiB/s.
 With empty page caches, there was no write for 12 s. The target is 7 s, and the aim 3.
 
-[`bench/cold-start/run`](../bench/cold-start/run) gives each replica such a volume on one machine, and remounts it at each start.
+[`bench/cold-start/run`](../bench/cold-start/run) gives each replica such a volume on one machine, and remounts it at each start. The runs of 12 GB used a variant of that script.
 
 ## Where the time goes
 
@@ -63,14 +63,33 @@ The first peer to ask a restarted replica for a skipped entry waits for the whol
 
 ## Results
 
-Single runs had no write for 6.5 s when killed in the middle of an interval, and 7.4 s when killed during a checkpoint.
+These runs alternated, with 12 GB of history, and kills at moments drawn at random. **They shared their 16 cores with CI,** so steady p99 was 92 to 234 ms, and the latencies mean little.
+Both builds began on one preload of version 7, and ours finalised the upgrade first. To save memory, 8 GB of old segments and posting lists were links to another disk.
+The gap includes 0.1 to 0.2 s for the remount.
+
+| Killed after, s | Build | No write for, s | MB before the ports opened | Failed writes | Failed reads | p99 of calls due in the first second, and the next four, ms |
+|---|---|---|---|---|---|---|
+| 30.7 | a5bef346 | 69.8 | 880 to 891 | 8 million | over 344,000 | |
+| | 1c8b25d9 | 5.5 | 575 to 613 | 8,257 | 0 | 6,881; 5,439 |
+| 27.9 | a5bef346 | 8.0 | 914 to 935 | 2,165 | 1,458 | 2,179; 1,090 |
+| | 1c8b25d9 | 5.3 | 553 to 578 | 0 | 0 | 3,604; 2,081 |
+| 12.9 | a5bef346 | 9.0 | 1,030 to 1,072 | 115,392 | 4,639 | not separated |
+| | 1c8b25d9, checked | 5.5 | 619 to 624 | 1,731 | 2,067 | 5,014; 3,703 |
+
+The checked run kept every promise. Our p99 was back to normal 6 to 8 s after the first write.
+The first run is no fair figure. Its processes stood still for 6 s and more at a time, and calls failed before the kill too. The likely cause is CI's load, but that was not traced.
+
+**The worst moment still misses the target.** None of these kills fell in the writing of a checkpoint, which takes about 3 s of the 27. Two earlier runs did, and had no write for 7.9 and 7.4 s.
+The first met the bug of the bookmarks, and in the second the slowest replica ran under a tracer. The others opened after 5.9 to 6.2 s.
+
+Here a5bef346 takes 8 to 9 s, against 12 on separate machines. So those machines have a cost of about 3 s that these volumes do not show, and our build may have it too.
 
 ## At 2 TB
 
 The scale model has the 33,000 segments of 2 TB, in 2 GB. At 2,000 transfers a second on the same volumes, there was no write for 3.30 and 3.31 s, against 3.41 twice for 77cc9c97. On busy cores, one pair took 4.0 s against 3.3.
 The accounts are 1.8 s of that. Listing the segments' directory took 0.5 s in a trace, and is the one cost that grows with the segments.
 
-The model does not show the filters. **With random ids, a start still grows with history, until the filters fill `index_memory` or reach 2 GiB.** By arithmetic that is 16 s on these volumes, and 1 s on a local SSD.
+The model does not show the filters. **With random ids, [a start still grows with history](bugs/storage-restart-grows-with-random-ids.md), until the filters fill `index_memory` or reach 2 GiB.** By arithmetic that is 16 s on these volumes, and 1 s on a local SSD.
 Such a history also costs a quarter of a read or more for each new id, so 3,000 IOPS could not carry the reference load. With UUIDv7 ids, nothing of the kind applies. No start on real 2 TB was measured.
 
 ## What we tried, and got wrong
@@ -89,4 +108,4 @@ Our first run of a5bef346 took 12.2 s, as on separate machines. But about 3 s of
 ## What stands in the way
 
 - **The accounts, the filters and the segments** are nine tenths of the bytes. To reach 3 s, accounts would have to be paged in on demand.
-- **Calls fail meanwhile.** The Go client's deadline is 10 s, and the backlog takes about as long again to drain. That drain is bound by IOPS too, at 2,500 to 3,000 reads a second, since look-ups and retries find an empty page cache.
+- **Some calls still fail.** The load's deadline is 10 s, and the backlog takes about as long as the outage to drain. That drain is bound by IOPS too, at 2,500 to 3,000 reads a second, since look-ups and retries find an empty page cache.
