@@ -6,7 +6,7 @@ func init() {
 		mutants = append(mutants, mutant{name: name, tests: []string{"./internal/" + pkg, "-run=" + test}, patches: []patch{change}})
 	}
 	add("renewal-changes-the-space-of-ids", "server/pki", "ARenewalMayChange", patch{"server/pki/credentials.go", ` && id.Role.SharesIDsWith(next.Role)`, ``})
-	add("imported-payment-is-no-partys", "archive/importer", "StoredAsTheRequest", patch{"archive/importer/importer.go", `Party: e.party}`, `Party: 0}`})
+	add("imported-payment-is-no-partys", "archive/importer", "StoredAsTheRequest", patch{"archive/importer/importer.go", `Importer(e.party)`, `Importer(0)`})
 	add("import-splits-a-thousand", "archive/importer", "TheFirstBadLine", patch{"archive/importer/csvfile/numbers.go", `if isSum(number) &&`, `if false && isSum(number) &&`})
 	add("import-hides-a-row-without-a-date", "archive/importer", "TheFirstBadLine", patch{"archive/importer/payments.go", `h.hasADate, h.hasALeg`, `h.hasADate`})
 	add("import-drops-a-carriage-return", "archive/importer", "AsSpreadsheets", patch{"archive/importer/csvfile/reader.go", `parts[j] += "\r"`, `parts[j] += ""`})
