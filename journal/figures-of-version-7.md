@@ -1,6 +1,6 @@
 # Version 7 carries 1.9 times as much as 862f73da, and misses its targets for latency
 
-**Status: current.**
+**Status: partly superseded.** [A later entry](figures-at-full-size.md) has `floor`, `day`, `capacity` and `sale`.
 
 These runs measure the release, ccb4d973, against 862f73da.
 
@@ -160,7 +160,7 @@ Its steady p50 was 12.9 ms, and its p99 was 35.3 before the wipe and 60.4 during
 
 ## The data of the plot
 
-`scripts/plot-wipe` draws [the plot](../docs/wipe.svg) from each second's p99 in the primary's site, in the six runs of `floor`. It ends 25 s after the wipe, and so omits the worst seconds of 862f73da.
+`scripts/plot-wipe` draws [the plot](wipe-at-version-7.svg) from each second's p99 in the primary's site, in the six runs of `floor`. It ends 25 s after the wipe, and so omits the worst seconds of 862f73da.
 
 ```text
 ccb4d973, wiped at 33.05 s, voting 22.0 s later: 14.1 11.3 10.8 12.5 11.6 9.2 15.3 10.4 12.5 10.6 9.0 10.3 9.1 9.8 8.6 9.1 8.8 10.7 9.2 8.9 9.0 9.9 9.4 9.9 11.1 12.5 9.5 8.6 8.6 8.8 8.6 8.4 8.7 12.3 11.6 9.7 10.6 9.7 9.9 10.6 9.1 9.3 8.7 9.0 9.7 9.2 8.8 8.8 9.0 9.1 10.4 11.5 10.2 10.9 12.7 10.5 9.2 9.0

@@ -2,7 +2,8 @@
 
 **Status: current.** [A later entry](bursts-in-a-long-copy.md) traces the suspects below.
 
-**A wiped replica copied 2 TB under the reference load, and voted after 38 minutes.** No write was lost, but [latency missed its aim](#the-run-of-2-tb). The command is:
+**A wiped replica copied 2 TB under the reference load, and voted after 38 minutes.** No write was lost, but [latency missed its aim](#the-run-of-2-tb).
+[A second run](figures-at-full-size.md#the-rebuild-of-2-tb) took 25 minutes, and failed no call. The command is:
 
 ```sh
 go run ./cmd/ledgerlab run scenarios/rebuild-2tb.toml

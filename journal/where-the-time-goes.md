@@ -195,3 +195,8 @@ A latency is for the three other generators of the two near sites, in ms.
 - *The east collapsed 20 s into the rebuild, and did not recover in 100 s.* Hosts began to steal 2 to 3 of the 6 cores of both of its fronts' machines, and 5 to 15% of the packets were resent.
   Connections were made anew, both generators filled their cores and sent 10 s late, and 3 million writes ended unknown. The cluster executed entries within 9 ms throughout.
 - *The rebuilder's link carried 97 to 103 MB/s of its 125,* with 5.6 of its cores idle and its disk a fifth busy. The rate control allowed 94 to 114 MB/s. The time is 1.2 to 1.3 times the limit, and the 163 s did not repeat.
+
+## After the work on full size
+
+[The crowd](the-tail-of-a-crowd.md#where-it-stands) ran again on separate machines, with a generator that hides its own collections, but without a trace of the phases.
+[The rebuild of 2 TB](figures-at-full-size.md#the-rebuild-of-2-tb), [a transfer's bytes](where-the-bytes-go.md#where-each-byte-goes) and [a cold start](a-start-reads-what-it-needs.md#where-the-time-goes) each have a table of their own.
