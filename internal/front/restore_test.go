@@ -31,7 +31,9 @@ func TestAfterARestoreAFrontMakesReadersWaitOrTellsThemHowFarToRewind(t *testing
 	restored := &apitest.Replica{Log: apitest.NewLog(2), Slot: 1, Predecessor: &status.Predecessor{LogID: old.LogID().String(), Position: 7}}
 	restored.Forks = []status.Predecessor{{LogID: "0123456789abcdef0123456789abcdef", Position: 4}}
 	next := r.serveReplica(restored)
+	next.Set(apitest.Recovering) // or the front might choose it first
 	r.start(old.address, next.address)
+	next.Set(apitest.Healthy)
 	stale := r.openPort()
 	old.stop()
 	r.eventually("the front has lost its lease, and knows why", func() bool {
