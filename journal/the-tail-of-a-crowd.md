@@ -89,3 +89,8 @@ Each run had 20 s of steady load, and then a wipe, whose rebuild took 5 to 7 s, 
 
 **What stands in the way.** A call through a front crosses one more machine and one more network. Here that network is a tunnel in user space, with a packet for each call, on hosts that steal time. The fronts were only half busy, with medians of 13 to 17 ms against 10.
 The 2 ms of that hop alone make a ratio of about 1.15. How the rest divides between the tunnel, the hosts and the front was not measured, and needs machines that are not shared.
+
+## A test that the helper slowed
+
+Two tests saturate a front's thread with rounds of 250 ms. The helper took half of their tasks, which left rounds near the 100 ms at which a front begins to refuse. One test then needed over 10 s in about one run of twenty.
+The rounds now have twice the tasks, and still end after 250 ms. No check has changed.

@@ -22,7 +22,7 @@ func (r *rig) keepBusy() (stop func()) {
 	var stopped atomic.Bool
 	var roundEnds atomic.Pointer[time.Time]
 	roundEnds.Store(new(time.Now()))
-	for i := range roundTime / taskTime {
+	for i := range 2 * roundTime / taskTime { // the thread's helper takes half
 		var task func()
 		task = func() {
 			began := time.Now()
